@@ -1,5 +1,5 @@
 # libtfb.so: the C++ and the C interface.
-add_library(tfb_shared SHARED status.cpp producer.cpp frames.cpp)
+add_library(tfb_shared SHARED error_conversion.cpp producer.cpp frames.cpp)
 target_include_directories(tfb_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_compile_features(tfb_shared PUBLIC cxx_std_20)

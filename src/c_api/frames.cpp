@@ -3,7 +3,7 @@
 #include <stdexcept>
 
 #include "base/time.h"
-#include "c_api/status.h"
+#include "c_api/error_conversion.h"
 #include "tfb/frame_consumer.h"
 #include "tfb/frame_monitor.h"
 #include "tfb/recording.h"

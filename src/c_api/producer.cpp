@@ -2,7 +2,7 @@
 #include <unordered_map>
 
 #include "base/time.h"
-#include "c_api/status.h"
+#include "c_api/error_conversion.h"
 #include "tfb/piece_producer.h"
 
 using tfb::call_with_status;

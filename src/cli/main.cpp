@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "cli/command.h"
+#include "cli/command_line.h"
 #include "config/cluster_config.h"
 #include "log/log.h"
 

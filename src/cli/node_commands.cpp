@@ -1,5 +1,5 @@
 // The commands that run a node.
-#include "cli/command.h"
+#include "cli/command_line.h"
 #include "log/log.h"
 #include "receiver_node/receiver_node.h"
 #include "scheduler_node/scheduler_node.h"

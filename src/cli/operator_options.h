@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "cli/command.h"
+#include "cli/command_line.h"
 #include "operator/json.h"
 
 namespace tfb {

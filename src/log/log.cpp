@@ -10,7 +10,7 @@
 #include <thread>
 #include <utility>
 
-#include "log/log_format.h"
+#include "log/line_format.h"
 
 namespace tfb {
 namespace {

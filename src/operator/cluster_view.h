@@ -1,7 +1,7 @@
 // What the replicas answered to one round of status requests.
 #pragma once
 
-#include "operator/messages.h"
+#include "operator/requests.h"
 
 namespace tfb {
 

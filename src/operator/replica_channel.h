@@ -3,7 +3,7 @@
 
 #include "net/dialer.h"
 #include "net/message_connection.h"
-#include "operator/messages.h"
+#include "operator/requests.h"
 
 namespace tfb {
 

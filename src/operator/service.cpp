@@ -9,7 +9,7 @@
 #include "base/overloaded.h"
 #include "log/log.h"
 #include "net/message_connection.h"
-#include "operator/messages.h"
+#include "operator/requests.h"
 
 namespace tfb {
 namespace {

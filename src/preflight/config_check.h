@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
-#include "preflight/finding.h"
+#include "preflight/check_finding.h"
 
 namespace tfb {
 

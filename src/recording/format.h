@@ -4,7 +4,7 @@
 #include <array>
 
 #include "file/mapped_file.h"
-#include "file/piece_table.h"
+#include "file/frame_header.h"
 #include "protocol/ids.h"
 
 namespace tfb {

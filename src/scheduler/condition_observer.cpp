@@ -62,7 +62,7 @@ std::vector<ConditionObserver::SenderTraffic> ConditionObserver::survey_senders(
   std::vector<SenderTraffic> traffic(state_.senders.size());
   for (std::size_t index = 0; index < traffic.size(); ++index) {
     const SenderHealth& health = farm_.get_sender(static_cast<SenderId>(index));
-    traffic[index].disconnected_receiver_count =
+    traffic[index].lost_connection_count =
         now - health.path_loss_time < 2 * kSearchPeriod ? health.path_loss_count : 0;
   }
   for (const auto& entry : tracker_.get_frames()) {
@@ -85,7 +85,7 @@ NodeCondition ConditionObserver::find_sender_condition(SenderId sender_id,
   if (health.is_disconnected) return NodeCondition::kDisconnected;
   if (!farm_.is_sender_up(sender_id, now)) return NodeCondition::kSilent;
   // A reset also interrupts the sender's connection to the leader, so it counts after a return.
-  if (traffic.disconnected_receiver_count * kResetFractionDivisor > state_.receivers.size()) {
+  if (traffic.lost_connection_count * kResetFractionDivisor > state_.receivers.size()) {
     return NodeCondition::kConnectionsReset;
   }
   // A sender that has just returned explains its late pieces by itself.

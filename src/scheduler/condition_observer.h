@@ -15,7 +15,7 @@ class ConditionObserver {
 
  private:
   struct SenderTraffic {
-    std::size_t disconnected_receiver_count = 0;
+    std::size_t lost_connection_count = 0;
     bool is_readout_late = false;
   };
 

@@ -12,7 +12,7 @@
 #include "scheduler/decision_stream.h"
 #include "scheduler/leader_link.h"
 #include "scheduler/operator_requests.h"
-#include "scheduler/status.h"
+#include "scheduler/cluster_summary.h"
 #include "scheduler/view_publisher.h"
 
 namespace tfb {

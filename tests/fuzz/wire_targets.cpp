@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "consensus/messages.h"
 #include "net/handshake.h"
-#include "operator/messages.h"
+#include "operator/requests.h"
 #include "scheduler/cluster_state.h"
 #include "scheduler/leader_link.h"
 #include "support/loop_utilities.h"

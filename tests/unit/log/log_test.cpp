@@ -1,7 +1,7 @@
 #include <deque>
 #include <thread>
 
-#include "log/log_format.h"
+#include "log/line_format.h"
 #include "support/test_utilities.h"
 
 namespace tfb {

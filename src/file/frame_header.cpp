@@ -1,4 +1,4 @@
-#include "file/piece_table.h"
+#include "file/frame_header.h"
 
 #include "checksum/checksum.h"
 #include "file/mapped_file.h"

@@ -1,4 +1,4 @@
-#include "c_api/status.h"
+#include "c_api/error_conversion.h"
 
 #include <array>
 #include <cstdio>

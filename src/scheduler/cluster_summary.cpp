@@ -1,4 +1,4 @@
-#include "scheduler/status.h"
+#include "scheduler/cluster_summary.h"
 
 #include <algorithm>
 
