@@ -1,9 +1,7 @@
-// The parts of the log that do no I/O.
 #pragma once
 
 #include <algorithm>
 
-#include "base/time.h"
 #include "log/log.h"
 
 namespace tfb {
@@ -18,21 +16,5 @@ inline void append_log_field(const LogField& field, std::string& line) {
   line += is_word ? fmt::format(" {}={}", field.key, field.value)
                   : fmt::format(" {}={:?}", field.key, field.value);
 }
-
-// A token bucket for the lines of one event name.
-struct RateLimiter {
-  static constexpr int kBurstCount = 20;
-  static constexpr Duration kPeriod = 500ms;
-
-  bool try_acquire(TimePoint now) {
-    const TimePoint next_full_time = std::max(full_time, now) + kPeriod;
-    if (next_full_time - now > kBurstCount * kPeriod) return false;
-    full_time = next_full_time;
-    return true;
-  }
-
-  TimePoint full_time;  // When the bucket is full again.
-  std::uint64_t suppressed_count = 0;
-};
 
 }  // namespace tfb

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "log/line_format.h"
+#include "log/rate_limiter.h"
 
 namespace tfb {
 namespace {

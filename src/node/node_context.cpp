@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "net/counters.h"
 #include "node/data_directory.h"
+#include "node/node_metrics.h"
 
 namespace tfb {
 namespace {
@@ -13,21 +13,6 @@ namespace {
 PeerRole get_peer_role(NodeRole role) {
   constexpr PeerRole kRoles[] = {PeerRole::kScheduler, PeerRole::kSender, PeerRole::kReceiver};
   return kRoles[to_integer(role)];
-}
-
-void add_common_metrics(const NodeConfig& node, MetricsPage& page) {
-  MetricLabels labels;
-  for (const auto& [key, value] : node.settings.labels) labels.emplace_back("label_" + key, value);
-  page.add_gauge("node_info", "The node's labels from the cluster file.", 1, labels);
-  const NetworkCounters& counters = get_network_counters();
-  page.add_counter("rejected_handshakes_total", "Accepted connections that did not authenticate.",
-                   counters.rejected_handshake_count);
-  page.add_counter("failed_dials_total", "Connection attempts that failed.",
-                   counters.failed_dial_count);
-  page.add_counter("malformed_messages_total", "Control connections closed for bad input.",
-                   counters.malformed_message_count);
-  page.add_counter("queue_overflows_total", "Control connections closed for a full output queue.",
-                   counters.queue_overflow_count);
 }
 
 // On a shared host, a woken node would preempt its waker in the middle of a round of sends. Applies

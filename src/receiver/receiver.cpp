@@ -153,7 +153,7 @@ class Receiver::Implementation {
   bool is_superseded_ = false;
 };
 
-Receiver::Receiver(ReceiverOptions options, ReceiverOutput& output, TimePoint /*now*/)
+Receiver::Receiver(ReceiverOptions options, ReceiverOutput& output)
     : implementation_(std::make_unique<Implementation>(std::move(options), output)) {}
 
 Receiver::~Receiver() = default;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "protocol/attempt.h"
+#include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
 
@@ -42,20 +42,6 @@ class ReceiverOutput {
   virtual void reach_fault_point(FaultPoint point) = 0;
 };
 
-enum class StoredSlotState : std::uint8_t {
-  kSealed,    // Complete and verified against its checksums; no live worker holds it.
-  kHeld,      // A live worker holds it. Receiver::release_slot or note_worker_lost follows.
-  kReleased,  // A worker released it.
-};
-
-// A slot that an earlier receiver process left. Other slots are empty.
-struct StoredSlot {
-  SlotIndex slot_index = 0;
-  FrameKey key;
-  StoredSlotState state{};
-  std::uint32_t delivery_count = 0;
-};
-
 struct ReceiverOptions {
   ReceiverProfile profile;
   std::uint32_t sender_count = 0;
@@ -80,7 +66,7 @@ struct ReceiverCounters {
 // The caller passes in a batch of inputs, then calls advance_time, which sends the report.
 class Receiver {
  public:
-  Receiver(ReceiverOptions options, ReceiverOutput& output, TimePoint now);
+  Receiver(ReceiverOptions options, ReceiverOutput& output);
   ~Receiver();
 
   void set_replica_connected(ReplicaIndex replica, bool is_connected);

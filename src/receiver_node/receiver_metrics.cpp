@@ -1,5 +1,7 @@
 #include "receiver_node/receiver_metrics.h"
 
+#include "node/node_metrics.h"
+
 namespace tfb {
 namespace {
 
@@ -11,10 +13,6 @@ void add_transport_metrics(const PieceReceiverCounters& counters, MetricsPage& p
                    counters.discarded_piece_count);
   page.add_counter("receiver_checksum_errors_total", "Pieces with a wrong checksum.",
                    counters.checksum_error_count);
-  page.add_counter("closed_data_connections_total", "Data connections that ended.",
-                   counters.closed_connection_count);
-  page.add_counter("malformed_data_inputs_total", "Data connections closed for bad input.",
-                   counters.malformed_input_count);
 }
 
 }  // namespace
@@ -22,8 +20,6 @@ void add_transport_metrics(const PieceReceiverCounters& counters, MetricsPage& p
 void add_receiver_metrics(const NodeSettings& settings, const Receiver& receiver,
                           const PieceReceiver& transport, MetricsPage& page) {
   const ReceiverCounters counters = receiver.get_counters();
-  page.add_gauge("registered", "1 once the schedulers have registered this process.",
-                 receiver.is_registered());
   page.add_gauge("receiver_slots", "slot_count.", settings.slot_count);
   page.add_gauge("receiver_free_slots", "Slots without a frame.", counters.free_slot_count);
   page.add_gauge("receiver_connected_senders", "Senders that have a data connection.",
@@ -38,7 +34,10 @@ void add_receiver_metrics(const NodeSettings& settings, const Receiver& receiver
                    counters.worker_lost_count);
   page.add_counter("receiver_failed_frames_total", "Frames written to the quarantine directory.",
                    counters.failed_count);
-  add_transport_metrics(transport.get_counters(), page);
+  const auto transport_counters = transport.get_counters();
+  add_transport_metrics(transport_counters, page);
+  add_data_node_metrics(receiver.is_registered(), transport_counters.closed_connection_count,
+                        transport_counters.malformed_input_count, page);
 }
 
 }  // namespace tfb

@@ -44,7 +44,7 @@ class ReceiverNode final : ReceiverOutput {
         transport_(loop_, context.credentials, make_transport_options(context),
                    make_transport_callbacks()),
         links_(context, make_link_callbacks()),
-        receiver_(make_receiver_options(), *this, loop_.get_time()),
+        receiver_(make_receiver_options(), *this),
         metrics_server_(context.start_metrics_server(loop_, [this](MetricsPage& page) {
           links_.add_metrics(page);
           add_receiver_metrics(context_.node.settings, receiver_, transport_, page);

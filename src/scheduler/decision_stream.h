@@ -5,7 +5,7 @@
 
 #include "scheduler/batch_pacer.h"
 #include "scheduler/cluster_state.h"
-#include "scheduler/replica.h"
+#include "scheduler/replica_interface.h"
 
 namespace tfb {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/messages.h"
-#include "scheduler/replica.h"
+#include "scheduler/replica_interface.h"
 
 namespace tfb {
 

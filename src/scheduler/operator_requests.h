@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scheduler/leader.h"
-#include "scheduler/replica.h"
+#include "scheduler/replica_interface.h"
 
 namespace tfb {
 

@@ -1,48 +1,23 @@
 // One scheduler replica, without I/O or clock.
 #pragma once
 
-#include <memory>
+#include <map>
+#include <optional>
 
-#include "consensus/consensus.h"
-#include "protocol/operator_command.h"
-#include "protocol/replica_address.h"
+#include "scheduler/committed_state.h"
+#include "scheduler/leader_link.h"
+#include "scheduler/leader_term.h"
 
 namespace tfb {
 
-// Identifies one authenticated connection of a sender or receiver. Never reused.
-enum class ConnectionId : std::uint64_t {};
-
-// Implemented by the scheduler node and by the simulator. Methods never call back.
-class ReplicaOutput {
- public:
-  virtual ~ReplicaOutput() = default;
-  // Messages on one connection arrive in order, or the connection is closed.
-  virtual void send_to_node(ConnectionId connection, ByteView message) = 0;
-  // Discards the message if the peer is not connected.
-  virtual void send_to_replica(ReplicaIndex peer, ByteView message) = 0;
-  // See ConsensusOutput::write_storage.
-  virtual void write_storage(std::uint64_t sequence, StorageWrite write) = 0;
-  // Records are numbered from 0. `first_record_index` is below the stored count when the log is
-  // replayed (skip the stored records), and above it after a snapshot (copy the gap from a peer).
-  // `records` is empty after a snapshot.
-  virtual void append_to_ledger(std::uint64_t first_record_index,
-                                std::span<const LedgerRecord> records) = 0;
-  virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
-};
-
-struct ReplicaOptions {
-  ConsensusOptions consensus;
-  std::vector<SenderProfile> senders;  // From the cluster file, indexed by SenderId.
-  // From the cluster file: the receivers that a run start expects. Others may register too.
-  std::vector<ReceiverProfile> receivers;
-};
-
+// Routes messages between the consensus layer, the committed state, the leader and the nodes.
 // The caller passes in a batch of inputs, then calls advance_time, which produces most output.
-class Replica {
+class Replica final : ConsensusOutput, ReplicatedApplication {
  public:
   Replica(ReplicaOptions options, StoredConsensusState stored, ReplicaOutput& output,
           TimePoint now);
-  ~Replica();
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
 
   // The receive methods return false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_node_message(ConnectionId connection, ByteView message, TimePoint now);
@@ -51,7 +26,9 @@ class Replica {
   void note_replica_disconnected(ReplicaIndex peer, TimePoint now);
   void complete_writes(std::uint64_t sequence, TimePoint now);
   // The ledger has synced every record below `record_count`.
-  void set_durable_record_count(std::uint64_t record_count);
+  void set_durable_record_count(std::uint64_t record_count) {
+    durable_record_count_ = record_count;
+  }
 
   // Leads to exactly one complete_command(request_id), possibly within this call.
   void submit_command(std::uint64_t request_id, const OperatorCommand& command, TimePoint now);
@@ -61,16 +38,49 @@ class Replica {
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
 
-  bool is_leader() const;
-  bool is_caught_up() const;
-  std::optional<ReplicaIndex> get_leader_index() const;
-  std::uint64_t get_term() const;
-  const ReplicaAddresses& get_replica_addresses() const;
+  bool is_leader() const { return consensus_.is_leader(); }
+  bool is_caught_up() const { return consensus_.is_caught_up(); }
+  std::optional<ReplicaIndex> get_leader_index() const { return consensus_.get_leader_index(); }
+  std::uint64_t get_term() const { return consensus_.get_term(); }
+  const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
   ClusterStatus get_status(TimePoint now) const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  // Call before each input. A long gap between inputs means that this process did not run.
+  void set_time(TimePoint now);
+  // Begins or ends term_, to follow the consensus layer. Returns whether this replica leads.
+  bool update_term();
+  bool receive_report(NodeReport report, bool is_direct);
+  void serve_nodes();
+  // Nodes take position 0 for the absence of an answer.
+  bool has_current_state() const {
+    return consensus_.has_current_state() && get_state().position != 0;
+  }
+  const ClusterState& get_state() const { return committed_.get_state(); }
+  const Timing& get_timing() const { return options_.consensus.timing; }
+
+  // ConsensusOutput and ReplicatedApplication.
+  void send_consensus_message(ReplicaIndex peer, ByteView message) override;
+  void write_storage(std::uint64_t sequence, StorageWrite write) override;
+  void apply_entry(ByteView entry) override;
+  Bytes create_snapshot() override { return committed_.create_snapshot(); }
+  void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
+  std::uint64_t get_applied_record_count() const override { return get_state().record_count; }
+  std::uint64_t get_durable_record_count() const override { return durable_record_count_; }
+
+  const ReplicaOptions options_;
+  ReplicaOutput& output_;
+  FarmMonitor farm_;
+  CommittedState committed_;
+  LeaderLink link_;
+  std::map<ConnectionId, SenderId> sender_ids_;
+  std::optional<LeaderTerm> term_;
+  bool is_serving_ = false;
+  TimePoint service_start_time_ = kLongAgo;
+  TimePoint service_time_ = kLongAgo;  // When is_serving_ had last been true for kMinServiceTime.
+  TimePoint now_;
+  std::uint64_t durable_record_count_ = 0;
+  Consensus consensus_;  // Last: its constructor restores the snapshot.
 };
 
 }  // namespace tfb

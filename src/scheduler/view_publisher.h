@@ -6,7 +6,7 @@
 #include <set>
 
 #include "scheduler/cluster_state.h"
-#include "scheduler/replica.h"
+#include "scheduler/replica_interface.h"
 
 namespace tfb {
 

@@ -242,7 +242,7 @@ void PieceTable::mark_unavailable(RunId run_id, FrameRange range, Outcome reason
 }
 
 void PieceTable::store_state() {
-  output_.store_state(unavailable_.encode_state(Sender::kMaxStoredStateBytes));
+  output_.store_state(unavailable_.encode_state(kMaxSenderStateBytes));
 }
 
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {

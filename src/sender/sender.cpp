@@ -170,7 +170,7 @@ class Sender::Implementation {
   std::uint64_t snapshot_count_ = 0;
 };
 
-Sender::Sender(SenderOptions options, SenderOutput& output, TimePoint /*now*/)
+Sender::Sender(SenderOptions options, SenderOutput& output)
     : implementation_(std::make_unique<Implementation>(std::move(options), output)) {}
 
 Sender::~Sender() = default;
@@ -179,11 +179,11 @@ void Sender::add_piece(const PublishedPiece& piece, TimePoint now) {
   if (!is_superseded()) implementation_->table_.add_piece(piece, now);
 }
 
-void Sender::add_overflow_range(RunId run_id, FrameRange range, TimePoint /*now*/) {
+void Sender::add_overflow_range(RunId run_id, FrameRange range) {
   if (!is_superseded()) implementation_->table_.add_overflow_range(run_id, range);
 }
 
-void Sender::set_replica_connected(ReplicaIndex replica, bool is_connected, TimePoint /*now*/) {
+void Sender::set_replica_connected(ReplicaIndex replica, bool is_connected) {
   implementation_->selector_.set_connected(replica, is_connected);
 }
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "protocol/attempt.h"
+#include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
 #include "tfb/outcome.h"
@@ -27,7 +27,7 @@ class SenderOutput {
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;
   virtual void release_piece(PieceHandle piece) = 0;
   virtual void announce_run(const RunInfo& run) = 0;
-  // Stores at most Sender::kMaxStoredStateBytes, atomically, for SenderOptions::stored_state.
+  // Stores at most kMaxSenderStateBytes, atomically, for SenderOptions::stored_state.
   virtual void store_state(ByteView state) = 0;
 };
 
@@ -39,18 +39,6 @@ struct SenderOptions {
   bool release_on_saved = false;    // Gives up the second copy of a saved frame.
   Timing timing;
   Bytes stored_state;
-};
-
-enum class PieceKind : std::uint8_t { kData, kSkipped, kOverflow };
-
-struct PublishedPiece {
-  PieceHandle handle{};
-  FrameKey key;
-  PieceKind kind = PieceKind::kData;
-  std::uint64_t size_bytes = 0;
-  TimePoint publish_time;  // For a piece from before a reboot: older than the frame deadline.
-  // An earlier sender process may have seen this piece.
-  bool is_recovered = false;
 };
 
 struct SenderCounters {
@@ -69,15 +57,13 @@ struct SenderCounters {
 // A replica sends a batch every Timing::batch_period, so the caller needs no wake-up per piece.
 class Sender {
  public:
-  static constexpr std::size_t kMaxStoredStateBytes = 4000;
-
-  Sender(SenderOptions options, SenderOutput& output, TimePoint now);
+  Sender(SenderOptions options, SenderOutput& output);
   ~Sender();
 
   void add_piece(const PublishedPiece& piece, TimePoint now);
   // The readout could not publish these frames, and had no descriptor to say so.
-  void add_overflow_range(RunId run_id, FrameRange range, TimePoint now);
-  void set_replica_connected(ReplicaIndex replica, bool is_connected, TimePoint now);
+  void add_overflow_range(RunId run_id, FrameRange range);
+  void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_message(ReplicaIndex replica, ByteView message, TimePoint now);
 

@@ -1,5 +1,7 @@
 #include "sender_node/sender_metrics.h"
 
+#include "node/node_metrics.h"
+
 namespace tfb {
 namespace {
 
@@ -12,10 +14,6 @@ void add_transport_metrics(const PieceSenderCounters& counters, MetricsPage& pag
   page.add_counter("sender_sent_bytes_total", "Payload written.", counters.sent_bytes);
   page.add_counter("sender_resent_pieces_total", "Pieces written again after a reconnect.",
                    counters.resent_piece_count);
-  page.add_counter("closed_data_connections_total", "Data connections that ended.",
-                   counters.closed_connection_count);
-  page.add_counter("malformed_data_inputs_total", "Data connections closed for bad input.",
-                   counters.malformed_input_count);
 }
 
 }  // namespace
@@ -23,8 +21,6 @@ void add_transport_metrics(const PieceSenderCounters& counters, MetricsPage& pag
 void add_sender_metrics(const NodeSettings& settings, const Sender& sender, const PieceStore& store,
                         const PieceSender& transport, MetricsPage& page) {
   const SenderCounters counters = sender.get_counters();
-  page.add_gauge("registered", "1 once the schedulers have registered this process.",
-                 sender.is_registered());
   page.add_gauge("sender_held_pieces", "Pieces in the buffer.", counters.held_piece_count);
   page.add_gauge("sender_held_pieces_limit", "max_piece_count.", settings.max_piece_count);
   page.add_gauge("sender_held_bytes", "Payload in the buffer.", counters.held_bytes);
@@ -40,7 +36,10 @@ void add_sender_metrics(const NodeSettings& settings, const Sender& sender, cons
                      counters.outcome_counts[index],
                      {{"outcome", std::string(get_name(static_cast<Outcome>(index)))}});
   }
-  add_transport_metrics(transport.get_counters(), page);
+  const auto transport_counters = transport.get_counters();
+  add_transport_metrics(transport_counters, page);
+  add_data_node_metrics(sender.is_registered(), transport_counters.closed_connection_count,
+                        transport_counters.malformed_input_count, page);
 }
 
 }  // namespace tfb

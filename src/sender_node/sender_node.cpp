@@ -19,7 +19,7 @@ class SenderNode final : SenderOutput {
                 .descriptor_count = context.node.settings.max_piece_count}),
         transport_(loop_, context.credentials, make_transport_options()),
         links_(context, make_link_callbacks()),
-        sender_(make_sender_options(), *this, loop_.get_time()),
+        sender_(make_sender_options(), *this),
         metrics_server_(context.start_metrics_server(loop_, [this](MetricsPage& page) {
           links_.add_metrics(page);
           add_sender_metrics(context_.node.settings, sender_, store_, transport_, page);
@@ -48,7 +48,7 @@ class SenderNode final : SenderOutput {
 
   ReplicaLinks::Callbacks make_link_callbacks() {
     return {[this](ReplicaIndex replica, bool is_connected) {
-              sender_.set_replica_connected(replica, is_connected, loop_.get_time());
+              sender_.set_replica_connected(replica, is_connected);
             },
             [this](ReplicaIndex replica, ByteView message) {
               return sender_.receive_message(replica, message, loop_.get_time());
@@ -72,7 +72,7 @@ class SenderNode final : SenderOutput {
       if (const auto piece = store_.poll_piece(now)) {
         sender_.add_piece(*piece, now);
       } else if (const auto range = store_.poll_overflow_range()) {
-        sender_.add_overflow_range(range->run_id, range->frames, now);
+        sender_.add_overflow_range(range->run_id, range->frames);
       } else {
         return;
       }

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "receiver/receiver.h"
+#include "protocol/buffer_content.h"
 
 namespace tfb {
 

@@ -14,7 +14,7 @@ namespace tfb {
 
 namespace {
 
-static_assert(Sender::kMaxStoredStateBytes <= StateFile::kMaxStateBytes);
+static_assert(kMaxSenderStateBytes <= StateFile::kMaxStateBytes);
 
 struct Publication {
   std::uint64_t sequence = 0;

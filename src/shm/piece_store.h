@@ -6,7 +6,9 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "sender/sender.h"
+#include "protocol/buffer_content.h"
+#include "protocol/registration.h"
+#include "tfb/outcome.h"
 
 namespace tfb {
 

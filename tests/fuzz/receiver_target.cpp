@@ -48,7 +48,7 @@ void fuzz_receiver(FuzzInput& input) {
   Receiver receiver({.profile = {"receiver", {}, kSlotCount, kSlotBytes, 1},
                      .sender_count = kSenderCount,
                      .process_token = 1},
-                    output, now);
+                    output);
   for (LogPosition position = 1; !input.is_empty(); ++position) {
     const std::uint8_t selector = input.take_byte();
     const SlotIndex slot_index = selector / 8 % kSlotCount;

@@ -28,7 +28,7 @@ struct CheckedOutput : SenderOutput {
   }
   void announce_run(const RunInfo& /*run*/) override {}
   void store_state(ByteView state) override {
-    check_invariant(state.size() <= Sender::kMaxStoredStateBytes, "the state fits");
+    check_invariant(state.size() <= kMaxSenderStateBytes, "the state fits");
   }
 
   std::set<PieceHandle> held_pieces;
@@ -41,18 +41,18 @@ void fuzz_sender(FuzzInput& input) {
   CheckedOutput output;
   TimePoint now{1h};
   Sender sender({.process_token = 1, .stored_state = input.take_bytes(input.take_byte() % 16)},
-                output, now);
+                output);
   const auto send_message = [&](ByteView message) {
-    if (!sender.receive_message(0, message, now)) sender.set_replica_connected(0, false, now);
+    if (!sender.receive_message(0, message, now)) sender.set_replica_connected(0, false);
   };
   for (std::uint64_t step = 1; !input.is_empty() && !sender.is_superseded(); ++step) {
     switch (input.take_byte() % 8) {
       case 0:
         now += input.take_byte() * 10ms;
-        sender.set_replica_connected(input.take_byte() % 3, true, now);
+        sender.set_replica_connected(input.take_byte() % 3, true);
         break;
       case 1:
-        sender.add_overflow_range(1, input.take_value<FrameRange>(), now);
+        sender.add_overflow_range(1, input.take_value<FrameRange>());
         break;
       case 2:
         send_message(input.encode_with_damage(input.take_value<SenderMessage>()));

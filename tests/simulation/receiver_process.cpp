@@ -16,7 +16,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                  .replica_count = context_.scenario.replica_count,
                  .process_token = context_.get_random().draw_bits() | 1,
                  .stored_slots = std::move(stored_slots)},
-                *this, get_local_time()),
+                *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {
                     receiver_.set_sender_connected(sender_id, is_connected);

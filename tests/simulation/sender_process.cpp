@@ -15,12 +15,12 @@ SenderProcess::SenderProcess(SenderHost& host)
                .process_token = context_.get_random().draw_bits() | 1,
                .release_on_saved = context_.scenario.release_on_saved,
                .stored_state = host.disk_.stored_state},
-              *this, get_local_time()) {
+              *this) {
   post_input([this] { read_published_pieces(); });
   dial_replicas(
       context_, *this, MessageKind::kToSender, dialers_,
       [this](ReplicaIndex replica, bool is_connected) {
-        sender_.set_replica_connected(replica, is_connected, get_local_time());
+        sender_.set_replica_connected(replica, is_connected);
       },
       [this](ReplicaIndex replica, ByteView message) {
         return sender_.receive_message(replica, message, get_local_time());
@@ -55,7 +55,7 @@ void SenderProcess::read_published_pieces() {
     sender_.add_piece(PublishedPiece(host_.disk_.pieces.at(handle).piece), get_local_time());
   }
   for (const FrameKey key : std::exchange(host_.unread_overflows_, {})) {
-    sender_.add_overflow_range(key.run_id, {key.frame_id, key.frame_id}, get_local_time());
+    sender_.add_overflow_range(key.run_id, {key.frame_id, key.frame_id});
   }
 }
 
@@ -130,7 +130,7 @@ void SenderProcess::announce_run(const RunInfo& run) {
 
 void SenderProcess::store_state(ByteView state) {
   if (!begin_output()) return;
-  require_property(state.size() <= Sender::kMaxStoredStateBytes, "{} stores {} bytes of state",
+  require_property(state.size() <= kMaxSenderStateBytes, "{} stores {} bytes of state",
                    host_.get_name(), state.size());
   host_.disk_.stored_state.assign(state.begin(), state.end());
 }

@@ -68,8 +68,8 @@ TEST_F(PieceBufferTest, TornStateYieldsThePreviousState) {
   EXPECT_THAT(store->load_state(), IsEmpty());
   store->store_state(get_text_bytes("first"));
   store.emplace(options);
-  store->store_state(Bytes(Sender::kMaxStoredStateBytes, 7));
-  EXPECT_EQ(store->load_state().size(), Sender::kMaxStoredStateBytes);
+  store->store_state(Bytes(kMaxSenderStateBytes, 7));
+  EXPECT_EQ(store->load_state().size(), kMaxSenderStateBytes);
   overwrite_file_bytes(directory.get_path() / "sender.state", 4096 + 100, get_text_bytes("torn"));
   store.emplace(options);
   EXPECT_EQ(convert_to_text(store->load_state()), "first");

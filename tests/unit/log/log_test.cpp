@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "log/line_format.h"
+#include "log/rate_limiter.h"
 #include "support/test_utilities.h"
 
 namespace tfb {

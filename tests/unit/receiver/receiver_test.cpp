@@ -47,7 +47,7 @@ class ReceiverTest : public testing::Test {
     receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount},
                                       .process_token = kToken,
                                       .stored_slots = std::move(stored_slots)},
-                      output_, now_);
+                      output_);
   }
 
   void receive_view(std::uint64_t assignment_count, std::vector<ListedFrame> frames) {

@@ -45,10 +45,10 @@ class SenderTest : public testing::Test {
 
   void start_sender(const std::vector<PublishedPiece>& stored_pieces) {
     sender_.emplace(SenderOptions{.process_token = kToken, .stored_state = output_.stored_state},
-                    output_, now_);
+                    output_);
     for (const PublishedPiece& piece : stored_pieces) sender_->add_piece(piece, now_);
     for (ReplicaIndex replica = 0; replica < 3; ++replica) {
-      sender_->set_replica_connected(replica, true, now_);
+      sender_->set_replica_connected(replica, true);
     }
     sender_->advance_time(now_);
     const RunInfo run{.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}};
@@ -143,7 +143,7 @@ TEST_F(SenderTest, DoesNotSendAnExpiredPieceAfterARestart) {
 TEST_F(SenderTest, DoesNotReportARepeatedPieceOfASavedFrameAsDroppedAfterARestart) {
   publish_piece();
   receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey, kAttempt}, FrameReleased{kKey}});
-  sender_.emplace(SenderOptions{.stored_state = output_.stored_state}, output_, now_);
+  sender_.emplace(SenderOptions{.stored_state = output_.stored_state}, output_);
   publish_piece();
   advance_by(3s);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));

@@ -1,0 +1,37 @@
+// What the sender and receiver state machines exchange with their shared-memory buffers.
+#pragma once
+
+#include "protocol/attempt.h"
+
+namespace tfb {
+
+// Limit on the state that a sender stores beside its piece buffer.
+inline constexpr std::size_t kMaxSenderStateBytes = 4000;
+
+enum class PieceKind : std::uint8_t { kData, kSkipped, kOverflow };
+
+struct PublishedPiece {
+  PieceHandle handle{};
+  FrameKey key;
+  PieceKind kind = PieceKind::kData;
+  std::uint64_t size_bytes = 0;
+  TimePoint publish_time;  // For a piece from before a reboot: older than the frame deadline.
+  // An earlier sender process may have seen this piece.
+  bool is_recovered = false;
+};
+
+enum class StoredSlotState : std::uint8_t {
+  kSealed,    // Complete and verified against its checksums; no live worker holds it.
+  kHeld,      // A live worker holds it. Receiver::release_slot or note_worker_lost follows.
+  kReleased,  // A worker released it.
+};
+
+// A slot that an earlier receiver process left. Other slots are empty.
+struct StoredSlot {
+  SlotIndex slot_index = 0;
+  FrameKey key;
+  StoredSlotState state{};
+  std::uint32_t delivery_count = 0;
+};
+
+}  // namespace tfb

@@ -1,0 +1,93 @@
+#include "scheduler/leader_term.h"
+
+#include "base/codec.h"
+#include "scheduler/operator_requests.h"
+
+namespace tfb {
+
+namespace {
+
+// With more entries in flight, new commands wait and share one entry.
+constexpr std::uint64_t kMaxUncommittedEntryCount = 8;
+constexpr std::size_t kMaxCommandsPerEntry = 512;
+
+}  // namespace
+
+LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& farm,
+                       const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
+                       TimePoint outage_start_time, TimePoint now)
+    : farm_(farm),
+      options_(options),
+      consensus_(consensus),
+      output_(output),
+      number_(consensus.get_term()),
+      leader_(committed_state, BeginTerm{number_, options.consensus.replica_index}, farm,
+              options.consensus.timing, outage_start_time, now),
+      observer_(leader_, farm, now) {}
+
+void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand& command,
+                                double frame_rate_hz, TimePoint now) {
+  CommandResult result =
+      execute_operator_command(command, {leader_, farm_, options_, frame_rate_hz, now});
+  if (result.status == CommandStatus::kRefused) {
+    output_.complete_command(request_id, result);
+  } else {
+    requests_.push_back({request_id, leader_.get_state().position, std::move(result)});
+  }
+}
+
+void LeaderTerm::note_commit(LogPosition position, TimePoint now) {
+  if (consensus_.get_term() != number_) return;
+  leader_.note_commit(position, now);
+  for (; !requests_.empty() && requests_.front().position <= position; requests_.pop_front()) {
+    output_.complete_command(requests_.front().request_id, requests_.front().result);
+  }
+}
+
+void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time,
+                              bool is_decision_lost) {
+  leader_.advance_time(now);
+  for (const ConditionObserved& change : observer_.find_changes(consensus_, now)) {
+    leader_.propose_command(change, now);
+  }
+  if (is_decision_lost) {
+    leader_.propose_command(
+        ConditionObserved{NodeRole::kScheduler, options_.consensus.replica_index,
+                          NodeCondition::kDecisionsLost},
+        now);
+  }
+  while (now >= leader_.get_submit_time() && can_submit() && consensus_.is_leader()) {
+    consensus_.submit_entry(
+        encode(CommandBatch{.unix_time = unix_time,
+                            .commands = leader_.take_commands(kMaxCommandsPerEntry)}),
+        now);
+  }
+}
+
+TimePoint LeaderTerm::get_next_deadline() const {
+  return std::min(leader_.get_next_deadline(), can_submit() ? leader_.get_submit_time() : kNever);
+}
+
+void LeaderTerm::redirect_pending_commands() {
+  for (const PendingRequest& request : requests_) {
+    output_.complete_command(request.request_id, make_redirection(consensus_));
+  }
+}
+
+std::chrono::microseconds LeaderTerm::find_max_frame_age(TimePoint now) const {
+  std::chrono::microseconds max_age{};
+  for (const auto& entry : leader_.get_tracker().get_frames()) {
+    max_age = std::max(max_age, to_microseconds(now - entry.second.first_piece_time));
+  }
+  return max_age;
+}
+
+bool LeaderTerm::can_submit() const {
+  return consensus_.get_uncommitted_entry_count() < kMaxUncommittedEntryCount;
+}
+
+CommandResult make_redirection(const Consensus& consensus) {
+  return {.status = CommandStatus::kNotLeader, .leader_index = consensus.get_leader_index()};
+}
+
+}  // namespace tfb

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "scheduler/condition_observer.h"
+#include "scheduler/replica_interface.h"
+
+namespace tfb {
+
+// What exists only while a replica leads: it submits the Leader's commands to the log, and answers
+// operator commands once they are committed.
+class LeaderTerm {
+ public:
+  // Begins the current term of `consensus`. `outage_start_time` is that of Leader.
+  LeaderTerm(const ClusterState& committed_state, const FarmMonitor& farm,
+             const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
+             TimePoint outage_start_time, TimePoint now);
+
+  void submit_command(std::uint64_t request_id, const OperatorCommand& command,
+                      double frame_rate_hz, TimePoint now);
+  // Call after each applied entry.
+  void note_commit(LogPosition position, TimePoint now);
+  // `is_decision_lost` records NodeCondition::kDecisionsLost.
+  void advance_time(TimePoint now, std::chrono::microseconds unix_time, bool is_decision_lost);
+  TimePoint get_next_deadline() const;
+
+  bool is_current() const { return consensus_.is_leader() && consensus_.get_term() == number_; }
+  // Call before destroying a term that is not current.
+  void redirect_pending_commands();
+
+  Leader& get_leader() { return leader_; }
+  // Of the frames without an outcome.
+  std::chrono::microseconds find_max_frame_age(TimePoint now) const;
+
+ private:
+  struct PendingRequest {
+    std::uint64_t request_id = 0;
+    LogPosition position = 0;  // The request is done when this is committed.
+    CommandResult result;
+  };
+
+  bool can_submit() const;
+
+  const FarmMonitor& farm_;
+  const ReplicaOptions& options_;
+  Consensus& consensus_;
+  ReplicaOutput& output_;
+  std::uint64_t number_;
+  Leader leader_;
+  ConditionObserver observer_;
+  std::deque<PendingRequest> requests_;
+};
+
+// The answer of a replica that cannot execute an operator command now.
+CommandResult make_redirection(const Consensus& consensus);
+
+}  // namespace tfb

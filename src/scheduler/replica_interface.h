@@ -1,0 +1,38 @@
+// What a replica and its parts need from their environment.
+#pragma once
+
+#include "consensus/consensus.h"
+#include "protocol/operator_command.h"
+#include "protocol/replica_address.h"
+
+namespace tfb {
+
+// Identifies one authenticated connection of a sender or receiver. Never reused.
+enum class ConnectionId : std::uint64_t {};
+
+// Implemented by the scheduler node and by the simulator. Methods never call back.
+class ReplicaOutput {
+ public:
+  virtual ~ReplicaOutput() = default;
+  // Messages on one connection arrive in order, or the connection is closed.
+  virtual void send_to_node(ConnectionId connection, ByteView message) = 0;
+  // Discards the message if the peer is not connected.
+  virtual void send_to_replica(ReplicaIndex peer, ByteView message) = 0;
+  // See ConsensusOutput::write_storage.
+  virtual void write_storage(std::uint64_t sequence, StorageWrite write) = 0;
+  // Records are numbered from 0. `first_record_index` is below the stored count when the log is
+  // replayed (skip the stored records), and above it after a snapshot (copy the gap from a peer).
+  // `records` is empty after a snapshot.
+  virtual void append_to_ledger(std::uint64_t first_record_index,
+                                std::span<const LedgerRecord> records) = 0;
+  virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
+};
+
+struct ReplicaOptions {
+  ConsensusOptions consensus;
+  std::vector<SenderProfile> senders;  // From the cluster file, indexed by SenderId.
+  // From the cluster file: the receivers that a run start expects. Others may register too.
+  std::vector<ReceiverProfile> receivers;
+};
+
+}  // namespace tfb
