@@ -181,6 +181,17 @@ TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 40);
 }
 
+TEST_F(LeaderTest, DelaysTheRevocationForASenderThatHasJustRestarted) {
+  start_leader(std::vector<double>(100, 1));
+  advance_by(1s);
+  farm_.note_sender_registered(SenderId{1}, now_);
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frames(56, 5ms);
+  EXPECT_THAT(list_commands<RevokeAttempt>(), IsEmpty());
+  publish_frames(24, 5ms);
+  EXPECT_EQ(list_commands<RevokeAttempt>().size(), 1);
+}
+
 TEST_F(LeaderTest, DoesNotRevokeWhenOneSenderIsMissingEverywhere) {
   start_leader(std::vector<double>(100, 1));
   for (std::uint32_t index = 0; index < 100; ++index) {

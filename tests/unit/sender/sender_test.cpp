@@ -18,8 +18,10 @@ constexpr std::uint64_t kToken = 9;
 
 struct RecordedOutput : SenderOutput {
   void send_to_replica(ReplicaIndex replica, ByteView message) override {
-    if (std::holds_alternative<SubscribeSender>(decode<NodeMessage>(message).value())) {
-      subscriptions.push_back(replica);
+    const auto decoded = decode<NodeMessage>(message).value();
+    if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
+    if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
+      piece_report_count += status->pieces.size();
     }
   }
   void start_transfer(const Transfer& transfer) override { transfers.push_back(transfer.attempt); }
@@ -37,6 +39,7 @@ struct RecordedOutput : SenderOutput {
   std::vector<Outcome> outcomes;
   std::vector<PieceHandle> releases;
   Bytes stored_state;
+  std::size_t piece_report_count = 0;
 };
 
 class SenderTest : public testing::Test {
@@ -73,6 +76,20 @@ class SenderTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       sender_->advance_time(now_ += 10ms);
     }
+  }
+
+  // Returns how often each of `piece_count` unassigned pieces is repeated in one second.
+  std::size_t count_repeats(FrameId piece_count) {
+    for (FrameId id = 0; id < piece_count; ++id) {
+      sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+    }
+    receive_events({});
+    output_.piece_report_count = 0;
+    for (const TimePoint end_time = now_ + 1s; now_ < end_time;) {
+      now_ += 10ms;
+      receive_events({});
+    }
+    return output_.piece_report_count / piece_count;
   }
 
   TimePoint now_{1h};
@@ -161,6 +178,12 @@ TEST_F(SenderTest, SubscribesToTheOtherReplicasWhenItsOwnIsSilent) {
   EXPECT_THAT(output_.subscriptions, IsEmpty());
   advance_by(10ms);
   EXPECT_THAT(output_.subscriptions, ElementsAre(1, 2));
+}
+
+TEST_F(SenderTest, RepeatsUnassignedPiecesEvery50Milliseconds) { EXPECT_EQ(count_repeats(10), 20); }
+
+TEST_F(SenderTest, RepeatsAtMost5000PiecesPerSecondDuringABacklog) {
+  EXPECT_EQ(count_repeats(1000), 5);
 }
 
 TEST_F(SenderTest, StopsActingWhenAnotherProcessRegisters) {

@@ -1,0 +1,34 @@
+// Which senders a receiver probes when a frame makes no progress.
+#include "transfer_fixture.h"
+
+namespace tfb {
+namespace {
+
+constexpr std::size_t kSenderCount = 10;
+
+class ProbeTest : public TransferTest {
+ protected:
+  void SetUp() override {
+    start_cluster(kSenderCount);
+    begin_frame(create_frame(std::vector<std::uint64_t>(kSenderCount, 100)));
+  }
+
+  std::uint64_t count_probes_of_next_round() {
+    const std::uint64_t earlier_count = receiver_->get_counters().probe_count;
+    wait_until([&] { return receiver_->get_counters().probe_count > earlier_count; });
+    return receiver_->get_counters().probe_count - earlier_count;
+  }
+};
+
+TEST_F(ProbeTest, ProbesASampleOfSendersThatAreOnlyLate) {
+  EXPECT_EQ(count_probes_of_next_round(), 4);
+}
+
+TEST_F(ProbeTest, ProbesAllSendersOnceAConnectionHasClosed) {
+  senders_.back()->transport.reset();
+  wait_until([&] { return connected_senders_.size() < kSenderCount; });
+  EXPECT_EQ(count_probes_of_next_round(), kSenderCount - 1);
+}
+
+}  // namespace
+}  // namespace tfb
