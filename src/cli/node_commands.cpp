@@ -50,8 +50,10 @@ void add_node_commands(CLI::App& app) {
       ->check(CLI::Range(0, 86400))
       ->capture_default_str();
   receiver
-      .add_option("--quarantine-directory", options->quarantine_directory,
-                  "Where failed frames are written. Default: DATA_DIRECTORY/quarantine")
+      .add_option(
+          "--quarantine-directory", options->quarantine_directory,
+          "Where failed frames are written. Default: DATA_DIRECTORY/quarantine, or for tmpfs "
+          "~/.local/state/tfb/CLUSTER_ID/NAME/quarantine")
       ->envname("TFB_QUARANTINE_DIRECTORY");
   receiver.add_option("--fault-file", options->fault_file, "For tests: arms the fault points");
 }

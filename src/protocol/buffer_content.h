@@ -31,7 +31,8 @@ struct StoredSlot {
   SlotIndex slot_index = 0;
   FrameKey key;
   StoredSlotState state{};
-  std::uint32_t delivery_count = 0;
+  std::uint32_t delivery_count = 0;     // It saturates at 255.
+  std::uint32_t lost_worker_count = 0;  // Worker exits that a running receiver process has seen.
 };
 
 }  // namespace tfb

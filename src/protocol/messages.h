@@ -80,8 +80,14 @@ struct ReceiverReport {
   std::vector<SenderId> lost_senders;
 };
 
+// The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
+struct HandoverReport {
+  std::vector<SlotReport> slots;
+};
+
 // What a follower forwards to the leader.
-using NodeReport = std::variant<RegisterSender, RegisterReceiver, SenderStatus, ReceiverReport>;
+using NodeReport =
+    std::variant<RegisterSender, RegisterReceiver, SenderStatus, ReceiverReport, HandoverReport>;
 
 // Starts the decision stream after `position`, or with a snapshot if `position` is 0 or too old.
 struct SubscribeSender {
@@ -147,6 +153,19 @@ struct ReceiverView {
   LogPosition probe_position = 0;  // The receiver answers an increase with a report.
   std::vector<ListedFrame> frames;
 };
+
+struct RequiredFrame {
+  FrameKey key;
+  bool is_last_copy = false;  // A sender lacks its piece, so the owner cannot fetch the frame.
+};
+
+// The frames of a HandoverReport that are saved and unreleased, and that their owner lacks.
+struct HandoverReply {
+  LogPosition position = 0;
+  std::vector<RequiredFrame> frames;
+};
+
+using ReceiverMessage = std::variant<ReceiverView, HandoverReply>;
 
 // Without an active run, the decision stream's period and timeout are this many times longer.
 inline constexpr int kIdlePeriodFactor = 5;

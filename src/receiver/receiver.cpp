@@ -13,6 +13,7 @@ namespace {
 
 // Combines the connection changes of a start or a sender restart into few reports.
 constexpr Duration kConnectionReportDelay = 50ms;
+constexpr Duration kHandoverReportPeriod = 100ms;
 
 }  // namespace
 
@@ -36,15 +37,16 @@ class Receiver::Implementation {
   }
 
   void receive_view(ReceiverView next, TimePoint now) {
-    if (next.position <= view_.position) return;
+    if (is_superseded_ || next.position <= view_.position) return;
     const bool was_registered = is_registered();
     const bool needs_report =
         next.incarnation != view_.incarnation || next.probe_position != view_.probe_position;
     view_ = std::move(next);
     is_superseded_ =
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
-    if (needs_report) report_time_ = kLongAgo;
-    if (!is_registered() || is_superseded_) return;
+    if (needs_report || is_superseded_) report_time_ = kLongAgo;
+    if (is_superseded_) return table_.begin_handover();
+    if (!is_registered()) return;
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
     output_.set_log_position(view_.position);
@@ -54,6 +56,11 @@ class Receiver::Implementation {
     } else if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
       report_time_ = now + kReceiverHeartbeatPeriod;
     }
+  }
+
+  // A replica that is behind may not know of the supersession, or of a frame's save.
+  void receive_handover_reply(const HandoverReply& reply) {
+    if (is_superseded_ && reply.position >= view_.position) table_.apply_handover(reply.frames);
   }
 
   void set_sender_connected(SenderId sender_id, bool is_connected) {
@@ -80,6 +87,11 @@ class Receiver::Implementation {
     if (table_.take_change()) report_time_ = kLongAgo;
     if (now < report_time_) return;
     if (report_time_ == kLongAgo) change_time_ = now;
+    if (is_superseded_) {
+      report_time_ = now + kHandoverReportPeriod;
+      send_to_replicas(table_.create_handover_report());
+      return;
+    }
     if (is_registered()) {
       send_report(now);
       return;
@@ -91,7 +103,7 @@ class Receiver::Implementation {
     }
   }
 
-  TimePoint get_next_deadline() const { return is_superseded_ ? kNever : report_time_; }
+  TimePoint get_next_deadline() const { return report_time_; }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
   ReceiverCounters get_counters() const {
@@ -163,9 +175,14 @@ void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
 }
 
 bool Receiver::receive_message(ByteView message, TimePoint now) {
-  auto view = decode<ReceiverView>(message);
-  if (view && !is_superseded()) implementation_->receive_view(std::move(*view), now);
-  return view.has_value();
+  auto decoded = decode<ReceiverMessage>(message);
+  if (!decoded) return false;
+  if (auto* view = std::get_if<ReceiverView>(&*decoded)) {
+    implementation_->receive_view(std::move(*view), now);
+  } else {
+    implementation_->receive_handover_reply(std::get<HandoverReply>(*decoded));
+  }
+  return true;
 }
 
 void Receiver::set_sender_connected(SenderId sender_id, bool is_connected) {
@@ -173,26 +190,24 @@ void Receiver::set_sender_connected(SenderId sender_id, bool is_connected) {
 }
 
 void Receiver::complete_assembly(AttemptId attempt) {
-  if (!is_superseded()) implementation_->table_.complete_assembly(attempt);
+  implementation_->table_.complete_assembly(attempt);
 }
 
 void Receiver::release_slot(SlotIndex slot_index) {
-  if (!is_superseded()) implementation_->table_.release_slot(slot_index);
+  implementation_->table_.release_slot(slot_index);
 }
 
 void Receiver::note_worker_lost(SlotIndex slot_index) {
-  if (!is_superseded()) implementation_->table_.note_worker_lost(slot_index);
+  implementation_->table_.note_worker_lost(slot_index);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {
-  if (!is_superseded()) implementation_->table_.complete_quarantine(slot_index);
+  implementation_->table_.complete_quarantine(slot_index);
 }
 
 void Receiver::begin_shutdown() { implementation_->begin_shutdown(); }
 
-void Receiver::advance_time(TimePoint now) {
-  if (!is_superseded()) implementation_->advance_time(now);
-}
+void Receiver::advance_time(TimePoint now) { implementation_->advance_time(now); }
 
 TimePoint Receiver::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
@@ -200,10 +215,14 @@ bool Receiver::is_registered() const { return implementation_->is_registered(); 
 
 bool Receiver::is_drained() const {
   const ReceiverView& view = implementation_->view_;
-  return is_registered() && view.is_shutting_down && view.frames.empty();
+  return is_registered() && !is_superseded() && view.is_shutting_down && view.frames.empty();
 }
 
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }
+
+bool Receiver::is_handed_over() const {
+  return is_superseded() && implementation_->table_.create_handover_report().slots.empty();
+}
 
 ReceiverCounters Receiver::get_counters() const { return implementation_->get_counters(); }
 

@@ -88,8 +88,10 @@ class Receiver {
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
   bool is_drained() const;
   // Another process registered with this name, or an operator retired this receiver: this process
-  // does nothing more, and must exit.
+  // builds no more frames, and delivers only those whose last copy it has.
   bool is_superseded() const;
+  // It is superseded, and no frame depends on its buffer any longer: the process must exit.
+  bool is_handed_over() const;
   ReceiverCounters get_counters() const;
 
  private:

@@ -5,19 +5,28 @@
 
 namespace tfb {
 
+namespace {
+
+// A delivery that ended while no receiver process ran points to a fault of the machine, and does
+// not count. A frame can cause that too, by exhausting the memory, so all deliveries have a limit.
+std::uint32_t count_lost_workers(const StoredSlot& stored, std::uint32_t max_delivery_count) {
+  const bool is_exhausted = stored.delivery_count >= std::min(4 * max_delivery_count, 255U);
+  return is_exhausted ? max_delivery_count : stored.lost_worker_count;
+}
+
+}  // namespace
+
 SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
     : options_(options), output_(output), slots_(options.profile.slot_count) {
   for (const StoredSlot& stored : options.stored_slots) {
-    const State state = stored.state == StoredSlotState::kSealed ? State::kRecovered
+    const State state = stored.state == StoredSlotState::kSealed ? State::kSealed
                         : stored.state == StoredSlotState::kHeld ? State::kDelivered
                                                                  : State::kReleased;
-    // The delivery to a live worker has not failed.
-    const bool is_in_progress = state == State::kDelivered && stored.delivery_count > 0;
     slots_.at(stored.slot_index) = {
         .state = state,
         .key = stored.key,
         .is_possible_redelivery = true,
-        .lost_worker_count = stored.delivery_count - (is_in_progress ? 1 : 0)};
+        .lost_worker_count = count_lost_workers(stored, options.max_delivery_count)};
   }
 }
 
@@ -92,7 +101,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     ++counters_.saved_count;
     output_.reach_fault_point(FaultPoint::kAfterSave);
     deliver_frame(slot_index);
-  } else if (slot.state == State::kRecovered) {
+  } else if (slot.state == State::kSealed) {
     deliver_frame(slot_index);
   }
 }
@@ -106,8 +115,19 @@ bool SlotTable::can_build(const ListedFrame& frame) const {
          });
 }
 
+bool SlotTable::is_last_delivery(const Slot& slot) const {
+  return slot.lost_worker_count > 0 && slot.lost_worker_count + 1 == options_.max_delivery_count;
+}
+
 void SlotTable::deliver_frame(SlotIndex slot_index) {
   Slot& slot = slots_[slot_index];
+  slot.state = State::kSealed;
+  // One frame's crash ends every delivery of its worker, so last deliveries take place one at a
+  // time. The release of the other frame causes the next view.
+  const auto is_in_last_delivery = [&](const Slot& other) {
+    return other.state == State::kDelivered && other.is_listed && is_last_delivery(other);
+  };
+  if (is_last_delivery(slot) && std::ranges::any_of(slots_, is_in_last_delivery)) return;
   if (slot.lost_worker_count >= options_.max_delivery_count) {
     slot.state = State::kQuarantining;
     output_.quarantine_slot(slot_index);
@@ -139,10 +159,10 @@ void SlotTable::note_worker_lost(SlotIndex slot_index) {
   ++slot.lost_worker_count;
   slot.is_possible_redelivery = true;
   is_changed_ = true;
-  if (slot.is_listed) {
+  if (slot.is_listed && !is_handing_over_) {
     deliver_frame(slot_index);
   } else {
-    finish_frame(slot_index, State::kRecovered);
+    finish_frame(slot_index, State::kSealed);
   }
 }
 
@@ -155,11 +175,53 @@ void SlotTable::complete_quarantine(SlotIndex slot_index) {
 void SlotTable::finish_frame(SlotIndex slot_index, State state) {
   slots_[slot_index].state = state;
   is_changed_ = true;
-  if (!has_view_ || slots_[slot_index].is_listed) return;
+  if (!has_view_ || is_handing_over_ || slots_[slot_index].is_listed) return;
   discard_frame(slot_index);
   if (unplaced_frames_.empty()) return;
   advance_frame(slot_index, unplaced_frames_.back());
   unplaced_frames_.pop_back();
+}
+
+void SlotTable::withdraw_offer(SlotIndex slot_index) {
+  State& state = slots_[slot_index].state;
+  if (state == State::kDelivered && output_.withdraw_slot(slot_index)) state = State::kSealed;
+}
+
+void SlotTable::begin_handover() {
+  is_handing_over_ = true;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.state == State::kBuilding) output_.cancel_assembly(slot.attempt);
+    if (slot.state == State::kBuilding || slot.state == State::kMissing) slot = {};
+    // The log may have saved this frame after the last view.
+    if (slot.state == State::kComplete) slot.state = State::kSealed;
+    withdraw_offer(index);
+    slot.is_listed = slot.state != State::kEmpty;
+    slot.is_possible_redelivery = true;
+  }
+}
+
+void SlotTable::apply_handover(const std::vector<RequiredFrame>& frames) {
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.is_listed) continue;
+    const auto frame = std::ranges::find(frames, slot.key, &RequiredFrame::key);
+    slot.is_listed = frame != frames.end();
+    if (!slot.is_listed) {
+      withdraw_offer(index);
+    } else if (frame->is_last_copy && slot.state == State::kSealed) {
+      deliver_frame(index);
+    }
+  }
+}
+
+HandoverReport SlotTable::create_handover_report() const {
+  HandoverReport report;
+  for (const Slot& slot : slots_) {
+    if (!slot.is_listed) continue;
+    report.slots.push_back({slot.key, {}, get_status(slot.state).value_or(SlotStatus::kComplete)});
+  }
+  return report;
 }
 
 bool SlotTable::take_change() { return std::exchange(is_changed_, false); }

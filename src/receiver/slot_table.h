@@ -17,6 +17,13 @@ class SlotTable {
   void note_worker_lost(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
 
+  // This process is superseded: it builds and offers nothing more, except by apply_handover.
+  void begin_handover();
+  // Keeps only `frames` listed, and delivers those of which this is the last copy.
+  void apply_handover(const std::vector<RequiredFrame>& frames);
+  // Lists the frames that their owner may still lack.
+  HandoverReport create_handover_report() const;
+
   // Returns true once after each change that the scheduler should learn at once.
   bool take_change();
   std::vector<SlotReport> create_reports();
@@ -30,7 +37,7 @@ class SlotTable {
     kMissing,  // Reserved for a saved frame whose data is gone.
     kBuilding,
     kComplete,   // Acknowledged, and waiting for the commit.
-    kRecovered,  // Sealed by an earlier process, and waiting for the first view.
+    kSealed,     // Not offered: it waits for a view or a HandoverReply that allows the delivery.
     kDelivered,  // Offered to a worker, or held by one.
     kQuarantining,
     kReleased,  // Waiting for the release to be committed, like kFailed.
@@ -40,7 +47,7 @@ class SlotTable {
     State state = State::kEmpty;
     FrameKey key;
     AttemptId attempt{};
-    bool is_listed = false;  // In the latest view.
+    bool is_listed = false;  // In the latest view or HandoverReply.
     bool is_possible_redelivery = false;
     std::uint32_t lost_worker_count = 0;
   };
@@ -49,6 +56,8 @@ class SlotTable {
   void discard_frame(SlotIndex slot_index);
   void advance_frame(SlotIndex slot_index, const ListedFrame& frame);
   bool can_build(const ListedFrame& frame) const;
+  bool is_last_delivery(const Slot& slot) const;
+  void withdraw_offer(SlotIndex slot_index);
   void deliver_frame(SlotIndex slot_index);
   void finish_frame(SlotIndex slot_index, State state);
   std::optional<SlotIndex> find_slot(FrameKey key) const;
@@ -57,6 +66,7 @@ class SlotTable {
   ReceiverOutput& output_;
   std::vector<Slot> slots_;
   bool has_view_ = false;
+  bool is_handing_over_ = false;
   bool is_changed_ = false;
   std::vector<ListedFrame> unplaced_frames_;  // Listed frames that wait for an empty slot.
   ReceiverCounters counters_;

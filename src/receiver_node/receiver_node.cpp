@@ -27,6 +27,27 @@ PieceReceiverOptions make_transport_options(const NodeContext& context) {
   return options;
 }
 
+// The user's state directory of the XDG specification, or the system's for a process without one.
+std::filesystem::path get_state_directory() {
+  const auto read_path = [](const char* name) {
+    const char* value = std::getenv(name);
+    return std::filesystem::path(value != nullptr ? value : "");
+  };
+  if (auto path = read_path("XDG_STATE_HOME"); path.is_absolute()) return path;
+  if (const auto home = read_path("HOME"); home.is_absolute()) return home / ".local/state";
+  return "/var/lib";
+}
+
+// A failed frame's file becomes its only copy, so the default is never a data_directory on tmpfs.
+std::filesystem::path choose_quarantine_directory(const NodeContext& context,
+                                                  const ReceiverNodeOptions& options,
+                                                  const FrameStore& store) {
+  if (!options.quarantine_directory.empty()) return options.quarantine_directory;
+  if (store.is_sync_required()) return context.node.data_directory / "quarantine";
+  return get_state_directory() /
+         fmt::format("tfb/{}/{}/quarantine", context.config.cluster_id, context.node.name);
+}
+
 class ReceiverNode final : ReceiverOutput {
  public:
   ReceiverNode(NodeContext& context, const ReceiverNodeOptions& options)
@@ -36,11 +57,11 @@ class ReceiverNode final : ReceiverOutput {
         store_({.data_directory = context.node.data_directory,
                 .slot_count = context.node.settings.slot_count,
                 .slot_bytes = context.node.settings.slot_bytes,
-                .sender_count = count_nodes(context.config, NodeRole::kSender),
-                .quarantine_directory = options.quarantine_directory}),
+                .sender_count = count_nodes(context.config, NodeRole::kSender)}),
         store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
                      [this](std::uint32_t) { poll_workers(); }),
-        slot_writer_(loop_, store_, context.node.settings.slot_count),
+        slot_writer_(loop_, store_, context.node.settings.slot_count,
+                     choose_quarantine_directory(context, options, store_)),
         transport_(loop_, context.credentials, make_transport_options(context),
                    make_transport_callbacks()),
         links_(context, make_link_callbacks()),
@@ -55,8 +76,12 @@ class ReceiverNode final : ReceiverOutput {
     while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_superseded()) {
       run_iteration(kNever);
     }
+    if (receiver_.is_superseded() && !receiver_.is_handed_over()) log_warning("handing_over");
+    while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_handed_over()) {
+      run_iteration(kNever);
+    }
     // A process that never registered has been assigned no frame.
-    if (receiver_.is_registered() && !receiver_.is_superseded()) drain_slots(drain_timeout);
+    if (receiver_.is_registered() || receiver_.is_superseded()) drain_slots(drain_timeout);
     return receiver_.is_superseded() ? StopCause::kSuperseded : StopCause::kSignal;
   }
 
@@ -69,11 +94,12 @@ class ReceiverNode final : ReceiverOutput {
   }
 
   void drain_slots(Duration timeout) {
+    if (receiver_.is_handed_over()) return;
     log_info("draining");
     const TimePoint start_time = loop_.get_time();
     receiver_.begin_shutdown();
     receiver_.advance_time(start_time);
-    while (!receiver_.is_drained() && !receiver_.is_superseded()) {
+    while (!receiver_.is_drained() && !receiver_.is_handed_over()) {
       const std::uint32_t frame_count =
           context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
       const TimePoint deadline =

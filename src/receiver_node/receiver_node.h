@@ -8,7 +8,7 @@ namespace tfb {
 struct ReceiverNodeOptions {
   // After a stop signal, how long reconstruction has to release the saved frames.
   std::uint32_t drain_timeout_s = 30;
-  std::filesystem::path quarantine_directory;  // Empty: data_directory/quarantine.
+  std::filesystem::path quarantine_directory;  // Empty: a default that is not on tmpfs.
   std::filesystem::path fault_file;            // Empty: no fault injection.
 };
 

@@ -10,9 +10,10 @@ SlotWriter::Quarantine::Quarantine(SlotWriter& writer, SlotIndex slot_index, Cal
                   std::bind_front(&SlotWriter::write_quarantine, &writer, slot_index)) {}
 
 SlotWriter::SlotWriter(EventLoop& loop, const FrameStore& store, std::uint32_t slot_count,
-                       Duration retry_period)
+                       std::filesystem::path quarantine_directory, Duration retry_period)
     : loop_(loop),
       store_(store),
+      quarantine_directory_(std::move(quarantine_directory)),
       retry_period_(retry_period),
       quarantines_(slot_count),
       jobs_(slot_count) {}
@@ -38,7 +39,8 @@ void SlotWriter::write_quarantine(SlotIndex slot_index) {
   jobs_.add_job([this, slot_index, pending = std::weak_ptr(quarantines_[slot_index])] {
     bool is_written = false;
     try {
-      log_error("frame_quarantined", {{"path", store_.quarantine_slot(slot_index).string()}});
+      log_error("frame_quarantined",
+                {{"path", store_.quarantine_slot(slot_index, quarantine_directory_).string()}});
       is_written = true;
     } catch (const std::runtime_error& error) {
       log_error("quarantine_failed", {{"slot_index", slot_index}, {"cause", error.what()}});

@@ -13,7 +13,7 @@ class SlotWriter {
   using Callback = std::function<void()>;
 
   SlotWriter(EventLoop& loop, const FrameStore& store, std::uint32_t slot_count,
-             Duration retry_period = 5s);
+             std::filesystem::path quarantine_directory, Duration retry_period = 5s);
 
   // Calls back within this call if the store needs no sync. A failed sync is thrown from the loop:
   // the kernel may have discarded the pages, so a retry would prove nothing.
@@ -35,6 +35,7 @@ class SlotWriter {
 
   EventLoop& loop_;
   const FrameStore& store_;
+  const std::filesystem::path quarantine_directory_;
   Duration retry_period_;
   std::vector<std::shared_ptr<Quarantine>> quarantines_;  // Indexed by SlotIndex.
   JobPool jobs_;

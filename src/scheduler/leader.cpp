@@ -87,6 +87,7 @@ std::vector<Command> Leader::take_commands(std::size_t max_count) {
 }
 
 void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
+  losses_.record_event(event);
   const auto handle_assignment = [&](const FrameAssigned& assignment) {
     const auto newest_age =
         get_age(waiting_frames_.empty() ? assignment.key : waiting_frames_.rbegin()->first, now);
@@ -167,12 +168,19 @@ void Leader::handle_unserved_attempt(SenderId sender_id, const AttemptKey& unser
   const std::vector<SenderId>& senders = state_.run_senders.at(key.run_id);
   if (!std::binary_search(senders.begin(), senders.end(), sender_id)) return;
   if (frame->is_saved) {
+    if (!losses_.record_missing_piece(key, now)) return;
     const Incarnation owner = state_.get_receiver(*frame->receiver_id).incarnation;
     propose_command(ReleaseFrame{key, owner, ReleaseResult::kLost}, now);
   } else {
     propose_command(
         DropFrames{key.run_id, {key.frame_id, key.frame_id}, Outcome::kMissingPiece, {sender_id}},
         now);
+  }
+}
+
+void Leader::handle_handover(const HandoverReport& report, TimePoint now) {
+  for (const ReleaseFrame& release : losses_.record_handover(report, state_)) {
+    propose_command(release, now);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "scheduler/attempt_monitor.h"
 #include "scheduler/backlog_pacer.h"
+#include "scheduler/loss_monitor.h"
 #include "scheduler/turn_queue.h"
 
 namespace tfb {
@@ -19,6 +20,7 @@ class Leader {
   void handle_sender_status(const SenderStatus& status, TimePoint now);
   // Acts on the FarmMonitor's latest knowledge of the receiver.
   void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
+  void handle_handover(const HandoverReport& report, TimePoint now);
   void note_commit(LogPosition position, TimePoint now);
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -29,6 +31,7 @@ class Leader {
 
   const ClusterState& get_state() const { return state_; }
   const FrameTracker& get_tracker() const { return tracker_; }
+  const LossMonitor& get_loss_monitor() const { return losses_; }
 
  private:
   struct Wait {
@@ -57,6 +60,7 @@ class Leader {
   TurnQueue turns_;
   AttemptMonitor attempts_;
   BacklogPacer pacer_;
+  LossMonitor losses_;
   std::map<FrameKey, Wait> waiting_frames_;  // Complete, and without a receiver.
   std::deque<Command> commands_;
   TimePoint submit_time_ = kNever;

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kMinServiceTime = 500ms;
 
 bool has_valid_ids(const NodeReport& report) {
+  if (const auto* handover = std::get_if<HandoverReport>(&report)) {
+    return handover->slots.size() <= kMaxSlotCount;
+  }
   const auto* receiver_report = std::get_if<ReceiverReport>(&report);
   return receiver_report == nullptr ||
          (to_integer(receiver_report->receiver_id) < kMaxReceiverCount &&
@@ -37,7 +40,12 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
   auto decoded = decode<NodeMessage>(message);
   if (!decoded) return false;
   return std::visit(Overloaded{
-                        [&](NodeReport& report) { return receive_report(std::move(report), true); },
+                        [&](NodeReport& report) {
+                          if (const auto* handover = std::get_if<HandoverReport>(&report)) {
+                            answer_handover(connection, *handover);
+                          }
+                          return receive_report(std::move(report), true);
+                        },
                         [&](const SubscribeSender& subscription) {
                           committed_.get_stream().add_subscriber(connection, subscription);
                           sender_ids_[connection] = subscription.sender_id;
@@ -170,6 +178,14 @@ bool Replica::update_term() {
   return term_.has_value();
 }
 
+void Replica::answer_handover(ConnectionId connection, const HandoverReport& report) {
+  if (!has_current_state()) return;
+  const LossMonitor* losses = update_term() ? &term_->get_leader().get_loss_monitor() : nullptr;
+  output_.send_to_node(
+      connection,
+      encode(ReceiverMessage{create_handover_reply(report, get_state(), farm_, losses)}));
+}
+
 bool Replica::receive_report(NodeReport report, bool is_direct) {
   if (!has_valid_ids(report)) return false;
   Leader* const leader = update_term() ? &term_->get_leader() : nullptr;
@@ -190,6 +206,9 @@ bool Replica::receive_report(NodeReport report, bool is_direct) {
                    farm_.record_status(status, now_);
                    if (is_direct) committed_.get_stream().record_status(status, now_);
                    if (leader != nullptr) leader->handle_sender_status(status, now_);
+                 },
+                 [&](const HandoverReport& handover) {
+                   if (leader != nullptr) leader->handle_handover(handover, now_);
                  },
                  [&](const auto& registration) {
                    if (leader != nullptr) leader->propose_command(registration, now_);

@@ -51,6 +51,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   // Begins or ends term_, to follow the consensus layer. Returns whether this replica leads.
   bool update_term();
   bool receive_report(NodeReport report, bool is_direct);
+  void answer_handover(ConnectionId connection, const HandoverReport& report);
   void serve_nodes();
   // Nodes take position 0 for the absence of an answer.
   bool has_current_state() const {

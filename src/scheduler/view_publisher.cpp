@@ -56,7 +56,8 @@ void ViewPublisher::send_views() {
   for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
     Subscriber& subscriber = subscribers_.at(outdated_.front());
     subscriber.is_outdated = false;
-    output_.send_to_node(outdated_.front(), encode(create_view(subscriber.receiver_id)));
+    output_.send_to_node(outdated_.front(),
+                         encode(ReceiverMessage{create_view(subscriber.receiver_id)}));
     outdated_.pop_front();
   }
 }

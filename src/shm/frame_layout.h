@@ -35,6 +35,8 @@ struct alignas(128) SlotHeader {
   Shared<std::uint8_t> offered_delivery_count;
   // Written by the worker that holds the slot's lock, with pwrite. Sealing resets them.
   Shared<std::uint8_t> delivery_count, is_released;
+  // The deliveries that a running receiver has seen end without a release. Sealing resets it.
+  Shared<std::uint8_t> lost_worker_count;
 
   FrameHeader load_frame_header() const {
     return {run_id.load(), frame_id.load(), piece_count.load(), table_checksum.load()};

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include "base/check.h"
@@ -41,6 +42,13 @@ std::int64_t generate_process_token() {
   return std::uniform_int_distribution<std::int64_t>(kMinProcessToken, kMaxProcessToken)(device);
 }
 
+bool have_equal_content(const std::filesystem::path& first, const std::filesystem::path& second) {
+  std::ifstream first_stream(first, std::ios::binary);
+  std::ifstream second_stream(second, std::ios::binary);
+  using Iterator = std::istreambuf_iterator<char>;
+  return std::equal(Iterator(first_stream), Iterator(), Iterator(second_stream), Iterator());
+}
+
 }  // namespace
 
 class FrameStore::Implementation {
@@ -51,9 +59,6 @@ class FrameStore::Implementation {
         is_sync_required(!file.is_on_tmpfs()),
         receiver_notifier(options.data_directory / kReceiverNotifierName),
         worker_notifier_(options.data_directory / kWorkerNotifierName),
-        quarantine_directory_(options.quarantine_directory.empty()
-                                  ? options.data_directory / "quarantine"
-                                  : options.quarantine_directory),
         awaited_deliveries_(options.slot_count) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
     if (options.slot_bytes >= kMinPrefaultSlotBytes && !is_sync_required) {
@@ -67,8 +72,11 @@ class FrameStore::Implementation {
         continue;
       }
       const SlotHeader& slot = get_slot(index);
-      stored_slots.push_back(
-          {index, {slot.run_id.load(), slot.frame_id.load()}, *state, slot.delivery_count.load()});
+      stored_slots.push_back({index,
+                              {slot.run_id.load(), slot.frame_id.load()},
+                              *state,
+                              slot.delivery_count.load(),
+                              slot.lost_worker_count.load()});
     }
   }
 
@@ -78,6 +86,7 @@ class FrameStore::Implementation {
     slot.offer_sequence.store(0);
     slot.delivery_count.store(0);
     slot.is_released.store(0);
+    slot.lost_worker_count.store(0);
     check_invariant(pieces.size() <= layout.dimensions.sender_count, "the pieces fit the table");
     const auto table = layout.get_table(index).first(pieces.size());
     std::ranges::transform(pieces, table.begin(), [](const PieceLocation& piece) {
@@ -130,20 +139,25 @@ class FrameStore::Implementation {
     slot.is_sealed.store(0);
   }
 
-  std::filesystem::path quarantine_slot(SlotIndex index) const {
+  std::filesystem::path quarantine_slot(SlotIndex index,
+                                        const std::filesystem::path& directory) const {
     const FrameHeader header = get_slot(index).load_frame_header();
     const auto pieces = layout.read_pieces(index, header);
     if (!pieces) throw std::runtime_error(fmt::format("slot {} has a corrupt piece table", index));
-    create_synced_directories(quarantine_directory_);
-    auto path =
-        quarantine_directory_ / fmt::format("run-{}-frame-{}.tfb", header.run_id, header.frame_id);
+    create_synced_directories(directory);
+    const std::string stem = fmt::format("run-{}-frame-{}", header.run_id, header.frame_id);
+    auto path = directory / (stem + ".tfb");
     const std::filesystem::path temporary_path = path.string() + ".new";
     remove(temporary_path);
     RecordingWriter writer(temporary_path);
     writer.write_frame({header.run_id, header.frame_id, *pieces});
     writer.sync_file();
+    // The directory can outlive a cluster, whose successor uses the same run ids.
+    for (int number = 2; exists(path) && !have_equal_content(path, temporary_path); ++number) {
+      path = directory / fmt::format("{}-{}.tfb", stem, number);
+    }
     rename(temporary_path, path);
-    sync_directory(quarantine_directory_);
+    sync_directory(directory);
     return path;
   }
 
@@ -156,6 +170,9 @@ class FrameStore::Implementation {
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
       const bool is_released = slot.is_released.load() != 0;
+      if (!is_released && slot.lost_worker_count.load() < slot.delivery_count.load()) {
+        slot.lost_worker_count.store(slot.lost_worker_count.load() + 1);
+      }
       events.push_back(
           {is_released ? SlotEvent::Kind::kReleased : SlotEvent::Kind::kWorkerLost, index});
     }
@@ -212,7 +229,6 @@ class FrameStore::Implementation {
   }
 
   const Notifier worker_notifier_;
-  const std::filesystem::path quarantine_directory_;
   const std::int64_t process_token_ = generate_process_token();
   // For a slot that is offered or held: the delivery_count from which it counts as acquired.
   std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
@@ -242,8 +258,9 @@ bool FrameStore::withdraw_slot(SlotIndex slot_index) {
   return implementation_->withdraw_slot(slot_index);
 }
 void FrameStore::clear_slot(SlotIndex slot_index) { implementation_->clear_slot(slot_index); }
-std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index) const {
-  return implementation_->quarantine_slot(slot_index);
+std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index,
+                                                  const std::filesystem::path& directory) const {
+  return implementation_->quarantine_slot(slot_index, directory);
 }
 int FrameStore::get_event_descriptor() const {
   return implementation_->receiver_notifier.get_descriptor();

@@ -14,8 +14,7 @@ struct FrameStoreOptions {
   std::filesystem::path data_directory;  // Exists, and is locked by the caller.
   std::uint32_t slot_count = 0;
   std::uint64_t slot_bytes = 0;
-  std::uint32_t sender_count = 0;              // Limit on the pieces of a frame.
-  std::filesystem::path quarantine_directory;  // Empty: data_directory/quarantine.
+  std::uint32_t sender_count = 0;  // Limit on the pieces of a frame.
 };
 
 struct SlotEvent {
@@ -56,9 +55,11 @@ class FrameStore {
   // Returns false if a worker has acquired the slot; a SlotEvent then follows.
   [[nodiscard]] bool withdraw_slot(SlotIndex slot_index);
   void clear_slot(SlotIndex slot_index);
-  // Blocks until a sealed slot is in a synced recording in quarantine_directory, and returns
-  // the file's path. Throws std::runtime_error, and the slot stays as it is.
-  std::filesystem::path quarantine_slot(SlotIndex slot_index) const;
+  // Blocks until a sealed slot is in a synced recording in `directory`, and returns the file's
+  // path. No other frame's file is replaced. Throws std::runtime_error, and the slot stays as it
+  // is.
+  std::filesystem::path quarantine_slot(SlotIndex slot_index,
+                                        const std::filesystem::path& directory) const;
 
   // Readable when poll_events has work to do.
   int get_event_descriptor() const;

@@ -54,7 +54,17 @@ def save_all_on_one_receiver(history, _):
             record["receiver"] = "receiver-0001"
 
 
+def add_superseded_process(history, **exit_fields):
+    fault = {"node": "receiver-0001", "kind": "duplicate", "start_s": 1, "end_s": 2}
+    history.faults.append(fault | exit_fields)
+
+
 DEFECTS = {
+    "'exit_s': 8": (
+        "P2",
+        lambda history, _: add_superseded_process(history, exit_s=8, exit_status=4),
+    ),
+    "the exit status 4": ("P2", lambda history, _: add_superseded_process(history)),
     "0 outcomes": ("P1", lambda _, frame: frame.outcomes.clear()),
     "2 outcomes": ("P1", lambda _, frame: frame.outcomes.append(frame.outcomes[0])),
     "readouts got": ("P1", lambda _, frame: frame.pieces.update(outcome_mask=3)),

@@ -166,7 +166,8 @@ void fuzz_frame_buffer(FuzzInput& input) {
     FrameStore store(options);
     store.poll_events();
     for (const StoredSlot& slot : store.get_stored_slots()) {
-      if (slot.state == StoredSlotState::kSealed) store.quarantine_slot(slot.slot_index);
+      if (slot.state == StoredSlotState::kSealed)
+        store.quarantine_slot(slot.slot_index, directory.get_path());
     }
   });
 }

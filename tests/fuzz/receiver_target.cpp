@@ -56,12 +56,16 @@ void fuzz_receiver(FuzzInput& input) {
     if (selector % 8 == 1) receiver.release_slot(slot_index);
     if (selector % 8 == 2) receiver.note_worker_lost(slot_index);
     if (selector % 8 == 3) receiver.complete_quarantine(slot_index);
-    if (selector % 8 >= 4) {
+    if (selector % 8 == 4) {
+      const ReceiverMessage reply{input.take_value<HandoverReply>()};
+      check_invariant(receiver.receive_message(encode(reply), now), "the reply is well-formed");
+    }
+    if (selector % 8 > 4) {
       auto view = input.take_value<ReceiverView>();
       view.position = position;
       if (selector < 240) view.process_token = 1;
       view.is_retired = selector >= 248;
-      if (!receiver.receive_message(input.encode_with_damage(view), now)) {
+      if (!receiver.receive_message(input.encode_with_damage(ReceiverMessage{view}), now)) {
         receiver.set_replica_connected(0, false);
       }
     }

@@ -40,7 +40,7 @@ void overwrite_bytes(T& value, FuzzInput& input) {
 void fuzz_codec(FuzzInput& input) {
   constexpr std::array kChecks = {
       check_round_trip<NodeMessage>,     check_round_trip<SenderMessage>,
-      check_round_trip<ReceiverView>,    check_round_trip<ReplicaMessage>,
+      check_round_trip<ReceiverMessage>, check_round_trip<ReplicaMessage>,
       check_round_trip<OperatorRequest>, check_round_trip<OperatorReply>,
       check_round_trip<CommandBatch>,    check_round_trip<ClusterState>,
       check_round_trip<LedgerRecord>,    check_round_trip<ConsensusMessage>};

@@ -29,7 +29,7 @@ struct FrameHistory {
   // From reconstruction.
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
-  std::uint32_t worker_crash_count = 0;
+  std::uint32_t worker_crash_count = 0;  // While the receiver process was running.
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;
   bool is_quarantined = false;

@@ -55,7 +55,7 @@ void trace_message(const Host& source, const Host& destination, MessageKind kind
   std::string text;
   if (kind == MessageKind::kToReplica) append_text(decode<NodeMessage>(message), text);
   if (kind == MessageKind::kToSender) append_text(decode<SenderMessage>(message), text);
-  if (kind == MessageKind::kToReceiver) append_text(decode<ReceiverView>(message), text);
+  if (kind == MessageKind::kToReceiver) append_text(decode<ReceiverMessage>(message), text);
   environment.write_trace(TraceLevel::kMessages, "{} -> {}: {}", source.get_name(),
                           destination.get_name(), text);
 }

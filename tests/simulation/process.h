@@ -93,6 +93,7 @@ class Host {
   void kill_process() const;
   void block_start() { ++start_block_count_; }
   void unblock_start();
+  bool is_start_blocked() const { return start_block_count_ > 0; }
   void cut_power();
   void restore_power();
 

@@ -66,7 +66,8 @@ std::unique_ptr<Process> ReceiverHost::create_process() {
     if (slot.state == SlotState::kBuilding) slot = {};
     if (slot.state == SlotState::kOffered) slot.state = SlotState::kSealed;
     if (slot.state == SlotState::kEmpty) continue;
-    StoredSlot stored{index, slot.key, StoredSlotState::kSealed, slot.delivery_count};
+    StoredSlot stored{index, slot.key, StoredSlotState::kSealed, slot.delivery_count,
+                      slot.lost_worker_count};
     if (slot.state == SlotState::kHeld) stored.state = StoredSlotState::kHeld;
     if (slot.state == SlotState::kReleased) stored.state = StoredSlotState::kReleased;
     stored_slots.push_back(stored);
@@ -165,7 +166,7 @@ void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lo
                                    is_worker_lost ? "exits holding" : "releases", slot.key);
   --busy_worker_count_;
   --frame.holder_count;
-  frame.worker_crash_count += is_worker_lost ? 1 : 0;
+  frame.worker_crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
   frame.is_reconstructed |= !is_worker_lost;
   slot.state = is_worker_lost ? SlotState::kSealed : SlotState::kReleased;
   if (ReceiverProcess* process = get_receiver_process()) {

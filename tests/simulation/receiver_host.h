@@ -12,6 +12,7 @@ struct Slot {
   SlotState state = SlotState::kEmpty;
   FrameKey key;
   std::uint32_t delivery_count = 0;
+  std::uint32_t lost_worker_count = 0;
   bool is_possible_redelivery = false;
   bool is_quarantined = false;
 };

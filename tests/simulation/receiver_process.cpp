@@ -40,6 +40,7 @@ bool ReceiverProcess::is_ready() const {
 
 void ReceiverProcess::notify_worker_done(SlotIndex slot_index, bool is_worker_lost) {
   post_input([=, this] {
+    host_.slots_.at(slot_index).lost_worker_count += is_worker_lost ? 1 : 0;
     is_worker_lost ? receiver_.note_worker_lost(slot_index) : receiver_.release_slot(slot_index);
   });
 }
@@ -55,7 +56,9 @@ TimePoint ReceiverProcess::advance_state_machine() {
   if (receiver_.is_superseded()) {
     require_property(history.has_had_duplicate || history.has_been_retired,
                      "{} is superseded, but it is the newest process", host_.get_name());
-    exit_process();
+    // Once the duplicate is gone, the operator restarts this process without waiting for it.
+    const bool is_restart_due = history.has_had_duplicate && !host_.is_start_blocked();
+    if (is_alive() && (receiver_.is_handed_over() || is_restart_due)) exit_process();
   } else if (is_alive() && is_shutting_down_ && receiver_.is_drained()) {
     require_property(history.frames.empty() || history.incarnation != incarnation_,
                      "{} is drained, but the ledger has frames on it", host_.get_name());
@@ -150,6 +153,7 @@ void ReceiverProcess::cancel_assembly(AttemptId attempt) {
 void ReceiverProcess::offer_slot(SlotIndex slot_index, bool is_possible_redelivery) {
   if (!begin_output()) return;
   const Slot& slot = get_slot(slot_index, {SlotState::kSealed}, "offers");
+  if (receiver_.is_superseded()) ++context_.history.event_counts["last_copy_delivery"];
   host_.check_offer(slot.key, is_possible_redelivery, incarnation_);
   host_.offer_slot(slot_index, is_possible_redelivery);
 }

@@ -107,6 +107,11 @@ class Cluster:
                 layout.output.get_record_file(process_id),
             ]
         arguments = self.operator.build_arguments(role, "--name", process_id.name)
+        if role == Role.RECEIVER:  # Emulated frames are removed with the run's other data.
+            arguments += [
+                "--quarantine-directory",
+                layout.get_data_directory(process_id) / "quarantine",
+            ]
         if role == Role.RECEIVER and any(event.trigger for event in self.scenario.events):
             arguments += ["--fault-file", layout.trigger_file]
         return arguments

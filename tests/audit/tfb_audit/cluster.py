@@ -64,6 +64,7 @@ class Host:
             "SLOT_BYTES": plan.slot_bytes,
         }
         self.environment = {name: str(int(value)) for name, value in parameters.items()}
+        self.environment["XDG_STATE_HOME"] = str(directory / "state")
 
     def get_time_s(self) -> float:
         return time.monotonic() - self.origin_s

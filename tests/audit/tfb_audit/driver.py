@@ -12,10 +12,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .cluster import Host, Node, get_loopback_address, kill_processes
-from .plan import PARTITIONS, Fault, generate_faults
+from .plan import PARTITIONS, SETTLING_S, Fault, generate_faults
 
 PREPARATION_S = 0.9  # A fault resolves its targets and copies their disks this long in advance.
-SUPERSEDED_EXIT_STATUS = 4
 
 
 @contextmanager
@@ -110,10 +109,23 @@ class Driver:
         start_s = self.host.get_time_s()
         is_partition = fault.kind in (*PARTITIONS, "cut_paths")
         inject = self.inject_partition if is_partition else getattr(self, f"inject_{fault.kind}")
+        processes = [node.process for node in nodes]
         with inject(nodes, fault):
             self.host.sleep_until(start_s + fault.duration_s)
         times = {"start_s": round(start_s, 3), "end_s": round(self.host.get_time_s(), 3)}
-        self.faults += [{"node": node.name, "kind": fault.kind, **times} for node in nodes]
+        records = [{"node": node.name, "kind": fault.kind, **times} for node in nodes]
+        self.faults += records
+        if fault.kind == "duplicate":
+            self.record_exits(dict(zip(processes, records, strict=True)))
+
+    def record_exits(self, records: dict[subprocess.Popen, dict]) -> None:
+        """Adds the time and status of each superseded process's exit to its fault's record."""
+        deadline_s = self.plan.get_time_s(self.plan.tick_count) + SETTLING_S
+        while records and self.host.get_time_s() < deadline_s:
+            for process in [process for process in records if process.poll() is not None]:
+                exit_s = round(self.host.get_time_s(), 3)
+                records.pop(process).update(exit_s=exit_s, exit_status=process.returncode)
+            time.sleep(0.05)
 
     @contextmanager
     def inject_partition(self, nodes: list[Node], fault: Fault) -> Iterator[None]:
@@ -189,20 +201,12 @@ class Driver:
     @contextmanager
     def inject_duplicate(self, nodes: list[Node], _: Fault) -> Iterator[None]:
         """Starts a second process with each name. Every other first process is paused meanwhile."""
-        superseded = {node.name: node.process for node in nodes}
         with pause_processes([node.process for node in nodes if node.index % 2 == 0]):
             for node in nodes:
                 node.move_to_new_root()
                 node.start_node()
                 node.start_clients()
             yield
-        for name, process in superseded.items():
-            try:
-                status = process.wait(timeout=5)
-            except subprocess.TimeoutExpired:
-                status = None
-            if status != SUPERSEDED_EXIT_STATUS:
-                self.errors.append(f"the superseded {name} has exit status {status}, expected 4")
 
     @contextmanager
     def inject_drain(self, nodes: list[Node], _: Fault) -> Iterator[None]:

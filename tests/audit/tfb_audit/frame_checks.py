@@ -15,6 +15,9 @@ SEND_LIMIT_S = 1.2  # A drop is avoidable if every piece could be sent by this a
 IN_FLIGHT_S = 0.3  # A frame that was complete this long before a fault is not affected by it.
 RESTART_S = 0.2  # From the start of a process to its service.
 DESTRUCTIVE_FAULTS = ("wipe", "old_disk", "duplicate", "retire")
+HANDOVER_TIMEOUT_S = 5.0  # A superseded process that is silent for this long has lost its copies.
+EXIT_TIMEOUT_S = 5.0
+SUPERSEDED_EXIT_STATUS = 4
 Violations = Iterator[tuple[str, str]]
 
 
@@ -37,6 +40,12 @@ def find_majority_losses(history: History) -> list[tuple[float, float]]:
     return sorted(losses)
 
 
+def destroys_receiver_copy(fault: dict) -> bool:
+    if fault["kind"] == "duplicate":
+        return bool(fault["end_s"] - fault["start_s"] + RESTART_S >= HANDOVER_TIMEOUT_S)
+    return fault["kind"] in DESTRUCTIVE_FAULTS
+
+
 class FrameChecker:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -47,6 +56,7 @@ class FrameChecker:
     def check_frames(self) -> Violations:
         for key in self.history.foreign_frames:
             yield "P2", f"frame {key} was built, but is not part of the workload"
+        yield from self.check_superseded_exits()
         for key, frame in self.history.frames.items():
             violations = [*self.check_outcome(frame), *self.check_deliveries(frame)]
             if frame.outcome == "saved":
@@ -56,6 +66,25 @@ class FrameChecker:
             for promise, text in violations:
                 stall_ms = frame.pieces["stall_ms"]
                 yield promise, f"frame {key} at {frame.time_s:.2f} s (stall {stall_ms} ms): {text}"
+
+    def check_superseded_exits(self) -> Violations:
+        """A superseded process exits once its successor has fetched or released its frames."""
+        copied_frames = [frame for frame in self.history.frames.values() if frame.copy_records]
+        for fault in (fault for fault in self.history.faults if fault["kind"] == "duplicate"):
+            start_s = fault["start_s"] - self.history.skew_s
+            times_s = [fault["end_s"]]
+            for frame in copied_frames:
+                records = [r for r in frame.copy_records + frame.releases if r["time_s"] >= start_s]
+                end_times_s = [r["time_s"] for r in records if r["type"] != "frame_assigned"]
+                is_inherited = frame.time_s <= fault["end_s"] and any(
+                    r["type"] == "frame_assigned" and r["receiver"] == fault["node"]
+                    for r in records
+                )
+                if is_inherited and end_times_s:
+                    times_s.append(min(end_times_s))
+            deadline_s = max(times_s) + EXIT_TIMEOUT_S
+            if fault.get("exit_status") != SUPERSEDED_EXIT_STATUS or fault["exit_s"] > deadline_s:
+                yield "P2", f"expected the exit status 4 by {deadline_s:.3f} s: {fault}"
 
     def check_outcome(self, frame: Frame) -> Violations:
         pieces = frame.pieces
@@ -113,7 +142,7 @@ class FrameChecker:
         if results == ["lost"]:
             interval = (frame.time_s, frame.releases[0]["time_s"])
             faults = self.history.find_faults(frame.outcomes[0]["receiver"], *interval)
-            is_expected = any(fault["kind"] in DESTRUCTIVE_FAULTS for fault in faults) and any(
+            is_expected = any(map(destroys_receiver_copy, faults)) and any(
                 fault["start_s"] <= interval[1] + self.history.skew_s
                 and fault["end_s"] >= interval[0]
                 for fault in self.piece_losses

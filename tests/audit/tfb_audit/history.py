@@ -29,6 +29,7 @@ class Frame:
     pieces: dict[str, int]
     outcomes: list[dict] = field(default_factory=list)
     releases: list[dict] = field(default_factory=list)
+    copy_records: list[dict] = field(default_factory=list)  # Assignments and saves of copies.
     deliveries: list[Delivery] = field(default_factory=list)
 
     @property
@@ -89,13 +90,15 @@ class History:
                 end_frame_id = min(record["last_frame_id"] + 1, self.plan.run_frame_count)
                 for frame_id in range(record["first_frame_id"], end_frame_id):
                     self.frames[record["run_id"], frame_id].outcomes.append(record)
+            elif record.get("is_saved") or record.get("is_copy"):
+                self.frames[record["run_id"], record["frame_id"]].copy_records.append(record)
             elif record["type"] in ("frame_saved", "frame_released"):
                 key = (record["run_id"], record["frame_id"])
                 if key not in self.frames:
                     self.foreign_frames.append(key)
                 elif record["type"] == "frame_released":
                     self.frames[key].releases.append(record)
-                elif not record["is_copy"]:
+                else:
                     self.frames[key].outcomes.append(record)
 
     def add_worker_events(self, receiver: str, events: list[list]) -> None:

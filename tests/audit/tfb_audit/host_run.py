@@ -10,8 +10,7 @@ from pathlib import Path
 from .cluster import ROLES, Host, Node, format_cluster_file, get_host_index, kill_processes
 from .driver import Driver
 from .host_record import compact_ledger, reduce_readouts
-
-SETTLING_S = 9  # After the load: the last faults end, and the workers release every frame.
+from .plan import SETTLING_S
 
 
 def prepare_directory(host: Host, hosts: list[str], secret: bytes) -> None:

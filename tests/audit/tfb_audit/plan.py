@@ -6,6 +6,7 @@ from dataclasses import dataclass
 SLOT_COUNT = 6
 UTILISATION = 0.85
 RUN_GAP_S = 3.0
+SETTLING_S = 9  # After the load: the last faults end, and the workers release every frame.
 POISON_FRAME_ID = 77  # Every worker that acquires this frame crashes.
 CAPACITY_FACTORS = (0.75, 1.0, 1.25)
 

@@ -72,6 +72,17 @@ TEST_F(FrameBufferTest, PausedWorkerKeepsItsFrameAndKilledWorkerLosesIt) {
   EXPECT_TRUE(consumer->acquire_frame(0s).value().is_possible_redelivery());
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
   EXPECT_EQ(store.emplace(options).get_stored_slots().at(0).delivery_count, 2);
+  EXPECT_EQ(store->get_stored_slots().at(0).lost_worker_count, 2);
+}
+
+TEST_F(FrameBufferTest, WorkerThatExitsWhileTheReceiverIsDownIsNotCounted) {
+  offer_frame(0, 10);
+  std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);
+  store.reset();
+  frame.reset();
+  const StoredSlot stored = store.emplace(options).get_stored_slots().at(0);
+  EXPECT_EQ(stored.delivery_count, 1);
+  EXPECT_EQ(stored.lost_worker_count, 0);
 }
 
 TEST_F(FrameBufferTest, WithdrawalFailsOnceAWorkerHasAcquired) {
@@ -201,20 +212,21 @@ TEST_F(FrameBufferTest, DeletedBufferIsAnError) {
   EXPECT_THAT([&] { return consumer->acquire_frame(0s); }, throws_message("deleted or replaced"));
 }
 
-TEST_F(FrameBufferTest, QuarantineDirectoryIsCreatedOutsideTheDataDirectory) {
-  const TemporaryDirectory disk;
-  options.quarantine_directory = disk.get_path() / "receiver" / "failed";
-  store.emplace(options);
+TEST_F(FrameBufferTest, QuarantineKeepsTheFileOfAnotherFrameWithTheSameIds) {
   seal_frame(1, 10);
-  EXPECT_EQ(store->quarantine_slot(1), options.quarantine_directory / "run-1-frame-10.tfb");
-  EXPECT_FALSE(is_empty(options.quarantine_directory));
-  EXPECT_FALSE(exists(directory.get_path() / "quarantine"));
+  const auto first_path = store->quarantine_slot(1, directory.get_path());
+  store->seal_slot(1, {1, 10}, {});
+  EXPECT_EQ(store->quarantine_slot(1, directory.get_path()).filename(), "run-1-frame-10-2.tfb");
+  RecordingReader reader(first_path);
+  EXPECT_EQ(read_text(reader.read_frame().value()), "frame 10");
 }
 
-TEST_F(FrameBufferTest, QuarantineWritesARecording) {
+TEST_F(FrameBufferTest, QuarantineWritesARecordingInANewDirectory) {
+  const auto quarantine_directory = directory.get_path() / "receiver" / "failed";
   seal_frame(1, 10);
-  const auto path = store->quarantine_slot(1);
-  EXPECT_EQ(store->quarantine_slot(1), directory.get_path() / "quarantine/run-1-frame-10.tfb");
+  const auto path = store->quarantine_slot(1, quarantine_directory);
+  EXPECT_EQ(store->quarantine_slot(1, quarantine_directory),
+            quarantine_directory / "run-1-frame-10.tfb");
   RecordingReader reader(path);
   EXPECT_EQ(read_text(reader.read_frame().value()), "frame 10");
   EXPECT_FALSE(reader.read_frame());

@@ -19,7 +19,11 @@ constexpr std::uint32_t kSlotCount = 2;
 struct RecordedOutput : ReceiverOutput {
   void send_to_replica(ReplicaIndex /*replica*/, ByteView message) override {
     const auto node_report = std::get<NodeReport>(decode<NodeMessage>(message).value());
-    report = std::get<ReceiverReport>(node_report);
+    if (const auto* handover = std::get_if<HandoverReport>(&node_report)) {
+      handover_report = *handover;
+    } else {
+      report = std::get<ReceiverReport>(node_report);
+    }
   }
   void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation /*incarnation*/) override {}
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
@@ -29,12 +33,14 @@ struct RecordedOutput : ReceiverOutput {
   void offer_slot(SlotIndex /*slot_index*/, bool is_possible_redelivery) override {
     redelivery_marks.push_back(is_possible_redelivery);
   }
-  bool withdraw_slot(SlotIndex /*slot_index*/) override { return false; }
+  bool withdraw_slot(SlotIndex /*slot_index*/) override { return is_withdrawable; }
   void clear_slot(SlotIndex /*slot_index*/) override {}
   void quarantine_slot(SlotIndex slot_index) override { quarantined_slots.push_back(slot_index); }
   void reach_fault_point(FaultPoint /*point*/) override {}
 
+  bool is_withdrawable = false;
   ReceiverReport report;
+  HandoverReport handover_report;
   std::vector<AttemptId> assemblies;
   std::vector<AttemptId> cancellations;
   std::vector<bool> redelivery_marks;  // One per offer.
@@ -54,7 +60,7 @@ class ReceiverTest : public testing::Test {
     view_.assignment_count = assignment_count;
     view_.frames = std::move(frames);
     ++view_.position;
-    ASSERT_TRUE(receiver_->receive_message(encode(view_), now_));
+    ASSERT_TRUE(receiver_->receive_message(encode(ReceiverMessage{view_}), now_));
     receiver_->advance_time(now_);
   }
 
@@ -62,6 +68,20 @@ class ReceiverTest : public testing::Test {
     start_receiver();
     receive_view(1, {{kKey, kAttempt}});
     receiver_->complete_assembly(kAttempt);
+    receiver_->advance_time(now_);
+  }
+
+  void supersede_with_saved_frame() {
+    build_frame();
+    receive_view(1, {{kKey, {}, true}});
+    view_.incarnation = Incarnation{2};
+    view_.process_token = kToken + 1;
+    receive_view(0, {{kKey, {}, true}});
+  }
+
+  void receive_reply(LogPosition position, std::vector<RequiredFrame> frames) {
+    const ReceiverMessage reply{HandoverReply{position, std::move(frames)}};
+    ASSERT_TRUE(receiver_->receive_message(encode(reply), now_));
     receiver_->advance_time(now_);
   }
 
@@ -159,6 +179,55 @@ TEST_F(ReceiverTest, QuarantinesAFrameAfterThreeLostWorkers) {
   receiver_->complete_quarantine(0);
   receiver_->advance_time(now_);
   EXPECT_EQ(get_reported_status(), SlotStatus::kFailed);
+}
+
+TEST_F(ReceiverTest, DoesNotCountDeliveriesThatEndedWithTheReceiver) {
+  start_receiver({{0, kKey, StoredSlotState::kSealed, 11, 2}});
+  receive_view(0, {{kKey, {}, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(true));
+  EXPECT_THAT(output_.quarantined_slots, IsEmpty());
+  receiver_->note_worker_lost(0);
+  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, QuarantinesAFrameThatAlwaysEndsTheReceiverToo) {
+  start_receiver({{0, kKey, StoredSlotState::kSealed, 12, 0}});
+  receive_view(0, {{kKey, {}, true}});
+  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
+  const ListedFrame other{{1, 6}, {}, true};
+  start_receiver({{0, kKey, StoredSlotState::kSealed}, {1, other.key, StoredSlotState::kSealed}});
+  receive_view(0, {{kKey, {}, true}, other});
+  for (const SlotIndex slot_index : {0, 1, 0, 1}) receiver_->note_worker_lost(slot_index);
+  EXPECT_EQ(output_.redelivery_marks.size(), 5);  // Only slot 0 has its third delivery.
+  receiver_->note_worker_lost(0);
+  receiver_->complete_quarantine(0);
+  receive_view(0, {other});
+  EXPECT_EQ(output_.redelivery_marks.size(), 6);
+  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, SupersededProcessReportsItsWorkersRelease) {
+  supersede_with_saved_frame();
+  EXPECT_EQ(output_.handover_report.slots.at(0).status, SlotStatus::kComplete);
+  receiver_->release_slot(0);
+  receive_reply(view_.position, {{kKey, true}});
+  EXPECT_EQ(output_.handover_report.slots.at(0).status, SlotStatus::kReleased);
+  receive_reply(view_.position - 1, {});
+  EXPECT_FALSE(receiver_->is_handed_over());
+  receive_reply(view_.position, {});
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
+TEST_F(ReceiverTest, SupersededProcessDeliversOnlyALastCopy) {
+  output_.is_withdrawable = true;
+  supersede_with_saved_frame();
+  receive_reply(view_.position, {{kKey, false}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
+  receive_reply(view_.position, {{kKey, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
 }
 
 TEST_F(ReceiverTest, StopsActingWhenAnotherProcessRegisters) {

@@ -22,7 +22,7 @@ class SlotWriterTest : public testing::Test {
   std::filesystem::path quarantine_directory_ = directory_.get_path() / "quarantine";
   EventLoop loop_;
   FrameStore store_{{directory_.get_path(), 2, 4096, 1}};
-  SlotWriter writer_{loop_, store_, 2, 5ms};
+  SlotWriter writer_{loop_, store_, 2, quarantine_directory_, 5ms};
   int completion_count_ = 0;
 };
 

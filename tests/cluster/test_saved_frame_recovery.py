@@ -1,0 +1,141 @@
+"""What becomes of one saved frame when its receiver, its worker or its sender is replaced."""
+
+import shutil
+import signal
+import tempfile
+from pathlib import Path
+
+import pytest
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from manual_cluster import ManualCluster
+
+import tfb
+
+TIMEOUT_S = 60
+SUPERSEDED = 4
+PAYLOAD = b"detector data"
+CLUSTER_FILE = """
+cluster_id = "recovery-test"
+
+[[scheduler_group]]
+names = "scheduler-0"
+addresses = "{prefix}.1"
+data_directory = "data/{{name}}"
+
+[[sender_group]]
+names = "sender-0"
+addresses = "{prefix}.2"
+data_directory = "data/{{name}}"
+buffer_bytes = 1_000_000
+
+[[receiver_group]]
+names = "receiver-0"
+addresses = "{prefix}.3"
+data_directory = "buffers/{{name}}"
+slot_bytes = 4096
+capacity_hz = 1000
+"""
+
+
+class RecoveryCluster(ManualCluster):
+    def __init__(self, directory):
+        super().__init__(directory, CLUSTER_FILE)
+        self.nodes = {}
+
+    def start_node(self, role, cluster_file=None):
+        options = ("--config", cluster_file or self.cluster_file, "--name", f"{role}-0")
+        self.nodes[role] = self.start_program(PROGRAM_DIRECTORY / "tfb", role, *options)
+
+    def kill_node(self, role):
+        self.nodes[role].kill()
+        self.nodes[role].wait()
+
+    def save_frame(self):
+        self.run_operator("bootstrap", "--name", "scheduler-0")
+        for role in ("scheduler", "sender", "receiver"):
+            self.start_node(role)
+        self.run_operator("run", "start", "--wait")
+        with tfb.PieceProducer(self.directory / "data/sender-0") as producer:
+            loan = producer.loan_buffer(len(PAYLOAD))
+            loan.payload[:] = list(PAYLOAD)
+            producer.publish_loan(1, 0, loan)
+            wait_until(lambda: self.select_records("frame_saved"))
+
+    def wipe_sender(self):
+        self.kill_node("sender")
+        shutil.rmtree(self.directory / "data/sender-0")
+        self.start_node("sender")
+
+    def start_second_receiver(self):
+        other_file = self.directory / "other.toml"
+        other_file.write_text(self.cluster_file.read_text().replace("buffers/", "other/"))
+        self.start_node("receiver", other_file)
+        wait_until(lambda: self.select_records("frame_assigned", is_saved=True))
+
+    def wait_for_result(self):
+        (release,) = wait_until(lambda: self.select_records("frame_released"))
+        return release["result"]
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """The receiver's data_directory is on tmpfs, and frame 0 is saved there."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as buffer_directory:
+        (tmp_path / "buffers").symlink_to(buffer_directory)
+        instance = RecoveryCluster(tmp_path)
+        try:
+            instance.save_frame()
+            yield instance
+        finally:
+            for child in instance.children:
+                child.kill()
+                child.wait()
+
+
+@pytest.fixture
+def consumer(cluster):
+    return tfb.FrameConsumer(cluster.directory / "buffers/receiver-0")
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_last_copy_on_a_superseded_receiver_is_reconstructed(cluster, consumer, is_held):
+    frame = consumer.acquire_frame(TIMEOUT_S) if is_held else None
+    first_receiver = cluster.nodes["receiver"]
+    cluster.wipe_sender()
+    first_receiver.send_signal(signal.SIGSTOP)
+    cluster.start_second_receiver()
+    first_receiver.send_signal(signal.SIGCONT)
+    with frame or wait_until(lambda: consumer.acquire_frame(0)) as acquired:
+        assert bytes(acquired.pieces[0]) == PAYLOAD
+    assert cluster.wait_for_result() == "reconstructed"
+    assert first_receiver.wait(TIMEOUT_S) == SUPERSEDED
+
+
+def test_frame_without_any_copy_is_lost(cluster):
+    cluster.wipe_sender()
+    cluster.kill_node("receiver")
+    cluster.start_second_receiver()
+    assert cluster.wait_for_result() == "lost"
+
+
+def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer):
+    for _ in range(3):
+        frame = consumer.acquire_frame(TIMEOUT_S)
+        cluster.kill_node("receiver")
+        frame.abandon_frame()
+        cluster.start_node("receiver")
+    frame = wait_until(lambda: consumer.acquire_frame(0))
+    frame.release_frame()
+    assert cluster.wait_for_result() == "reconstructed"
+
+
+def test_failed_frame_survives_the_loss_of_tmpfs(cluster, consumer):
+    for _ in range(3):
+        consumer.acquire_frame(TIMEOUT_S).abandon_frame()
+    assert cluster.wait_for_result() == "failed"
+    cluster.kill_node("receiver")
+    shutil.rmtree(cluster.directory / "buffers/receiver-0")
+    path = Path("state/tfb/recovery-test/receiver-0/quarantine/run-1-frame-0.tfb")
+    frames = tfb.read_recording(cluster.directory / path)
+    assert [bytes(frame.pieces[0]) for frame in frames] == [PAYLOAD]
