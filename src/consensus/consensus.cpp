@@ -32,7 +32,8 @@ class Consensus::Implementation : public RaftTransport {
         clock_(now, 2 * options.timing.heartbeat_period),
         random_(options.random_seed),
         log_(std::move(stored), output),
-        applier_(options_, log_, application) {
+        applier_(options_, log_, application),
+        proposer_(log_, peers_, applier_, application) {
     check_invariant(
         options.replica_index < options.replica_count && options.replica_count <= kMaxReplicaCount,
         "replica_index < replica_count <= kMaxReplicaCount");
@@ -298,7 +299,7 @@ class Consensus::Implementation : public RaftTransport {
   LogApplier applier_;
   PeerTable peers_{options_, clock_};
   ElectionTimer election_timer_{options_, clock_};
-  RecoveryProposer proposer_{log_, peers_};
+  RecoveryProposer proposer_;
   RecoveryTrigger recovery_trigger_{options_.timing.election_timeout, peers_, clock_};
   SnapshotAssembler assembler_;
   RaftId id_{};

@@ -34,6 +34,12 @@ class ReplicatedApplication {
   // recovering replica becomes a voter only when the same holds for the point where it caught up.
   virtual std::uint64_t get_applied_record_count() const = 0;
   virtual std::uint64_t get_durable_record_count() const = 0;
+  // No replica can commit, and this one has the most complete log, which ends with
+  // `unapplied_entries`. `check_id` differs from that of every earlier check in the cluster.
+  virtual void begin_recovery_check(std::uint64_t check_id,
+                                    const std::vector<ByteView>& unapplied_entries) = 0;
+  // Called in each heartbeat period from then on. Returns true if that log may continue.
+  virtual bool advance_recovery_check() = 0;
 };
 
 struct ConsensusOptions {

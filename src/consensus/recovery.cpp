@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <stdexcept>
+#include <utility>
 
 namespace tfb {
 namespace {
@@ -16,7 +17,7 @@ constexpr int kFailedElectionCount = 60;
 
 RecoveryProposer::Action RecoveryProposer::advance_proposal(RaftId own_id) {
   if (proposal_.proposer != own_id) {
-    if (!is_most_complete(own_id)) return {};
+    if (!is_most_complete(own_id) || !advance_check(own_id)) return {};
     start_proposal(own_id);
   }
   return collect_acceptances();
@@ -32,6 +33,22 @@ bool RecoveryProposer::is_most_complete(RaftId own_id) const {
   };
   return last_entry.index > 0 && peers_.are_all_reachable() &&
          std::ranges::all_of(peers_.get_peers(), is_idle_and_behind);
+}
+
+// An id is idle only once, so nothing has been committed while the idle ids are the same.
+bool RecoveryProposer::advance_check(RaftId own_id) {
+  std::uint64_t check_id = to_integer(own_id);
+  for (const PeerReplica& peer : peers_.get_peers()) check_id ^= to_integer(peer.header.source);
+  if (std::exchange(check_id_, check_id) != check_id) {
+    std::vector<ByteView> entries;
+    for (auto index = applier_.get_applied_entry().index + 1; index <= log_.get_last_entry().index;
+         ++index) {
+      const LogEntry& entry = log_.get_entry(index);
+      if (entry.type == EntryType::kCommand) entries.emplace_back(entry.data);
+    }
+    application_.begin_recovery_check(check_id, entries);
+  }
+  return application_.advance_recovery_check();
 }
 
 void RecoveryProposer::start_proposal(RaftId own_id) {

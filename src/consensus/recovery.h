@@ -1,7 +1,8 @@
 // Continues the log when restarts have left no membership with a running quorum.
 //
 // 1. Every replica becomes idle: it takes an id that has no part in Raft.
-// 2. The one with the most complete log proposes a higher term to those idle ids.
+// 2. The one with the most complete log has the application check that nothing outside the logs
+//    shows a lost entry, and then proposes a higher term to those idle ids.
 // 3. Each accepts if it is still idle, by storing the term and taking yet another id.
 // 4. The proposer appends a membership of the ids of step 3, and campaigns.
 //
@@ -10,6 +11,7 @@
 // step 3 belongs to one proposal only, so of two proposals at most one elects a leader.
 #pragma once
 
+#include "consensus/log_applier.h"
 #include "consensus/peer_table.h"
 #include "consensus/raft_log.h"
 
@@ -23,17 +25,23 @@ class RecoveryProposer {
     Membership membership;                      // If not empty, append it and campaign.
   };
 
-  RecoveryProposer(RaftLog& log, const PeerTable& peers) : log_(log), peers_(peers) {}
+  RecoveryProposer(RaftLog& log, const PeerTable& peers, const LogApplier& applier,
+                   ReplicatedApplication& application)
+      : log_(log), peers_(peers), applier_(applier), application_(application) {}
 
   Action advance_proposal(RaftId own_id);
 
  private:
   bool is_most_complete(RaftId own_id) const;
+  bool advance_check(RaftId own_id);
   void start_proposal(RaftId own_id);
   Action collect_acceptances();
 
   RaftLog& log_;
   const PeerTable& peers_;
+  const LogApplier& applier_;
+  ReplicatedApplication& application_;
+  std::uint64_t check_id_ = 0;
   ProposalId proposal_;
   std::vector<RaftId> idle_ids_;  // In the order of the peers.
 };

@@ -53,6 +53,10 @@ class Ledger::Implementation {
 
   std::uint64_t get_durable_record_count() const { return durable_count_; }
 
+  std::uint64_t get_contiguous_record_count() const {
+    return store_.get_reader().find_missing_ranges({0, UINT64_MAX}).at(0).first;
+  }
+
   LedgerState get_state() const {
     LedgerState state{.end_index = store_.get_reader().get_end_index()};
     for (const RecordRange& gap : find_gaps()) {
@@ -234,6 +238,10 @@ void Ledger::append_records(std::uint64_t first_record_index,
 
 std::uint64_t Ledger::get_durable_record_count() const {
   return implementation_->get_durable_record_count();
+}
+
+std::uint64_t Ledger::get_contiguous_record_count() const {
+  return implementation_->get_contiguous_record_count();
 }
 
 LedgerState Ledger::get_state() const { return implementation_->get_state(); }

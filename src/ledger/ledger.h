@@ -42,6 +42,8 @@ class Ledger {
   void append_records(std::uint64_t first_record_index, std::span<const LedgerRecord> records);
   // For Replica::set_durable_record_count. One atomic load; it never decreases.
   std::uint64_t get_durable_record_count() const;
+  // The records that are stored without a gap. Those after a gap can be of an abandoned history.
+  std::uint64_t get_contiguous_record_count() const;
   LedgerState get_state() const;
   LedgerPage read_page(const LedgerQuery& query);
 

@@ -49,7 +49,11 @@ class StatusReader {
         add_symptom(FaultCause::kReplicaRecovering, {node}, now_);
       }
     }
-    if (!view_.has_majority()) {
+    if (status_.recovery_obstacle == RecoveryObstacle::kLogIncomplete) {
+      add_symptom(FaultCause::kLogIncomplete, all, start_time_);
+    } else if (status_.recovery_obstacle == RecoveryObstacle::kSendersAbsent) {
+      add_symptom(FaultCause::kSendersAbsent, all, start_time_);
+    } else if (!view_.has_majority()) {
       add_symptom(FaultCause::kNoMajority, unreachable.empty() ? all : unreachable, now_);
     }
   }

@@ -19,6 +19,10 @@ struct CauseText {
 constexpr CauseText kCauseTexts[] = {
     {"scheduler", "decisions_lost",
      "A recovery lost committed decisions. The ledger is wrong for the frames just before it."},
+    {"scheduler", "log_incomplete",
+     "Every replica's log lacks committed decisions. Restore a newer disk, or force a recovery."},
+    {"scheduler", "senders_absent",
+     "The recovery waits for half of the run's senders. Start or reconnect them."},
     {"scheduler", "no_majority", "No scheduler majority. Start or reconnect the replicas."},
     {"scheduler", "replica_unreachable",
      "The leader does not reach the replica. Check its process, its host and the path."},

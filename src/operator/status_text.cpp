@@ -7,6 +7,11 @@ namespace tfb {
 namespace {
 
 std::string format_majority(const Json& status) {
+  if (status["recovery_obstacle"] != "none") {
+    return fill_template(
+        "RECOVERY WAITS ({recovery_obstacle}): no frame is being built; see tfb diagnose\n",
+        status);
+  }
   if (status["has_majority"] == false) return "NO MAJORITY: no frame is being built\n";
   return fill_template(
       "leader {leader} in term {term}; further failures tolerated: {tolerated_failure_count}\n",

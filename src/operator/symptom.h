@@ -8,6 +8,8 @@ namespace tfb {
 // Of two faults at the same time, the one listed earlier is more likely the cause of the other.
 enum class FaultCause : std::uint8_t {
   kDecisionsLost,
+  kLogIncomplete,
+  kSendersAbsent,
   kNoMajority,
   kReplicaUnreachable,
   kReplicaPath,

@@ -102,7 +102,18 @@ struct SubscribeReceiver {
   std::string name;
 };
 
-using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver>;
+// Before a recovery, the replicas ask each node for the highest position that it has seen.
+struct PositionRequest {
+  std::uint64_t survey_id = 0;
+};
+
+struct KnownPosition {
+  std::uint64_t survey_id = 0;
+  LogPosition position = 0;
+};
+
+using NodeMessage =
+    std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver, KnownPosition>;
 
 // The events of one log entry that concern the senders.
 struct Decisions {
@@ -131,7 +142,7 @@ struct SenderSnapshot {
   std::vector<FrameAssigned> open_attempts;
 };
 
-using SenderMessage = std::variant<DecisionBatch, SenderSnapshot>;
+using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest>;
 
 struct ListedFrame {
   FrameKey key;
@@ -165,7 +176,7 @@ struct HandoverReply {
   std::vector<RequiredFrame> frames;
 };
 
-using ReceiverMessage = std::variant<ReceiverView, HandoverReply>;
+using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionRequest>;
 
 // Without an active run, the decision stream's period and timeout are this many times longer.
 inline constexpr int kIdlePeriodFactor = 5;

@@ -104,10 +104,24 @@ struct RunCounters {
 };
 
 // One replica's view. Senders' liveness, rates and other replicas are known only to the leader.
+// Why the log does not continue although every replica is up.
+enum class RecoveryObstacle : std::uint8_t {
+  kNone,
+  kSendersAbsent,  // Most senders of the active run have not said which position they have seen.
+  kLogIncomplete,  // A node or a ledger knows a decision that no replica's log has.
+  kCount
+};
+
+inline const char* get_name(RecoveryObstacle obstacle) {
+  constexpr const char* kNames[] = {"none", "senders_absent", "log_incomplete"};
+  return kNames[to_integer(obstacle)];
+}
+
 struct ClusterStatus {
   ReplicaIndex replica_index = 0;
   bool is_caught_up = false;  // If false, the other fields may be old or empty.
   std::optional<ReplicaIndex> leader_index;
+  RecoveryObstacle recovery_obstacle{};
   std::uint64_t term = 0;
   std::uint64_t ledger_record_count = 0;
   RunInfo run;

@@ -143,8 +143,8 @@ class Receiver::Implementation {
     return std::min(std::max(timing.stall_timeout, now - change_time_), kReceiverHeartbeatPeriod);
   }
 
-  void send_to_replicas(NodeReport report) {
-    const Bytes message = encode(NodeMessage{std::move(report)});
+  void send_to_replicas(const NodeMessage& node_message) {
+    const Bytes message = encode(node_message);
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
       output_.send_to_replica(replica, message);
     }
@@ -179,6 +179,9 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   if (!decoded) return false;
   if (auto* view = std::get_if<ReceiverView>(&*decoded)) {
     implementation_->receive_view(std::move(*view), now);
+  } else if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
+    implementation_->send_to_replicas(
+        KnownPosition{request->survey_id, implementation_->view_.position});
   } else {
     implementation_->receive_handover_reply(std::get<HandoverReply>(*decoded));
   }

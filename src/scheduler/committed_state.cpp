@@ -48,6 +48,16 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   if (!records.empty()) output_.append_to_ledger(first_record_index, records);
 }
 
+ClusterState CommittedState::predict_state(const std::vector<ByteView>& entries) const {
+  ClusterState state = state_;
+  for (const ByteView bytes : entries) {
+    const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
+    Effects effects;
+    for (const Command& command : entry.commands) apply_command(state, command, effects);
+  }
+  return state;
+}
+
 Bytes CommittedState::create_snapshot() const { return encode(state_); }
 
 void CommittedState::restore_snapshot(ByteView snapshot) {

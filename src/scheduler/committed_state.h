@@ -16,6 +16,8 @@ class CommittedState {
   // `is_serving` is whether the nodes learn of the entry from this replica now. This method and
   // restore_snapshot throw std::runtime_error for another format version.
   void apply_entry(ByteView bytes, bool is_serving, TimePoint now);
+  // The state that would follow from `entries`. It has no effects.
+  ClusterState predict_state(const std::vector<ByteView>& entries) const;
   Bytes create_snapshot() const;
   void restore_snapshot(ByteView snapshot);
   void advance_time(TimePoint now) { meter_.advance_time(now); }

@@ -2,6 +2,7 @@
 
 #include "protocol/messages.h"
 #include "scheduler/replica_interface.h"
+#include "scheduler/survey_messages.h"
 
 namespace tfb {
 
@@ -18,7 +19,8 @@ struct ForwardReceipt {
   LogPosition position = 0;  // What the leader has applied.
 };
 
-using ReplicaMessage = std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt>;
+using ReplicaMessage =
+    std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt, SurveyRequest, SurveyReply>;
 
 // A follower's path to the leader: it forwards the nodes' reports, and tests the round trip. A
 // follower serves senders only while that works, so that they leave a useless one.

@@ -49,6 +49,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         [&](const SubscribeSender& subscription) {
                           committed_.get_stream().add_subscriber(connection, subscription);
                           sender_ids_[connection] = subscription.sender_id;
+                          survey_.add_sender(connection, subscription.sender_id, now);
                           return true;
                         },
                         [&](const UnsubscribeSender&) {
@@ -57,6 +58,11 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         },
                         [&](const SubscribeReceiver& subscription) {
                           committed_.get_views().add_subscriber(connection, subscription.name);
+                          survey_.add_receiver(connection, subscription.name, now);
+                          return true;
+                        },
+                        [&](const KnownPosition& answer) {
+                          survey_.receive_answer(connection, answer, now);
                           return true;
                         },
                     },
@@ -66,6 +72,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
 void Replica::note_node_disconnected(ConnectionId connection, TimePoint now) {
   set_time(now);
   committed_.get_stream().remove_subscriber(connection);
+  survey_.remove_node(connection);
   if (const auto sender = sender_ids_.extract(connection); sender && update_term()) {
     farm_.note_sender_disconnected(sender.mapped());
   }
@@ -84,6 +91,14 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   }
   if (const auto* receipt = std::get_if<ForwardReceipt>(&*decoded)) {
     link_.receive_receipt(*receipt, get_state().position, now);
+    return true;
+  }
+  if (const auto* request = std::get_if<SurveyRequest>(&*decoded)) {
+    survey_.receive_request(peer, *request, get_known_record_count(), now);
+    return true;
+  }
+  if (const auto* reply = std::get_if<SurveyReply>(&*decoded)) {
+    survey_.receive_reply(peer, *reply, now);
     return true;
   }
   auto& forwarded = std::get<ForwardedReports>(*decoded);
@@ -148,6 +163,7 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   status.replica_index = options_.consensus.replica_index;
   status.is_caught_up = is_caught_up();
   status.leader_index = get_leader_index();
+  status.recovery_obstacle = get_recovery_obstacle();
   status.term = get_term();
   const RateMeter::Reading& rates = committed_.get_rates();
   status.frame_rate_hz = rates.frame_rate_hz;

@@ -7,6 +7,7 @@
 #include "scheduler/committed_state.h"
 #include "scheduler/leader_link.h"
 #include "scheduler/leader_term.h"
+#include "scheduler/recovery_survey.h"
 
 namespace tfb {
 
@@ -41,6 +42,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   bool is_leader() const { return consensus_.is_leader(); }
   bool is_caught_up() const { return consensus_.is_caught_up(); }
   std::optional<ReplicaIndex> get_leader_index() const { return consensus_.get_leader_index(); }
+  RecoveryObstacle get_recovery_obstacle() const { return survey_.get_obstacle(now_); }
   std::uint64_t get_term() const { return consensus_.get_term(); }
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
   ClusterStatus get_status(TimePoint now) const;
@@ -57,6 +59,10 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   bool has_current_state() const {
     return consensus_.has_current_state() && get_state().position != 0;
   }
+  // Evidence for a recovery. A replica that has joined the cluster has every record in its log.
+  std::uint64_t get_known_record_count() const {
+    return has_current_state() ? 0 : options_.initial_record_count;
+  }
   const ClusterState& get_state() const { return committed_.get_state(); }
   const Timing& get_timing() const { return options_.consensus.timing; }
 
@@ -68,12 +74,18 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
   std::uint64_t get_applied_record_count() const override { return get_state().record_count; }
   std::uint64_t get_durable_record_count() const override { return durable_record_count_; }
+  void begin_recovery_check(std::uint64_t check_id, const std::vector<ByteView>& entries) override {
+    survey_.begin_survey(check_id, committed_.predict_state(entries), get_known_record_count(),
+                         now_);
+  }
+  bool advance_recovery_check() override { return survey_.advance_survey(now_); }
 
   const ReplicaOptions options_;
   ReplicaOutput& output_;
   FarmMonitor farm_;
   CommittedState committed_;
   LeaderLink link_;
+  RecoverySurvey survey_{options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;

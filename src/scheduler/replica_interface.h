@@ -33,6 +33,7 @@ struct ReplicaOptions {
   std::vector<SenderProfile> senders;  // From the cluster file, indexed by SenderId.
   // From the cluster file: the receivers that a run start expects. Others may register too.
   std::vector<ReceiverProfile> receivers;
+  std::uint64_t initial_record_count = 0;  // In the ledger when this process started.
 };
 
 }  // namespace tfb

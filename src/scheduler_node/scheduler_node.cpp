@@ -27,12 +27,13 @@ void raise_priority() {
   log_warning("priority_not_raised", {{"cause", std::generic_category().message(errno)}});
 }
 
-ReplicaOptions make_replica_options(const NodeContext& context) {
+ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger) {
   ReplicaOptions options{
       .consensus = {.replica_index = context.node.index,
                     .replica_count = count_nodes(context.config, NodeRole::kScheduler),
                     .random_seed = create_process_token(),
-                    .timing = context.config.timing}};
+                    .timing = context.config.timing},
+      .initial_record_count = ledger.get_contiguous_record_count()};
   for (const NodeConfig& sender : list_nodes(context.config, NodeRole::kSender)) {
     options.senders.push_back({sender.name, sender.settings.labels});
   }
@@ -72,7 +73,7 @@ class SchedulerNode final : ReplicaOutput {
         node_loop_(context.loop, kNodePollPeriod),
         mesh_(context, make_mesh_callbacks()),
         nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
-        replica_(make_replica_options(context), store_.take_loaded_state(), *this,
+        replica_(make_replica_options(context, ledger), store_.take_loaded_state(), *this,
                  std::chrono::steady_clock::now()),
         operator_service_(context.loop, replica_, ledger_),
         listener_(node_loop_.get_loop(), context.credentials, {context.node.listen_endpoint},
@@ -135,6 +136,11 @@ class SchedulerNode final : ReplicaOutput {
   void log_state_change() {
     if (!std::exchange(was_caught_up_, replica_.is_caught_up()) && was_caught_up_)
       log_info("caught_up");
+    const RecoveryObstacle obstacle = replica_.get_recovery_obstacle();
+    if (std::exchange(logged_obstacle_, obstacle) != obstacle &&
+        obstacle != RecoveryObstacle::kNone) {
+      log_error("recovery_waiting", {{"cause", get_name(obstacle)}});
+    }
     const std::optional<ReplicaIndex> leader = replica_.get_leader_index();
     if (!leader || std::exchange(logged_term_, replica_.get_term()) == replica_.get_term()) return;
     log_info("leader_changed",
@@ -210,6 +216,7 @@ class SchedulerNode final : ReplicaOutput {
   std::unique_ptr<MetricsServer> metrics_server_;
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
+  RecoveryObstacle logged_obstacle_{};
   bool is_moved_ = false;
 };
 

@@ -193,6 +193,12 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
   if (const auto* batch = std::get_if<DecisionBatch>(&*decoded)) {
     return implementation_->receive_batch(replica, *batch, now);
   }
+  if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
+    implementation_->output_.send_to_replica(
+        replica,
+        encode(NodeMessage{KnownPosition{request->survey_id, implementation_->position_}}));
+    return true;
+  }
   implementation_->receive_snapshot(std::get<SenderSnapshot>(*decoded), now);
   return true;
 }

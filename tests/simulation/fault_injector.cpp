@@ -120,7 +120,7 @@ bool FaultInjector::is_permitted(const Fault& fault, const std::vector<Node>& no
     lost_state_count += condition.has_lost_state || (is_target && replaces_disk(fault.kind));
   }
   const std::size_t minority = replica_conditions_.size() / 2;
-  return lost_state_count <= minority &&
+  return (lost_state_count <= minority || context_.scenario.may_replace_all_disks) &&
          (impaired_count <= minority || !context_.scenario.is_tolerated());
 }
 

@@ -18,6 +18,7 @@ ReplicaOptions make_options(const ClusterContext& context, ReplicaIndex index) {
   options.consensus.replica_count = scenario.replica_count;
   options.consensus.random_seed = context.get_random().draw_bits();
   options.consensus.snapshot_interval_entries = scenario.snapshot_interval_entries;
+  options.initial_record_count = context.replicas[index]->get_ledger_record_count();
   for (const SenderHost* sender : context.senders) options.senders.push_back(sender->get_profile());
   for (const ReceiverHost* receiver : context.receivers) {
     options.receivers.push_back(receiver->get_profile());
@@ -229,6 +230,11 @@ bool ReplicaHost::is_voter() const {
   if (get_process() == nullptr) return false;
   const ClusterStatus status = get_replica_process()->get_replica().get_status(get_local_time());
   return status.is_caught_up && status.replicas.at(index_).is_voter;
+}
+
+RecoveryObstacle ReplicaHost::get_recovery_obstacle() const {
+  if (get_process() == nullptr) return RecoveryObstacle::kNone;
+  return get_replica_process()->get_replica().get_recovery_obstacle();
 }
 
 void ReplicaHost::submit_command(const OperatorCommand& command, CommandCallback on_result) const {

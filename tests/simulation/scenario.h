@@ -112,6 +112,8 @@ struct Scenario {
 
   Duration fault_period{};  // Every fault begins within it.
   std::vector<Fault> faults;
+  // Otherwise a fault that would replace the disks of a majority of the replicas is skipped.
+  bool may_replace_all_disks = false;
 
   // For the headroom benchmark. Without the transport, a frame is complete 1 ms after its receiver
   // learns of it.

@@ -133,6 +133,10 @@ class Simulation {
   }
 
   std::string find_unready_node() const {
+    const RecoveryObstacle obstacle = context_.replicas.front()->get_recovery_obstacle();
+    if (obstacle != RecoveryObstacle::kNone) {
+      return fmt::format("the recovery waits with obstacle={}", get_name(obstacle));
+    }
     for (const SenderHost* sender : context_.senders) {
       if (!sender->is_registered()) return sender->get_name() + " is not registered";
     }

@@ -49,6 +49,9 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   void restore_snapshot(ByteView snapshot) override;
   std::uint64_t get_applied_record_count() const override { return applied_count; }
   std::uint64_t get_durable_record_count() const override;
+  void begin_recovery_check(std::uint64_t /*check_id*/,
+                            const std::vector<ByteView>& /*unapplied_entries*/) override {}
+  bool advance_recovery_check() override { return true; }
 
   std::unique_ptr<Consensus> consensus;
   StoredConsensusState disk;

@@ -1,0 +1,152 @@
+#include "scheduler/recovery_survey.h"
+
+#include "base/codec.h"
+#include "scheduler/leader_link.h"
+
+namespace tfb {
+namespace {
+
+// A running node that a replica can reach has connected within its role's timeout.
+constexpr Duration kSenderTimeout = 300ms;
+constexpr Duration kReceiverTimeout = 2 * kReceiverRedialPeriod;
+// The survey goes on while further nodes answer at this interval, as on an overloaded replica.
+constexpr Duration kAnswerInterval = 100ms;
+// A survey has ended if its proposer has not polled for this long.
+constexpr Duration kPollTimeout = 500ms;
+
+bool is_down(NodeCondition condition) {
+  return condition == NodeCondition::kSilent || condition == NodeCondition::kDisconnected;
+}
+
+}  // namespace
+
+void RecoverySurvey::add_sender(ConnectionId connection, SenderId sender_id, TimePoint now) {
+  if (to_integer(sender_id) >= options_.senders.size()) return;
+  add_node(connection, {NodeRole::kSender, options_.senders[to_integer(sender_id)].name}, now);
+}
+
+void RecoverySurvey::add_receiver(ConnectionId connection, const std::string& name, TimePoint now) {
+  add_node(connection, {NodeRole::kReceiver, name}, now);
+}
+
+void RecoverySurvey::receive_answer(ConnectionId connection, const KnownPosition& answer,
+                                    TimePoint now) {
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end() || !is_active(now) || answer.survey_id != reply_.survey_id) return;
+  reply_.known_extent.position = std::max(reply_.known_extent.position, answer.position);
+  reply_.nodes.push_back(node->second);
+}
+
+void RecoverySurvey::receive_request(ReplicaIndex proposer, const SurveyRequest& request,
+                                     std::uint64_t ledger_record_count, TimePoint now) {
+  join_survey(request.survey_id, now);
+  obstacle_ = request.obstacle;
+  reply_.known_extent.record_count = ledger_record_count;
+  output_.send_to_replica(proposer, encode(ReplicaMessage{reply_}));
+  reply_.nodes.clear();
+}
+
+void RecoverySurvey::receive_reply(ReplicaIndex peer, const SurveyReply& reply, TimePoint now) {
+  if (!proposal_ || reply.survey_id != proposal_->survey_id) return;
+  proposal_->awaited_peers.erase(peer);
+  record_reply(reply, now);
+}
+
+void RecoverySurvey::begin_survey(std::uint64_t survey_id, const ClusterState& final_state,
+                                  std::uint64_t ledger_record_count, TimePoint now) {
+  Proposal& proposal =
+      proposal_.emplace(Proposal{.survey_id = survey_id,
+                                 .log_extent = {final_state.position, final_state.record_count},
+                                 .known_extent = {.record_count = ledger_record_count},
+                                 .sender_deadline = now + kSenderTimeout,
+                                 .receiver_deadline = now + kReceiverTimeout});
+  for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
+    if (peer != options_.consensus.replica_index) proposal.awaited_peers.insert(peer);
+  }
+  // All senders of the cluster file: an old log may be from before they registered.
+  for (std::size_t index = 0; index < options_.senders.size(); ++index) {
+    const NodeName sender{NodeRole::kSender, options_.senders[index].name};
+    proposal.awaited_nodes.insert(sender);
+    const RunInfo& run = final_state.run;
+    if (run.is_active() && run.contains_sender(static_cast<SenderId>(index))) {
+      proposal.unheard_run_senders.insert(sender);
+    }
+  }
+  proposal.run_sender_count = proposal.unheard_run_senders.size();
+  for (const ReceiverRecord& receiver : final_state.receivers) {
+    if (receiver.is_retired || is_down(receiver.condition)) continue;
+    proposal.awaited_nodes.insert({NodeRole::kReceiver, receiver.profile.name});
+  }
+}
+
+bool RecoverySurvey::advance_survey(TimePoint now) {
+  join_survey(proposal_->survey_id, now);
+  record_reply(reply_, now);
+  reply_.nodes.clear();
+  obstacle_ = find_obstacle(now);
+  const Bytes request = encode(ReplicaMessage{SurveyRequest{proposal_->survey_id, obstacle_}});
+  for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
+    if (peer != options_.consensus.replica_index) output_.send_to_replica(peer, request);
+  }
+  return obstacle_ == RecoveryObstacle::kNone && !is_awaiting_answers(now);
+}
+
+RecoveryObstacle RecoverySurvey::get_obstacle(TimePoint now) const {
+  return is_active(now) ? obstacle_ : RecoveryObstacle::kNone;
+}
+
+bool RecoverySurvey::is_active(TimePoint now) const { return now < poll_time_ + kPollTimeout; }
+
+void RecoverySurvey::add_node(ConnectionId connection, NodeName node, TimePoint now) {
+  const auto [entry, is_new] = nodes_.try_emplace(connection, std::move(node));
+  if (is_new && is_active(now)) request_position(connection, entry->second.role);
+}
+
+void RecoverySurvey::join_survey(std::uint64_t survey_id, TimePoint now) {
+  const bool was_active = is_active(now);
+  poll_time_ = now;
+  if (was_active && survey_id == reply_.survey_id) return;
+  reply_ = {survey_id};
+  for (const auto& [connection, node] : nodes_) request_position(connection, node.role);
+}
+
+void RecoverySurvey::request_position(ConnectionId connection, NodeRole role) {
+  const PositionRequest request{reply_.survey_id};
+  output_.send_to_node(connection, role == NodeRole::kSender ? encode(SenderMessage{request})
+                                                             : encode(ReceiverMessage{request}));
+}
+
+void RecoverySurvey::record_reply(const SurveyReply& reply, TimePoint now) {
+  Proposal& proposal = *proposal_;
+  LogExtent& known = proposal.known_extent;
+  known.position = std::max(known.position, reply.known_extent.position);
+  known.record_count = std::max(known.record_count, reply.known_extent.record_count);
+  for (const NodeName& node : reply.nodes) {
+    proposal.unheard_run_senders.erase(node);
+    if (proposal.awaited_nodes.erase(node) == 0) continue;
+    proposal.sender_deadline = std::max(proposal.sender_deadline, now + kAnswerInterval);
+    proposal.receiver_deadline = std::max(proposal.receiver_deadline, now + kAnswerInterval);
+  }
+}
+
+bool RecoverySurvey::is_awaiting_answers(TimePoint now) const {
+  const Proposal& proposal = *proposal_;
+  if (!proposal.awaited_peers.empty()) return true;
+  if (proposal.awaited_nodes.empty()) return false;
+  const bool awaits_receiver = proposal.awaited_nodes.rbegin()->role == NodeRole::kReceiver;
+  return now < (awaits_receiver ? proposal.receiver_deadline : proposal.sender_deadline);
+}
+
+RecoveryObstacle RecoverySurvey::find_obstacle(TimePoint now) const {
+  const Proposal& proposal = *proposal_;
+  if (proposal.known_extent.position > proposal.log_extent.position ||
+      proposal.known_extent.record_count > proposal.log_extent.record_count) {
+    return RecoveryObstacle::kLogIncomplete;
+  }
+  // No frame can be built without these senders, so this wait has no timeout.
+  const bool lacks_senders = 2 * proposal.unheard_run_senders.size() > proposal.run_sender_count;
+  return lacks_senders && !is_awaiting_answers(now) ? RecoveryObstacle::kSendersAbsent
+                                                    : RecoveryObstacle::kNone;
+}
+
+}  // namespace tfb

@@ -1,0 +1,69 @@
+// Decides whether the most complete log may continue after the loss of a majority. A replica cannot
+// tell that its disk is old, but running nodes and the ledgers know how far the log had come.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "scheduler/cluster_state.h"
+#include "scheduler/replica_interface.h"
+#include "scheduler/survey_messages.h"
+
+namespace tfb {
+
+// The replica with that log is the proposer. It polls its peers, and every replica asks the nodes
+// that are connected to it. No replica can commit meanwhile, so the answers stay valid.
+class RecoverySurvey {
+ public:
+  RecoverySurvey(const ReplicaOptions& options, ReplicaOutput& output)
+      : options_(options), output_(output) {}
+
+  void add_sender(ConnectionId connection, SenderId sender_id, TimePoint now);
+  void add_receiver(ConnectionId connection, const std::string& name, TimePoint now);
+  void remove_node(ConnectionId connection) { nodes_.erase(connection); }
+  void receive_answer(ConnectionId connection, const KnownPosition& answer, TimePoint now);
+  // `ledger_record_count` is this replica's.
+  void receive_request(ReplicaIndex proposer, const SurveyRequest& request,
+                       std::uint64_t ledger_record_count, TimePoint now);
+  void receive_reply(ReplicaIndex peer, const SurveyReply& reply, TimePoint now);
+
+  // Makes this replica the proposer. `final_state` results from all entries of its log.
+  void begin_survey(std::uint64_t survey_id, const ClusterState& final_state,
+                    std::uint64_t ledger_record_count, TimePoint now);
+  // Polls the peers. Returns true if the log may continue. Requires begin_survey.
+  bool advance_survey(TimePoint now);
+
+  RecoveryObstacle get_obstacle(TimePoint now) const;
+
+ private:
+  // What only the proposer knows.
+  struct Proposal {
+    std::uint64_t survey_id = 0;
+    LogExtent log_extent;
+    LogExtent known_extent;
+    std::set<ReplicaIndex> awaited_peers;
+    std::set<NodeName> awaited_nodes;
+    std::set<NodeName> unheard_run_senders;
+    std::size_t run_sender_count = 0;
+    TimePoint sender_deadline;
+    TimePoint receiver_deadline;
+  };
+
+  bool is_active(TimePoint now) const;
+  void add_node(ConnectionId connection, NodeName node, TimePoint now);
+  void join_survey(std::uint64_t survey_id, TimePoint now);
+  void request_position(ConnectionId connection, NodeRole role);
+  void record_reply(const SurveyReply& reply, TimePoint now);
+  bool is_awaiting_answers(TimePoint now) const;
+  RecoveryObstacle find_obstacle(TimePoint now) const;
+
+  const ReplicaOptions& options_;
+  ReplicaOutput& output_;
+  std::map<ConnectionId, NodeName> nodes_;
+  SurveyReply reply_;  // The answers that this replica has not passed on yet.
+  TimePoint poll_time_ = kLongAgo;
+  RecoveryObstacle obstacle_{};
+  std::optional<Proposal> proposal_;
+};
+
+}  // namespace tfb
