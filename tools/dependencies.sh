@@ -10,7 +10,8 @@ readonly BUILD_PACKAGES=(
   libgtest-dev libgmock-dev
 )
 readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy python3-numpy)
-readonly TEST_PACKAGES=(python3-pytest spin)
+readonly TEST_PACKAGES=(python3-pytest python3-pytest-xdist spin)
+readonly FUZZ_PACKAGES=(clang libclang-rt-dev)
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi

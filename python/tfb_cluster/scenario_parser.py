@@ -102,7 +102,11 @@ def _parse_receiver_group(location: str, table: Mapping[str, object]) -> Receive
 def _check_totals(location: str, scenario: Scenario) -> None:
     for key, total, maximum in (
         ("sender_group", sum(group.count for group in scenario.sender_groups), MAX_SENDER_COUNT),
-        ("receiver_group", sum(g.count for g in scenario.receiver_groups), MAX_RECEIVER_COUNT),
+        (
+            "receiver_group",
+            sum(group.count for group in scenario.receiver_groups),
+            MAX_RECEIVER_COUNT,
+        ),
     ):
         if not 1 <= total <= maximum:
             raise InputError(

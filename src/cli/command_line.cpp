@@ -4,6 +4,7 @@
 
 #include <array>
 #include <climits>
+
 namespace tfb {
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,

@@ -164,7 +164,7 @@ void add_capacity_command(CLI::App& app) {
 
 void add_replace_command(CLI::App& app) {
   const auto [command, options] = add_control_command(
-      get_command_group(app, "replica", "Manage the scheduler replicas"), "replace",
+      get_replica_group(app), "replace",
       "Tell every node the address that the cluster file now gives a replica",
       "tfb replica replace sched-2", [](ClusterControl& control, const ControlOptions& given) {
         return control.replace_replica(given.replica_name);

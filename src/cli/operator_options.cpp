@@ -102,4 +102,8 @@ CLI::App& get_run_group(CLI::App& app) {
   return get_command_group(app, "run", "Start, stop and account for runs");
 }
 
+CLI::App& get_replica_group(CLI::App& app) {
+  return get_command_group(app, "replica", "Manage the scheduler replicas");
+}
+
 }  // namespace tfb

@@ -37,5 +37,6 @@ CLI::Option* add_integer_option(CLI::App& command, const std::string& name,
 void flush_output();
 
 CLI::App& get_run_group(CLI::App& app);
+CLI::App& get_replica_group(CLI::App& app);
 
 }  // namespace tfb

@@ -4,6 +4,7 @@
 
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
+#include "operator/selectors.h"
 #include "replay/replay.h"
 #include "tfb/frame_monitor.h"
 
@@ -72,21 +73,14 @@ ExitStatus record_frames(const RecordArguments& arguments) {
   return ExitStatus::kSuccess;
 }
 
-std::vector<ReplaySender> select_senders(const ClusterConfig& config,
-                                         const std::vector<std::string>& patterns) {
-  std::map<std::uint32_t, std::filesystem::path> directories;
-  const auto nodes = list_nodes(config, NodeRole::kSender);
-  for (const std::string& pattern : patterns) {
-    bool has_match = false;
-    for (const NodeConfig& node : nodes) {
-      if (!matches_selector({{pattern}}, node.name, node.settings.labels)) continue;
-      directories.emplace(node.index, node.data_directory);
-      has_match = true;
-    }
-    if (!has_match) throw ConfigError(fmt::format("--senders {} matches no sender", pattern));
-  }
+std::vector<ReplaySender> list_replay_senders(const ClusterConfig& config,
+                                              const std::vector<std::string>& patterns) {
+  const NodeSelector selector = select_senders(config, {.patterns = patterns});
   std::vector<ReplaySender> senders;
-  for (const auto& [index, directory] : directories) senders.push_back({index, directory});
+  for (const NodeConfig& node : list_nodes(config, NodeRole::kSender)) {
+    if (matches_selector(selector, node.name, {}))
+      senders.push_back({node.index, node.data_directory});
+  }
   return senders;
 }
 
@@ -111,7 +105,7 @@ ExitStatus run_sender_replay(const ReplayArguments& arguments, const LoadedRecor
                              ReplayOptions options) {
   const ClusterConfig config = load_cluster_config(arguments.output.config_path);
   if (!arguments.rate_hz) options.frame_period = config.frame_period;
-  const auto senders = select_senders(config, arguments.sender_patterns);
+  const auto senders = list_replay_senders(config, arguments.sender_patterns);
   const auto result = replay_through_senders(recording, options, senders, arguments.first_frame_id);
   Json outcomes = Json::object();
   std::uint64_t outcome_count = 0;
@@ -149,11 +143,11 @@ ExitStatus replay_frames(const ReplayArguments& arguments) {
 
 void add_record_command(CLI::App& app) {
   const auto arguments = std::make_shared<RecordArguments>();
-  CLI::App& command =
-      add_command(app, "record", "Write a sample of a local receiver's saved frames to a new file",
-                  "tfb record sample.tfb --data-directory /dev/shm/tfb/proc-0001 --fraction 0.1 "
-                  "--duration-s 600",
-                  [arguments] { return record_frames(*arguments); });
+  CLI::App& command = add_json_command(
+      app, "record", "Write a sample of a local receiver's saved frames to a new file",
+      "tfb record sample.tfb --data-directory /dev/shm/tfb/proc-0001 --fraction 0.1 "
+      "--duration-s 600",
+      arguments->output, [arguments] { return record_frames(*arguments); });
   command.add_option("file", arguments->file, "The recording to create")->required();
   command
       .add_option("--data-directory", arguments->data_directory, "The receiver's data_directory")
@@ -166,23 +160,23 @@ void add_record_command(CLI::App& app) {
                      "Stop after this many seconds (default: at SIGINT or SIGTERM)");
   command.add_option("--timeout", arguments->timeout_s,
                      "Seconds to wait for the receiver (default 60)");
-  command.add_flag("--json", arguments->output.prints_json, "Print JSON");
 }
 
 void add_replay_command(CLI::App& app) {
   const auto arguments = std::make_shared<ReplayArguments>();
-  CLI::App& command =
-      add_command(app, "replay", "Replay a recording to local consumers, or through local senders",
-                  "tfb replay sample.tfb --data-directory /dev/shm/replay\n"
-                  "  tfb replay sample.tfb --senders 'readout-*' --rate-hz 100 --frame-count 6000",
-                  [arguments] { return replay_frames(*arguments); });
+  CLI::App& command = add_json_command(
+      app, "replay", "Replay a recording to local consumers, or through local senders",
+      "tfb replay sample.tfb --data-directory /dev/shm/replay\n"
+      "  tfb replay sample.tfb --senders 'readout-*' --rate-hz 100 --frame-count 6000",
+      arguments->output, [arguments] { return replay_frames(*arguments); });
   command.add_option("file", arguments->file, "The recording")
       ->required()
       ->check(CLI::ExistingFile);
   command.add_option("--data-directory", arguments->data_directory,
                      "Stand in for a receiver in this directory, which is new or from a replay");
-  auto* senders = command.add_option("--senders", arguments->sender_patterns,
-                                     "Stand in for the readouts of these senders (name patterns)");
+  auto* senders =
+      command.add_option("--senders", arguments->sender_patterns,
+                         "Stand in for the readouts of these senders: names, with *, ? and ranges");
   command.add_option("--rate-hz", arguments->rate_hz,
                      "Frames per second (default: the consumers' pace, or the cluster's rate)");
   add_integer_option(command, "--frame-count", arguments->frame_count,
@@ -194,7 +188,6 @@ void add_replay_command(CLI::App& app) {
       ->needs(senders);
   command.add_option("--timeout", arguments->timeout_s,
                      "Seconds to wait for a release, the run or the outcomes (default 60)");
-  command.add_flag("--json", arguments->output.prints_json, "Print JSON");
   add_config_option(command, arguments->output.config_path);
 }
 

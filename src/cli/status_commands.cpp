@@ -52,7 +52,7 @@ void add_status_commands(CLI::App& app) {
   status.add_flag("--nodes", options->lists_nodes, "List every sender and receiver");
   status.add_flag("--watch", options->watches, "Repeat every second, until interrupted");
 
-  add_operator_command(get_command_group(app, "replica", "Manage the scheduler replicas"), "list",
+  add_operator_command(get_replica_group(app), "list",
                        "Show each replica's role and lag, and the failures still tolerated",
                        "tfb replica list", *options, [options] { return list_replicas(*options); });
 }

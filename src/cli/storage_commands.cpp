@@ -55,7 +55,7 @@ void add_storage_commands(CLI::App& app) {
       "tfb bootstrap --config cluster.toml --name sched-1", *arguments,
       [=] { return run_storage_command(*arguments, bootstrap_store); });
   CLI::App& recover = add_json_command(
-      get_command_group(app, "replica", "Manage the scheduler replicas"), "recover",
+      get_replica_group(app), "recover",
       "After the permanent loss of a majority, make this stopped replica's log the cluster's",
       "tfb replica recover --config cluster.toml --name sched-1 --force", *arguments, [=] {
         return run_storage_command(*arguments, [&](const std::filesystem::path& directory) {

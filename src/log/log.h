@@ -22,7 +22,7 @@ struct LogField {
 
 using LogFields = std::initializer_list<LogField>;
 
-// Until this is called, nothing is logged: commands and tests stay quiet.
+// Until this is called, nothing is logged, as in commands and tests.
 void start_logging(std::string node_name);
 // Waits briefly until the queued lines are written.
 void flush_log();

@@ -27,8 +27,8 @@ CommandResult ClusterControl::start_run(const RunStartOptions& options, bool wai
   const RunInfo run = client_.fetch_leader_status(deadline_).run;
   const RunId default_id = run.state == RunState::kRunning ? run.run_id : run.run_id + 1;
   return submit_start({options.run_id.value_or(default_id), options.first_frame_id.value_or(0),
-                       select_senders(options.senders), select_receivers(options.receivers),
-                       options.allow_unready_receivers},
+                       select_senders(config_, options.senders),
+                       select_receivers(options.receivers), options.allow_unready_receivers},
                       waits_for_nodes);
 }
 
@@ -64,7 +64,7 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
   }
   const ClusterStatus status = client_.fetch_leader_status(deadline_);
   const RunInfo& run = status.run;
-  const NodeSelector remaining = select_senders(options.senders);
+  const NodeSelector remaining = select_senders(config_, options.senders);
   std::vector<std::string> names;
   for (const SenderId id : run.senders) {
     const SenderSummary& sender = status.senders.at(to_integer(id));
@@ -158,12 +158,6 @@ CommandResult ClusterControl::submit_start(const StartRunRequest& request, bool 
       if (!waits_for_nodes || error.node_names.empty() || get_current_time() >= deadline_) throw;
     }
   }
-}
-
-NodeSelector ClusterControl::select_senders(const SelectorOptions& options) {
-  std::vector<std::string> names;
-  for (const NodeConfig& node : list_nodes(config_, NodeRole::kSender)) names.push_back(node.name);
-  return make_selector(options, names);
 }
 
 NodeSelector ClusterControl::select_receivers(const SelectorOptions& options) {

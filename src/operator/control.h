@@ -41,7 +41,6 @@ class ClusterControl {
   CommandResult submit_request(Request request, std::string message);
   CommandResult submit_start(const StartRunRequest& request, bool waits_for_nodes);
   RunInfo wait_until_stopped(RunInfo run);
-  NodeSelector select_senders(const SelectorOptions& options);
   NodeSelector select_receivers(const SelectorOptions& options);
 
   const ClusterConfig& config_;

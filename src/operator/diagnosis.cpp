@@ -29,7 +29,7 @@ constexpr CauseText kCauseTexts[] = {
     {"network", "replica_path", "Both replicas answer, but the leader does not reach the other."},
     {"sender", "sender_down", "Its connections closed: the process ended or restarted."},
     {"sender", "sender_silent", "The sender is paused, or its host is down or cut off."},
-    {"network", "leader_path", "The leader hears these receivers only through other replicas."},
+    {"network", "leader_path", "Their reports reach the leader only through other replicas."},
     {"receiver", "receiver_silent", "The receiver is paused, or its host is down or cut off."},
     {"receiver", "receiver_down", "Its connections closed: the process ended, or was cut off."},
     {"network", "connections_reset", "The sender stayed up, but its connections were reset."},

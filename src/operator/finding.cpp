@@ -27,7 +27,7 @@ void add_symptom(Finding& finding, const Symptom& symptom) {
   finding.is_active |= symptom.is_active;
 }
 
-// A node that fails long after the others is news, although they are still down.
+// A node that fails long after the others begins a new finding, although they are still down.
 bool continues_finding(const Finding& finding, const Symptom& symptom) {
   const auto is_known = [&](NodeId node) { return finding.nodes.contains(node); };
   const bool has_known_nodes = std::all_of(symptom.nodes.begin(), symptom.nodes.end(), is_known);

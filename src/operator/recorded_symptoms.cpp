@@ -64,7 +64,7 @@ class SymptomReader {
 
   void operator()(const ConditionObserved& event) {
     const NodeId node{event.role, event.node_index};
-    // The connections of a silent node time out eventually, which is no new fault.
+    // The connections of a silent node time out later, which is no new fault.
     if (event.condition == NodeCondition::kDisconnected && is_silent(node)) return;
     end_condition(node);
     const auto cause = get_fault_cause(event.role, event.condition);

@@ -90,4 +90,10 @@ NodeSelector make_selector(const SelectorOptions& options, const std::vector<std
   return selector;
 }
 
+NodeSelector select_senders(const ClusterConfig& config, const SelectorOptions& options) {
+  std::vector<std::string> names;
+  for (const NodeConfig& node : list_nodes(config, NodeRole::kSender)) names.push_back(node.name);
+  return make_selector(options, names);
+}
+
 }  // namespace tfb

@@ -88,7 +88,7 @@ struct FramesDropped {
 enum class ReleaseResult : std::uint8_t {
   kReconstructed,
   kFailed,  // Reconstruction exited max_delivery_count times while it held the frame.
-  kLost,    // Both copies are gone.
+  kLost,    // Both copies are destroyed.
   kCount
 };
 
@@ -116,11 +116,11 @@ enum class NodeRole : std::uint8_t { kScheduler, kSender, kReceiver, kCount };
 
 enum class NodeCondition : std::uint8_t {
   kRecovered,         // The previous condition ended.
-  kSilent,            // The leader hears nothing from the node, by any path.
+  kSilent,            // No report of the node reaches the leader, by any path.
   kDisconnected,      // The node's connection closed.
   kFull,              // A receiver has no free slot.
   kBrokenPath,        // A receiver has no connection to `senders`, which are up.
-  kLeaderPath,        // The leader hears the node only through other replicas.
+  kLeaderPath,        // The node's reports reach the leader only through other replicas.
   kReadoutLate,       // A sender is up, but lacks pieces that most senders have.
   kWorkerLost,        // A reconstruction worker exited while it held a frame.
   kConnectionsReset,  // Many receivers lost their connection to a sender that stayed up.

@@ -48,7 +48,7 @@ class PieceStore {
   void report_outcome(PieceHandle piece, Outcome outcome);
   void release_piece(PieceHandle piece);
   void announce_run(const RunInfo& run, SenderId sender_id);
-  // Wakes the producer if it waits and there is news. Call it once per event loop iteration.
+  // Wakes the producer if it waits and has new events. Call it once per event loop iteration.
   void notify_producer();
 
   // Atomic if the process is killed; not synced. The producer does not map this state.

@@ -107,6 +107,14 @@ def test_recording_replayed_through_senders_is_recorded_again(tmp_path, start_pr
     start_program(PROGRAM_DIRECTORY / "example-reconstruction", "receiver-0").stdout.readline()
 
 
+def test_replay_selects_senders_by_range_and_reports_errors_as_json(start_program):
+    sample = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
+    replay = start_program(TFB, "replay", sample, "--senders", "sender-[0-10]", "--json")
+    output, _ = replay.communicate(timeout=TIMEOUT_S)
+    assert replay.returncode == 1
+    assert "matches sender-[2-9] sender-10" in json.loads(output.splitlines()[-1])["error"]
+
+
 def wait_for_events(producer, count):
     events = []
     while len(events) < count:

@@ -104,11 +104,11 @@ def test_failed_startup_names_the_cause(tmp_path):
 
 def test_output_directory_is_reused_but_foreign_files_are_kept(tmp_path):
     arguments = ["run", write_scenario(tmp_path, duration_s=0.1), "--output-directory", tmp_path]
-    (tmp_path / "cluster.toml").write_text("mine")
+    (tmp_path / "cluster.toml").write_text("foreign")
     assert run_launcher(*arguments).returncode == 2
-    (tmp_path / "cluster.toml").rename(tmp_path / "mine.toml")
+    (tmp_path / "cluster.toml").rename(tmp_path / "foreign.toml")
     assert run_launcher(*arguments).returncode == 0
     assert run_launcher(*arguments, "--keep-records").returncode == 0
-    assert (tmp_path / "mine.toml").read_text() == "mine"
+    assert (tmp_path / "foreign.toml").read_text() == "foreign"
     assert (tmp_path / "records" / "readout-0.record").exists()
     assert run_launcher("check", tmp_path).returncode == 0

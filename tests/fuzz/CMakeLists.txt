@@ -11,7 +11,7 @@ target_link_libraries(fuzz_test PRIVATE tfb_fuzz GTest::gtest_main)
 set_target_properties(fuzz_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 add_test(NAME fuzz COMMAND fuzz_test)
 
-# It links only with clang. run_fuzzers.sh builds it.
+# It links only with clang. `./dev fuzz` builds it.
 add_executable(tfb-fuzz EXCLUDE_FROM_ALL libfuzzer_main.cpp)
 target_link_libraries(tfb-fuzz PRIVATE tfb_fuzz)
 target_link_options(tfb-fuzz PRIVATE -fsanitize=fuzzer)

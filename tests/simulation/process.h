@@ -37,7 +37,7 @@ class Process {
   void pause_execution() { ++pause_count_; }
   void resume_execution();
   void exit_process();
-  // The process exits within a step, in place of its output number `output_count` from now.
+  // The process exits within a step, instead of its output number `output_count` from now.
   void arm_crash(std::uint32_t output_count) { outputs_until_crash_ = output_count; }
   // SIGTERM.
   virtual void request_shutdown() { exit_process(); }

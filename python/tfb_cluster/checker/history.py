@@ -192,7 +192,7 @@ def _replay_ledger(ledger: Ledger, directories: list[OutputDirectory], findings:
     longest_path = max(paths, key=lambda path: path.stat().st_size)
     try:
         with longest_path.open(encoding="utf-8", errors="replace") as lines:
-            ledger.replay(lines)
+            ledger.replay_records(lines)
     except EvidenceError as error:
         findings.errors.append(str(error))
 

@@ -62,7 +62,7 @@ class Ledger:
             if event.action == Action.PUBLISH_STRAY_PIECE
         }
 
-    def replay(self, lines: Iterable[str]) -> None:
+    def replay_records(self, lines: Iterable[str]) -> None:
         handlers = {
             "leader_elected": self._apply_election,
             "receiver_registered": self._apply_registration,

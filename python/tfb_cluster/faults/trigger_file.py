@@ -1,4 +1,4 @@
-"""Arms the receivers' fault-injection points. The layout is in docs/configuration.md."""
+"""Arms the receivers' fault-injection points. The layout is in docs/emulators.md."""
 
 import mmap
 import signal

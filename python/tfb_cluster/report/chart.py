@@ -84,7 +84,7 @@ class Chart:
             f"<title>{escape(tooltip)}</title></circle>"
         )
 
-    def render(self) -> str:
+    def render_svg(self) -> str:
         return (
             f'<svg viewBox="0 0 {WIDTH} {HEIGHT}" role="img" '
             f'aria-label="{escape(self._description)}">{"".join(self._elements)}</svg>'

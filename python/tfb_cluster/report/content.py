@@ -26,7 +26,7 @@ class LatencyBin:
     sum_ms: float = 0.0
     max_ms: float = 0.0
 
-    def add(self, count: int, sum_ms: float, max_ms: float) -> None:
+    def add_latencies(self, count: int, sum_ms: float, max_ms: float) -> None:
         self.count += count
         self.sum_ms += sum_ms
         self.max_ms = max(self.max_ms, max_ms)
@@ -57,4 +57,6 @@ class Content:
     tables: list[Table] = field(default_factory=list)
 
     def add_latency(self, time_s: float, latency_ms: float) -> None:
-        self.latency_by_bin.setdefault(get_bin(time_s), LatencyBin()).add(1, latency_ms, latency_ms)
+        self.latency_by_bin.setdefault(get_bin(time_s), LatencyBin()).add_latencies(
+            1, latency_ms, latency_ms
+        )

@@ -37,7 +37,9 @@ def _split_at_gaps(times_s: Iterable[float], gap_s: float) -> list[list[float]]:
 def plot_latency(content: Content) -> str:
     points: dict[float, LatencyBin] = defaultdict(LatencyBin)
     for bin_index, entry in sorted(content.latency_by_bin.items()):
-        points[_get_point_time_s(content, bin_index)].add(entry.count, entry.sum_ms, entry.max_ms)
+        points[_get_point_time_s(content, bin_index)].add_latencies(
+            entry.count, entry.sum_ms, entry.max_ms
+        )
     highest_ms = max([DEADLINE_MS, *(entry.max_ms for entry in points.values())])
     y_axis = Axis("ms", 1, highest_ms * 1.5, is_logarithmic=True)
     chart = _create_time_chart(content, "Frame latency over time", y_axis)
@@ -51,7 +53,7 @@ def plot_latency(content: Content) -> str:
         drop_counts[_get_point_time_s(content, bin_index)] += count
     for time_s, count in drop_counts.items():
         chart.add_point(time_s, y_axis.high, "failure", f"{count} dropped at {time_s:.2f} s")
-    return chart.render()
+    return chart.render_svg()
 
 
 def plot_occupancy(content: Content) -> str:
@@ -65,7 +67,7 @@ def plot_occupancy(content: Content) -> str:
             percent_by_time_s[time_s] = max(percent, percent_by_time_s.get(time_s, 0))
     chart = _create_time_chart(content, "Slot occupancy over time", Axis("%", 0, 100))
     chart.add_line(percent_by_time_s.items(), "primary")
-    return chart.render()
+    return chart.render_svg()
 
 
 def plot_balance(content: Content) -> str:
@@ -81,4 +83,4 @@ def plot_balance(content: Content) -> str:
             chart.add_band(position - 0.5, position + 0.5, "excluded", f"{name}: not evaluated")
         else:
             chart.add_point(position, deviation * 100, "receiver", f"{name}: {deviation:+.1%}")
-    return chart.render()
+    return chart.render_svg()
