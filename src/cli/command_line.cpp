@@ -28,9 +28,13 @@ CLI::App& get_command_group(CLI::App& parent, const std::string& name,
 
 void add_config_option(CLI::App& command, std::string& path) {
   path = "/etc/tfb/cluster.toml";
-  command.add_option("-c,--config", path, "The cluster file")
+  // CLI11 also applies the variable to the commands that were not invoked, which may share `path`.
+  const auto set_path = [&command, &path](const std::string& value) {
+    if (command.parsed()) path = value;
+  };
+  command.add_option_function<std::string>("-c,--config", set_path, "The cluster file")
       ->envname("TFB_CONFIG")
-      ->capture_default_str();
+      ->default_str(path);
 }
 
 void add_node_options(CLI::App& command, NodeArguments& arguments) {

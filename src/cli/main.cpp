@@ -25,10 +25,26 @@ int report_error(const std::exception& error, ExitStatus status) {
   return static_cast<int>(status);
 }
 
+// CLI11 reports a mistyped command as an absent one.
+std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
+  while (!app->get_subcommands().empty()) app = app->get_subcommands().front();
+  std::vector<std::string> names;
+  for (const CLI::App* command : app->get_subcommands({})) {
+    if (!command->get_name().empty()) names.push_back(command->get_name());
+  }
+  if (names.empty()) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> words = app->remaining();
+  return fmt::format("tfb: error: {}: expected one of {}\n",
+                     words.empty() ? "the command is missing"
+                                   : fmt::format("'{}' is not a command", words.front()),
+                     fmt::join(names, ", "));
+}
+
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Time-frame builder: nodes and operator commands", "tfb");
   app.set_version_flag("--version", TFB_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_parse_error);
   add_commands(app);
   try {
     app.parse(argument_count, arguments);

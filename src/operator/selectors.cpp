@@ -11,13 +11,21 @@
 namespace tfb {
 namespace {
 
+std::vector<std::string> expand_name_ranges(const std::string& text) {
+  try {
+    return expand_ranges(text, kMaxReceiverCount);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument("pattern '" + text + "' is invalid: " + error.what());
+  }
+}
+
 std::vector<std::string> expand_patterns(const std::vector<std::string>& texts,
                                          const std::vector<std::string>& names) {
   const std::set<std::string> known_names(names.begin(), names.end());
   std::vector<std::string> patterns;
   std::vector<std::string> unmatched;
   for (const std::string& text : texts) {
-    for (const std::string& pattern : expand_ranges(text, kMaxReceiverCount)) {
+    for (const std::string& pattern : expand_name_ranges(text)) {
       const auto matches_name = [selector = NodeSelector{{pattern}}](const std::string& name) {
         return matches_selector(selector, name, {});
       };

@@ -20,10 +20,11 @@ constexpr std::size_t kMaxNumberDigits = 18;
 std::optional<microseconds> parse_quantity(std::string_view text, std::string_view suffix,
                                            std::chrono::seconds unit) {
   if (!text.ends_with(suffix)) return std::nullopt;
-  const std::string number(text.substr(0, text.size() - suffix.size()));
-  char* end = nullptr;
-  const double value = std::strtod(number.c_str(), &end);
-  if (number.empty() || *end != '\0' || !(value >= 0 && value <= 1e7)) return std::nullopt;
+  const char* end = text.data() + text.size() - suffix.size();
+  double value = -1;
+  if (std::from_chars(text.data(), end, value).ptr != end || !(value >= 0 && value <= 1e7)) {
+    return std::nullopt;
+  }
   return std::chrono::round<microseconds>(value * unit);
 }
 
@@ -61,7 +62,9 @@ microseconds parse_time(const std::string& text, microseconds now) {
   std::tm fields{};
   const char* rest = strptime(text.c_str(), "%Y-%m-%dT%H:%M:", &fields);
   const auto seconds = rest != nullptr ? parse_quantity(rest, "Z", 1s) : std::nullopt;
-  if (seconds && *seconds < 61s) return std::chrono::seconds(timegm(&fields)) + *seconds;
+  const int day = fields.tm_mday;
+  const std::chrono::seconds minute_start(timegm(&fields));  // Turns 31 February into March.
+  if (seconds && *seconds < 61s && fields.tm_mday == day) return minute_start + *seconds;
   throw std::invalid_argument(fmt::format(
       "'{}' is not a time: expected 2027-01-07T03:30:00Z, or an age such as 90s, 10m, 2h or 1d",
       text));

@@ -1,4 +1,4 @@
-// Lets a test stop a receiver at an exact point. docs/configuration.md has the file's layout.
+// Lets a test stop a receiver at an exact point. docs/emulators.md has the file's layout.
 #pragma once
 
 #include <array>

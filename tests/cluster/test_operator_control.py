@@ -136,6 +136,8 @@ def test_changes_need_the_operator_key_and_queries_do_not(operator_cluster):
 @pytest.mark.parametrize(
     ("arguments", "expected"),
     [
+        ("stauts", "'stauts' is not a command: expected one of scheduler"),
+        ("run", "the command is missing: expected one of start"),
         ("drain", "[receivers,--label] is required"),
         ("run start --run-id -1", "expected an integer from 1"),
         ("run start --first-frame-id 18446744073709551615", "to 18446744073709551614"),
@@ -150,3 +152,33 @@ def test_bad_input_exits_with_status_2(arguments, expected):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 2
     assert expected in result.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "config check",
+        "config nodes",
+        "config targets",
+        "host check",
+        "status",
+        "replica list",
+        "bootstrap --name node",
+        "replica recover --name node",
+        "scheduler --name node",
+        "sender --name node",
+        "receiver --name node",
+        "run start",
+        "run report",
+        "ledger export",
+        "frames",
+        "events",
+        "diagnose",
+    ],
+)
+def test_config_option_precedes_the_environment(arguments, monkeypatch, tmp_path):
+    monkeypatch.setenv("TFB_CONFIG", str(tmp_path / "variable.toml"))
+    for options, expected in ([], "variable.toml"), (["--config", "option.toml"], "option.toml"):
+        command = [PROGRAM, *arguments.split(), *options]
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+        assert f"{expected}: No such file" in result.stderr

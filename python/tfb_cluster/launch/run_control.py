@@ -54,7 +54,8 @@ class RunControl:
         while True:
             status = await self._operator.get_status()
             self._timeline.progress.show_status(
-                f"{self._timeline.get_time():7.2f} s  of {self._cluster.scenario.duration_s:g}  "
+                f"{max(self._timeline.get_time(), 0):7.2f} s  "
+                f"of {self._cluster.scenario.duration_s:g}  "
                 + ("no leader" if status is None else _describe_status(status))
             )
             await asyncio.sleep(_PROGRESS_PERIOD_S)

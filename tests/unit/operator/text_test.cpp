@@ -32,8 +32,8 @@ TEST(Time, ParsesAgesAndUtcTimes) {
   EXPECT_EQ(parse_time("1970-01-02T03:04:05Z", {}), 27h + 4min + 5s);
   EXPECT_EQ(format_unix_time(parse_time("2027-01-07T03:30:00.125Z", {})),
             "2027-01-07T03:30:00.125Z");
-  for (const char* text :
-       {"", "10", "m", "-1s", "nans", "1e99d", "2027-01-07", "2027-01-07T03:30:00"}) {
+  for (const char* text : {"", "10", "m", "-1s", "nans", "1e99d", "2027-01-07",
+                           "2027-01-07T03:30:00", "0x10s", "2027-02-31T03:30:00Z"}) {
     EXPECT_THROW(parse_time(text, {}), std::invalid_argument) << text;
   }
 }
