@@ -48,6 +48,7 @@ LoadedLog load_log_file(const fs::path& data_directory) {
   if (!log.damage_offset) return {std::move(log.state)};
   const fs::path copy_path = data_directory / kDamagedName;
   fs::copy_file(path, copy_path, fs::copy_options::overwrite_existing);
+  sync_file_and_directory(open_file(copy_path, O_RDONLY).get(), copy_path);
   std::string warning = fmt::format(
       "{} is torn or corrupt at offset={}: continuing from entry index={}; the file is kept as {}",
       path.string(), *log.damage_offset, log.state.get_last_entry().index, copy_path.string());

@@ -125,6 +125,14 @@ void RaftInstance::receive_append(const MessageHeader& header, AppendRequest req
                           request.entries.begin() + static_cast<std::ptrdiff_t>(applied_count));
     request.previous_entry = applied_entry;
   }
+  // The library remembers only one uncommitted membership. If it still has one when the next
+  // arrives, a truncation of that next one would take it back to before both.
+  if (!request.entries.empty() && request.entries.front().type == EntryType::kMembership &&
+      !is_membership_committed() &&
+      raft_.configuration_uncommitted_index <= request.previous_entry.index &&
+      log_.get_entry_id(request.previous_entry.index) == request.previous_entry) {
+    note_membership_applied(raft_.configuration_uncommitted_index, get_membership());
+  }
   RaftEntries entries(request.entries);
   raft_message message{.type = RAFT_APPEND_ENTRIES};
   message.append_entries = {.term = header.term,

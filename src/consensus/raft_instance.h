@@ -26,10 +26,10 @@ class RaftInstance {
   std::uint64_t get_commit_index() const { return commit_index_; }
   // The latest membership in the log, committed or not.
   Membership get_membership() const { return make_membership(raft_.configuration); }
+  bool is_membership_committed() const { return raft_.configuration_uncommitted_index == 0; }
 
   // These require is_leader().
   std::uint64_t get_first_index_of_term() const { return first_index_of_term_; }
-  bool is_membership_committed() const { return raft_.configuration_uncommitted_index == 0; }
   std::uint64_t get_match_index(RaftId member) const;
   void submit_entry(EntryType type, Bytes data);
   void send_heartbeats();

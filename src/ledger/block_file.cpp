@@ -58,15 +58,21 @@ void append_block(std::uint64_t first_index, std::uint32_t record_count, ByteVie
   std::memcpy(&output[offset], &checksum, sizeof checksum);
 }
 
-void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
-                   const std::function<void(const BlockHeader&, ByteView payload)>& visit) {
+Bytes read_file_tail(const std::filesystem::path& path, std::uint64_t offset) {
   std::error_code error;
   const std::uint64_t file_bytes = file_size(path, error);
-  if (error || file_bytes <= offset) return;
+  if (error || file_bytes <= offset) return {};
   Bytes contents(file_bytes - offset);
   const ssize_t size = pread(open_file(path, O_RDONLY).get(), contents.data(), contents.size(),
                              static_cast<off_t>(offset));
-  ByteView rest = ByteView(contents).first(std::max<ssize_t>(size, 0));
+  contents.resize(std::max<ssize_t>(size, 0));
+  return contents;
+}
+
+void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
+                   const std::function<void(const BlockHeader&, ByteView payload)>& visit) {
+  const Bytes contents = read_file_tail(path, offset);
+  ByteView rest = contents;
   for (BlockHeader header; rest.size() > sizeof header;) {
     std::memcpy(&header, rest.data(), sizeof header);
     const std::size_t block_bytes = sizeof header + header.payload_bytes;

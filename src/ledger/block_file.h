@@ -29,6 +29,8 @@ void append_file_header(LedgerFileType type, Bytes& output);
 void append_block(std::uint64_t first_index, std::uint32_t record_count, ByteView payload,
                   Bytes& output);
 
+// The file's bytes from `offset` on, as far as they are readable.
+Bytes read_file_tail(const std::filesystem::path& path, std::uint64_t offset);
 // Finds the intact blocks from `offset` on, also those after a damaged part of the file.
 void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
                    const std::function<void(const BlockHeader&, ByteView payload)>& visit);

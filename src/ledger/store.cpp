@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <cstring>
-#include <fstream>
 
 #include "base/codec.h"
 #include "file/mapped_file.h"
@@ -24,11 +23,19 @@ const fs::path& create_directory_path(const fs::path& directory) {
   return directory;
 }
 
-// Appends the file's bytes from `offset` on to PATH.removed, for manual recovery.
+// Appends the file's bytes from `offset` on to PATH.removed, for manual recovery. Durable.
 void preserve_tail(const fs::path& path, std::uint64_t offset) {
-  std::ifstream input(path, std::ios::binary);
-  input.seekg(static_cast<std::streamoff>(offset));
-  std::ofstream(path.string() + ".removed", std::ios::binary | std::ios::app) << input.rdbuf();
+  const fs::path copy_path = path.string() + ".removed";
+  const FileDescriptor copy = open_file(copy_path, O_WRONLY | O_CREAT);
+  const std::uint64_t copy_bytes = fs::file_size(copy_path);
+  try {
+    write_at_offset(copy.get(), copy_bytes, read_file_tail(path, offset));
+    check_system_call(fdatasync(copy.get()), "cannot sync " + copy_path.string());
+    sync_directory(path.parent_path());
+  } catch (const std::system_error&) {
+    fs::resize_file(copy_path, copy_bytes);  // The caller repeats the cut.
+    throw;
+  }
 }
 
 }  // namespace
@@ -104,11 +111,18 @@ std::size_t LedgerStore::append_to_segment(std::uint64_t first_index,
 }
 
 void LedgerStore::sync_segments() {
-  for (const auto& [first_index, file] : std::exchange(unsynced_files_, {})) {
-    if (fdatasync(file.descriptor.get()) == 0) continue;
-    // The kernel reports the error once, and may then treat the unwritten pages as clean.
-    log_error("ledger_sync_failed", {{"first_index", first_index}, {"cause", strerror(errno)}});
-    cut_segment(first_index, file.synced_end_index);
+  for (auto next = unsynced_files_.begin(); next != unsynced_files_.end();) {
+    auto& [key, file] = *next++;
+    const std::uint64_t first_index = key;
+    if (!file.has_failed && fdatasync(file.descriptor.get()) != 0) {
+      log_error("ledger_sync_failed", {{"first_index", first_index}, {"cause", strerror(errno)}});
+      file.has_failed = true;
+    }
+    if (file.has_failed) {
+      cut_segment(first_index, file.synced_end_index);
+    } else {
+      unsynced_files_.erase(first_index);
+    }
   }
   if (!is_directory_synced_) sync_directory(directory_);
   is_directory_synced_ = true;
@@ -149,14 +163,15 @@ void LedgerStore::cut_segment(std::uint64_t first_index, std::uint64_t end_index
 void LedgerStore::truncate_file(const SegmentSummary& summary) {
   const std::uint64_t first_index = summary.range.first;
   const fs::path path = get_ledger_file_path(directory_, first_index, LedgerFileType::kSegment);
+  const bool has_tail = fs::exists(path) && fs::file_size(path) > summary.file_bytes;
+  if (has_tail) preserve_tail(path, summary.file_bytes);
   reader_.update_segment(summary);
   unsealed_segments_.erase(first_index);
   unsynced_files_.erase(first_index);
   is_directory_synced_ = false;
   fs::remove(get_ledger_file_path(directory_, first_index, LedgerFileType::kIndex));
-  if (fs::exists(path) && fs::file_size(path) > summary.file_bytes) {
+  if (has_tail) {
     log_warning("ledger_segment_cut", {{"file", path.string()}, {"end_index", summary.range.end}});
-    preserve_tail(path, summary.file_bytes);
     fs::resize_file(path, summary.file_bytes);
   }
   if (summary.range.end == first_index) {

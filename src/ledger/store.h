@@ -32,6 +32,7 @@ class LedgerStore {
   struct UnsyncedFile {
     FileDescriptor descriptor;  // It stays open, so that fdatasync reports writeback errors.
     std::uint64_t synced_end_index = 0;
+    bool has_failed = false;  // The kernel reports an error once, so a later sync proves nothing.
   };
 
   void store_missing_records(std::uint64_t first_index, std::span<const LedgerRecord> records);

@@ -77,6 +77,24 @@ TEST_F(RaftInstanceTest, AppendBeforeTheSnapshotIsAccepted) {
   EXPECT_EQ(std::get<AppendResult>(last_body_).last_index, 5U);
 }
 
+TEST_F(RaftInstanceTest, TruncatedMembershipGivesWayToThePreviousOne) {
+  const Membership first = raft_.get_membership();
+  raft_.note_membership_applied(2, first);
+  Membership second = first;
+  second.push_back({make_raft_id(2, 3)});
+  Membership third = second;
+  third.back().is_voter = true;
+  raft_.receive_append(make_header(2), {{2, 2}, 2, {{2, EntryType::kMembership, encode(second)}}},
+                       {2, 2});
+  // The commit of the second membership is first reported by the request that carries the third.
+  raft_.receive_append(make_header(2), {{2, 3}, 3, {{2, EntryType::kMembership, encode(third)}}},
+                       {2, 2});
+  raft_.note_membership_applied(3, second);
+  EXPECT_EQ(raft_.get_membership(), third);
+  raft_.receive_append(make_header(3), {{2, 3}, 3, {{3}}}, {2, 3});
+  EXPECT_EQ(raft_.get_membership(), second);
+}
+
 TEST_F(RaftInstanceTest, CommitNoticeNeedsTheSameEntry) {
   raft_.receive_append(make_header(3), {{2, 2}, 0, {{2}}}, {});
   raft_.receive_commit_notice(make_header(3), {{3, 3}});

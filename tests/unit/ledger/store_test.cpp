@@ -1,4 +1,21 @@
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+
 #include "ledger_fixture.h"
+
+namespace {
+std::atomic<int> sync_failure_count = 0;
+}
+
+// Replaces the C library's function in this program: the next `sync_failure_count` calls fail.
+extern "C" int fdatasync(int descriptor) {
+  if (sync_failure_count == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  --sync_failure_count;
+  errno = EIO;
+  return -1;
+}
 
 namespace tfb {
 namespace {
@@ -34,6 +51,36 @@ TEST_F(LedgerStoreTest, ReportsAndFillsAGap) {
   store.write_records(20, get_part(records, {20, 200}));
   const LedgerReader reopened(directory);
   EXPECT_THAT(verify_records(reopened, records), IsEmpty());
+}
+
+TEST_F(LedgerStoreTest, FailedSyncIsRememberedUntilItsRecordsAreCut) {
+  LedgerStore store(directory, 100);
+  store.write_records(0, get_part(records, {0, 50}));
+  store.sync_segments();
+  store.write_records(50, get_part(records, {50, 150}));
+  const fs::path copy_path = get_segment_path(0).string() + ".removed";
+  fs::create_directory(copy_path);
+  sync_failure_count = 1;
+  EXPECT_THROW(store.sync_segments(), std::system_error);
+  EXPECT_THROW(store.sync_segments(), std::system_error);
+  fs::remove(copy_path);
+  store.sync_segments();
+  EXPECT_THAT(verify_records(store.get_reader(), records),
+              ElementsAre(RecordRange{50, 100}, RecordRange{150, 250}));
+}
+
+TEST_F(LedgerStoreTest, SegmentIsCutOnlyAfterItsTailIsCopiedDurably) {
+  records.resize(30);
+  write_store(directory, records, 100);
+  const fs::path path = get_segment_path(0);
+  const std::uintmax_t file_bytes = fs::file_size(path) - 1;
+  fs::resize_file(path, file_bytes);
+  sync_failure_count = 1;
+  EXPECT_THROW(LedgerStore(directory, 100), std::system_error);
+  EXPECT_EQ(fs::file_size(path), file_bytes);
+  sync_failure_count = 0;
+  const LedgerStore store(directory, 100);
+  EXPECT_EQ(fs::file_size(path) + fs::file_size(path.string() + ".removed"), file_bytes);
 }
 
 TEST_F(LedgerStoreTest, RecoversFromATailTornAtAnyLength) {
