@@ -26,7 +26,7 @@ std::string get_name(RunState state) {
 std::string get_name(RevocationCause cause) {
   return select_name(
       cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
-              "missing_senders", "slow_transfer", "frame_dropped"});
+              "missing_senders", "slow_transfer", "frame_dropped", "assigned_early"});
 }
 
 std::string get_name(ReleaseResult result) {

@@ -49,7 +49,8 @@ struct FieldWriter {
     json["number"] = event.number;
     json["credit_limit"] = event.credit_limit;
     json["frame_bytes"] = event.frame_bytes;
-    json["payload_bytes"] = event.payload_bytes;
+    json["payload_bytes"] =
+        event.payload_bytes == kUnknownBytes ? Json() : Json(event.payload_bytes);
     json["is_saved"] = event.is_saved;
     json["age_us"] = event.age.count();
   }

@@ -96,6 +96,7 @@ class SymptomReader {
         add_symptom(FaultCause::kSlowTransfer, {receiver}).cost.retry_count = 1;
         break;
       case RevocationCause::kFrameDropped:
+      case RevocationCause::kAssignedEarly:
         break;
       default:
         add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;

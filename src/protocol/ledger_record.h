@@ -31,6 +31,10 @@ struct RunChanged {
   RunInfo run;
 };
 
+// The payload_bytes of a frame that is assigned before every sender has reported its piece. Its
+// frame_bytes is the size of the slot.
+inline constexpr std::uint64_t kUnknownBytes = UINT64_MAX;
+
 struct FrameAssigned {
   FrameKey key;
   AttemptId attempt{};
@@ -54,6 +58,7 @@ enum class RevocationCause : std::uint8_t {
   kMissingSenders,
   kSlowTransfer,
   kFrameDropped,
+  kAssignedEarly,  // The frame was incomplete. A piece then did not come, or did not fit the slot.
   kCount
 };
 

@@ -150,6 +150,7 @@ struct ListedFrame {
   bool is_saved = false;
   std::uint64_t frame_bytes = 0;
   std::vector<SenderId> senders;  // Only with an open attempt.
+  bool is_incomplete = false;     // The attempt waits for a sender that is down.
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.

@@ -90,6 +90,10 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
             .is_possible_redelivery = frame.is_saved};
     is_changed_ = is_changed_ || !has_open_attempt;
   }
+  const bool was_incomplete = std::exchange(slot.is_incomplete, frame.is_incomplete);
+  if (slot.state == State::kBuilding && was_incomplete && !frame.is_incomplete) {
+    output_.redial_missing_senders(slot.attempt);
+  }
   if (slot.state == State::kMissing && has_open_attempt && can_build(frame)) {
     slot.state = State::kBuilding;
     slot.attempt = frame.attempt;
@@ -262,8 +266,9 @@ bool SlotTable::has_reports() const {
 }
 
 bool SlotTable::is_building() const {
-  return std::any_of(slots_.begin(), slots_.end(),
-                     [](const Slot& slot) { return slot.state == State::kBuilding; });
+  return std::any_of(slots_.begin(), slots_.end(), [](const Slot& slot) {
+    return slot.state == State::kBuilding && !slot.is_incomplete;
+  });
 }
 
 ReceiverCounters SlotTable::get_counters() const {

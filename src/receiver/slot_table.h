@@ -28,6 +28,7 @@ class SlotTable {
   bool take_change();
   std::vector<SlotReport> create_reports();
   bool has_reports() const;
+  // An incomplete frame does not count: no progress is expected of it.
   bool is_building() const;
   ReceiverCounters get_counters() const;
 
@@ -47,7 +48,8 @@ class SlotTable {
     State state = State::kEmpty;
     FrameKey key;
     AttemptId attempt{};
-    bool is_listed = false;  // In the latest view or HandoverReply.
+    bool is_listed = false;      // In the latest view or HandoverReply.
+    bool is_incomplete = false;  // As in ListedFrame.
     bool is_possible_redelivery = false;
     std::uint32_t lost_worker_count = 0;
   };

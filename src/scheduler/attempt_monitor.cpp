@@ -26,6 +26,13 @@ void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId rec
   attempts_[attempt] = {key, receiver_id, frame_bytes};
 }
 
+void AttemptMonitor::complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now) {
+  Attempt& open = attempts_.at(attempt);
+  open.frame_bytes = frame_bytes;
+  open.longest_stall = {};
+  if (open.start_time != kNever) open.start_time = open.progress_time = latest_start_time_ = now;
+}
+
 void AttemptMonitor::note_commit(LogPosition position, TimePoint now) {
   for (auto entry = attempts_.upper_bound(AttemptId{committed_position_});
        entry != attempts_.end() && entry->first <= AttemptId{position}; ++entry) {
@@ -88,6 +95,7 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attem
   if (farm_.get_receiver(attempt.receiver_id).is_disconnected) {
     return RevocationCause::kReceiverDisconnected;
   }
+  if (attempt.frame_bytes == kUnknownBytes) return std::nullopt;
   if (now - farm_.get_restart_time() < timing_.stall_timeout) return std::nullopt;
   const TimePoint drop_time =
       tracker_.get_frames().at(attempt.key.frame_id).first_piece_time + timing_.get_drop_age();

@@ -10,8 +10,10 @@ class AttemptMonitor {
  public:
   AttemptMonitor(const FarmMonitor& farm, const FrameTracker& tracker, const Timing& timing);
 
+  // With kUnknownBytes, only a closed connection fails the attempt until complete_frame.
   void add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
                    std::uint64_t frame_bytes);
+  void complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now);
   // Starts the timers of the attempts up to `position`: nobody acts on them before their commit.
   void note_commit(LogPosition position, TimePoint now);
   void record_progress(const SlotReport& report, TimePoint now);

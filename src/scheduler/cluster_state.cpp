@@ -100,6 +100,19 @@ class Transition {
         command.credit_limit, frame.frame_bytes, frame.payload_bytes, frame.is_saved, command.age});
   }
 
+  bool operator()(const CompleteFrame& command) {
+    const auto entry = state_.frames.find(command.key);
+    if (entry == state_.frames.end() || !entry->second.is_incomplete()) return false;
+    FrameRecord& frame = entry->second;
+    if (frame.receiver_id) change_receiver(*frame.receiver_id);
+    if (command.frame_bytes > frame.frame_bytes) {
+      end_attempt(command.key, RevocationCause::kAssignedEarly, {});
+    }
+    frame.frame_bytes = command.frame_bytes;
+    frame.payload_bytes = command.payload_bytes;
+    return true;
+  }
+
   bool operator()(const RefetchFrame& command) {
     FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
     if (frame == nullptr || frame->attempt != AttemptId{}) return false;
@@ -125,7 +138,7 @@ class Transition {
   // The commit point of a frame.
   bool operator()(const SaveFrame& command) {
     FrameRecord* frame = find_attempt(command.key, command.attempt);
-    if (frame == nullptr) return false;
+    if (frame == nullptr || frame->is_incomplete()) return false;
     frame->attempt = {};
     change_receiver(*frame->receiver_id);
     const bool is_copy = std::exchange(frame->is_saved, true);

@@ -36,6 +36,8 @@ struct ReceiverRecord {
 
 // A frame from its first assignment to its release or drop.
 struct FrameRecord {
+  bool is_incomplete() const { return payload_bytes == kUnknownBytes; }
+
   std::optional<ReceiverId> receiver_id;  // Empty while the frame waits for a reassignment.
   AttemptId attempt{};                    // The open attempt, or 0.
   bool is_saved = false;

@@ -71,10 +71,17 @@ struct ProbeReceiver {
   ReceiverId receiver_id{};
 };
 
+// Every sender has now reported its piece of a frame that was assigned with kUnknownBytes.
+struct CompleteFrame {
+  FrameKey key;
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t payload_bytes = 0;
+};
+
 using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
                              RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
                              ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                             ConditionObserved, MoveReplica>;
+                             ConditionObserved, MoveReplica, CompleteFrame>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 1;

@@ -151,6 +151,7 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
          .receiver_id = *frame.receiver_id,
          .incarnation = state_.get_receiver(*frame.receiver_id).incarnation,
          .frame_bytes = frame.frame_bytes,
+         .payload_bytes = frame.payload_bytes,
          .is_saved = frame.is_saved});
   }
   return encode(SenderMessage{std::move(snapshot)});

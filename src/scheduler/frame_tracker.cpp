@@ -30,9 +30,10 @@ void FrameTracker::begin_run(TimePoint now) {
   settled_end_ = state_.run.first_frame_id;
   for (const auto& [key, record] : state_.frames) {
     if (record.is_saved) continue;
-    frames_[key.frame_id] = {.first_piece_time = now - record.assignment_age,
-                             .has_piece = std::vector(state_.senders.size(), true),
-                             .piece_count = state_.run.senders.size()};
+    frames_[key.frame_id] = {
+        .first_piece_time = now - record.assignment_age,
+        .has_piece = std::vector(state_.senders.size(), !record.is_incomplete()),
+        .piece_count = record.is_incomplete() ? 0 : state_.run.senders.size()};
     ++started_frame_counts_[0];
   }
 }

@@ -28,6 +28,11 @@ bool is_urgent(const Command& command) {
          !std::holds_alternative<ConditionObserved>(command);
 }
 
+template <typename Frame>
+std::uint64_t get_known_bytes(const Frame& frame) {
+  return frame.payload_bytes == kUnknownBytes ? kUnknownBytes : frame.frame_bytes;
+}
+
 }  // namespace
 
 Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMonitor& farm,
@@ -48,7 +53,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
     if (!frame.receiver_id) {
       waiting_frames_[key] = {now};
     } else if (!frame.is_saved) {
-      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, frame.frame_bytes);
+      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame));
     }
   }
   propose_command(term, now);
@@ -98,7 +103,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     ++assignment_count_;
 
     attempts_.add_attempt(assignment.attempt, assignment.key, assignment.receiver_id,
-                          assignment.frame_bytes);
+                          get_known_bytes(assignment));
   };
   const auto handle_revocation = [&](const AttemptRevoked& revocation) {
     attempts_.remove_attempt(revocation.attempt, false, now);
@@ -150,12 +155,26 @@ void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
                       now);
     }
     for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
-      waiting_frames_[{run.run_id, frame_id}] = {now};
+      complete_frame({run.run_id, frame_id}, now);
     }
   }
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {
     handle_unserved_attempt(status.sender_id, unserved, now);
+  }
+}
+
+void Leader::complete_frame(FrameKey key, TimePoint now) {
+  const FrameRecord* record = state_.find_frame(key);
+  if (record != nullptr) {
+    const FrameTracker::Frame& frame = tracker_.get_frames().at(key.frame_id);
+    propose_command(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
+  }
+  if (record != nullptr && record->receiver_id) {
+    attempts_.complete_frame(record->attempt, record->frame_bytes, now);
+    handle_receiver_change(*record->receiver_id, now);  // It may have every piece already.
+  } else {
+    waiting_frames_[key] = {now};
   }
 }
 
@@ -171,6 +190,10 @@ void Leader::handle_unserved_attempt(SenderId sender_id, const AttemptKey& unser
     if (!losses_.record_missing_piece(key, now)) return;
     const Incarnation owner = state_.get_receiver(*frame->receiver_id).incarnation;
     propose_command(ReleaseFrame{key, owner, ReleaseResult::kLost}, now);
+  } else if (!tracker_.get_frames().at(key.frame_id).has_piece[to_integer(sender_id)]) {
+    // The piece may still be published. Until then, the slot is free for complete frames.
+    propose_command(
+        RevokeAttempt{key, frame->attempt, RevocationCause::kAssignedEarly, {sender_id}}, now);
   } else {
     propose_command(
         DropFrames{key.run_id, {key.frame_id, key.frame_id}, Outcome::kMissingPiece, {sender_id}},
@@ -221,6 +244,7 @@ void Leader::advance_time(TimePoint now) {
   if (is_check_due) {
     check_time_ = now + kCheckPeriod;
     drop_expired_frames(now);
+    queue_blocked_frames(now);
   }
   // While credit is scarce, the frame of a failed attempt must get it before the newer frames do.
   if (is_check_due || was_credit_exhausted_) revoke_failed_attempts(now);
@@ -247,6 +271,50 @@ void Leader::revoke_failed_attempts(TimePoint now) {
 
 TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe_time_); }
 
+// The senders that are up send their pieces during a long outage of the others. Otherwise a second
+// outage that follows the first would drop the frame. See journal/consecutive-outages.md.
+bool Leader::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
+  return now - frame.first_piece_time >= timing_.get_drop_age() * 5 / 9 &&
+         std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
+           return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);
+         });
+}
+
+void Leader::queue_blocked_frames(TimePoint now) {
+  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    if (frame.piece_count == state_.run.senders.size()) continue;
+    const FrameKey key{state_.run.run_id, frame_id};
+    const FrameRecord* record = state_.find_frame(key);
+    if ((record == nullptr || !record->receiver_id) && is_blocked_by_outage(frame, now)) {
+      waiting_frames_.insert({key, {now}});
+    }
+  }
+}
+
+// Such a frame is never refused: its missing pieces decide its outcome.
+void Leader::assign_incomplete_frame(FrameKey key, TimePoint now) {
+  const FrameTracker::Frame& frame = tracker_.get_frames().at(key.frame_id);
+  if (!is_blocked_by_outage(frame, now)) {
+    waiting_frames_.erase(key);
+  } else if (const auto choice = turns_.choose_receiver(frame.frame_bytes,
+                                                        {kLongAgo, true, lookahead_count_}, now)) {
+    const std::uint64_t slot_bytes = state_.get_receiver(choice->receiver_id).profile.slot_bytes;
+    propose_assignment(key, *choice, slot_bytes, kUnknownBytes, now);
+  }
+}
+
+void Leader::propose_assignment(FrameKey key, const TurnQueue::Choice& choice,
+                                std::uint64_t frame_bytes, std::uint64_t payload_bytes,
+                                TimePoint now) {
+  const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
+  const bool is_assigned = propose_command(
+      AssignFrame{key, choice.receiver_id, receiver.incarnation, receiver.assignment_count + 1,
+                  farm_.find_report(state_, choice.receiver_id)->credit_limit, frame_bytes,
+                  payload_bytes, choice.turn, choice.virtual_time, get_age(key, now)},
+      now);
+  check_invariant(is_assigned, "a waiting frame can be assigned to a receiver with credit");
+}
+
 void Leader::assign_frames(TimePoint now) {
   // A new leader that has lost sight of most receivers awaits their answers, to keep the balance.
   if (now - start_time_ < timing_.replica_timeout &&
@@ -270,8 +338,10 @@ void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const bool is_saved = record != nullptr && record->is_saved;
   const Duration required_time = record == nullptr ? pacer_.get_required_time(now) : 0ns;
   if (!is_saved && is_expired(key.frame_id, now + required_time)) return;
-  const FrameTracker::Frame* tracked =
-      record != nullptr ? nullptr : &tracker_.get_frames().at(key.frame_id);
+  const FrameTracker::Frame* tracked = is_saved ? nullptr : &tracker_.get_frames().at(key.frame_id);
+  if (!is_saved && tracked->piece_count < state_.run.senders.size()) {
+    return assign_incomplete_frame(key, now);
+  }
   const std::uint64_t frame_bytes = record != nullptr ? record->frame_bytes : tracked->frame_bytes;
   const bool is_wait_over = now - wait.start_time >= timing_.credit_wait;
   auto choice = is_saved ? turns_.choose_least_loaded(frame_bytes, now)
@@ -283,14 +353,8 @@ void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   // A saved frame cannot be reassigned, so it waits for a trusted receiver.
   if (!choice && is_wait_over && !is_saved) choice = turns_.choose_suspect(frame_bytes, now);
   if (choice) {
-    const ReceiverRecord& receiver = state_.get_receiver(choice->receiver_id);
-    const bool is_assigned = propose_command(
-        AssignFrame{key, choice->receiver_id, receiver.incarnation, receiver.assignment_count + 1,
-                    farm_.find_report(state_, choice->receiver_id)->credit_limit, frame_bytes,
-                    record != nullptr ? record->payload_bytes : tracked->payload_bytes,
-                    choice->turn, choice->virtual_time, get_age(key, now)},
-        now);
-    check_invariant(is_assigned, "a waiting frame can be assigned to a receiver with credit");
+    propose_assignment(key, *choice, frame_bytes,
+                       record != nullptr ? record->payload_bytes : tracked->payload_bytes, now);
   } else if (is_wait_over && !is_saved && now >= reconnect_time_) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
@@ -344,7 +408,8 @@ void Leader::drop_expired_frame(FrameId frame_id, TimePoint now) {
     drop.senders =
         record == nullptr ? state_.run.senders : attempts_.get_missing_senders(record->attempt);
   }
-  if (record != nullptr) pacer_.record_expiry(timing_.get_drop_age() - record->assignment_age, now);
+  if (record != nullptr && !record->is_incomplete())
+    pacer_.record_expiry(timing_.get_drop_age() - record->assignment_age, now);
   propose_command(drop, now);
 }
 

@@ -44,6 +44,12 @@ class Leader {
   void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
   void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
   void revoke_failed_attempts(TimePoint now);
+  void complete_frame(FrameKey key, TimePoint now);
+  void queue_blocked_frames(TimePoint now);
+  bool is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const;
+  void assign_incomplete_frame(FrameKey key, TimePoint now);
+  void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
+                          std::uint64_t payload_bytes, TimePoint now);
   void assign_frames(TimePoint now);
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   bool fits_any_receiver(std::uint64_t frame_bytes) const;
@@ -61,7 +67,8 @@ class Leader {
   AttemptMonitor attempts_;
   BacklogPacer pacer_;
   LossMonitor losses_;
-  std::map<FrameKey, Wait> waiting_frames_;  // Complete, and without a receiver.
+  std::map<FrameKey, Wait>
+      waiting_frames_;  // Without a receiver; complete, or blocked by an outage.
   std::deque<Command> commands_;
   TimePoint submit_time_ = kNever;
   TimePoint outage_start_time_;

@@ -94,7 +94,8 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
                     receiver.assignment_count, receiver.probe_position};
   for (const FrameKey key : receiver.frames) {
     const FrameRecord& frame = state_.frames.at(key);
-    view.frames.push_back({key, frame.attempt, frame.is_saved, frame.frame_bytes});
+    view.frames.push_back(
+        {key, frame.attempt, frame.is_saved, frame.frame_bytes, {}, frame.is_incomplete()});
     if (frame.attempt != AttemptId{})
       view.frames.back().senders = state_.run_senders.at(key.run_id);
   }

@@ -27,6 +27,10 @@ void PieceTable::add_piece(const PublishedPiece& published, TimePoint now) {
   next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
   if (published.kind == PieceKind::kData) {
     unreported_.push_back(key);
+    const auto open = unserved_attempts_.find(key);
+    if (open != unserved_attempts_.end() && open->second.payload_bytes == kUnknownBytes) {
+      start_attempt(FrameAssigned(open->second), now);
+    }
   } else {
     mark_unavailable(
         key.run_id, {key.frame_id, key.frame_id},
@@ -112,7 +116,7 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end() || entry->second.published.kind != PieceKind::kData) {
     if (key.run_id != run_.run_id || run_.contains_sender(options_.sender_id)) {
-      unserved_attempts_[key] = assignment.attempt;
+      unserved_attempts_[key] = assignment;
     }
     return;
   }
@@ -126,6 +130,7 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
     return;
   }
   piece.attempt = assignment.attempt;
+  piece.is_assigned_early = assignment.payload_bytes == kUnknownBytes;
   piece.is_sent = true;
   output_.start_transfer({assignment.attempt, key, assignment.receiver_id, assignment.incarnation,
                           piece.published.handle, assignment.frame_bytes,
@@ -220,7 +225,8 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     if (key.run_id != run_.run_id || entry == pieces_.end()) continue;
     const Piece& piece = entry->second;
     if (piece.published.kind != PieceKind::kData) continue;
-    if (piece.attempt != AttemptId{} && scope != ReportScope::kAll) continue;
+    if (piece.attempt != AttemptId{} && !piece.is_assigned_early && scope != ReportScope::kAll)
+      continue;
     status.pieces.push_back({key.frame_id, piece.published.size_bytes,
                              to_microseconds(now - piece.published.publish_time)});
   }
@@ -230,8 +236,8 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.unavailable = unavailable_.get_ranges();
     is_unavailable_reported_ = true;
   }
-  for (const auto& [key, attempt] : unserved_attempts_) {
-    status.unserved_attempts.push_back({key, attempt});
+  for (const auto& [key, assignment] : unserved_attempts_) {
+    status.unserved_attempts.push_back({key, assignment.attempt});
   }
 }
 

@@ -42,7 +42,8 @@ class PieceTable {
     }
 
     PublishedPiece published;
-    AttemptId attempt{};  // The attempt that the transport serves, or 0.
+    AttemptId attempt{};             // The attempt that the transport serves, or 0.
+    bool is_assigned_early = false;  // The leader may still lack the report of this piece.
     bool is_saved = false;
     bool is_sent = false;  // By this process.
   };
@@ -77,7 +78,7 @@ class PieceTable {
   std::map<FrameKey, TimePoint> undecided_;
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
-  std::map<FrameKey, AttemptId> unserved_attempts_;
+  std::map<FrameKey, FrameAssigned> unserved_attempts_;
   SenderCounters counters_;
 };
 

@@ -69,11 +69,15 @@ class PieceReceiver::Implementation {
     context_.assemblies.emplace(assembly.attempt, std::make_shared<SlotAssembly>(SlotAssembly{
                                                       FrameAssembly(assembly), slot, now, now,
                                                       context_.counters.closed_connection_count}));
-    for (const SenderId sender_id : assembly.senders) {
-      if (!connections_.find_connection(sender_id)) connections_.replace_connection(sender_id);
-    }
+    redial_senders(assembly.senders);
     connections_.schedule_overtaking_input();
     schedule_round();
+  }
+
+  void redial_senders(const std::vector<SenderId>& senders) {
+    for (const SenderId sender_id : senders) {
+      if (!connections_.find_connection(sender_id)) connections_.replace_connection(sender_id);
+    }
   }
 
   void set_log_position(LogPosition position) {
@@ -261,6 +265,10 @@ void PieceReceiver::set_log_position(LogPosition position) {
 
 AssemblyProgress PieceReceiver::get_progress(AttemptId attempt) const {
   return implementation_->get_progress(attempt);
+}
+
+void PieceReceiver::redial_missing_senders(AttemptId attempt) {
+  implementation_->redial_senders(get_progress(attempt).missing_senders);
 }
 
 void PieceReceiver::cancel_assembly(AttemptId attempt) {

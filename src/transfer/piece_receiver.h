@@ -52,7 +52,7 @@ struct PieceReceiverCounters {
   std::uint64_t window_bytes = 0;  // The current limit of granted bytes in flight.
 };
 
-// Used from the thread of `loop` only. The first five methods are those of ReceiverOutput.
+// Used from the thread of `loop` only. The first six methods are those of ReceiverOutput.
 class PieceReceiver {
  public:
   // `credentials` outlives this object.
@@ -66,6 +66,7 @@ class PieceReceiver {
   void set_log_position(LogPosition position);
   // Empty for an unknown attempt.
   AssemblyProgress get_progress(AttemptId attempt) const;
+  void redial_missing_senders(AttemptId attempt);
   // Ignores an unknown attempt. No callback for the attempt follows.
   void cancel_assembly(AttemptId attempt);
 

@@ -95,6 +95,14 @@ def test_sender_that_returns_at_the_deadline_is_named(run_scenario, action):
     assert 110 in output.list_dropped_frame_ids()
 
 
+@pytest.mark.parametrize("action", ["kill", "pause", "isolate"])
+def test_frame_is_built_from_pieces_of_senders_that_are_never_up_together(run_scenario, action):
+    """Frames 95 to 100 are over 1.2 s old at the second outage, which outlasts their deadline."""
+    events = [make_event(0.9, action, "senders:2", 1.4), make_event(2.25, "pause", "senders:1", 1)]
+    output = run_scenario(*events, duration_s=4.5, allows_drops=True, receivers=[FAST_RECEIVERS])
+    assert set(range(95, 101)) <= set(output.list_saved_frame_ids())
+
+
 def test_overlapping_faults_keep_a_process_down_until_the_last_ends(run_scenario):
     output = run_scenario(
         make_event(0.5, "pause", "receivers:1", 0.5),

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::string_view kRevocationNames[] = {
     "receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
-    "missing_senders", "slow_transfer",         "frame_dropped"};
+    "missing_senders", "slow_transfer",         "frame_dropped",      "assigned_early"};
 constexpr std::string_view kReleaseNames[] = {"reconstructed", "failed", "lost"};
 constexpr std::string_view kRunStateNames[] = {"stopped", "running", "stopping"};
 static_assert(std::size(kRevocationNames) == to_integer(RevocationCause::kCount));
@@ -121,6 +121,7 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
                    "P2: {} moves from receiver-{}, which was not retired", event.key,
                    frame.owner_index.value_or(0));
   frame.current_attempt = event.attempt;
+  if (event.payload_bytes == kUnknownBytes) ++history_.event_counts["assigned_early"];
   if (std::exchange(frame.is_owner_retired, false)) frame.owner_index = index;
   history_.attempts.emplace(event.attempt, event);
   set_slot_used(index, event.key, true);

@@ -118,7 +118,9 @@ void PieceAssembler::complete_piece(AttemptId attempt, SenderId sender_id) {
   std::uint64_t frame_bytes = 0;
   for (const auto& [id, arrival] : open.arrivals)
     frame_bytes += get_aligned_size(arrival.size_bytes);
-  require_property(frame_bytes == open.assembly.frame_bytes,
+  const bool is_early = context_.history.attempts.at(attempt).payload_bytes == kUnknownBytes;
+  if (is_early && frame_bytes > open.assembly.frame_bytes) return;  // The transport refuses these.
+  require_property(is_early || frame_bytes == open.assembly.frame_bytes,
                    "P2: the pieces of {} have {} bytes, but its assignment says {}",
                    open.assembly.key, frame_bytes, open.assembly.frame_bytes);
   handlers_.handle_complete(open.assembly);

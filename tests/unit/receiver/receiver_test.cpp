@@ -29,6 +29,7 @@ struct RecordedOutput : ReceiverOutput {
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
   void set_log_position(LogPosition /*position*/) override {}
   AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
+  void redial_missing_senders(AttemptId attempt) override { redials.push_back(attempt); }
   void cancel_assembly(AttemptId attempt) override { cancellations.push_back(attempt); }
   void offer_slot(SlotIndex /*slot_index*/, bool is_possible_redelivery) override {
     redelivery_marks.push_back(is_possible_redelivery);
@@ -42,6 +43,7 @@ struct RecordedOutput : ReceiverOutput {
   ReceiverReport report;
   HandoverReport handover_report;
   std::vector<AttemptId> assemblies;
+  std::vector<AttemptId> redials;
   std::vector<AttemptId> cancellations;
   std::vector<bool> redelivery_marks;  // One per offer.
   std::vector<SlotIndex> quarantined_slots;
@@ -134,6 +136,17 @@ TEST_F(ReceiverTest, DoesNotFetchASavedFrameThatExceedsItsSlots) {
   start_receiver();
   receive_view(0, {{.key = kKey, .attempt = kAttempt, .is_saved = true, .frame_bytes = 64}});
   EXPECT_THAT(output_.assemblies, IsEmpty());
+}
+
+TEST_F(ReceiverTest, IncompleteFrameCausesNoProgressReportsAndARedialWhenComplete) {
+  start_receiver();
+  receive_view(1, {{.key = kKey, .attempt = kAttempt, .is_incomplete = true}});
+  EXPECT_GT(receiver_->get_next_deadline(), now_ + Timing{}.progress_period);
+  EXPECT_THAT(output_.redials, IsEmpty());
+  receive_view(1, {{kKey, kAttempt}});
+  EXPECT_EQ(receiver_->get_next_deadline(), now_ + Timing{}.progress_period);
+  EXPECT_THAT(output_.redials, ElementsAre(kAttempt));
+  EXPECT_THAT(output_.assemblies, ElementsAre(kAttempt));
 }
 
 TEST_F(ReceiverTest, IgnoresAnOlderView) {

@@ -40,7 +40,7 @@ class LeaderTest : public testing::Test {
 
   void advance_by(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      for (std::size_t index = 0; index < kSenderCount; ++index) send_status(index, {});
+      for (std::size_t index = 0; index < up_sender_count_; ++index) send_status(index, {});
       leader_->advance_time(now_);
       leader_->note_commit(leader_->get_state().position, now_);
       for (const Command& command : leader_->take_commands(SIZE_MAX)) {
@@ -80,14 +80,15 @@ class LeaderTest : public testing::Test {
   std::set<ReceiverId> receivers_missing_a_piece_;
   bool is_reconstruction_stalled_ = false;
   FrameId next_frame_id_ = 0;
+  std::size_t up_sender_count_ = kSenderCount;
 
- private:
   void send_status(std::size_t sender_index, std::vector<PieceReport> pieces) {
     const SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
     farm_.record_status(status, now_);
     leader_->handle_sender_status(status, now_);
   }
 
+ private:
   void send_report(ReceiverId receiver_id) {
     const ClusterState& state = leader_->get_state();
     const ReceiverRecord& receiver = state.get_receiver(receiver_id);
@@ -117,6 +118,74 @@ TEST_F(LeaderTest, SharesFramesByCapacity) {
   EXPECT_NEAR(count_assignments(0), 10, 1);
   EXPECT_NEAR(count_assignments(1), 20, 1);
   EXPECT_NEAR(count_assignments(2), 40, 1);
+}
+
+// Frame 0 lacks the piece of the last sender, which is down, and has an attempt.
+class EarlyAssignmentTest : public LeaderTest {
+ protected:
+  EarlyAssignmentTest() {
+    start_leader({1, 1});
+    up_sender_count_ = kSenderCount - 1;
+    publish_frame(0, up_sender_count_);
+    advance_by(900ms);
+    EXPECT_THAT(list_commands<AssignFrame>(), IsEmpty());
+    advance_by(300ms);
+    EXPECT_EQ(list_commands<AssignFrame>().size(), 1);
+    EXPECT_EQ(count_outcomes(Outcome::kSaved), 0);
+  }
+
+  void report_unserved_attempt(SenderId sender_id) {
+    SenderStatus status{sender_id, {}, kRunId};
+    status.unserved_attempts = {{kKey, leader_->get_state().frames.at(kKey).attempt}};
+    farm_.record_status(status, now_);
+    leader_->handle_sender_status(status, now_);
+  }
+
+  static constexpr FrameKey kKey{kRunId, 0};
+};
+
+TEST_F(EarlyAssignmentTest, FrameIsSavedWithItsSizeWhenTheSenderReturns) {
+  send_status(2, {{0, 100}});
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
+  EXPECT_EQ(leader_->get_state().counters.saved_bytes, 300);
+}
+
+TEST_F(EarlyAssignmentTest, NewLeaderCollectsTheSizesAgain) {
+  const ClusterState state = leader_->get_state();
+  leader_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
+  send_status(2, {{0, 100}});
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 0);
+  publish_frame(0);
+  EXPECT_EQ(leader_->get_state().counters.saved_bytes, 300);
+}
+
+TEST_F(EarlyAssignmentTest, FrameThatOutgrowsTheSlotsIsRefused) {
+  send_status(2, {{0, kSlotBytes}});
+  advance_by(300ms);
+  EXPECT_EQ(count_outcomes(Outcome::kFrameTooLarge), 1);
+}
+
+TEST_F(EarlyAssignmentTest, SenderThatReturnsWithoutThePieceFreesTheSlot) {
+  up_sender_count_ = kSenderCount;
+  report_unserved_attempt(SenderId{2});
+  advance_by(200ms);
+  EXPECT_EQ(leader_->get_state().frames.at(kKey).receiver_id, std::nullopt);
+  send_status(2, {{0, 100}});
+  advance_by(10ms);
+  EXPECT_EQ(leader_->get_state().counters.saved_bytes, 300);
+}
+
+TEST_F(EarlyAssignmentTest, SenderThatHasLostItsPieceDropsTheFrame) {
+  report_unserved_attempt(SenderId{0});
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
+}
+
+TEST_F(LeaderTest, DoesNotAssignAnIncompleteFrameWhoseSendersAreUp) {
+  start_leader({1, 1});
+  publish_frame(0, kSenderCount - 1);
+  advance_by(1800ms);
+  EXPECT_THAT(list_commands<AssignFrame>(), IsEmpty());
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
 }
 
 TEST_F(LeaderTest, ReassignsTheFrameOfASilentReceiver) {

@@ -98,6 +98,14 @@ class SenderTest : public testing::Test {
   std::optional<Sender> sender_;
 };
 
+TEST_F(SenderTest, SendsAndReportsAPieceThatIsPublishedAfterItsEarlyAssignment) {
+  receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt, .payload_bytes = kUnknownBytes}});
+  publish_piece();
+  receive_events({});
+  EXPECT_THAT(output_.transfers, ElementsAre(kAttempt));
+  EXPECT_EQ(output_.piece_report_count, 1);
+}
+
 TEST_F(SenderTest, HoldsAPieceUntilItsFrameIsReleased) {
   publish_piece();
   receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey, kAttempt}});
