@@ -8,6 +8,8 @@ import time
 
 import tfb
 
+if len(sys.argv) != 3:
+    sys.exit("expected DATA_DIRECTORY FRAME_COUNT")
 frame_count = int(sys.argv[2])
 with tfb.PieceProducer(sys.argv[1]) as producer:
     while not (run := producer.get_run()).is_active:

@@ -7,6 +7,8 @@ import sys
 
 import tfb
 
+if len(sys.argv) != 2:
+    sys.exit("expected DATA_DIRECTORY")
 for frame in tfb.FrameConsumer(sys.argv[1]):
     with frame:  # Releases the frame. After an exception, it is delivered again.
         byte_sum = sum(int(piece.sum()) for piece in frame.pieces.values())

@@ -3,7 +3,7 @@
 A model that wrote none of the code compared it with the documentation or source of what it relies
 on, and looked for defaults that give a wrong result, lose data or leak. It read the configuration,
 operations, installation, guarantees and runbook pages in full, and searched the other pages for
-caveats. It did not read the transfer layer's I/O paths or the recovery protocol.
+caveats. It did not read the recovery protocol; a later review of [sockets and epoll](#sockets-and-epoll) covers the transfer layer.
 
 ## Findings
 
@@ -59,3 +59,38 @@ The emulators' records and the fault file last for one test run, and have no sam
 - A key file that every user can read is only a warning of `host check`; `key generate` never
   creates one.
 - `tfb-cluster report --output FILE` replaces that file, unless it is the input.
+
+## Sockets and epoll
+
+Another model read the I/O paths of `src/net` and `src/transfer` at ec469ac. Its sources were
+`net/ipv4/tcp.c` (a version from 2020, and the later patches named below), `fs/eventfd.c` and the
+manual pages. "Run" marks what a loopback experiment confirmed on Linux 7.3 with `CONFIG_HZ=250`. It
+found nothing that loses or corrupts data.
+
+| Mismatch | Effect | Change |
+|---|---|---|
+| `SO_REUSEADDR` does not free a port that `connect` chose for another socket (run). | A node whose `port` is in `ip_local_port_range` can fail to restart. The defaults are outside it. | `configuration.md` says so. |
+| `TCP_DELACK_MAX_US` refuses less than 2 ticks (the patch that adds it), so 8 ms is refused with `CONFIG_HZ=100`. `kKernelTick` also assumes 250 Hz or more. | On such a kernel the option keeps its default, and a loss report can be misdated by a tick. | None: both only tune, and no such kernel was at hand. |
+| `tcp_set_rcvlowat` overwrote the window clamp whenever it grew the buffer, until a patch of October 2025. | It might slow the window's growth for large pieces on older kernels; not measured. | None. |
+
+| Assumption that holds | Evidence |
+|---|---|
+| After a short `recvmsg`, an edge-triggered socket is empty. | epoll(7). `tcp_recvmsg` stops early only at a FIN, urgent data or a fault, whatever `SO_RCVLOWAT` is. After a hang-up, `ChunkReader` reads on to the end (run: data before a reset is still readable). |
+| Bytes below `SO_RCVLOWAT` are not stranded. | They cause no event (run), so `poll_partial_chunk` reads them. Lowering the mark signals them (`tcp_data_ready`; run). The kernel caps the mark at half of `tcp_rmem[2]`, which only adds wake-ups. |
+| Input that arrives while a worker owns the socket is not missed. | `EPOLL_CTL_MOD` reports a socket that is already readable (run). |
+| The workers' eventfd needs no read. | Every write wakes an edge-triggered watch (`eventfd_write`; run). |
+| Short writes resume at the right byte, and `MSG_MORE` leaves nothing corked. | `tcp_sendmsg` returns the bytes copied, and pushes without that flag when the buffer is full. A chunk's last call does not set it. |
+| After `end_transfer`, the kernel no longer reads the piece. | Without `MSG_ZEROCOPY`, `tcp_sendmsg` copies before it returns. Zero-copy would need completion notifications first. |
+| A non-blocking read does not fail with `EINTR`. | `tcp_recvmsg` returns `EAGAIN` before it looks for a signal. |
+| Accepted sockets have the listener's options. | Run: `TCP_NODELAY`, Reno under a default of BBR, both RTO limits, the ACK delay, the user timeout and keepalive. |
+| A zero linger time resets the connection. | `tcp_close` |
+| Other errors of `accept4` need no handling. | accept(2) says to retry, which the level-triggered watch does. |
+| A full file system causes no SIGBUS. | Buffers are reserved at each start, and `MADV_POPULATE_READ` returns an error instead of the signal (madvise(2)). Truncation by a client does cause it, as `clients.md` says; copy-on-write file systems were not examined. |
+
+## Command line
+
+CLI11's `_process_env` applies an option's environment variable to every subcommand, also those that
+were not invoked. Commands that shared one options object therefore ignored `--config` when
+`TFB_CONFIG` was set: `bootstrap`, `replica list` and `config check`, `nodes` and `targets`. No test
+set both. It showed when `tfb-cluster up README.md` started the tutorial's seven nodes.
+`test_config_option_precedes_the_environment` failed for those five before the fix.

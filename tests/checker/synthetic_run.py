@@ -84,7 +84,7 @@ class Frame:
             self.add_record(self.due_s, "frame_assigned", age_us=0, **keys)
             self.add_record(self.due_s, "attempt_revoked", cause="receiver_silent", **keys)
 
-    def save(self, receiver_index, latency_s=LATENCY_S, done_s=None, revoked_receivers=()):
+    def save_frame(self, receiver_index, latency_s=LATENCY_S, done_s=None, revoked_receivers=()):
         saved_s = self.due_s + latency_s
         done_s = saved_s + PROCESSING_TIME_S if done_s is None else done_s
         self._reset(Outcome.SAVED, latency_s, done_s + 0.01, revoked_receivers)
@@ -97,7 +97,7 @@ class Frame:
         )
         self.add_record(done_s, "frame_released", result="reconstructed", **keys)
 
-    def drop(self, reason, latency_s=1.7, senders=(), revoked_receivers=()):
+    def drop_frame(self, reason, latency_s=1.7, senders=(), revoked_receivers=()):
         dropped_s = self.due_s + latency_s
         self._reset(reason, latency_s, dropped_s, revoked_receivers)
         self.add_record(
@@ -122,7 +122,7 @@ class SyntheticRun:
         self.duration_s = duration_s
         self.frames = [Frame(frame_id) for frame_id in range(round(duration_s / PERIOD_S))]
         for frame in self.frames:
-            frame.save(frame.frame_id % RECEIVER_COUNT)
+            frame.save_frame(frame.frame_id % RECEIVER_COUNT)
         self.faults = []
         self.external_faults = []
         self.registrations = [(-1.0, index) for index in range(RECEIVER_COUNT)]
@@ -230,7 +230,7 @@ class SyntheticRun:
             compact_records(directory.path)
         return directories
 
-    def check(self, directories=None):
+    def check_promises(self, directories=None):
         paths = [directory.path for directory in directories or [self.write_host()]]
         exit_status = check_run(paths, self.external_faults)
         report = json.loads((paths[0] / "report.json").read_text())

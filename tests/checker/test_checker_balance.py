@@ -14,14 +14,14 @@ RECEIVERS = list_names("receiver", RECEIVER_COUNT)
 def starve_receiver(run, start_s, turn_count):
     """Gives turns of receiver 0 to the other receivers."""
     for turn, frame in enumerate(run.list_frames(start_s, run.duration_s)[::4][:turn_count]):
-        frame.save(1 + turn % 3)
+        frame.save_frame(1 + turn % 3)
 
 
 @pytest.mark.parametrize(("turn_count", "expected"), [(14, {}), (16, {"balance": 1})])
 def test_share_is_checked_in_windows_not_over_the_whole_run(tmp_path, turn_count, expected):
     run = SyntheticRun(tmp_path, duration_s=150)
     starve_receiver(run, 56, turn_count)  # The turns straddle 60 s; the share is 150.
-    report = run.check()
+    report = run.check_promises()
     assert get_failures(report) == expected
     assert report["balance"]["window_s"] == 60
     assert report["balance"]["worst_deviation"] == pytest.approx(turn_count / 150, abs=1 / 150)
@@ -30,7 +30,7 @@ def test_share_is_checked_in_windows_not_over_the_whole_run(tmp_path, turn_count
 @pytest.mark.parametrize(("turn_count", "expected"), [(14, {}), (16, {"balance": 1})])
 def test_short_run_has_the_bound_of_a_whole_window(run, turn_count, expected):
     starve_receiver(run, 4, turn_count)  # The share is 50 in 20 s, and would be 150 in 60 s.
-    report = run.check()
+    report = run.check_promises()
     assert get_failures(report) == expected
     assert report["balance"]["worst_deviation"] == pytest.approx(turn_count / 50)
 
@@ -53,7 +53,7 @@ def test_only_a_specific_fault_excludes_a_receiver(tmp_path, action, targets, pe
     run = SyntheticRun(tmp_path, duration_s=62)
     starve_receiver(run, 4, 20)
     run.add_fault(action, targets, 4, 9, peers)
-    nodes = [violation["node"] for violation in run.check()["first_violations"]]
+    nodes = [violation["node"] for violation in run.check_promises()["first_violations"]]
     assert nodes[:1] == ([] if is_excluded else ["receiver-0"])
 
 
@@ -62,7 +62,7 @@ def test_exclusion_ends_five_seconds_after_the_fault(tmp_path, fault_end_s, expe
     run = SyntheticRun(tmp_path, duration_s=80)
     starve_receiver(run, 6, 22)
     run.add_fault("pause", ["receiver-0"], 0.5, fault_end_s)
-    assert get_failures(run.check()) == expected
+    assert get_failures(run.check_promises()) == expected
 
 
 @pytest.mark.parametrize(("counts", "expected"), [((4, 6), set()), ((3, 7), {0, 1})])

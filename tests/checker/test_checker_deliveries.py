@@ -13,37 +13,37 @@ FRAME_ID = 50  # Due at 5 s, and reconstructed on receiver 2 from 5.02 to 5.32 s
 )
 def test_partial_corrupt_or_misdirected_frame_is_violation(run, key, value):
     setattr(run.frames[FRAME_ID].acquisitions[0], key, value)
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 def test_delivery_on_second_receiver_is_violation_despite_a_fault(run):
     run.add_fault("wipe", ["receiver-2"], 5.1, 6)
     run.frames[FRAME_ID].acquisitions.append(Acquisition(3, 7, 7.1, is_possible_redelivery=True))
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 def test_delivery_of_dropped_frame_is_violation(run):
     frame = run.frames[FRAME_ID]
-    frame.drop(Outcome.MISSING_PIECE, senders=["sender-0"])
+    frame.drop_frame(Outcome.MISSING_PIECE, senders=["sender-0"])
     frame.withhold_piece(0, PieceKind.OMITTED)
     frame.acquisitions.append(Acquisition(2, 5.02, 5.32))
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 def test_saved_frame_with_unpublished_piece_is_violation(run):
     run.frames[FRAME_ID].withhold_piece(0, PieceKind.OMITTED)
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 def test_second_save_in_ledger_is_violation(run):
     run.frames[FRAME_ID].add_record(5.1, "frame_saved", receiver="receiver-1", is_copy=False)
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 def test_save_by_superseded_attempt_is_violation(run):
-    run.frames[FRAME_ID].save(2, revoked_receivers=[1])
+    run.frames[FRAME_ID].save_frame(2, revoked_receivers=[1])
     run.frames[FRAME_ID].get_record("frame_saved")["attempt"] = 1
-    assert get_failures(run.check()) == {"exactly_once": 1}
+    assert get_failures(run.check_promises()) == {"exactly_once": 1}
 
 
 @pytest.mark.parametrize(
@@ -60,13 +60,13 @@ def test_redelivery_needs_a_lost_holder(run, action, target, start_s, is_marked,
     run.add_fault(action, [target], start_s, 8)
     frame = run.frames[FRAME_ID]
     frame.acquisitions.append(Acquisition(2, 8.1, 8.2, is_possible_redelivery=is_marked))
-    assert get_failures(run.check()) == expected
+    assert get_failures(run.check_promises()) == expected
 
 
 @pytest.mark.parametrize("override", [{"credit_limit": 12}, {"incarnation": 1}, {"number": 0}])
 def test_assignment_without_credit_is_violation(run, override):
     run.frames[198].get_record("frame_assigned").update(override)
-    assert get_failures(run.check()) == {"credit": 1}
+    assert get_failures(run.check_promises()) == {"credit": 1}
 
 
 @pytest.mark.parametrize("is_ledger_truthful", [True, False])
@@ -75,17 +75,19 @@ def test_more_frames_than_slots_is_violation(run, held_count, is_ledger_truthful
     frames = run.frames[FRAME_ID::4][:held_count]
     for frame in frames:
         records = frame.records
-        frame.save(2, done_s=frames[-1].due_s + 0.3)
+        frame.save_frame(2, done_s=frames[-1].due_s + 0.3)
         if not is_ledger_truthful:
             frame.records = records
-    assert set(get_failures(run.check())) == ({"credit"} if held_count > SLOT_COUNT else set())
+    assert set(get_failures(run.check_promises())) == (
+        {"credit"} if held_count > SLOT_COUNT else set()
+    )
 
 
 @pytest.mark.parametrize("acquisitions", [[], [Acquisition(2, 5.02, None)]])
 def test_saved_frame_must_be_reconstructed_after_a_wipe(run, acquisitions):
     run.add_fault("wipe", ["receiver-2"], 5.1, 6)
     run.frames[FRAME_ID].acquisitions = acquisitions
-    assert get_failures(run.check()) == {"durability": 1}
+    assert get_failures(run.check_promises()) == {"durability": 1}
 
 
 @pytest.mark.parametrize(
@@ -96,7 +98,7 @@ def test_frame_may_be_lost_only_with_both_copies(run, sender_wipe_s, expected):
     run.add_fault("wipe", ["sender-0"], sender_wipe_s, sender_wipe_s + 0.01)
     run.frames[FRAME_ID].acquisitions = []
     run.frames[FRAME_ID].get_record("frame_released")["result"] = "lost"
-    assert get_failures(run.check()) == expected
+    assert get_failures(run.check_promises()) == expected
 
 
 def test_piece_published_after_a_wipe_is_not_lost(run):
@@ -104,9 +106,9 @@ def test_piece_published_after_a_wipe_is_not_lost(run):
     run.add_fault("wipe", ["sender-0"], 4.0, 5.05)
     run.frames[FRAME_ID].acquisitions = []
     run.frames[FRAME_ID].get_record("frame_released")["result"] = "lost"
-    assert get_failures(run.check()) == {"durability": 1}
+    assert get_failures(run.check_promises()) == {"durability": 1}
 
 
 def test_release_of_second_copy_before_reconstruction_is_violation(run):
     run.frames[FRAME_ID].pieces[1].release_s = 5.1
-    assert get_failures(run.check()) == {"durability": 1}
+    assert get_failures(run.check_promises()) == {"durability": 1}

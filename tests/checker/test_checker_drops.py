@@ -12,19 +12,21 @@ SCHEDULERS = list_names("scheduler", 3)
 
 def test_release_before_outcome_is_violation(run):
     frame = run.frames[FRAME_ID]
-    frame.drop(Outcome.MISSING_PIECE, senders=["sender-0"])
+    frame.drop_frame(Outcome.MISSING_PIECE, senders=["sender-0"])
     frame.withhold_piece(0, PieceKind.OMITTED)
     frame.pieces[1].release_s -= 0.001
-    assert get_failures(run.check()) == {"retention": 1}
+    assert get_failures(run.check_promises()) == {"retention": 1}
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "isolate"])
 def test_frame_must_survive_its_receiver(run, action):
     run.add_fault(action, ["receiver-1"], 5.005, 9)
-    run.frames[FRAME_ID].save(2, latency_s=0.2, revoked_receivers=[1])
-    assert get_failures(run.check()) == {}
-    run.frames[FRAME_ID].drop(Outcome.TRANSFER_TIMEOUT, senders=["sender-0"], revoked_receivers=[1])
-    assert get_failures(run.check()) == {"retention": 1, "avoidable": 1}
+    run.frames[FRAME_ID].save_frame(2, latency_s=0.2, revoked_receivers=[1])
+    assert get_failures(run.check_promises()) == {}
+    run.frames[FRAME_ID].drop_frame(
+        Outcome.TRANSFER_TIMEOUT, senders=["sender-0"], revoked_receivers=[1]
+    )
+    assert get_failures(run.check_promises()) == {"retention": 1, "avoidable": 1}
 
 
 @pytest.mark.parametrize(
@@ -47,22 +49,22 @@ def test_sender_fault_forces_drop_only_if_piece_cannot_be_sent(
     run, action, start_s, end_s, peers, is_forced
 ):
     run.add_fault(action, ["sender-1"], start_s, end_s, peers)
-    run.frames[FRAME_ID].drop(Outcome.MISSING_PIECE, senders=["sender-1"])
-    assert run.check()["avoidable_drop_count"] == (0 if is_forced else 1)
+    run.frames[FRAME_ID].drop_frame(Outcome.MISSING_PIECE, senders=["sender-1"])
+    assert run.check_promises()["avoidable_drop_count"] == (0 if is_forced else 1)
 
 
 @pytest.mark.parametrize(("delay_s", "expected"), [(1.21, {}), (1.19, {"avoidable": 1})])
 def test_late_piece_forces_drop_only_beyond_the_limit(run, delay_s, expected):
     run.add_fault("delay_pieces", ["readout-1"], 5, 5.05, delay_ms=delay_s * 1000)
-    run.frames[FRAME_ID].drop(Outcome.MISSING_PIECE, senders=["sender-1"])
+    run.frames[FRAME_ID].drop_frame(Outcome.MISSING_PIECE, senders=["sender-1"])
     run.frames[FRAME_ID].pieces[1].publish_s += delay_s
-    assert get_failures(run.check()) == expected
+    assert get_failures(run.check_promises()) == expected
 
 
 def test_sender_overflow_is_avoidable(run):
-    run.frames[FRAME_ID].drop(Outcome.SENDER_OVERFLOW, senders=["sender-1"])
+    run.frames[FRAME_ID].drop_frame(Outcome.SENDER_OVERFLOW, senders=["sender-1"])
     run.frames[FRAME_ID].withhold_piece(1, PieceKind.OVERFLOW)
-    assert get_failures(run.check()) == {"avoidable": 1}
+    assert get_failures(run.check_promises()) == {"avoidable": 1}
 
 
 def stall_reconstruction(run, held_count):
@@ -70,22 +72,22 @@ def stall_reconstruction(run, held_count):
     run.add_fault("set_speed", list_names("reconstruction", RECEIVER_COUNT), 4, 8, factor=0)
     frames = run.list_frames(4, 8)
     for frame in frames[:held_count]:
-        frame.save(frame.frame_id % RECEIVER_COUNT, done_s=7.99)
+        frame.save_frame(frame.frame_id % RECEIVER_COUNT, done_s=7.99)
     for frame in frames[held_count:]:
-        frame.drop(Outcome.NO_CREDIT, latency_s=0.2)
+        frame.drop_frame(Outcome.NO_CREDIT, latency_s=0.2)
     return len(frames) - held_count
 
 
 def test_refusal_with_every_slot_in_use_is_forced(run):
     refused_count = stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT)
-    report = run.check()
+    report = run.check_promises()
     assert get_failures(report) == {}
     assert report["forced_drop_counts"] == {"receivers_full": refused_count}
 
 
 def test_refusal_with_one_free_slot_is_violation(run):
     refused_count = stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT - 1)
-    report = run.check()
+    report = run.check_promises()
     assert get_failures(report) == {"refusal": refused_count, "avoidable": refused_count}
     assert report["first_violations"][0]["node"] == "receiver-3"
 
@@ -94,13 +96,13 @@ def test_refusal_with_one_free_slot_is_violation(run):
 def test_free_slot_counts_only_on_a_healthy_receiver(run, action, is_healthy):
     stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT - 1)
     run.add_fault(action, ["receiver-3"], 4, 4.5)
-    assert ("refusal" in get_failures(run.check())) == is_healthy
+    assert ("refusal" in get_failures(run.check_promises())) == is_healthy
 
 
 def test_building_must_resume_after_overload(run):
     stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT)
-    run.frames[83].drop(Outcome.NO_CREDIT, latency_s=0.2)
-    assert get_failures(run.check()) == {"refusal": 1, "avoidable": 1}
+    run.frames[83].drop_frame(Outcome.NO_CREDIT, latency_s=0.2)
+    assert get_failures(run.check_promises()) == {"refusal": 1, "avoidable": 1}
 
 
 @pytest.mark.parametrize(
@@ -120,19 +122,21 @@ def test_building_must_resume_after_overload(run):
 def test_drop_is_forced_only_without_majority(run, faults, is_forced):
     for action, indexes, *arguments in faults:
         run.add_fault(action, [SCHEDULERS[index] for index in indexes], *arguments)
-    run.frames[FRAME_ID].drop(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
-    assert get_failures(run.check()) == ({} if is_forced else {"failover": 1, "avoidable": 1})
+    run.frames[FRAME_ID].drop_frame(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
+    assert get_failures(run.check_promises()) == (
+        {} if is_forced else {"failover": 1, "avoidable": 1}
+    )
 
 
 def test_recovery_of_the_majority_must_be_automatic(run):
     run.add_fault("kill", SCHEDULERS, 1, 3.9)
-    run.frames[FRAME_ID].drop(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
-    assert get_failures(run.check()) == {"failover": 1, "avoidable": 1}
+    run.frames[FRAME_ID].drop_frame(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
+    assert get_failures(run.check_promises()) == {"failover": 1, "avoidable": 1}
 
 
 def test_drop_without_majority_must_not_name_a_healthy_sender(run):
     run.add_fault("kill", SCHEDULERS, 4, 6.5)
-    run.frames[FRAME_ID].drop(Outcome.MISSING_PIECE, senders=["sender-1"])
-    assert get_failures(run.check()) == {"outcome": 1}
+    run.frames[FRAME_ID].drop_frame(Outcome.MISSING_PIECE, senders=["sender-1"])
+    assert get_failures(run.check_promises()) == {"outcome": 1}
     run.add_fault("pause", ["sender-1"], 6.4, 6.8)
-    assert get_failures(run.check()) == {}
+    assert get_failures(run.check_promises()) == {}

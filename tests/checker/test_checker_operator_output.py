@@ -15,7 +15,7 @@ def test_run_report_must_equal_the_totals(run, reconstructed_count, expected):
     totals["reconstructed"] = reconstructed_count
     totals["dropped_by_reason"] = {reason.name.lower(): 0 for reason in DROP_REASONS}
     directory.get_run_report_file(1).write_text(json.dumps(totals))
-    report = run.check([directory])
+    report = run.check_promises([directory])
     assert get_failures(report) == expected
     assert report["is_run_report_equal"] == (not expected)
 
@@ -31,7 +31,7 @@ def test_each_fault_is_compared_with_the_first_event_and_finding(run):
     directory.events_file.write_text(json.dumps({"events": events}))
     finding = {"nodes": ["scheduler-2"], "cause": "replica_unreachable"}
     directory.get_fault_diagnosis_file(1).write_text(json.dumps({"findings": [finding]}))
-    kill, pause = run.check([directory])["diagnoses"]
+    kill, pause = run.check_promises([directory])["diagnoses"]
     assert (kill["events"]["names_target"], kill["diagnose"]) == (True, None)
     assert pause["events"] == {"first_entry": "sender-0: silent", "names_target": False}
     assert pause["diagnose"]["names_target"]

@@ -34,8 +34,8 @@ class Page(HTMLParser):
 
 def test_scenario_report_shows_faults_latency_and_balance(run):
     run.add_fault("kill", ["receiver-1", "receiver-2"], 5, 7)
-    run.frames[50].save(3, latency_s=0.25, revoked_receivers=[1])
-    run.check()
+    run.frames[50].save_frame(3, latency_s=0.25, revoked_receivers=[1])
+    run.check_promises()
     page = Page(run.path / "host-0" / "report.html")
     assert "PASS" in page.texts
     assert "kill receiver-1 to 2" in page.texts
@@ -50,14 +50,14 @@ def test_scenario_report_shows_faults_latency_and_balance(run):
 
 def test_failed_run_shows_its_violation(run):
     run.frames[50].acquisitions[0].invalid_piece_count = 1
-    run.check()
+    run.check_promises()
     texts = Page(run.path / "host-0" / "report.html").texts
     assert {"FAIL", "run 1 frame 50", "delivered with invalid_piece_count=1"} <= set(texts)
 
 
 @pytest.mark.parametrize(("prefix", "newline"), [("", "\n"), ("\ufeff", "\r\n\r\n")])
 def test_ledger_report_has_totals_and_keeps_text_as_text(run, tmp_path, prefix, newline):
-    run.frames[50].drop(Outcome.MISSING_PIECE, senders=[MARKUP])
+    run.frames[50].drop_frame(Outcome.MISSING_PIECE, senders=[MARKUP])
     run.frames[60].records.pop()
     run.frames[70].add_record(7, "operator_command", description=MARKUP)
     ledger_file = tmp_path / "ledger.jsonl"

@@ -12,6 +12,7 @@ from cluster_harness import (
     wait_until,
 )
 
+PIECE_BYTES = 1000
 FRAME_COUNT = 100
 CLUSTER_FILE = """
 cluster_id = "up-test"
@@ -72,17 +73,20 @@ class ManualCluster:
         ledger = map(json.loads, self.run_operator("ledger", "export").splitlines())
         return select_records(ledger, record_type, **fields)
 
-    def start_load(self, *events):
-        """Returns the reconstruction emulators."""
+    def write_plan(self, sender_count, receiver_count, frame_count, events, frame_period_ms=10):
         plan = {
             "seed": 1,
-            "frame_period_ms": 10,
-            "runs": [{"run_id": 1, "first_frame_id": 0, "frame_count": FRAME_COUNT, "start_s": 0}],
-            "sender_groups": [{"count": 1, "piece_bytes": 1000}],
-            "receiver_groups": [{"count": 2, "processing_time_s": 0.001}],
+            "frame_period_ms": frame_period_ms,
+            "runs": [{"run_id": 1, "first_frame_id": 0, "frame_count": frame_count, "start_s": 0}],
+            "sender_groups": [{"count": sender_count, "piece_bytes": PIECE_BYTES}],
+            "receiver_groups": [{"count": receiver_count, "processing_time_s": 0.001}],
             "events": events,
         }
         (self.directory / "plan").write_text(json.dumps(plan))
+
+    def start_load(self, *events):
+        """Returns the reconstruction emulators."""
+        self.write_plan(1, 2, FRAME_COUNT, events)
         self.run_operator("run", "start", "--wait")
         self.start_emulator("readout", 0, "data/sender-0")
         emulators = [self.start_emulator("reconstruction", i, f"data/receiver-{i}") for i in (0, 1)]

@@ -11,7 +11,6 @@ PROGRAM = PROGRAM_DIRECTORY / "tfb"
 SCHEDULERS = [f"scheduler-{index}" for index in range(3)]
 SENDERS = [f"sender-{index}" for index in range(2)]
 RECEIVERS = [f"receiver-{index}" for index in range(4)]
-PIECE_BYTES = 1000
 CLUSTER_FILE = """
 cluster_id = "operator-test"
 cluster_key_file = "cluster.key"
@@ -106,15 +105,7 @@ class OperatorCluster(ManualCluster):
         return [name for name in SCHEDULERS if name != leader]
 
     def start_run(self, frame_count, *events, consumer_indexes=range(4), frame_period_ms=10):
-        plan = {
-            "seed": 1,
-            "frame_period_ms": frame_period_ms,
-            "runs": [{"run_id": 1, "first_frame_id": 0, "frame_count": frame_count, "start_s": 0}],
-            "sender_groups": [{"count": len(SENDERS), "piece_bytes": PIECE_BYTES}],
-            "receiver_groups": [{"count": len(RECEIVERS), "processing_time_s": 0.001}],
-            "events": events,
-        }
-        (self.directory / "plan").write_text(json.dumps(plan))
+        self.write_plan(len(SENDERS), len(RECEIVERS), frame_count, events, frame_period_ms)
         self.run_json("run", "start", "--wait")
         for index, name in enumerate(SENDERS):
             self.start_emulator("readout", index, self.get_data_directory(name))

@@ -5,7 +5,8 @@ import signal
 import subprocess
 
 from cluster_harness import wait_until
-from operator_cluster import PIECE_BYTES, PROGRAM, SCHEDULERS, SENDERS
+from manual_cluster import PIECE_BYTES
+from operator_cluster import PROGRAM, SCHEDULERS, SENDERS
 
 OMISSION = {"action": "omit_pieces", "at_s": 0.195, "duration_s": 0.1, "first_index": 1}
 
