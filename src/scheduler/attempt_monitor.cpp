@@ -14,6 +14,8 @@ constexpr Duration kSenderStartTime = 300ms;
 // The stall timeout grows to at most 1.5 times this, which still leaves time for three retries.
 constexpr Duration kMaxRecoveredStall = 250ms;
 constexpr int kRecoveredStallDecayDivisor = 4;
+// A receiver's own timeout grows to this multiple of stall_timeout. See journal/slow-hosts.md.
+constexpr int kMaxTimeoutFactor = 3;
 
 }  // namespace
 
@@ -64,6 +66,29 @@ void AttemptMonitor::remove_attempt(AttemptId attempt, bool is_saved, TimePoint 
   const Duration stall = std::max(node.mapped().longest_stall, now - node.mapped().progress_time);
   recovered_stall_ = std::max(get_recovered_stall(now), std::min(stall, kMaxRecoveredStall));
   recovered_stall_time_ = now;
+  shorten_timeout(node.mapped().receiver_id, stall);
+}
+
+// A receiver that is alive but slow would otherwise lose every attempt to the same timeout.
+void AttemptMonitor::lengthen_timeout(ReceiverId receiver_id) {
+  Duration& timeout =
+      receiver_timeouts_.try_emplace(receiver_id, timing_.stall_timeout).first->second;
+  timeout = std::min(timeout + timing_.stall_timeout, kMaxTimeoutFactor * timing_.stall_timeout);
+}
+
+// `stall` is the longest of an attempt that the receiver has saved.
+void AttemptMonitor::shorten_timeout(ReceiverId receiver_id, Duration stall) {
+  const auto entry = receiver_timeouts_.find(receiver_id);
+  if (entry == receiver_timeouts_.end()) return;
+  entry->second = std::min(entry->second, stall * 3 / 2);
+  if (entry->second <= timing_.stall_timeout) receiver_timeouts_.erase(entry);
+}
+
+// Under overload or packet loss, attempts that succeed stall too, and a retry would add load.
+Duration AttemptMonitor::get_timeout(ReceiverId receiver_id, TimePoint now) const {
+  const auto entry = receiver_timeouts_.find(receiver_id);
+  return std::max(entry == receiver_timeouts_.end() ? timing_.stall_timeout : entry->second,
+                  get_recovered_stall(now) * 3 / 2);
 }
 
 Duration AttemptMonitor::get_recovered_stall(TimePoint now) const {
@@ -85,6 +110,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(
     } else if (!is_common_cause) {
       revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
       latest_start_time_ = now;
+      if (*cause != RevocationCause::kReceiverDisconnected) lengthen_timeout(attempt.receiver_id);
     }
   }
   return revocations;
@@ -102,9 +128,7 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attem
   // The timeout of this attempt must leave time for further ones.
   const Duration max_timeout =
       std::max(timing_.stall_timeout, (drop_time - attempt.start_time) / 4);
-  // Under overload or packet loss, attempts that succeed stall too, and a retry would add load.
-  const Duration stall_timeout =
-      std::clamp(get_recovered_stall(now) * 3 / 2, timing_.stall_timeout, max_timeout);
+  const Duration stall_timeout = std::min(get_timeout(attempt.receiver_id, now), max_timeout);
   if (now - attempt.progress_time >= stall_timeout) {
     const bool is_reporting = now - attempt.report_time < stall_timeout * 3 / 4;
     if (!is_reporting) return RevocationCause::kReceiverSilent;

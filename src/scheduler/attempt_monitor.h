@@ -41,6 +41,9 @@ class AttemptMonitor {
     bool had_common_cause = false;
   };
 
+  void lengthen_timeout(ReceiverId receiver_id);
+  void shorten_timeout(ReceiverId receiver_id, Duration stall);
+  Duration get_timeout(ReceiverId receiver_id, TimePoint now) const;
   Duration get_recovered_stall(TimePoint now) const;
   std::optional<RevocationCause> find_failure(const Attempt& attempt, TimePoint now) const;
   bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
@@ -50,6 +53,8 @@ class AttemptMonitor {
   const FrameTracker& tracker_;
   Timing timing_;
   std::map<AttemptId, Attempt> attempts_;
+  // The stall timeouts above timing_.stall_timeout, of receivers whose attempts were revoked.
+  std::map<ReceiverId, Duration> receiver_timeouts_;
   LogPosition committed_position_ = 0;
   AttemptId latest_saved_attempt_{};
   TimePoint latest_start_time_ = kLongAgo;

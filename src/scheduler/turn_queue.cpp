@@ -8,9 +8,11 @@ namespace tfb {
 
 namespace {
 
-// Longer than a receiver needs to report a broken path as such.
-// The first two together stay well within half a stride, so that bad luck costs no turn.
-constexpr std::array<Duration, 4> kBackoffs{400ms, 400ms, 1s, 2s};
+// By the number of failures in a row. A small share tolerates a delay of 0.6 to 4 s, so a receiver
+// gets several attempts within that time.
+constexpr std::array<Duration, 6> kBackoffs{150ms, 150ms, 400ms, 400ms, 1s, 2s};
+// The least backoff while it reconnects: longer than it needs to report a broken path as such.
+constexpr Duration kReconnectBackoff = 400ms;
 // A receiver that has been gone this long gets no frame even instead of a refusal.
 constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
 
@@ -23,6 +25,8 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
   trusted_.erase({entry.turn, receiver_id});
   suspects_.erase(receiver_id);
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  if (receiver.frames.size() >= receiver.profile.slot_count) entry.full_turn = receiver.next_turn;
   if (!has_credit(receiver_id)) return;
   if (is_trusted(receiver_id, now)) {
     entry.turn = get_next_turn(receiver_id);
@@ -41,14 +45,10 @@ void TurnQueue::update_suspects(TimePoint now) {
 void TurnQueue::begin_backoff(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
   entry.failure_count = std::min(entry.failure_count + 1, kBackoffs.size());
-  entry.backoff_end_time = now + kBackoffs.at(entry.failure_count - 1);
+  entry.failure_time = now;
 }
 
-void TurnQueue::end_backoff(ReceiverId receiver_id) {
-  Entry& entry = get_entry(receiver_id);
-  entry.failure_count = 0;
-  entry.backoff_end_time = kLongAgo;
-}
+void TurnQueue::end_backoff(ReceiverId receiver_id) { get_entry(receiver_id).failure_count = 0; }
 
 std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_bytes,
                                                             const Preference& preference,
@@ -69,8 +69,9 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     // A receiver takes at most one turn early, or it would get every frame of a failed group.
     const bool is_turn_near =
         turn <= earliest->turn + state_.get_receiver(receiver_id).get_stride();
-    const bool is_avoided =
-        preference.avoids_repeated_failures && get_entry(receiver_id).failure_count >= 2;
+    const std::size_t failure_count = get_entry(receiver_id).failure_count;
+    const bool is_avoided = (preference.avoids_repeated_failures && failure_count >= 2) ||
+                            (preference.report_time != kLongAgo && failure_count >= 1);
     if (is_turn_near && !is_avoided &&
         monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
       return Choice{receiver_id, turn, earliest->turn};
@@ -132,19 +133,34 @@ bool TurnQueue::has_credit(ReceiverId receiver_id) const {
          !receiver.is_draining && !receiver.is_shutting_down && !receiver.is_retired;
 }
 
+// After a failure, a receiver must report again, and then gets one attempt at a time.
+bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
+  const Entry& entry = get_entry(receiver_id);
+  if (entry.failure_count == 0) return false;
+  const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
+  const Duration backoff =
+      std::max(kBackoffs.at(entry.failure_count - 1),
+               health.report.disconnected_senders.empty() ? 0ns : kReconnectBackoff);
+  return now < entry.failure_time + backoff || health.report_time <= entry.failure_time ||
+         std::ranges::any_of(state_.get_receiver(receiver_id).frames,
+                             [&](FrameKey key) { return !state_.find_frame(key)->is_saved; });
+}
+
 bool TurnQueue::is_trusted(ReceiverId receiver_id, TimePoint now) {
-  return now >= get_entry(receiver_id).backoff_end_time &&
-         monitor_.is_receiver_up(state_, receiver_id, now) &&
+  return !is_in_backoff(receiver_id, now) && monitor_.is_receiver_up(state_, receiver_id, now) &&
          monitor_.find_broken_paths(state_, receiver_id, now).empty();
 }
 
-// A turn that is at most half a stride late is still due. Older ones are forfeited in whole
-// strides, so a returning receiver gets no burst and keeps its phase.
+// A turn is still due while it is at most one stride late, so a short absence costs no frame.
+// After a longer one, or if the receiver was full, the turns that are over half a stride late are
+// forfeited in whole strides: the receiver gets no burst and keeps its phase.
 VirtualTime TurnQueue::get_next_turn(ReceiverId receiver_id) const {
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
   const VirtualTime stride = receiver.get_stride();
+  const bool was_full = entries_.at(to_integer(receiver_id)).full_turn == receiver.next_turn;
+  const VirtualTime max_delay = was_full ? stride / 2 : stride;
+  if (state_.virtual_time <= receiver.next_turn + max_delay) return receiver.next_turn;
   const VirtualTime last_due_time = receiver.next_turn + stride / 2;
-  if (state_.virtual_time <= last_due_time) return receiver.next_turn;
   return receiver.next_turn + (state_.virtual_time - last_due_time + stride - 1) / stride * stride;
 }
 

@@ -17,7 +17,8 @@ class TurnQueue {
   };
 
   struct Preference {
-    TimePoint report_time = kLongAgo;       // The receiver has reported since then.
+    // For a retry: the receiver has reported since then, and its last attempt did not fail.
+    TimePoint report_time = kLongAgo;
     bool avoids_repeated_failures = false;  // Its last two attempts did not both fail.
     std::size_t lookahead_count = 0;        // How many receivers may be passed over.
   };
@@ -46,11 +47,13 @@ class TurnQueue {
   struct Entry {
     VirtualTime turn = 0;           // The key in trusted_.
     std::size_t failure_count = 0;  // In a row.
-    TimePoint backoff_end_time = kLongAgo;
+    TimePoint failure_time = kLongAgo;
+    std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
   bool has_credit(ReceiverId receiver_id) const;
+  bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
   bool is_trusted(ReceiverId receiver_id, TimePoint now);
   VirtualTime get_next_turn(ReceiverId receiver_id) const;
 

@@ -15,3 +15,7 @@ endif()
 add_test(NAME simulation COMMAND tfb-simulate --seed-count ${seed_count} --jobs 2)
 # One frame draws two receivers with a slow disk in a row.
 add_test(NAME simulation_slow_disks COMMAND tfb-simulate --profile balance --seed 250)
+if(NOT TFB_SANITIZERS)
+  add_test(NAME simulation_slow_hosts COMMAND tfb-simulate --profile slow-hosts --seed-count 4
+                                              --jobs 2)
+endif()

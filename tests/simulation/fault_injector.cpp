@@ -62,11 +62,11 @@ void FaultInjector::begin_fault(const Fault& fault) {
   Environment& environment = context_.environment;
   environment.write_trace(TraceLevel::kFaults, "fault begins: {}", description);
   ++context_.history.event_counts[fmt::format("fault.{}", get_name(fault.kind))];
-  record_impairment(fault, nodes);
+  if (context_.scenario.profile != Profile::kSlowHosts) record_impairment(fault, nodes);
 
   std::vector<Undo> undos;
   if (is_network_fault(fault.kind)) {
-    undos.push_back(begin_network_fault(fault.kind, targets, peers));
+    undos.push_back(begin_network_fault(fault, targets, peers));
   } else if (targets.empty()) {
     undos.push_back(begin_detector_fault(fault));
   } else {
@@ -141,9 +141,10 @@ void FaultInjector::record_impairment(const Fault& fault, const std::vector<Node
   }
 }
 
-FaultInjector::Undo FaultInjector::begin_network_fault(FaultKind kind,
+FaultInjector::Undo FaultInjector::begin_network_fault(const Fault& fault,
                                                        const std::vector<Node>& targets,
                                                        const std::vector<Node>& peers) {
+  const FaultKind kind = fault.kind;
   PathRule output;
   for (const Node& node : targets) output.sources.insert(node.host);
   for (const Node& node : peers) output.destinations.insert(node.host);
@@ -153,7 +154,7 @@ FaultInjector::Undo FaultInjector::begin_network_fault(FaultKind kind,
   }
   Random& random = context_.get_random();
   if (kind == FaultKind::kDelay) {
-    output.condition.delay = random.draw_log_duration(2ms, 500ms);
+    output.condition.delay = fault.delay ? *fault.delay : random.draw_log_duration(2ms, 500ms);
   } else if (kind == FaultKind::kLoss) {
     output.condition.loss_probability = random.draw_element({0.01, 0.1, 0.4});
   } else {

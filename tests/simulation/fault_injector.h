@@ -43,7 +43,7 @@ class FaultInjector {
   Undo arm_fault_point(FaultKind kind, ReceiverHost& receiver);
   Undo retire_receiver(ReceiverHost& receiver);
 
-  Undo begin_network_fault(FaultKind kind, const std::vector<Node>& targets,
+  Undo begin_network_fault(const Fault& fault, const std::vector<Node>& targets,
                            const std::vector<Node>& peers);
   Undo begin_readout_fault(FaultKind kind, std::size_t sender_index);
   Undo begin_detector_fault(const Fault& fault);

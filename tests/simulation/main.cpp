@@ -93,7 +93,8 @@ int main(int argc, char** argv) {
   const std::map<std::string, Profile> profiles{{"tolerated", Profile::kTolerated},
                                                 {"severe", Profile::kSevere},
                                                 {"balance", Profile::kBalance},
-                                                {"full-shape", Profile::kFullShape}};
+                                                {"full-shape", Profile::kFullShape},
+                                                {"slow-hosts", Profile::kSlowHosts}};
   const std::map<std::string, TraceLevel> trace_levels{{"faults", TraceLevel::kFaults},
                                                        {"frames", TraceLevel::kFrames},
                                                        {"pieces", TraceLevel::kPieces},

@@ -66,11 +66,28 @@ Scenario make_full_shape() {
           .fault_period = 70s};
 }
 
+// A tenth of the full shape's receivers at a tenth of its rate, so the shares are as small.
+Scenario draw_slow_hosts(Random& random) {
+  Scenario scenario{.profile = Profile::kSlowHosts,
+                    .sender_count = 4,
+                    .frame_period = random.draw_duration(24ms, 29ms),
+                    .publish_jitter = 1ms,
+                    .fault_period = 130s};
+  scenario.network.max_latency = 4ms;
+  while (scenario.receivers.size() < 140) {
+    const auto processing_time = random.draw_element<Duration>({2400ms, 3000ms, 3000ms, 3800ms});
+    scenario.receivers.push_back({.slot_count = 6, .processing_time = processing_time});
+  }
+  scenario.faults = draw_stalls(scenario, random);
+  return scenario;
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile) {
   Random random(~seed);
   const Profile selected_profile = profile.value_or(draw_profile(random));
+  if (selected_profile == Profile::kSlowHosts) return draw_slow_hosts(random);
   Scenario scenario = selected_profile == Profile::kFullShape
                           ? make_full_shape()
                           : draw_small_shape(selected_profile, random);
@@ -79,7 +96,8 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile) {
 }
 
 std::string describe_scenario(const Scenario& scenario) {
-  constexpr std::string_view kProfileNames[] = {"tolerated", "severe", "balance", "full-shape"};
+  constexpr std::string_view kProfileNames[] = {"tolerated", "severe", "balance", "full-shape",
+                                                "slow-hosts"};
   return fmt::format(
       "{}: {} replicas, {} senders, {} receivers, frame period {:.4f} s, {} faults in {:.2f} s, "
       "snapshot every {} entries, release_on_saved={}",

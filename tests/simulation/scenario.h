@@ -10,6 +10,7 @@ enum class Profile : std::uint8_t {
   kSevere,     // Any faults, several at once. Frames may be dropped until they heal.
   kBalance,    // As kTolerated, for longer than one balance window.
   kFullShape,  // As kBalance, with 240 senders and 1,400 receivers at 357 Hz.
+  kSlowHosts,  // No faults, but slow hosts and stalls, whose receivers count as healthy.
 };
 
 enum class FaultKind : std::uint8_t {
@@ -82,7 +83,8 @@ struct Fault {
   Duration start_time{};  // From the first frame.
   Duration duration{};
   Target target;
-  Target peer;  // Of a network fault; kNone means every host.
+  Target peer;                      // Of a network fault; kNone means every host.
+  std::optional<Duration> delay{};  // Of kDelay, each way; by default random.
 };
 
 struct ReceiverShape {
@@ -131,6 +133,7 @@ struct Scenario {
 Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile);
 
 std::vector<Fault> draw_faults(const Scenario& scenario, Random& random);
+std::vector<Fault> draw_stalls(const Scenario& scenario, Random& random);
 std::string describe_scenario(const Scenario& scenario);
 
 }  // namespace tfb::simulation

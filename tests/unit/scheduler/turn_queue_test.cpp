@@ -22,20 +22,107 @@ TEST(TurnQueueTest, ARecentReportEarnsAtMostOneEarlyTurn) {
   EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{0});
 }
 
-TEST(TurnQueueTest, TwoFailuresInARowSuspendAReceiverForLessThanASecond) {
-  const ClusterState state = make_running_cluster(1, {1});
+// One receiver, whose turns are at 0, 1e9, 2e9 and so on.
+class SingleReceiverTest : public testing::Test {
+ protected:
+  static constexpr ReceiverId kReceiver{0};
+
+  void send_report(std::vector<SenderId> disconnected_senders = {}) {
+    ReceiverReport report{kReceiver, receiver_.incarnation, ++sequence_, 100};
+    report.disconnected_senders = std::move(disconnected_senders);
+    farm_.record_report(report, true, now_);
+    turns_.update_receiver(kReceiver, now_);
+  }
+
+  void fail_attempt() {
+    turns_.begin_backoff(kReceiver, now_);
+    turns_.update_receiver(kReceiver, now_);
+  }
+
+  // The receiver reports every 10 ms.
+  Duration measure_backoff(const std::vector<SenderId>& disconnected_senders = {}) {
+    const TimePoint start_time = now_;
+    fail_attempt();
+    while (turns_.get_trusted_count() == 0 && now_ - start_time < 10s) {
+      now_ += 10ms;
+      send_report(disconnected_senders);
+    }
+    return now_ - start_time;
+  }
+
+  VirtualTime get_turn_at(VirtualTime virtual_time) {
+    state_.virtual_time = virtual_time;
+    send_report();
+    return turns_.choose_receiver(0, {}, now_).value().turn;
+  }
+
+  ClusterState state_ = make_running_cluster(1, {1});
+  ReceiverRecord& receiver_ = state_.receivers[0];
+  FarmMonitor farm_{Timing{}};
+  TurnQueue turns_{state_, farm_};
+  TimePoint now_{1h};
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(SingleReceiverTest, BackoffGrowsUntilAFrameIsSaved) {
+  for (const Duration expected : {150ms, 150ms, 400ms, 400ms, 1000ms, 2000ms, 2000ms}) {
+    EXPECT_EQ(measure_backoff(), expected);
+  }
+  turns_.end_backoff(kReceiver);
+  EXPECT_EQ(measure_backoff(), 150ms);
+}
+
+TEST_F(SingleReceiverTest, BackoffIsLongerWhileTheReceiverReconnects) {
+  EXPECT_EQ(measure_backoff({SenderId{0}}), 400ms);
+}
+
+TEST_F(SingleReceiverTest, BackoffLastsUntilTheNextReport) {
+  send_report();
+  fail_attempt();
+  turns_.update_suspects(now_ += 1s);
+  EXPECT_EQ(turns_.get_trusted_count(), 0);
+  send_report();
+  EXPECT_EQ(turns_.get_trusted_count(), 1);
+}
+
+TEST_F(SingleReceiverTest, GetsOneAttemptAtATimeAfterAFailure) {
+  measure_backoff();
+  Effects effects;
+  ASSERT_TRUE(apply_command(
+      state_, AssignFrame{{kRunId, 0}, kReceiver, receiver_.incarnation, 1, 100}, effects));
+  send_report();
+  EXPECT_EQ(turns_.get_trusted_count(), 0);
+  turns_.end_backoff(kReceiver);
+  send_report();
+  EXPECT_EQ(turns_.get_trusted_count(), 1);
+}
+
+TEST_F(SingleReceiverTest, ATurnStaysDueForOneStride) {
+  EXPECT_EQ(get_turn_at(1'000'000'000), 0);
+  EXPECT_EQ(get_turn_at(1'000'000'001), 1'000'000'000);
+  EXPECT_EQ(get_turn_at(5'600'000'000), 6'000'000'000);
+}
+
+TEST_F(SingleReceiverTest, ATurnOfAFullReceiverStaysDueForHalfAStride) {
+  receiver_.frames.resize(kSlotCount);
+  send_report();
+  receiver_.frames.clear();
+  EXPECT_EQ(get_turn_at(500'000'000), 0);
+  EXPECT_EQ(get_turn_at(500'000'001), 1'000'000'000);
+}
+
+TEST(TurnQueueTest, ARetryPassesOverAReceiverWhoseLastAttemptFailed) {
+  const ClusterState state = make_running_cluster(1, {1, 1});
   FarmMonitor farm{Timing{}};
   TurnQueue turns(state, farm);
-  TimePoint now{1h};
-  const ReceiverId id{0};
-  farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now);
-  for (const std::size_t expected_trusted_count : {1, 1, 0}) {
-    turns.begin_backoff(id, now);
+  const TimePoint now{1h};
+  turns.begin_backoff(ReceiverId{0}, now - 1s);
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+    farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now);
     turns.update_receiver(id, now);
-    EXPECT_EQ(turns.get_trusted_count(), 0);
-    turns.update_suspects(now += 450ms);
-    EXPECT_EQ(turns.get_trusted_count(), expected_trusted_count);
   }
+  EXPECT_EQ(turns.choose_receiver(0, {kLongAgo, false, 4}, now).value().receiver_id, ReceiverId{0});
+  EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{1});
 }
 
 }  // namespace

@@ -1,0 +1,65 @@
+#include "scheduler/attempt_monitor.h"
+
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+constexpr ReceiverId kSlowReceiver{0};
+constexpr ReceiverId kOtherReceiver{1};
+
+class AttemptMonitorTest : public testing::Test {
+ protected:
+  AttemptId begin_attempt(ReceiverId receiver_id) {
+    now_ += 2s;  // The stalls of earlier attempts no longer affect all receivers.
+    const FrameId frame_id = position_++;
+    tracker_.record_pieces({SenderId{0}, {}, kRunId, {{frame_id, 100}}}, now_);
+    attempts_.add_attempt(AttemptId{position_}, {kRunId, frame_id}, receiver_id, 100);
+    attempts_.note_commit(position_, now_);
+    return AttemptId{position_};
+  }
+
+  // Returns the time after which an attempt without any report is revoked.
+  Duration measure_timeout(ReceiverId receiver_id) {
+    const AttemptId attempt = begin_attempt(receiver_id);
+    const TimePoint start_time = now_;
+    while (attempts_.find_failed_attempts(1, {}, now_).empty() && now_ - start_time < 1s) {
+      now_ += 1ms;
+    }
+    attempts_.remove_attempt(attempt, false, now_);
+    return now_ - start_time;
+  }
+
+  void save_frame(ReceiverId receiver_id, Duration stall) {
+    const AttemptId attempt = begin_attempt(receiver_id);
+    attempts_.remove_attempt(attempt, true, now_ += stall);
+  }
+
+  const Timing timing_{};
+  const ClusterState state_ = make_running_cluster(1, {1, 1});
+  FarmMonitor farm_{timing_};
+  FrameTracker tracker_{state_, timing_};
+  AttemptMonitor attempts_{farm_, tracker_, timing_};
+  TimePoint now_{1h};
+  LogPosition position_ = 0;
+};
+
+TEST_F(AttemptMonitorTest, RevocationsLengthenTheTimeoutOfThatReceiverOnly) {
+  tracker_.begin_run(now_);
+  for (const Duration expected : {80ms, 160ms, 240ms, 240ms}) {
+    EXPECT_EQ(measure_timeout(kSlowReceiver), expected);
+  }
+  EXPECT_EQ(measure_timeout(kOtherReceiver), 80ms);
+}
+
+TEST_F(AttemptMonitorTest, ASaveShortensTheTimeoutToFitItsStall) {
+  tracker_.begin_run(now_);
+  measure_timeout(kSlowReceiver);
+  save_frame(kSlowReceiver, 100ms);
+  EXPECT_EQ(measure_timeout(kSlowReceiver), 150ms);
+  save_frame(kSlowReceiver, 10ms);
+  EXPECT_EQ(measure_timeout(kSlowReceiver), 80ms);
+}
+
+}  // namespace
+}  // namespace tfb
