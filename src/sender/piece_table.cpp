@@ -7,6 +7,13 @@
 
 namespace tfb {
 
+namespace {
+
+// Each expiry visits every undecided piece, which a saturated sender cannot afford per frame.
+constexpr Duration kMinExpiryPeriod = 20ms;
+
+}  // namespace
+
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
     : options_(options), output_(output), unavailable_(options.stored_state) {}
 
@@ -201,6 +208,7 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
                            Outcome::kSchedulerUnavailable);
     expired_keys.push_back(key);
   }
+  next_expiry_time_ = std::max(next_expiry_time_, now + kMinExpiryPeriod);
   if (expired_keys.empty()) return;
   // The refusal of these ids is stored before the readout learns of the drop.
   store_state();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
@@ -47,8 +49,13 @@ class PieceTable {
     bool is_saved = false;
     bool is_sent = false;  // By this process.
   };
+  // The table chooses a group of slots by the high bits, so consecutive frames share their memory.
   struct KeyHash {
-    std::size_t operator()(FrameKey key) const { return key.frame_id ^ (key.run_id << 48); }
+    using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost's name.
+    std::size_t operator()(FrameKey key) const {
+      const std::uint64_t block = (key.frame_id / 4 ^ key.run_id << 48) * 0x9E3779B97F4A7C15;
+      return (block & ~std::uint64_t{0xFF}) | (key.frame_id & 0xFF);
+    }
   };
 
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
@@ -75,7 +82,10 @@ class PieceTable {
 
   boost::unordered_flat_map<FrameKey, Piece, KeyHash> pieces_;
   // The pieces without an outcome, with their expiry time, or kNever once it has passed.
-  std::map<FrameKey, TimePoint> undecided_;
+  // Keys enter near the back and leave near the front, where this container is fast.
+  boost::container::flat_map<FrameKey, TimePoint, std::less<>,
+                             boost::container::deque<std::pair<FrameKey, TimePoint>>>
+      undecided_;
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
   std::map<FrameKey, FrameAssigned> unserved_attempts_;

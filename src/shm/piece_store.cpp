@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <deque>
 
 #include "base/check.h"
 #include "shm/notifier.h"
@@ -119,7 +121,8 @@ class PieceStore::Implementation {
   }
 
   std::span<const ByteView> get_segments(PieceHandle handle) const {
-    return pieces_[get_index(handle)].segments;
+    const Segments& segments = pieces_[get_index(handle)].segments;
+    return {segments.data(), segments.size()};
   }
 
   void report_outcome(PieceHandle handle, Outcome outcome) {
@@ -162,12 +165,13 @@ class PieceStore::Implementation {
   std::uint64_t invalid_descriptor_count = 0;
 
  private:
+  using Segments = boost::container::small_vector<ByteView, 2>;
   // The private copy of a descriptor.
   struct Piece {
     PieceHandle handle{};  // A serial number above the descriptor index; 0 if not held.
     std::uint64_t sequence = 0;
     std::optional<Outcome> outcome;
-    std::vector<ByteView> segments;
+    Segments segments;
   };
   static constexpr int kIndexBits = 24;
 
@@ -220,8 +224,7 @@ class PieceStore::Implementation {
     return published;
   }
 
-  PieceKind copy_payload_description(const PieceDescriptor& descriptor,
-                                     std::vector<ByteView>& segments) {
+  PieceKind copy_payload_description(const PieceDescriptor& descriptor, Segments& segments) {
     const DescriptorKind kind = descriptor.kind.load();
     if (kind == DescriptorKind::kSkipped) return PieceKind::kSkipped;
     if (kind == DescriptorKind::kOverflow) return PieceKind::kOverflow;
@@ -238,7 +241,7 @@ class PieceStore::Implementation {
       return PieceKind::kData;
     }
     ++invalid_descriptor_count;
-    segments = std::vector<ByteView>();
+    segments = Segments();
     return PieceKind::kSkipped;
   }
 
@@ -252,7 +255,8 @@ class PieceStore::Implementation {
   MappedFile file_;
   PieceLayout layout_;
   Notifier notifier_;
-  std::vector<Piece> pieces_;  // By descriptor index; grows to the highest one in use.
+  // By descriptor index; grows to the highest one in use, without moving the segments.
+  std::deque<Piece> pieces_;
   std::vector<Publication> scanned_pieces_;
   std::uint64_t read_count_ = 0;  // Entries of publish_ring that are read or scanned.
   std::uint64_t event_count_;

@@ -49,18 +49,18 @@ void ChunkWriter::queue_notice(ChunkKind kind, AttemptId attempt) {
   queue_header({.attempt = attempt, .kind = kind});
 }
 
-WriteResult ChunkWriter::write_piece(std::uint64_t limit_bytes) {
+WriteResult ChunkWriter::write_piece(std::uint64_t limit_bytes, bool is_corked) {
   while (true) {
-    const WriteResult result = write_pending();
+    const WriteResult result = write_pending(is_corked);
     const bool is_limit_reached = piece_offset_ >= limit_bytes && piece_bytes_ > 0;
     if (result != WriteResult::kWritten || is_last_chunk_queued_ || is_limit_reached) return result;
     queue_chunk(std::min<std::uint64_t>(limit_bytes - piece_offset_, kMaxChunkBytes));
   }
 }
 
-WriteResult ChunkWriter::write_pending() {
+WriteResult ChunkWriter::write_pending(bool is_corked) {
   while (!is_between_chunks()) {
-    const ssize_t byte_count = write_some();
+    const ssize_t byte_count = write_some(is_corked);
     if (byte_count < 0 && errno == EAGAIN) return WriteResult::kBlocked;
     if (byte_count <= 0) return WriteResult::kFailed;
     consume_bytes(static_cast<std::uint64_t>(byte_count));
@@ -99,16 +99,23 @@ std::uint64_t ChunkWriter::update_checksum(std::uint64_t chunk_bytes) {
   if (chunk_bytes == piece_bytes_ && cursor_.segments.size() == 1) {
     return compute_checksum(cursor_.segments.front());
   }
-  if (!checksum_) checksum_ = std::make_unique<Checksum>();
-  for (Cursor cursor = cursor_; chunk_bytes > 0;) {
-    const ByteView bytes = cursor.take_bytes(chunk_bytes);
-    checksum_->add_bytes(bytes);
-    chunk_bytes -= bytes.size();
+  const auto add_chunk = [&](Checksum& checksum) {
+    for (Cursor cursor = cursor_; chunk_bytes > 0;) {
+      const ByteView bytes = cursor.take_bytes(chunk_bytes);
+      checksum.add_bytes(bytes);
+      chunk_bytes -= bytes.size();
+    }
+    return is_last_chunk_queued_ ? checksum.get_value() : 0;
+  };
+  if (chunk_bytes == piece_bytes_) {
+    Checksum checksum;
+    return add_chunk(checksum);
   }
-  return is_last_chunk_queued_ ? std::exchange(checksum_, nullptr)->get_value() : 0;
+  if (!checksum_) checksum_ = std::make_unique<Checksum>();
+  return add_chunk(is_last_chunk_queued_ ? *std::exchange(checksum_, nullptr) : *checksum_);
 }
 
-ssize_t ChunkWriter::write_some() {
+ssize_t ChunkWriter::write_some(bool is_corked) {
   std::array<iovec, kMaxVectorCount> vectors;
   msghdr message{.msg_iov = vectors.data()};
   if (header_rest_bytes_ > 0) {
@@ -122,7 +129,7 @@ ssize_t ChunkWriter::write_some() {
     vectors[message.msg_iovlen++] = make_vector(bytes);
     rest_bytes -= bytes.size();
   }
-  return sendmsg(socket_, &message, MSG_NOSIGNAL | (rest_bytes > 0 ? MSG_MORE : 0));
+  return sendmsg(socket_, &message, MSG_NOSIGNAL | (rest_bytes > 0 || is_corked ? MSG_MORE : 0));
 }
 
 void ChunkWriter::consume_bytes(std::uint64_t byte_count) {

@@ -23,9 +23,10 @@ class ChunkWriter {
   void queue_notice(ChunkKind kind, AttemptId attempt);
 
   // Completes the chunk in progress, then writes the piece up to the offset limit_bytes.
-  WriteResult write_piece(std::uint64_t limit_bytes);
+  // With is_corked, the kernel holds the last packet back for the next write.
+  WriteResult write_piece(std::uint64_t limit_bytes, bool is_corked = false);
   // Completes the chunk or record in progress.
-  WriteResult write_pending();
+  WriteResult write_pending(bool is_corked = false);
   // Forgets the chunk in progress. Returns false if part of its payload is still owed to the peer.
   bool abandon_piece();
 
@@ -47,7 +48,7 @@ class ChunkWriter {
   void queue_header(const ChunkHeader& header);
   void queue_chunk(std::uint64_t chunk_bytes);
   std::uint64_t update_checksum(std::uint64_t chunk_bytes);
-  ssize_t write_some();
+  ssize_t write_some(bool is_corked);
   void consume_bytes(std::uint64_t byte_count);
 
   const int socket_;

@@ -20,6 +20,10 @@ constexpr Duration kKernelTick = 4ms;
 
 }  // namespace
 
+bool OutgoingPiece::needs_connection(TimePoint now) const {
+  return write_time == kNever || (!is_corked && write_time <= now - kLossCheckAge);
+}
+
 OutgoingConnection::OutgoingConnection(SenderContext& context, FileDescriptor socket,
                                        const DataGreeting& greeting)
     : context_(context),
@@ -47,12 +51,12 @@ void OutgoingConnection::add_piece(OutgoingPiece& piece) {
 }
 
 void OutgoingConnection::remove_piece(OutgoingPiece& piece) {
-  std::erase(queue_, &piece);
+  queue_.erase(std::remove(queue_.begin(), queue_.end(), &piece), queue_.end());
   if (piece_ == &piece) {
     if (std::exchange(is_job_pending_, false)) context_.workers.withdraw_job(*this);
     if (!writer_.abandon_piece()) return context_.close_connection(greeting_.receiver_id);
     end_piece();
-  } else if (piece.write_time <= context_.loop.get_time() - kLossCheckAge) {
+  } else if (piece.write_time != kNever) {
     detect_loss(piece);
   }
   update_readiness();
@@ -68,9 +72,12 @@ std::uint64_t OutgoingConnection::write_next() {
   }
   if (turn_bytes >= kMinWorkerBytes && context_.workers.is_enabled()) {
     is_job_pending_ = true;
+    is_job_corked_ = false;
     context_.workers.submit_job(*this);
     return 0;
   }
+  // If the next piece ends before its write, TCP sends the rest after a retransmission timeout.
+  is_job_corked_ = turn_bytes > 0 && granted_bytes_ == piece_->size_bytes && !queue_.empty();
   run_job();
   finish_job();
   return turn_bytes;
@@ -132,15 +139,18 @@ void OutgoingConnection::begin_next_piece() {
   queue_.erase(queue_.begin());
   if (std::exchange(piece_->was_begun, true)) ++context_.counters.resent_piece_count;
   writer_.begin_piece(piece_->transfer.attempt, piece_->segments, piece_->size_bytes);
+  // Frames whose pieces follow each other reach the receiver as one burst.
+  burst_bytes_ = (is_job_corked_ ? burst_bytes_ : 0) + piece_->transfer.frame_bytes;
   // An announcement of a tiny piece would be about as long as the piece.
-  const bool needs_grant = piece_->transfer.frame_bytes > greeting_.burst_limit_bytes &&
-                           piece_->size_bytes > sizeof(ChunkHeader);
+  const bool needs_grant =
+      burst_bytes_ > greeting_.burst_limit_bytes && piece_->size_bytes > sizeof(ChunkHeader);
   granted_bytes_ = needs_grant ? 0 : piece_->size_bytes;
   if (needs_grant) writer_.queue_announcement();
 }
 
 void OutgoingConnection::run_job() {
-  job_result_ = job_limit_bytes_ ? writer_.write_piece(*job_limit_bytes_) : writer_.write_pending();
+  job_result_ = job_limit_bytes_ ? writer_.write_piece(*job_limit_bytes_, is_job_corked_)
+                                 : writer_.write_pending();
 }
 
 void OutgoingConnection::finish_job() {
@@ -161,6 +171,7 @@ void OutgoingConnection::end_piece() {
     context_.counters.sent_bytes += piece_->size_bytes;
   }
   piece_->write_time = context_.loop.get_time();
+  piece_->is_corked = is_job_corked_;
   piece_ = nullptr;
   is_skipped_ = false;
 }

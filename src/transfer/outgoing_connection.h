@@ -1,6 +1,7 @@
 // A sender's connection to one receiver: its queue of pieces, and the receiver's feedback.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "protocol/attempt.h"
@@ -13,12 +14,16 @@ namespace tfb {
 
 // A transfer between start_transfer and its end.
 struct OutgoingPiece {
+  // True if the connection still refers to the piece, or should check it for packet loss.
+  bool needs_connection(TimePoint now) const;
+
   Transfer transfer;
   std::span<const ByteView> segments;
   std::uint64_t size_bytes = 0;
   // When it was last written completely, on the current connection; otherwise kNever.
   TimePoint write_time = kNever;
   bool was_begun = false;  // On any connection.
+  bool is_corked = false;  // It shares its packets with the next piece.
 };
 
 // What the connections of one sender share.
@@ -64,15 +69,17 @@ class OutgoingConnection final : private Job {
   bool is_blocked_ = false;
   std::uint32_t lost_segment_count_ = 0;
 
-  std::vector<OutgoingPiece*> queue_;  // Oldest first.
-  OutgoingPiece* piece_ = nullptr;     // In progress.
+  boost::container::small_vector<OutgoingPiece*, 4> queue_;  // Oldest first.
+  OutgoingPiece* piece_ = nullptr;                           // In progress.
   std::uint64_t granted_bytes_ = 0;
+  std::uint64_t burst_bytes_ = 0;  // Of the frames of consecutive corked pieces, and this one.
   bool is_skipped_ = false;
 
-  // While is_job_pending_, a worker owns the three members that follow it.
+  // While is_job_pending_, a worker owns the four members that follow it.
   bool is_job_pending_ = false;
   ChunkWriter writer_;
   std::optional<std::uint64_t> job_limit_bytes_;  // Empty: only complete the pending record.
+  bool is_job_corked_ = false;
   WriteResult job_result_{};
 };
 

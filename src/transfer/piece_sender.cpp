@@ -1,6 +1,7 @@
 #include "transfer/piece_sender.h"
 
 #include <algorithm>
+#include <memory_resource>
 #include <unordered_map>
 
 #include "base/codec.h"
@@ -39,25 +40,23 @@ class PieceSender::Implementation {
     if (!is_new) return;
     OutgoingPiece& piece = entry->second;
     for (const ByteView segment : segments) piece.size_bytes += segment.size();
-    Destination& destination = destinations_[transfer.receiver_id];
-    destination.pieces.push_back(&piece);
-    if (destination.is_connected_for(piece)) destination.connection->add_piece(piece);
+    if (auto* connection = find_connection(transfer)) connection->add_piece(piece);
   }
 
   void end_transfer(AttemptId attempt) {
     auto node = pieces_.extract(attempt);
     if (node.empty()) return;
     OutgoingPiece& piece = node.mapped();
-    Destination& destination = destinations_.at(piece.transfer.receiver_id);
-    std::erase(destination.pieces, &piece);
-    if (destination.is_connected_for(piece)) destination.connection->remove_piece(piece);
+    // The connection's memory is cold, and most transfers end without it.
+    if (!piece.needs_connection(context_.loop.get_time())) return;
+    if (auto* connection = find_connection(piece.transfer)) connection->remove_piece(piece);
   }
 
   void flush_transfers() {
     for (std::uint64_t byte_count = 0; byte_count < kMaxFlushBytes;) {
       const auto receiver_id = context_.scheduler.begin_turn(context_.loop.get_time());
       if (!receiver_id) break;
-      byte_count += destinations_.at(*receiver_id).connection->write_next();
+      byte_count += connections_[to_integer(*receiver_id)]->write_next();
     }
     flush_timer_.set_deadline(context_.scheduler.get_next_deadline());
   }
@@ -73,14 +72,14 @@ class PieceSender::Implementation {
   }
 
  private:
-  struct Destination {
-    bool is_connected_for(const OutgoingPiece& piece) const {
-      return connection && connection->get_incarnation() == piece.transfer.receiver_incarnation;
-    }
-
-    std::unique_ptr<OutgoingConnection> connection;
-    std::vector<OutgoingPiece*> pieces;
-  };
+  OutgoingConnection* find_connection(const Transfer& transfer) const {
+    const std::size_t index = to_integer(transfer.receiver_id);
+    OutgoingConnection* connection =
+        index < connections_.size() ? connections_[index].get() : nullptr;
+    return connection != nullptr && connection->get_incarnation() == transfer.receiver_incarnation
+               ? connection
+               : nullptr;
+  }
 
   void add_connection(FileDescriptor socket, const Peer& peer) {
     const auto greeting = decode<DataGreeting>(peer.greeting);
@@ -90,28 +89,34 @@ class PieceSender::Implementation {
       ++context_.counters.malformed_input_count;
       return;
     }
-    Destination& destination = destinations_[greeting->receiver_id];
-    if (destination.connection) {
-      if (greeting->incarnation < destination.connection->get_incarnation()) return;
+    const std::size_t index = to_integer(greeting->receiver_id);
+    connections_.resize(std::max(connections_.size(), index + 1));
+    auto& connection = connections_[index];
+    if (connection) {
+      if (greeting->incarnation < connection->get_incarnation()) return;
       close_connection(greeting->receiver_id);
     }
-    destination.connection =
-        std::make_unique<OutgoingConnection>(context_, std::move(socket), *greeting);
-    for (OutgoingPiece* const piece : destination.pieces) {
-      if (destination.is_connected_for(*piece)) destination.connection->add_piece(*piece);
+    connection = std::make_unique<OutgoingConnection>(context_, std::move(socket), *greeting);
+    for (auto& [attempt, piece] : pieces_) {
+      if (piece.transfer.receiver_id == greeting->receiver_id && find_connection(piece.transfer)) {
+        connection->add_piece(piece);
+      }
     }
   }
 
   void close_connection(ReceiverId receiver_id) {
     ++context_.counters.closed_connection_count;
-    Destination& destination = destinations_.at(receiver_id);
-    destination.connection.reset();
-    for (OutgoingPiece* const piece : destination.pieces) piece->write_time = kNever;
+    connections_[to_integer(receiver_id)].reset();
+    for (auto& [attempt, piece] : pieces_) {
+      if (piece.transfer.receiver_id == receiver_id) piece.write_time = kNever;
+    }
   }
 
   SenderContext context_;
-  std::unordered_map<AttemptId, OutgoingPiece> pieces_;
-  std::unordered_map<ReceiverId, Destination> destinations_;
+  // Keeps the pieces on few pages, which the heap, with its connections in between, would not.
+  std::pmr::unsynchronized_pool_resource piece_memory_;
+  std::pmr::unordered_map<AttemptId, OutgoingPiece> pieces_{&piece_memory_};
+  std::vector<std::unique_ptr<OutgoingConnection>> connections_;  // By ReceiverId.
   Timer flush_timer_;  // Only wakes the loop, whose owner then calls flush_transfers.
   Listener listener_;
 };

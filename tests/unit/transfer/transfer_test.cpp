@@ -169,6 +169,21 @@ TEST_F(TransferTest, UsesGrantsOnlyForFramesAboveTheBurstLimit) {
   EXPECT_GE(receiver_->get_counters().grant_count, 4);
 }
 
+TEST_F(TransferTest, CountsConsecutiveFramesAsOneBurst) {
+  start_cluster(4, {.link_bytes_per_s = 6e6, .link_queue_bytes = 100'000});
+  for (const std::size_t frame_count : {3, 4}) {
+    EXPECT_EQ(receiver_->get_counters().grant_count, 0);
+    std::vector<TestFrame*> frames;
+    while (frames.size() < frame_count) {
+      frames.push_back(&create_frame({4'000, 4'000, 4'000, 4'000}));
+      begin_frame(*frames.back());
+      send_frame(*frames.back());
+    }
+    for (const TestFrame* frame : frames) expect_frame_built(*frame);
+  }
+  EXPECT_EQ(receiver_->get_counters().grant_count, 4);
+}
+
 TEST_F(TransferTest, ReplacesOnlyTheStalledConnectionOnCancel) {
   start_cluster(3);
   TestFrame& frame = create_frame({100, 100, 100});
