@@ -42,6 +42,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       timing_(timing),
       tracker_(state_, timing),
       turns_(state_, farm),
+      extender_(state_, farm),
       attempts_(farm, tracker_, timing),
       outage_start_time_(outage_start_time),
       start_time_(now),
@@ -100,8 +101,6 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
                              now);
     waiting_frames_.erase(assignment.key);
     if (assignment.is_saved) return;
-    ++assignment_count_;
-
     attempts_.add_attempt(assignment.attempt, assignment.key, assignment.receiver_id,
                           get_known_bytes(assignment));
   };
@@ -254,6 +253,7 @@ void Leader::advance_time(TimePoint now) {
     probe_next_receivers(now);
   }
   assign_frames(now);
+  extender_.end_turn();
   was_credit_exhausted_ = turns_.get_trusted_count() == 0;
 }
 
@@ -324,7 +324,7 @@ void Leader::assign_frames(TimePoint now) {
   for (auto next = waiting_frames_.begin(); next != waiting_frames_.end();) {
     const auto [key, wait] = *next++;
     const bool has_credit = turns_.get_trusted_count() + turns_.get_suspect_count() > 0;
-    if (has_credit &&
+    if (has_credit && !extender_.is_turn_open() &&
         !pacer_.is_ready(attempts_.count_pending_attempts(BacklogPacer::kUnpacedAttemptCount), now))
       return;
     if (has_credit || now - wait.start_time >= timing_.credit_wait) {
@@ -339,22 +339,25 @@ void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const Duration required_time = record == nullptr ? pacer_.get_required_time(now) : 0ns;
   if (!is_saved && is_expired(key.frame_id, now + required_time)) return;
   const FrameTracker::Frame* tracked = is_saved ? nullptr : &tracker_.get_frames().at(key.frame_id);
-  if (!is_saved && tracked->piece_count < state_.run.senders.size()) {
-    return assign_incomplete_frame(key, now);
-  }
+  const bool is_incomplete = !is_saved && tracked->piece_count < state_.run.senders.size();
+  if (record != nullptr || is_incomplete) extender_.end_turn();
+  if (is_incomplete) return assign_incomplete_frame(key, now);
   const std::uint64_t frame_bytes = record != nullptr ? record->frame_bytes : tracked->frame_bytes;
   const bool is_wait_over = now - wait.start_time >= timing_.credit_wait;
   auto choice = is_saved ? turns_.choose_least_loaded(frame_bytes, now)
-                         : turns_.choose_receiver(
-                               frame_bytes,
-                               {wait.report_time, get_age(key, now) > timing_.get_drop_age() / 4,
-                                lookahead_count_},
-                               now);
+                         : extender_.find_extension(frame_bytes);
+  if (!choice && !is_saved) {
+    const bool is_old = get_age(key, now) > timing_.get_drop_age() / 4;
+    choice = turns_.choose_receiver(frame_bytes, {wait.report_time, is_old, lookahead_count_}, now);
+    turn_count_ += choice.has_value();
+    if (choice && record == nullptr) extender_.begin_turn(choice->receiver_id);
+  }
   // A saved frame cannot be reassigned, so it waits for a trusted receiver.
   if (!choice && is_wait_over && !is_saved) choice = turns_.choose_suspect(frame_bytes, now);
   if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        record != nullptr ? record->payload_bytes : tracked->payload_bytes, now);
+    if (record == nullptr) extender_.record_frame(frame_bytes, tracked->first_piece_time);
   } else if (is_wait_over && !is_saved && now >= reconnect_time_) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
@@ -414,8 +417,8 @@ void Leader::drop_expired_frame(FrameId frame_id, TimePoint now) {
 }
 
 void Leader::probe_next_receivers(TimePoint now) {
-  // An exponential average of the assignments in kLookaheadPeriodCount periods.
-  lookahead_count_ += std::exchange(assignment_count_, 0);
+  // An exponential average of the turns in kLookaheadPeriodCount periods.
+  lookahead_count_ += std::exchange(turn_count_, 0);
   lookahead_count_ = std::max(kMinLookaheadCount, lookahead_count_);
   lookahead_count_ -= lookahead_count_ / (kLookaheadPeriodCount + 1);
   if (!state_.run.is_active()) return;

@@ -3,6 +3,7 @@
 #include "scheduler/attempt_monitor.h"
 #include "scheduler/backlog_pacer.h"
 #include "scheduler/loss_monitor.h"
+#include "scheduler/turn_extender.h"
 #include "scheduler/turn_queue.h"
 
 namespace tfb {
@@ -64,6 +65,7 @@ class Leader {
   Timing timing_;
   FrameTracker tracker_;
   TurnQueue turns_;
+  TurnExtender extender_;
   AttemptMonitor attempts_;
   BacklogPacer pacer_;
   LossMonitor losses_;
@@ -76,8 +78,8 @@ class Leader {
   TimePoint reconnect_time_;  // Until then, a receiver with free slots may not have reported.
   TimePoint check_time_;
   TimePoint probe_time_;
-  std::size_t assignment_count_ = 0;  // In the current probe period.
-  std::size_t lookahead_count_ = 0;   // Of receivers to probe.
+  std::size_t turn_count_ = 0;       // In the current probe period.
+  std::size_t lookahead_count_ = 0;  // Of receivers to probe.
   LogPosition committed_position_ = 0;
   bool was_credit_exhausted_ = false;
 };

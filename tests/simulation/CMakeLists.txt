@@ -19,3 +19,4 @@ if(NOT TFB_SANITIZERS)
   add_test(NAME simulation_slow_hosts COMMAND tfb-simulate --profile slow-hosts --seed-count 4
                                               --jobs 2)
 endif()
+add_test(NAME simulation_high_rate COMMAND tfb-simulate --high-rate --seed-count 4 --jobs 2)

@@ -19,6 +19,7 @@ struct Options {
   std::uint32_t job_count = 1;
   std::uint64_t max_failure_count = 20;
   std::optional<Profile> profile;
+  bool is_high_rate = false;
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -56,7 +57,7 @@ class SeedRunner {
       if (index >= options_.seed_count) return;
       const std::uint64_t seed = options_.first_seed + index;
       *fmt::format_to(abort_message.data(), "seed {} failed: fatal signal\n", seed) = '\0';
-      const Scenario scenario = draw_scenario(seed, options_.profile);
+      const Scenario scenario = draw_scenario(seed, options_.profile, options_.is_high_rate);
       add_result(seed, run_simulation(scenario, seed, options_.trace_level));
     }
   }
@@ -111,6 +112,7 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--profile", profile, "Default: the seed selects a small profile")
       ->check(CLI::IsMember(profiles));
+  app.add_flag("--high-rate", options.is_high_rate, "Over 1 kHz, on 200 to 400 receivers");
   app.add_option("--trace", trace_level, "Print the events up to this level of detail")
       ->check(CLI::IsMember(trace_levels));
   app.footer("Example: tfb-simulate --seed 4711 --trace frames");

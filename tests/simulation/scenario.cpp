@@ -33,7 +33,7 @@ void draw_receivers(Scenario& scenario, std::uint32_t count, double utilisation,
   }
 }
 
-Scenario draw_small_shape(Profile profile, Random& random) {
+Scenario draw_small_shape(Profile profile, bool is_high_rate, Random& random) {
   Scenario scenario{.profile = profile};
   scenario.replica_count = random.draw_bool(0.25) ? 5 : 3;
   scenario.sender_count = random.draw_element({1U, 2U, 2U, 3U, 3U, 4U, 5U});
@@ -45,7 +45,12 @@ Scenario draw_small_shape(Profile profile, Random& random) {
   scenario.network.connection_timeout = random.draw_duration(500ms, 3s);
   scenario.max_wake_latency = random.draw_log_duration(5us, 1ms);
   scenario.max_sync_time = random.draw_log_duration(100us, 3ms);
-  if (profile == Profile::kBalance) {
+  if (is_high_rate) {
+    // Turns cover several frames.
+    scenario.frame_period = random.draw_duration(500us, 900us);
+    scenario.fault_period = profile == Profile::kBalance ? 70s : random.draw_duration(1s, 3s);
+    draw_receivers(scenario, random.draw_integer(200, 400), random.draw_real(0.5, 0.89), random);
+  } else if (profile == Profile::kBalance) {
     scenario.frame_period = random.draw_log_duration(25ms, 250ms);
     scenario.fault_period = 70s;
     draw_receivers(scenario, random.draw_integer(8, 40), random.draw_real(0.5, 0.89), random);
@@ -84,13 +89,13 @@ Scenario draw_slow_hosts(Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile) {
+Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool is_high_rate) {
   Random random(~seed);
   const Profile selected_profile = profile.value_or(draw_profile(random));
   if (selected_profile == Profile::kSlowHosts) return draw_slow_hosts(random);
   Scenario scenario = selected_profile == Profile::kFullShape
                           ? make_full_shape()
-                          : draw_small_shape(selected_profile, random);
+                          : draw_small_shape(selected_profile, is_high_rate, random);
   scenario.faults = draw_faults(scenario, random);
   return scenario;
 }

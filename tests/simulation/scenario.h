@@ -130,7 +130,8 @@ struct Scenario {
 };
 
 // Without `profile`, the seed selects one of the small profiles.
-Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile);
+Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile,
+                       bool is_high_rate = false);
 
 std::vector<Fault> draw_faults(const Scenario& scenario, Random& random);
 std::vector<Fault> draw_stalls(const Scenario& scenario, Random& random);

@@ -92,8 +92,11 @@ void check_bursts(const History& history, const Scenario& scenario, TimeInterval
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const double saved_count = count_saves(history.receivers[index], window);
     const double share = healthy.get_share(scenario.receivers[index]);
+    // From 1 kHz, the last turn of the window can fill all slots but one.
+    const double extension_count =
+        scenario.frame_period < 1ms ? scenario.receivers[index].slot_count - 2.0 : 0;
     require_property(
-        saved_count <= share + kMaxBurstFrameCount,
+        saved_count <= share + kMaxBurstFrameCount + std::max(extension_count, 0.0),
         "burst: receiver-{} saved {} frames in the window from {:.2f} s, expected {:.2f}", index,
         saved_count, to_seconds(window.begin), share);
   }

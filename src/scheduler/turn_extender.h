@@ -1,0 +1,42 @@
+#pragma once
+
+#include "scheduler/turn_queue.h"
+
+namespace tfb {
+
+// Lets one turn cover several small frames that wait together, so that each sender sends their
+// pieces in one packet train. A packet on a cold connection costs more than its payload. The
+// receiver's next turn is later by as many strides. See journal/multi-frame-turns.md.
+class TurnExtender {
+ public:
+  TurnExtender(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
+
+  // The receiver has credit.
+  void begin_turn(ReceiverId receiver_id);
+  // Call for the first attempt of each frame.
+  void record_frame(std::uint64_t frame_bytes, TimePoint first_piece_time);
+  // Call before any other command, which could invalidate the turn's credit.
+  void end_turn() { free_frame_count_ = 0; }
+  bool is_turn_open() const { return free_frame_count_ > 0; }
+  // Returns the receiver of the open turn, if it can take a first attempt of this size.
+  std::optional<TurnQueue::Choice> find_extension(std::uint64_t frame_bytes) const;
+
+ private:
+  void measure_utilisation(TimePoint first_piece_time);
+  std::size_t count_turn_frames(ReceiverId receiver_id) const;
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+
+  ReceiverId receiver_id_{};
+  std::size_t free_frame_count_ = 0;
+  std::uint64_t turn_bytes_ = 0;
+
+  double frame_rate_hz_ = 0;
+  double utilisation_ = 0;
+  std::size_t sample_frame_count_ = 0;
+  TimePoint sample_start_time_ = kLongAgo;
+  TimePoint newest_frame_time_ = kLongAgo;
+};
+
+}  // namespace tfb
