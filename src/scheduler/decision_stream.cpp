@@ -67,9 +67,9 @@ void DecisionStream::clear_backlog() {
   backlog_position_ = applied_position_ = state_.position;
 }
 
-void DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
+bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
   const bool is_round_due = now >= get_batch_time();
-  if (!is_round_due && !has_new_subscriber_) return;
+  if (!is_round_due && !has_new_subscriber_) return false;
   if (is_round_due) {
     batch_time_ = now;
     has_new_decisions_ = false;
@@ -95,6 +95,7 @@ void DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
     subscriber.position = state_.position;
     subscriber.is_new = false;
   }
+  return is_round_due;
 }
 
 bool DecisionStream::try_resume_from(LogPosition position) {
@@ -114,7 +115,12 @@ TimePoint DecisionStream::get_batch_time() const {
   if (!state_.run.is_active() && !has_new_decisions_) {
     return batch_time_ + timing_.batch_period * kIdlePeriodFactor;
   }
-  return batch_time_ + pacer_.get_period(state_.senders.size());
+  const Duration period = pacer_.get_period(state_.senders.size());
+  if (leader_round_time_ >= batch_time_ + period * 3 / 4) {
+    return std::min(leader_round_time_, batch_time_ + period * 9 / 8);
+  }
+  // With a longer period, the phase drifts until it meets the leader's.
+  return batch_time_ + (leader_round_time_ > batch_time_ - period ? period * 9 / 8 : period);
 }
 
 Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position,

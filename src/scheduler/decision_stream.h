@@ -22,6 +22,9 @@ class DecisionStream {
   void clear_backlog();
   // The next batches go out at once.
   void expedite_batches() { batch_time_ = kLongAgo; }
+  // A follower sends its rounds with the leader's, so that their effects share wake-ups and
+  // entries.
+  void note_leader_round(TimePoint now) { leader_round_time_ = now; }
   // Call for each status that a sender has sent to this replica.
   void record_status(const SenderStatus& status, TimePoint now) {
     pacer_.record_echo(status.batch_timestamp, now);
@@ -30,7 +33,8 @@ class DecisionStream {
   // Returns true once after a sender has shown that a recovery lost committed decisions.
   bool take_decision_loss() { return std::exchange(has_unreported_loss_, false); }
 
-  void send_batches(std::uint64_t term, TimePoint now);
+  // Returns true if a round was due.
+  bool send_batches(std::uint64_t term, TimePoint now);
   TimePoint get_next_deadline() const;
 
  private:
@@ -67,6 +71,7 @@ class DecisionStream {
   std::deque<TermGap> term_gaps_;
   std::size_t backlog_bytes_ = 0;
   TimePoint batch_time_ = kLongAgo;  // Of the latest round.
+  TimePoint leader_round_time_ = kLongAgo;
   bool has_unreported_loss_ = false;
   bool has_new_decisions_ = false;
   bool has_new_subscriber_ = false;

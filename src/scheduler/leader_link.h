@@ -19,8 +19,11 @@ struct ForwardReceipt {
   LogPosition position = 0;  // What the leader has applied.
 };
 
-using ReplicaMessage =
-    std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt, SurveyRequest, SurveyReply>;
+// The leader has just sent a round of batches to its senders.
+struct BatchRound {};
+
+using ReplicaMessage = std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt,
+                                    SurveyRequest, SurveyReply, BatchRound>;
 
 // A follower's path to the leader: it forwards the nodes' reports, and tests the round trip. A
 // follower serves senders only while that works, so that they leave a useless one.

@@ -93,6 +93,10 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
     link_.receive_receipt(*receipt, get_state().position, now);
     return true;
   }
+  if (std::holds_alternative<BatchRound>(*decoded)) {
+    committed_.get_stream().note_leader_round(now);
+    return true;
+  }
   if (const auto* request = std::get_if<SurveyRequest>(&*decoded)) {
     survey_.receive_request(peer, *request, get_known_record_count(), now);
     return true;
@@ -246,7 +250,11 @@ void Replica::serve_nodes() {
     service_start_time_ = now_;
   }
   if (now_ - service_start_time_ >= kMinServiceTime) service_time_ = now_;
-  committed_.get_stream().send_batches(get_term(), now_);
+  if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
+  for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
+    if (peer == options_.consensus.replica_index) continue;
+    output_.send_to_replica(peer, encode(ReplicaMessage{BatchRound{}}));
+  }
 }
 
 void Replica::send_consensus_message(ReplicaIndex peer, ByteView message) {

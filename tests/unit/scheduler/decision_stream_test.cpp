@@ -41,5 +41,32 @@ TEST(DecisionStream, SendsASnapshotToASenderThatKnowsLostDecisions) {
   EXPECT_TRUE(is_snapshot_sent(1));
 }
 
+// Returns the times, in microseconds, of a follower's rounds in the last 30 of 200 ms.
+std::vector<std::int64_t> list_last_rounds(Duration leader_phase, Duration leader_end) {
+  ClusterState state = make_running_cluster(240, {1});
+  RecordedOutput output;
+  DecisionStream stream(state, Timing(), output);
+  std::vector<std::int64_t> times;
+  for (Duration time{}; time < 200ms; time += 250us) {
+    if (time % 10ms == leader_phase && time < leader_end)
+      stream.note_leader_round(TimePoint(1h + time));
+    if (stream.send_batches(1, TimePoint(1h + time)) && time >= 170ms) times.push_back(time / 1us);
+  }
+  return times;
+}
+
+TEST(DecisionStream, SendsItsRoundsWithTheLeadersFromAnyPhase) {
+  for (std::int64_t phase = 0; phase < 10'000; phase += 500) {
+    EXPECT_EQ(list_last_rounds(phase * 1us, 1s),
+              (std::vector{170'000 + phase, 180'000 + phase, 190'000 + phase}));
+  }
+}
+
+TEST(DecisionStream, KeepsItsPeriodWithoutTheLeadersRounds) {
+  const auto times = list_last_rounds(3ms, 100ms);
+  ASSERT_EQ(times.size(), 3);
+  EXPECT_EQ(times[2] - times[0], 20'000);
+}
+
 }  // namespace
 }  // namespace tfb
