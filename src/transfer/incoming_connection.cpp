@@ -111,13 +111,6 @@ void IncomingConnection::poll_partial_chunk() {
   if (low_water_bytes_ > 1 && !is_job_pending_) handle_events(EPOLLIN);
 }
 
-void IncomingConnection::set_awaited(bool is_awaited) {
-  if (!is_awaited) return wake_watch_.reset();
-  if (wake_watch_) return;
-  wake_watch_ = std::make_unique<Watch>(context_.loop, socket_.get(), kEvents,
-                                        [this](std::uint32_t events) { handle_events(events); });
-}
-
 void IncomingConnection::handle_events(std::uint32_t events) {
   has_event_ = true;
   is_hung_up_ = is_hung_up_ || (events & ~EPOLLIN) != 0;

@@ -61,8 +61,6 @@ class IncomingConnection final : private Job {
   bool has_unacknowledged_feedback() const;
   // Makes process_input read what has arrived below the socket's low-water mark.
   void poll_partial_chunk();
-  // While awaited, input on this connection wakes the process although the data sockets are muted.
-  void set_awaited(bool is_awaited);
 
  private:
   void handle_events(std::uint32_t events);
@@ -81,7 +79,6 @@ class IncomingConnection final : private Job {
   const SenderId sender_id_;
   FileDescriptor socket_;
   Watch watch_;
-  std::unique_ptr<Watch> wake_watch_;
   bool has_event_ = true;
   bool is_hung_up_ = false;
   bool has_failed_ = false;

@@ -18,8 +18,6 @@ constexpr Duration kMaxPollPeriod = 10ms;
 constexpr int kPollsPerAge = 4;
 // On a faster link, polling would delay grants for so long that the link runs idle.
 constexpr double kMaxPolledBytesPerSecond = 50e6;
-// Pieces up to this mean size fit in their sockets' buffers until they are read.
-constexpr std::uint64_t kMaxUnreadPieceBytes = 16 << 10;
 // Period at which a building receiver looks for partial chunks and overdue pieces.
 constexpr Duration kCheckPeriod = 5ms;
 constexpr Duration kProbePeriod = 20ms;
@@ -185,39 +183,6 @@ class PieceReceiver::Implementation {
     return count;
   }
 
-  // A frame needs every piece, so waiting for one missing sender delays no frame. Each wake-up then
-  // finds half of the remaining pieces on average.
-  std::optional<SenderId> choose_awaited_sender() const {
-    if (!context_.grants.is_empty() || connections_.has_overtaking_input()) return std::nullopt;
-    std::optional<SenderId> sender_id;
-    for (const auto& entry : context_.assemblies) {
-      const FrameAssembly& frame = entry.second->frame;
-      if (frame.get_missing_count() == 0) continue;
-      const std::uint64_t frame_bytes = frame.get_assembly().frame_bytes;
-      const std::uint64_t missing_bytes =
-          frame_bytes - std::min(frame_bytes, frame.get_received_bytes());
-      if (frame.get_missing_count() < kMinPolledPieceCount ||
-          frame_bytes > context_.link.get_burst_limit_bytes() ||
-          missing_bytes > frame.get_missing_count() * kMaxUnreadPieceBytes) {
-        return std::nullopt;
-      }
-      if (!sender_id) sender_id = frame.get_missing_senders()[frame.get_missing_count() / 2];
-    }
-    return sender_id;
-  }
-
-  // Returns false if no connection is awaited now.
-  bool await_sender(std::optional<SenderId> sender_id) {
-    const auto find_connection = [&](std::optional<SenderId> id) {
-      return id ? connections_.find_connection(*id) : nullptr;
-    };
-    IncomingConnection* const previous = find_connection(std::exchange(awaited_sender_, sender_id));
-    IncomingConnection* const connection = find_connection(sender_id);
-    if (previous != nullptr && previous != connection) previous->set_awaited(false);
-    if (connection != nullptr) connection->set_awaited(true);
-    return connection != nullptr;
-  }
-
   void plan_next_round(bool had_input) {
     const std::size_t missing_count = count_missing_pieces();
     const TimePoint now = context_.loop.get_time();
@@ -229,10 +194,8 @@ class PieceReceiver::Implementation {
         (had_input || poll_period >= kCheckPeriod) &&
         (missing_count >= kMinPolledPieceCount || connections_.has_overtaking_input()) &&
         (context_.grants.is_empty() || context_.link.get_bytes_per_s() <= kMaxPolledBytesPerSecond);
-    const bool is_awaiting = await_sender(choose_awaited_sender());
-    socket_watch_.set_events(is_polling || is_awaiting ? 0U : EPOLLIN);
+    socket_watch_.set_events(is_polling ? 0U : EPOLLIN);
     if (connections_.has_scheduled_input()) return schedule_round();
-    if (is_awaiting) return round_timer_.set_deadline(now + kMaxPollPeriod);
     TimePoint deadline = context_.grants.get_next_deadline();
     if (is_polling) {
       deadline = std::min(deadline, now + poll_period);
@@ -277,7 +240,6 @@ class PieceReceiver::Implementation {
   SenderConnections connections_;
   Watch socket_watch_;
   Timer round_timer_;
-  std::optional<SenderId> awaited_sender_;
   TimePoint check_time_;
   TimePoint begin_time_;  // Of the latest assembly.
 };
