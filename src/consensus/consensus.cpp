@@ -29,6 +29,7 @@ class Consensus::Implementation : public RaftTransport {
                  ConsensusOutput& output, ReplicatedApplication& application, TimePoint now)
       : options_(options),
         output_(output),
+        application_(application),
         clock_(now, 2 * options.timing.heartbeat_period),
         random_(options.random_seed),
         log_(std::move(stored), output),
@@ -272,6 +273,12 @@ class Consensus::Implementation : public RaftTransport {
 
   bool is_electable() const { return peers_.has_quorum(raft_->get_membership(), id_); }
 
+  // A leader announces the work that grows with the state, so that it is not taken for a pause.
+  Duration get_busy_time() const {
+    if (!raft_->is_leader() || (is_leader() && !applier_.is_snapshot_imminent())) return {};
+    return std::min(application_.estimate_copy_time(), kMaxBusyTime);
+  }
+
   void send_status() {
     const PeerStatus status{.last_entry = log_.get_last_entry(),
                             .forced_recovery = log_.get_metadata().forced_recovery,
@@ -284,8 +291,12 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void send_to_peer(const PeerReplica& peer, RaftId destination, const MessageBody& body) {
-    const MessageHeader header{id_, destination, get_term(), raft_->is_leader(),
-                               peers_.is_receiving_from(peer)};
+    const MessageHeader header{id_,
+                               destination,
+                               get_term(),
+                               raft_->is_leader(),
+                               peers_.is_receiving_from(peer),
+                               get_busy_time()};
     Bytes message = encode(header);  // A ConsensusMessage, without a copy of the body.
     append_encoded(body, message);
     output_.send_consensus_message(peer.index, message);
@@ -293,6 +304,7 @@ class Consensus::Implementation : public RaftTransport {
 
   const ConsensusOptions options_;
   ConsensusOutput& output_;
+  const ReplicatedApplication& application_;
   ActiveClock clock_;
   std::mt19937_64 random_;
   RaftLog log_;

@@ -19,9 +19,10 @@ void ElectionTimer::note_message(const MessageHeader& header, std::uint64_t own_
   if (header.is_leader) {
     if (header.term < std::max(own_term, leader_term_) || !header.is_receiving) return;
     note_election_won();
+    if (header.term != leader_term_) contact_time_ = kDistantPast;
     leader_id_ = header.source;
     leader_term_ = header.term;
-    contact_time_ = clock_.get_time();
+    contact_time_ = std::max(contact_time_, clock_.get_time() + header.busy_time);
     set_campaign_time(contact_time_ + options_.timing.election_timeout + get_stagger_delay());
   } else if (header.source != leader_id_ || header.term >= leader_term_) {
     // If this is the leader's replica, it has restarted or stepped down.

@@ -42,7 +42,7 @@ class ElectionTimer {
   const ActiveClock& clock_;
   RaftId leader_id_{};
   std::uint64_t leader_term_ = 0;
-  Duration contact_time_ = kDistantPast;
+  Duration contact_time_ = kDistantPast;  // Includes the time that the leader said it is busy.
   int failed_election_count_ = 0;
   Duration campaign_time_{};
   Duration first_campaign_time_{};

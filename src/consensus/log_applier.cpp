@@ -15,6 +15,15 @@ void LogApplier::apply_committed_entries(RaftInstance& raft, RaftId own_id) {
   advance_compaction(raft);
 }
 
+double LogApplier::get_interval_fraction() const {
+  // The interval differs by replica, so that a majority rarely compacts at the same time.
+  const std::uint64_t interval =
+      std::uint64_t{options_.snapshot_interval_entries} * (32 + options_.replica_index) / 32;
+  const std::uint64_t entry_count = applied_entry_.index - log_.get_snapshot().last_entry.index;
+  return std::max(static_cast<double>(entry_count) / static_cast<double>(interval),
+                  static_cast<double>(bytes_since_snapshot_) / kSnapshotIntervalBytes);
+}
+
 void LogApplier::restore_snapshot() {
   const Snapshot& snapshot = log_.get_snapshot();
   application_.restore_snapshot(snapshot.data);
@@ -46,12 +55,7 @@ void LogApplier::update_caught_up(RaftId own_id) {
 void LogApplier::advance_compaction(RaftInstance& raft) {
   const std::uint64_t snapshot_index = log_.get_snapshot().last_entry.index;
   if (!pending_snapshot_) {
-    // The interval differs by replica, so that a majority rarely compacts at the same time.
-    const std::uint64_t interval =
-        std::uint64_t{options_.snapshot_interval_entries} * (32 + options_.replica_index) / 32;
-    const bool is_due = applied_entry_.index - snapshot_index >= interval ||
-                        bytes_since_snapshot_ >= kSnapshotIntervalBytes;
-    if (!is_due || applied_membership_.empty()) return;
+    if (get_interval_fraction() < 1 || applied_membership_.empty()) return;
     pending_snapshot_ = {{applied_entry_, applied_membership_, application_.create_snapshot()},
                          application_.get_applied_record_count()};
     bytes_since_snapshot_ = 0;

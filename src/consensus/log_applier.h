@@ -19,6 +19,11 @@ class LogApplier {
   // The ledger is also durable up to that point. Once true, it stays true.
   bool is_caught_up() const { return is_caught_up_; }
 
+  // True for some entries before a snapshot is created.
+  bool is_snapshot_imminent() const {
+    return !pending_snapshot_ && get_interval_fraction() >= 0.99;
+  }
+
   void apply_committed_entries(RaftInstance& raft, RaftId own_id);
 
  private:
@@ -27,6 +32,8 @@ class LogApplier {
     std::uint64_t record_count = 0;
   };
 
+  // How much of the snapshot interval has been applied.
+  double get_interval_fraction() const;
   void restore_snapshot();
   void apply_next_entry(RaftInstance& raft);
   void update_caught_up(RaftId own_id);

@@ -59,7 +59,8 @@ std::optional<ConsensusMessage> decode_consensus_message(ByteView bytes, Replica
           },
       },
       message->body);
-  if (!is_body_valid || term >= kTermLimit || source == RaftId{} ||
+  if (!is_body_valid || message->header.busy_time < 0s ||
+      message->header.busy_time > kMaxBusyTime || term >= kTermLimit || source == RaftId{} ||
       get_replica_index(source) != peer) {
     return std::nullopt;
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/time.h"
 #include "consensus/storage.h"
 
 namespace tfb {
@@ -11,6 +12,8 @@ namespace tfb {
 // Entries and snapshots are split into messages of about this size. A larger entry travels alone.
 inline constexpr std::size_t kMaxConsensusPayloadBytes = std::size_t{256} << 10;
 inline constexpr std::size_t kMaxSnapshotBytes = std::size_t{256} << 20;
+
+inline constexpr Duration kMaxBusyTime = 1s;
 
 struct ProposalId {
   RaftId proposer{};
@@ -78,6 +81,7 @@ struct MessageHeader {
   std::uint64_t term = 0;
   bool is_leader = false;
   bool is_receiving = false;  // The source recently received a message from this replica.
+  Duration busy_time{};  // A leader may soon be silent for this long, while it copies its state.
 };
 
 struct ConsensusMessage {

@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
@@ -84,6 +85,12 @@ void raise_descriptor_limit(std::uint64_t required_count) {
   }
   limit.rlim_cur = limit.rlim_max;
   check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  // With several threads, each doubling of the descriptor table blocks for an RCU grace period,
+  // about 30 ms. The table never shrinks, so it gets its final size now.
+  const FileDescriptor first(check_system_call(open("/", O_PATH | O_CLOEXEC), "open /"));
+  const FileDescriptor last(check_system_call(
+      fcntl(first.get(), F_DUPFD_CLOEXEC, std::max<std::uint64_t>(required_count, 1) - 1),
+      "fcntl"));
 }
 
 }  // namespace tfb

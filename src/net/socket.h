@@ -33,7 +33,8 @@ FileDescriptor create_connecting_socket(const SocketAddress& destination,
                                         const SocketTuner& tune);
 SocketAddress get_local_address(int socket);
 
-// Raises RLIMIT_NOFILE to its hard limit. Throws with both numbers if that is too low.
+// Raises RLIMIT_NOFILE to its hard limit, and allocates the kernel's table for `required_count`
+// descriptors. Throws with both numbers if the limit is too low.
 void raise_descriptor_limit(std::uint64_t required_count);
 
 }  // namespace tfb

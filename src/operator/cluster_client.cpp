@@ -39,7 +39,7 @@ ClusterView ClusterClient::fetch_view(TimePoint deadline) {
 ClusterView ClusterClient::collect_statuses(TimePoint deadline, Duration grace_period) {
   ClusterView view{std::vector<ReplicaView>(channels_.size())};
   for (const auto& channel : channels_) channel->send_request(StatusRequest{});
-  const TimePoint election_deadline = get_current_time() + kElectionWait;
+  TimePoint election_deadline = get_current_time() + kElectionWait;
   TimePoint retry_time = get_current_time() + kRetryPeriod;
   for (bool is_done = false; !is_done;) {
     loop_.run_once(get_current_time() + ReplicaChannel::kPollPeriod);
@@ -48,6 +48,9 @@ ClusterView ClusterClient::collect_statuses(TimePoint deadline, Duration grace_p
     for (std::size_t index = 0; index < channels_.size(); ++index) {
       auto reply = channels_[index]->take_reply();
       if (auto* status = reply ? std::get_if<ReplicaStatus>(&*reply) : nullptr) {
+        if (status->cluster.recovery_obstacle == RecoveryObstacle::kSurveying) {
+          election_deadline = now + kElectionWait;
+        }
         view.replicas[index].status = std::move(*status);
       }
       is_waiting |= channels_[index]->is_waiting();

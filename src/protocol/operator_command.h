@@ -107,13 +107,14 @@ struct RunCounters {
 // Why the log does not continue although every replica is up.
 enum class RecoveryObstacle : std::uint8_t {
   kNone,
+  kSurveying,  // The replicas wait for the answers of the nodes, which takes less than a second.
   kSendersAbsent,  // Most senders of the active run have not said which position they have seen.
   kLogIncomplete,  // A node or a ledger knows a decision that no replica's log has.
   kCount
 };
 
 inline const char* get_name(RecoveryObstacle obstacle) {
-  constexpr const char* kNames[] = {"none", "senders_absent", "log_incomplete"};
+  constexpr const char* kNames[] = {"none", "surveying", "senders_absent", "log_incomplete"};
   return kNames[to_integer(obstacle)];
 }
 

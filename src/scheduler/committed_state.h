@@ -20,6 +20,10 @@ class CommittedState {
   ClusterState predict_state(const std::vector<ByteView>& entries) const;
   Bytes create_snapshot() const;
   void restore_snapshot(ByteView snapshot);
+  // About twice the time measured on a busy machine; see journal/consensus-elections.md.
+  Duration estimate_copy_time() const {
+    return 3us * (state_.receivers.size() + state_.frames.size());
+  }
   void advance_time(TimePoint now) { meter_.advance_time(now); }
 
   const ClusterState& get_state() const { return state_; }

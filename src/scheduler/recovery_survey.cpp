@@ -88,7 +88,7 @@ bool RecoverySurvey::advance_survey(TimePoint now) {
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer != options_.consensus.replica_index) output_.send_to_replica(peer, request);
   }
-  return obstacle_ == RecoveryObstacle::kNone && !is_awaiting_answers(now);
+  return obstacle_ == RecoveryObstacle::kNone;
 }
 
 RecoveryObstacle RecoverySurvey::get_obstacle(TimePoint now) const {
@@ -143,10 +143,10 @@ RecoveryObstacle RecoverySurvey::find_obstacle(TimePoint now) const {
       proposal.known_extent.record_count > proposal.log_extent.record_count) {
     return RecoveryObstacle::kLogIncomplete;
   }
+  if (is_awaiting_answers(now)) return RecoveryObstacle::kSurveying;
   // No frame can be built without these senders, so this wait has no timeout.
   const bool lacks_senders = 2 * proposal.unheard_run_senders.size() > proposal.run_sender_count;
-  return lacks_senders && !is_awaiting_answers(now) ? RecoveryObstacle::kSendersAbsent
-                                                    : RecoveryObstacle::kNone;
+  return lacks_senders ? RecoveryObstacle::kSendersAbsent : RecoveryObstacle::kNone;
 }
 
 }  // namespace tfb

@@ -1,7 +1,5 @@
 #include "scheduler_node/scheduler_node.h"
 
-#include <sys/resource.h>
-
 #include <set>
 
 #include "consensus/disk_store.h"
@@ -11,6 +9,7 @@
 #include "operator/service.h"
 #include "scheduler_node/moderated_loop.h"
 #include "scheduler_node/node_connections.h"
+#include "scheduler_node/process_tuning.h"
 #include "scheduler_node/replica_mesh.h"
 #include "scheduler_node/scheduler_metrics.h"
 
@@ -20,12 +19,6 @@ namespace {
 constexpr std::chrono::seconds kExitTimeout = 5s;
 constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kNodePollPeriod = 750us;  // See journal/event-loop.md.
-
-// Applies to this thread and to those that it starts later. See journal/scheduler-priority.md.
-void raise_priority() {
-  if (setpriority(PRIO_PROCESS, 0, -15) == 0) return;
-  log_warning("priority_not_raised", {{"cause", std::generic_category().message(errno)}});
-}
 
 ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger) {
   ReplicaOptions options{
@@ -138,7 +131,7 @@ class SchedulerNode final : ReplicaOutput {
       log_info("caught_up");
     const RecoveryObstacle obstacle = replica_.get_recovery_obstacle();
     if (std::exchange(logged_obstacle_, obstacle) != obstacle &&
-        obstacle != RecoveryObstacle::kNone) {
+        obstacle > RecoveryObstacle::kSurveying) {
       log_error("recovery_waiting", {{"cause", get_name(obstacle)}});
     }
     const std::optional<ReplicaIndex> leader = replica_.get_leader_index();
@@ -223,6 +216,7 @@ class SchedulerNode final : ReplicaOutput {
 }  // namespace
 
 StopCause run_scheduler_node(ClusterConfig config, const std::string& name) {
+  release_large_blocks_on_free();
   NodeContext context(std::move(config), NodeRole::kScheduler, name, kExitTimeout);
   Ledger ledger(make_ledger_options(context));
   raise_priority();  // After the ledger's threads have started.

@@ -109,6 +109,20 @@ TEST_P(FailoverTest, ElectsWhenTheRoundTripExceedsTheElectionTimeout) {
   fmt::print("failover {:.1f} ms\n", (cluster_.now - fault_time) / 1.0ms);
 }
 
+TEST_P(FailoverTest, LeaderThatCopiesALargeStateKeepsItsTerm) {
+  SimulatedCluster cluster({.replica_count = GetParam(),
+                            .snapshot_interval_entries = 2048,
+                            .copy_time = 3 * election_timeout_});
+  ASSERT_TRUE(cluster.run_until_healthy());
+  cluster.run_for(7s);
+  EXPECT_GT(cluster.get_replica(0).disk.snapshot.last_entry.index, 4096U);
+  EXPECT_EQ(cluster.get_election_count(), 1U);
+  // Between snapshots, a pause is still noticed after one timeout.
+  cluster.get_replica(0).pause_process(10s);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return cluster.get_election_count() == 2; }, 2 * election_timeout_));
+}
+
 TEST_P(FailoverTest, IsolatedLeaderReportsNoLeaderThenStepsDown) {
   cut_links(cluster_, leader_, true, true);
   cluster_.run_for(election_timeout_ + 5ms);

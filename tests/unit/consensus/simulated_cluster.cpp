@@ -61,7 +61,14 @@ void SimulatedReplica::run_due_inputs() {
   for (const auto& input : std::exchange(inputs_, {})) input();
   consensus->advance_time(cluster_.now);
   ASSERT_GT(consensus->get_next_deadline(), cluster_.now);
+  if (!std::exchange(was_leader_, consensus->is_leader()) && was_leader_) stall_for_copy();
   start_sync();
+}
+
+void SimulatedReplica::stall_for_copy() {
+  if (cluster_.options.copy_time > 0s && consensus->is_leader()) {
+    pause_process(cluster_.options.copy_time);
+  }
 }
 
 TimePoint SimulatedReplica::get_next_deadline() const {
@@ -113,7 +120,10 @@ void SimulatedReplica::apply_entry(ByteView entry) {
   ASSERT_EQ(committed[applied_count++], command) << "a committed entry was replaced";
 }
 
+Duration SimulatedReplica::estimate_copy_time() const { return cluster_.options.copy_time; }
+
 Bytes SimulatedReplica::create_snapshot() {
+  stall_for_copy();
   return encode(PaddedNumber{applied_count, Bytes(cluster_.options.snapshot_padding_bytes)});
 }
 

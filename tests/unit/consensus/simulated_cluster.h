@@ -17,6 +17,7 @@ struct SimulationOptions {
   std::size_t entry_padding_bytes = 0;
   Duration link_delay = 500us;  // Each delay is drawn from half to one and a half times its value.
   Duration base_link_delay{};   // Added to each drawn link delay.
+  Duration copy_time{};  // A leader stalls this long at the start of its term, and at a snapshot.
   Duration sync_delay = 500us;
   double loss_probability = 0;
   double slow_sync_probability = 0;  // Of a sync that takes 50 to 100 ms.
@@ -47,6 +48,7 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   void apply_entry(ByteView entry) override;
   Bytes create_snapshot() override;
   void restore_snapshot(ByteView snapshot) override;
+  Duration estimate_copy_time() const override;
   std::uint64_t get_applied_record_count() const override { return applied_count; }
   std::uint64_t get_durable_record_count() const override;
   void begin_recovery_check(std::uint64_t /*check_id*/,
@@ -63,11 +65,13 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
 
  private:
   void start_sync();
+  void stall_for_copy();
 
   SimulatedCluster& cluster_;
   ReplicaIndex index_;
   std::uint64_t process_number_ = 0;
   bool is_syncing_ = false;
+  bool was_leader_ = false;
   TimePoint resume_time_;
   std::vector<std::function<void()>> inputs_;
 };

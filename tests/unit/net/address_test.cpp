@@ -36,6 +36,16 @@ TEST(DescriptorLimitTest, ErrorNamesBothNumbers) {
                   "needs 1099511627776 file descriptors, but the hard limit is [0-9]+")));
 }
 
+TEST(DescriptorLimitTest, AllocatesTheDescriptorTable) {
+  raise_descriptor_limit(1000);
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") continue;
+  std::size_t table_size = 0;
+  status >> table_size;
+  EXPECT_GE(table_size, 1000U);
+}
+
 TEST(KeyFileTest, IsPrivateRandomAndNeverOverwritten) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "first";
