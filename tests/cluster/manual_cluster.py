@@ -66,6 +66,10 @@ class ManualCluster:
         command = [PROGRAM_DIRECTORY / "tfb", *arguments, "--config", self.cluster_file]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
+    def has_majority(self):
+        command = [PROGRAM_DIRECTORY / "tfb", "status", "--config", self.cluster_file]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
     def get_status(self):
         return json.loads(self.run_operator("status", "--json", "--timeout", "30"))
 

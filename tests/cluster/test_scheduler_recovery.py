@@ -81,6 +81,18 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
     assert wait_for_recovery(cluster)["run"]["run_id"] == 0
 
 
+def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
+    cluster = operator_cluster
+    kill_schedulers(cluster)
+    for name in [name for name in cluster.nodes if name not in SCHEDULERS]:
+        cluster.kill_node(name)
+    start_schedulers(cluster)
+    status = cluster.wait_for_status(
+        lambda status: status["recovery_obstacle"] != "none" or status["has_majority"]
+    )
+    assert status["has_majority"]
+
+
 def test_recovery_in_a_run_waits_for_its_senders(operator_cluster):
     cluster = operator_cluster
     cluster.start_run(6000)

@@ -34,6 +34,7 @@ def test_up_builds_frames_and_keeps_the_ledger_across_a_restart(cluster):
     assert launcher.wait(60) == 0
     assert not find_processes(cluster.cluster_file)
     cluster.start_nodes()
+    wait_until(cluster.has_majority)
     assert cluster.get_status()["frames"]["reconstructed"] == FRAME_COUNT
 
 
