@@ -71,7 +71,7 @@ bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
   const bool is_round_due = now >= get_batch_time();
   if (!is_round_due && !has_new_subscriber_) return false;
   if (is_round_due) {
-    batch_time_ = get_batch_time() > now - 2ms ? get_batch_time() : now;  // Without drift.
+    batch_time_ = now;
     has_new_decisions_ = false;
   }
   has_new_subscriber_ = false;

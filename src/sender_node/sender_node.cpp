@@ -2,7 +2,6 @@
 
 #include "log/log.h"
 #include "node/replica_links.h"
-#include "sender_node/batch_timer.h"
 #include "sender_node/sender_metrics.h"
 
 namespace tfb {
@@ -29,16 +28,13 @@ class SenderNode final : SenderOutput {
   StopCause run_until_stopped() {
     log_info("started", {{"address", format_endpoint(context_.node.listen_endpoint)}});
     loop_.update_time();  // Opening a large buffer takes seconds.
-    std::size_t event_count = 0;
     while (context_.stop_signal.get_signal_count() == 0) {
       add_published_pieces();
       sender_.advance_time(loop_.get_time());
       if (sender_.is_superseded()) return StopCause::kSuperseded;
       transport_.flush_transfers();
       store_.notify_producer();
-      batch_timer_.sleep_until_next_batch(event_count == 1 && std::exchange(has_message_, false),
-                                          context_.config.timing.batch_period, loop_.get_time());
-      event_count = loop_.run_once(sender_.get_next_deadline());
+      loop_.run_once(sender_.get_next_deadline());
     }
     return StopCause::kSignal;
   }
@@ -55,7 +51,6 @@ class SenderNode final : SenderOutput {
               sender_.set_replica_connected(replica, is_connected);
             },
             [this](ReplicaIndex replica, ByteView message) {
-              has_message_ = true;
               return sender_.receive_message(replica, message, loop_.get_time());
             }};
   }
@@ -106,8 +101,6 @@ class SenderNode final : SenderOutput {
   PieceSender transport_;
   ReplicaLinks links_;
   Sender sender_;
-  BatchTimer batch_timer_;
-  bool has_message_ = false;
   std::unique_ptr<MetricsServer> metrics_server_;
 };
 
