@@ -42,10 +42,7 @@ class Dialer::Implementation {
     timer_.set_timeout(delay + take_backoff());
   }
 
-  void defer_retries(TimePoint time) { min_retry_time_ = time; }
-
   void restart_dialing() {
-    min_retry_time_ = {};
     if (is_handshake_in_progress()) return;
     stop_dialing();
     backoff_ = {};
@@ -131,9 +128,7 @@ class Dialer::Implementation {
     ++get_network_counters().failed_dial_count;
     note_error(error);
     attempt_.reset();
-    const bool is_refused = error == std::generic_category().message(ECONNREFUSED);
-    timer_.set_deadline(
-        std::max(loop_.get_time() + take_backoff(), is_refused ? min_retry_time_ : TimePoint{}));
+    timer_.set_timeout(take_backoff());
   }
 
   void note_error(const std::string& error) {
@@ -155,7 +150,6 @@ class Dialer::Implementation {
   std::shared_ptr<RouteCallback> lookup_callback_;
   Duration backoff_{};
   TimePoint stable_time_;
-  TimePoint min_retry_time_;
   std::string last_error_;
   std::unique_ptr<DialAttempt> attempt_;
   std::unique_ptr<DialAttempt> overdue_attempt_;
@@ -171,7 +165,6 @@ Dialer::~Dialer() = default;
 
 void Dialer::start_dialing(Duration delay) { implementation_->start_dialing(delay); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
-void Dialer::defer_retries(TimePoint time) { implementation_->defer_retries(time); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
 void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }
 const std::string& Dialer::get_last_error() const { return implementation_->get_last_error(); }

@@ -37,8 +37,6 @@ class Dialer {
   void start_dialing(Duration delay = {});
   // Dials now, unless a handshake is in progress: the peer is known to be back.
   void restart_dialing();
-  // A refused attempt is not repeated before `time`, except by restart_dialing.
-  void defer_retries(TimePoint time);
   void stop_dialing();
   // Takes effect with the next attempt.
   void set_endpoint(const Endpoint& endpoint);

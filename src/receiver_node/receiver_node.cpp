@@ -2,7 +2,6 @@
 
 #include "log/log.h"
 #include "node/replica_links.h"
-#include "protocol/reconnection.h"
 #include "receiver_node/fault_injector.h"
 #include "receiver_node/receiver_metrics.h"
 #include "receiver_node/slot_writer.h"
@@ -19,7 +18,6 @@ PieceReceiverOptions make_transport_options(const NodeContext& context) {
   PieceReceiverOptions options{.source_address = context.node.data_source_address,
                                .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
                                .link_queue_bytes = settings.link_queue_kib * 1024};
-  options.idle_redial_age = get_idle_redial_age(settings.capacity_hz);
   if (settings.io_thread_count != 0) options.max_thread_count = settings.io_thread_count;
   const std::uint32_t sender_count = count_nodes(context.config, NodeRole::kSender);
   for (std::uint32_t index = 0; index < sender_count; ++index) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/reconnection.h"
-
 namespace tfb {
 
 namespace {
@@ -140,9 +138,7 @@ std::vector<SenderId> FarmMonitor::find_broken_paths(const ClusterState& state,
   std::vector<SenderId> senders;
   for (const SenderId sender_id : health.report.disconnected_senders) {
     if (now - health.disconnect_time > kReconnectTime &&
-        now - get_sender(sender_id).up_time >
-            kSenderReturnTime +
-                get_idle_redial_age(state.get_receiver(receiver_id).profile.capacity_hz) &&
+        now - get_sender(sender_id).up_time > kSenderReturnTime &&
         state.run.contains_sender(sender_id) && is_sender_up(sender_id, now)) {
       senders.push_back(sender_id);
     }

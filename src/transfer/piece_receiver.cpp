@@ -66,7 +66,6 @@ class PieceReceiver::Implementation {
     });
     const TimePoint now = context_.loop.get_time();
     begin_time_ = now;
-    connections_.set_next_frame_time(now + options_.idle_redial_age);
     context_.assemblies.emplace(assembly.attempt, std::make_shared<SlotAssembly>(SlotAssembly{
                                                       FrameAssembly(assembly), slot, now, now,
                                                       context_.counters.closed_connection_count}));

@@ -27,8 +27,6 @@ struct PieceReceiverOptions {
   std::uint64_t link_queue_bytes = 0;
   // Limit of the threads that receive large pieces. They start with the first large frame.
   std::size_t max_thread_count = 8;
-  // After its latest assembly began, an idle receiver redials an exited sender at this age.
-  Duration idle_redial_age{};
 };
 
 // Called from the event loop, never within a method of PieceReceiver. They may call its methods.

@@ -96,9 +96,7 @@ void SenderConnections::process_input() {
     }
     if (state == InputState::kFailed) {
       close_connection(sender_id);
-      const bool is_needed = is_piece_missing(sender_id);
-      entry.dialer->defer_retries(is_needed ? TimePoint{} : next_frame_time_);
-      entry.dialer->start_dialing(is_needed ? 0ms : kIdleRedialDelay);
+      entry.dialer->start_dialing(is_piece_missing(sender_id) ? 0ms : kIdleRedialDelay);
     }
   }
 }

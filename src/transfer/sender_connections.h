@@ -17,8 +17,6 @@ class SenderConnections {
   IncomingConnection* find_connection(SenderId sender_id) const;
   // Dials at once, whatever the backoff. Any existing connection is closed.
   void replace_connection(SenderId sender_id);
-  // A sender that exits and refuses the first redial is not dialed again before `time`.
-  void set_next_frame_time(TimePoint time) { next_frame_time_ = time; }
   // Tells the senders, unless they know a similar limit.
   void set_burst_limit(std::uint64_t burst_limit_bytes);
 
@@ -49,7 +47,6 @@ class SenderConnections {
   std::vector<SenderId> scheduled_;
   std::vector<SenderId> overtaking_;
   std::vector<std::pair<SenderId, bool>> changes_;
-  TimePoint next_frame_time_;
   std::uint64_t greeting_burst_limit_bytes_ = 0;
   std::uint64_t burst_limit_bytes_ = 0;
 };

@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "net/counters.h"
 #include "transfer_fixture.h"
 
 namespace tfb {
@@ -102,24 +101,6 @@ TEST_P(ThreadedTransferTest, BuildsEveryRemainingFrameUnderRandomCancelsAndResta
   }
   EXPECT_EQ(receiver_->get_counters().malformed_input_count, 0);
   EXPECT_EQ(receiver_->get_counters().checksum_error_count, 0);
-}
-
-TEST_F(TransferTest, IdleReceiverRedialsAnExitedSenderOnlyForItsNextFrame) {
-  start_cluster(1, {.idle_redial_age = 1h});
-  const auto build_frame = [this] {
-    TestFrame& frame = create_frame({100});
-    begin_frame(frame);
-    send_frame(frame);
-    expect_frame_built(frame);
-  };
-  build_frame();
-  const std::uint64_t failed_dial_count = get_network_counters().failed_dial_count;
-  senders_[0]->transport.reset();
-  wait_until([&] { return get_network_counters().failed_dial_count > failed_dial_count; });
-  start_sender(0);
-  run_loop_for(200ms);
-  EXPECT_TRUE(connected_senders_.empty());
-  build_frame();
 }
 
 TEST_F(TransferTest, HoldsAnOvertakingPieceUntilItsAssignment) {
