@@ -275,8 +275,9 @@ class Consensus::Implementation : public RaftTransport {
 
   // A leader announces the work that grows with the state, so that it is not taken for a pause.
   Duration get_busy_time() const {
-    if (!raft_->is_leader() || (is_leader() && !applier_.is_snapshot_imminent())) return {};
-    return std::min(application_.estimate_copy_time(), kMaxBusyTime);
+    if (!raft_->is_leader()) return {};
+    const bool is_copy_imminent = !is_leader() || applier_.is_snapshot_imminent();
+    return std::min(application_.get_busy_time(is_copy_imminent), kMaxBusyTime);
   }
 
   void send_status() {

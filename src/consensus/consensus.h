@@ -29,8 +29,9 @@ class ReplicatedApplication {
   virtual void apply_entry(ByteView entry) = 0;
   virtual Bytes create_snapshot() = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
-  // The longest time that create_snapshot takes, or the application's start as a leader.
-  virtual Duration estimate_copy_time() const = 0;
+  // For how long this leader may be silent beyond the election timeout. If `is_copy_imminent`, the
+  // application is about to create a snapshot or to start as a leader.
+  virtual Duration get_busy_time(bool is_copy_imminent) const = 0;
   // The ledger is stored beside the log. A snapshot may be stored, and the log compacted, only when
   // the durable count has reached the applied count that it had when the snapshot was created. A
   // recovering replica becomes a voter only when the same holds for the point where it caught up.

@@ -81,7 +81,7 @@ struct MessageHeader {
   std::uint64_t term = 0;
   bool is_leader = false;
   bool is_receiving = false;  // The source recently received a message from this replica.
-  Duration busy_time{};  // A leader may soon be silent for this long, while it copies its state.
+  Duration busy_time{};       // A leader may be silent for this long beyond the election timeout.
 };
 
 struct ConsensusMessage {

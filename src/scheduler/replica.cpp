@@ -266,6 +266,12 @@ void Replica::write_storage(std::uint64_t sequence, StorageWrite write) {
   output_.write_storage(sequence, std::move(write));
 }
 
+// Thousands of nodes connect and register before a run, when no frame waits for a failover.
+Duration Replica::get_busy_time(bool is_copy_imminent) const {
+  return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +
+         (get_state().run.is_active() ? 0s : kIdlePeriodFactor * get_timing().election_timeout);
+}
+
 void Replica::apply_entry(ByteView entry) {
   committed_.apply_entry(entry, is_serving_, now_);
   if (term_) term_->note_commit(get_state().position, now_);

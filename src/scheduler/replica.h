@@ -72,7 +72,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void apply_entry(ByteView entry) override;
   Bytes create_snapshot() override { return committed_.create_snapshot(); }
   void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
-  Duration estimate_copy_time() const override { return committed_.estimate_copy_time(); }
+  Duration get_busy_time(bool is_copy_imminent) const override;
   std::uint64_t get_applied_record_count() const override { return get_state().record_count; }
   std::uint64_t get_durable_record_count() const override { return durable_record_count_; }
   void begin_recovery_check(std::uint64_t check_id, const std::vector<ByteView>& entries) override {

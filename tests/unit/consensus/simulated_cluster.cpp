@@ -120,7 +120,9 @@ void SimulatedReplica::apply_entry(ByteView entry) {
   ASSERT_EQ(committed[applied_count++], command) << "a committed entry was replaced";
 }
 
-Duration SimulatedReplica::estimate_copy_time() const { return cluster_.options.copy_time; }
+Duration SimulatedReplica::get_busy_time(bool is_copy_imminent) const {
+  return is_copy_imminent ? cluster_.options.copy_time : 0s;
+}
 
 Bytes SimulatedReplica::create_snapshot() {
   stall_for_copy();

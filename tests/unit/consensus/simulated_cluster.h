@@ -48,7 +48,7 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   void apply_entry(ByteView entry) override;
   Bytes create_snapshot() override;
   void restore_snapshot(ByteView snapshot) override;
-  Duration estimate_copy_time() const override;
+  Duration get_busy_time(bool is_copy_imminent) const override;
   std::uint64_t get_applied_record_count() const override { return applied_count; }
   std::uint64_t get_durable_record_count() const override;
   void begin_recovery_check(std::uint64_t /*check_id*/,
