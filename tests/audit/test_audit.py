@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from tfb_audit.history import History
 from tfb_audit.host_record import read_record
+from tfb_audit.plan import POISON_FRAME_ID
 from tfb_audit.report import check_history
 
 ARGUMENTS = "--seed 3 --sender-count 4 --receiver-count 18 --period-us 20000 --run-duration-s 13"
@@ -59,7 +60,24 @@ def add_superseded_process(history, **exit_fields):
     history.faults.append(fault | exit_fields)
 
 
+def blame_sender(history, frame):
+    drop_frame(history, frame, "missing_piece")
+    frame.outcomes[0]["senders"] = ["sender-0002"]
+    frame.pieces.update(piece_count=3, absent_sender=1)
+
+
+def damage_quarantined_file(history, _):
+    history.quarantined[f"run-1-frame-{POISON_FRAME_ID}.tfb"] = {1}
+
+
 DEFECTS = {
+    "the drop names sender-0002": ("P1", blame_sender),
+    "without an outcome": ("P1", lambda _, frame: frame.pieces.update(unreported_count=1)),
+    "released as ['failed']": ("P7", damage_quarantined_file),
+    "as ['failed'], with": (
+        "P7",
+        lambda history, _: history.frames[1, POISON_FRAME_ID].deliveries.pop(),
+    ),
     "'exit_s': 8": (
         "P2",
         lambda history, _: add_superseded_process(history, exit_s=8, exit_status=4),

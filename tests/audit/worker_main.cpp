@@ -23,13 +23,14 @@ void print_event(const char* kind, const tfb::AcquiredFrame& frame) {
 // Returns while it holds a frame that crashes reconstruction.
 tfb::AcquiredFrame process_frames(tfb::FrameConsumer& consumer, std::int64_t mean_processing_us) {
   const std::int64_t load_end_us = get_parameter("TICK_COUNT") * get_parameter("PERIOD_US");
-  const std::uint64_t poison_frame_id = get_parameter("POISON_FRAME_ID");
+  const std::uint64_t poison_period = get_parameter("POISON_PERIOD");
+  const std::uint64_t poison_remainder = get_parameter("POISON_FRAME_ID") % poison_period;
   while (true) {
     auto frame = consumer.acquire_frame(std::chrono::seconds(60));
     if (!frame) continue;
     print_event("acquire", *frame);
     const std::uint64_t frame_id = frame->get_view().frame_id;
-    if (frame_id == poison_frame_id) return std::move(*frame);
+    if (frame_id % poison_period == poison_remainder) return std::move(*frame);
     const auto percent = static_cast<std::int64_t>(50 + mix_words(frame_id, 0) % 101);
     // Processing ends with the load, so that every frame is released before the audit stops.
     std::this_thread::sleep_for(std::chrono::microseconds(

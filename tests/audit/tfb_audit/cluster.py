@@ -62,6 +62,7 @@ class Host:
                 for name in (*vars(plan), "tick_count", "run_tick_count", "run_frame_count")
             },
             "SLOT_BYTES": plan.slot_bytes,
+            "POISON_PERIOD": plan.poison_period,
         }
         self.environment = {name: str(int(value)) for name, value in parameters.items()}
         self.environment["XDG_STATE_HOME"] = str(directory / "state")

@@ -1,5 +1,6 @@
 """Applies the plan's faults and run commands to one host, and records when each took effect."""
 
+import itertools
 import json
 import operator
 import shutil
@@ -12,7 +13,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .cluster import Host, Node, get_loopback_address, kill_processes
-from .plan import PARTITIONS, SETTLING_S, Fault, generate_faults
+from .compound_faults import CompoundFaultGenerator
+from .faults import PACKET_FAULTS, Fault, FaultGenerator
+from .plan import SETTLING_S
 
 PREPARATION_S = 0.9  # A fault resolves its targets and copies their disks this long in advance.
 
@@ -34,7 +37,8 @@ class Driver:
         self.cpu_samples: list[list] = []
 
     def run_plan(self, controls_runs: bool) -> None:
-        faults = generate_faults(self.plan)
+        generator_type = CompoundFaultGenerator if self.plan.is_compound else FaultGenerator
+        faults = generator_type(self.plan).draw_faults()
         with ThreadPoolExecutor(len(faults) + 2) as pool:
             futures = [pool.submit(self.apply_fault, fault) for fault in faults]
             futures.append(pool.submit(self.sample_cpu_times))
@@ -100,23 +104,30 @@ class Driver:
         nodes = self.select_nodes(fault)
         if not nodes:
             return
-        if fault.kind == "old_disk":
+        if fault.kind in ("old_disk", "rollback"):
             for node in nodes:
                 # A file can be renamed during the copy; the result is one more kind of old disk.
                 command = ["cp", "-a", node.data_directory, f"{node.data_directory}.old"]
                 subprocess.run(command, check=False, stderr=subprocess.DEVNULL)
         self.host.sleep_until(fault.start_s)
-        start_s = self.host.get_time_s()
-        is_partition = fault.kind in (*PARTITIONS, "cut_paths")
-        inject = self.inject_partition if is_partition else getattr(self, f"inject_{fault.kind}")
         processes = [node.process for node in nodes]
+        records = self.inject_fault(nodes, fault)
+        if fault.successor:
+            time.sleep(fault.successor.start_s)
+            self.inject_fault(nodes, fault.successor)
+        if fault.kind == "duplicate":
+            self.record_exits(dict(zip(processes, records, strict=True)))
+
+    def inject_fault(self, nodes: list[Node], fault: Fault) -> list[dict]:
+        start_s = self.host.get_time_s()
+        is_partition = fault.kind in PACKET_FAULTS
+        inject = self.inject_partition if is_partition else getattr(self, f"inject_{fault.kind}")
         with inject(nodes, fault):
             self.host.sleep_until(start_s + fault.duration_s)
         times = {"start_s": round(start_s, 3), "end_s": round(self.host.get_time_s(), 3)}
         records = [{"node": node.name, "kind": fault.kind, **times} for node in nodes]
         self.faults += records
-        if fault.kind == "duplicate":
-            self.record_exits(dict(zip(processes, records, strict=True)))
+        return records
 
     def record_exits(self, records: dict[subprocess.Popen, dict]) -> None:
         """Adds the time and status of each superseded process's exit to its fault's record."""
@@ -136,10 +147,11 @@ class Driver:
             senders = range(nodes[0].index % step, self.plan.sender_count, step)
             peers = ", ".join(get_loopback_address("sender", index) for index in senders)
         rules = ""
+        verdict = "numgen random mod 100 < 3 drop" if fault.kind == "lose_packets" else "drop"
         if fault.kind != "block_input":
-            rules += f"ip saddr {{ {targets} }} ip daddr {{ {peers} }} drop; "
+            rules += f"ip saddr {{ {targets} }} ip daddr {{ {peers} }} {verdict}; "
         if fault.kind != "block_output":
-            rules += f"ip saddr {{ {peers} }} ip daddr {{ {targets} }} drop; "
+            rules += f"ip saddr {{ {peers} }} ip daddr {{ {targets} }} {verdict}; "
         table = f"table ip fault_{id(fault)}"
         script = f"{table} {{\nchain packets {{ type filter hook input priority 0; {rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
@@ -148,6 +160,18 @@ class Driver:
 
     def inject_pause(self, nodes: list[Node], _: Fault):
         return pause_processes([node.process for node in nodes])
+
+    @contextmanager
+    def inject_stutter(self, nodes: list[Node], fault: Fault) -> Iterator[None]:
+        """Pauses the nodes for 20 to 250 ms at a time, with 40 ms between the pauses."""
+        end_s = self.host.get_time_s() + fault.duration_s
+        for pause_s in itertools.cycle((0.09, 0.02, 0.25, 0.035, 0.15)):
+            if self.host.get_time_s() + pause_s > end_s:
+                break
+            with self.inject_pause(nodes, fault):
+                time.sleep(pause_s)
+            time.sleep(0.04)
+        yield
 
     def inject_pause_clients(self, nodes: list[Node], _: Fault):
         return pause_processes([client for node in nodes for client in node.clients])
@@ -197,6 +221,20 @@ class Driver:
             for node in nodes:
                 shutil.move(f"{node.data_directory}.old", node.data_directory)
             yield
+
+    @contextmanager
+    def inject_rollback(self, nodes: list[Node], fault: Fault) -> Iterator[None]:
+        """Runs the nodes on their old disks, and then on their current disks again."""
+        with self.inject_kill(nodes, fault):
+            for node in nodes:
+                node.data_directory.rename(f"{node.data_directory}.current")
+                shutil.move(f"{node.data_directory}.old", node.data_directory)
+            time.sleep(0.3)  # On several hosts, every replica has stopped by then.
+        yield
+        with self.inject_kill(nodes, fault):
+            for node in nodes:
+                shutil.rmtree(node.data_directory)
+                shutil.move(f"{node.data_directory}.current", node.data_directory)
 
     @contextmanager
     def inject_duplicate(self, nodes: list[Node], _: Fault) -> Iterator[None]:

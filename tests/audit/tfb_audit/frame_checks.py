@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from .history import Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
-from .plan import POISON_FRAME_ID
+from .plan import MAX_DELIVERY_COUNT, format_name
 
 OUTCOMES = (
     *("saved", "no_credit", "missing_piece", "sender_overflow", "frame_too_large"),
@@ -37,7 +37,15 @@ def find_majority_losses(history: History) -> list[tuple[float, float]]:
         is_overlapping = start_s <= min(fault["end_s"] for fault in group)
         if is_overlapping and len({fault["node"] for fault in group}) == len(group):
             losses.add((start_s, max(fault["end_s"] for fault in group) + RESTART_S))
-    return sorted(losses)
+    return sorted({(start_s, extend_loss(end_s, faults)) for start_s, end_s in losses})
+
+
+def extend_loss(end_s: float, replica_faults: list[dict]) -> float:
+    """A recovery waits for every replica, so a fault during it continues the majority loss."""
+    for fault in sorted(replica_faults, key=lambda fault: fault["start_s"]):
+        if end_s - RESTART_S <= fault["start_s"] <= end_s:
+            end_s = fault["end_s"] + RESTART_S
+    return end_s
 
 
 def destroys_receiver_copy(fault: dict) -> bool:
@@ -100,6 +108,8 @@ class FrameChecker:
             yield "P1", f"an invalid piece got saved; the ledger has {frame.outcome}"
         if pieces["open_count"] > 0 or pieces["outcome_count"] > 1:
             yield "P1", f"a piece was never released, or got two outcomes: {pieces}"
+        if pieces["unreported_count"] > 0:
+            yield "P1", f"a piece was released without an outcome: {pieces}"
         deadline_s = frame.get_time_s("first_publish_ms") + OUTCOME_DEADLINE_S
         for start_s, end_s in self.majority_losses:
             if start_s <= deadline_s and frame.time_s <= end_s:
@@ -124,7 +134,7 @@ class FrameChecker:
         for earlier, later in itertools.pairwise(deliveries):
             faults = self.history.find_faults(earlier.receiver, frame.time_s, later.acquire_s)
             kinds = {fault["kind"] for fault in faults}
-            is_poison = frame.tick % self.history.plan.run_tick_count == POISON_FRAME_ID
+            is_poison = self.history.plan.is_poison(frame.tick % self.history.plan.run_tick_count)
             is_marked = later.is_redelivery or ("duplicate" in kinds and earlier.is_redelivery)
             if not is_marked or not (is_poison or kinds & {*DESTRUCTIVE_FAULTS, "kill_clients"}):
                 yield "P2", f"delivered again: {earlier}, then {later}; faults: {sorted(kinds)}"
@@ -147,9 +157,13 @@ class FrameChecker:
                 and fault["end_s"] >= interval[0]
                 for fault in self.piece_losses
             )
-        elif key[1] == POISON_FRAME_ID:
-            is_quarantined = f"run-{key[0]}-frame-{key[1]}.tfb" in self.history.quarantined
-            is_expected = results == ["failed"] and is_quarantined
+        elif self.history.plan.is_poison(key[1]):
+            digests = self.history.quarantined.get(f"run-{key[0]}-frame-{key[1]}.tfb")
+            is_expected = results == ["failed"] and digests == {frame.pieces["digest"]}
+            # A fault of the receiver can hide a worker's exit from it.
+            is_faulty = self.history.faults_by_node[frame.outcomes[0]["receiver"]]
+            excess_count = len(frame.deliveries) - MAX_DELIVERY_COUNT
+            is_expected &= excess_count == 0 or (excess_count > 0 and bool(is_faulty))
         else:
             is_expected = results == ["reconstructed"] and is_reconstructed
         if not is_expected:
@@ -161,11 +175,28 @@ class FrameChecker:
         is_in_flight = frame.get_time_s("last_publish_ms") + IN_FLIGHT_S + skew_s >= start_s
         return is_in_flight and frame.time_s + SEND_LIMIT_S - skew_s <= end_s
 
+    def check_named_senders(self, frame: Frame) -> Violations:
+        """A named sender has published no valid piece, or had a fault while the frame waited."""
+        record, sender_count = frame.outcomes[0], self.history.plan.sender_count
+        absent_count = sender_count - frame.pieces["piece_count"]
+        if absent_count > 1 or any(
+            start_s <= record["time_s"] and frame.time_s <= end_s
+            for start_s, end_s in self.majority_losses
+        ):
+            return
+        absent_senders = [format_name("sender", frame.pieces["absent_sender"])] * absent_count
+        for sender in set(record["senders"]) - set(absent_senders):
+            if not self.history.find_faults(sender, frame.time_s - RESTART_S, record["time_s"]):
+                yield "P1", f"the drop names {sender}, which had its piece and no fault: {record}"
+                return
+
     def check_drop(self, frame: Frame) -> Violations:
         record = frame.outcomes[0]
         names_senders = frame.outcome in ("missing_piece", "sender_overflow")
         if names_senders and not record["senders"]:
             yield "P1", f"the drop names no sender: {record}"
+        elif names_senders:
+            yield from self.check_named_senders(frame)
         if (
             frame.outcome == "no_credit"
             or frame.pieces["piece_count"] < self.history.plan.sender_count

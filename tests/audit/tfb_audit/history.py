@@ -66,7 +66,10 @@ class History:
         self.ledger_digests = {
             name: digest for record in records for name, digest in record["ledger_digests"].items()
         }
-        self.quarantined = {name for record in records for name in record["quarantined"]}
+        self.quarantined: dict[str, set[int]] = defaultdict(set)  # Digests, by file name.
+        for record in records:
+            for name, digest in record["quarantined"]:
+                self.quarantined[name].add(digest)
         first_host = next(record for record in records if record["host_index"] == 0)
         self.ledger = expand_ledger(first_host["ledger"], first_host["start_time"])
         columns = merge_columns([record["readouts"] for record in records if record["readouts"]])

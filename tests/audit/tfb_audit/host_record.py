@@ -24,7 +24,7 @@ COLUMNS = {
     "stall_ms": max,
 }
 ROW_BYTES = 4 * len(COLUMNS)
-REDUCTIONS = {**COLUMNS, "last_publish_ms": max}
+REDUCTIONS = {**COLUMNS, "last_publish_ms": max, "unreported_count": sum, "absent_sender": max}
 OUTCOME_DEADLINE_S = 2.0
 CATCH_UP_S = 0.5  # Allowed between the end of a node's fault and its overdue outcomes.
 READOUT_RESTARTS = ("kill_clients", "wipe", "old_disk")
@@ -35,6 +35,12 @@ def read_sender_columns(plan: Plan, path: Path, faults: list[dict]) -> dict[str,
     rows = array("i", path.read_bytes())
     columns = {name: rows[index :: len(COLUMNS)] for index, name in enumerate(COLUMNS)}
     columns["last_publish_ms"] = columns["first_publish_ms"]
+    sender_index = int(path.stem.split("-")[1])
+    columns["absent_sender"] = array(
+        "i", (0 if n else sender_index for n in columns["piece_count"])
+    )
+    events = zip(columns["release_ms"], columns["outcome_count"], strict=True)
+    columns["unreported_count"] = array("i", (time > 0 and n == 0 for time, n in events))
     for fault in (fault for fault in faults if fault["node"] == path.stem):
         end_tick = min(plan.tick_count, int(fault["end_s"] * 1e6 / plan.period_us) + 1)
         for tick in range(end_tick):

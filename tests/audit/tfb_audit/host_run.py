@@ -11,6 +11,7 @@ from .cluster import ROLES, Host, Node, format_cluster_file, get_host_index, kil
 from .driver import Driver
 from .host_record import compact_ledger, reduce_readouts
 from .plan import SETTLING_S
+from .recording import hash_recorded_frame
 
 
 def prepare_directory(host: Host, hosts: list[str], secret: bytes) -> None:
@@ -53,7 +54,10 @@ def collect_records(host: Host, nodes: list[Node], faults: list[dict]) -> dict:
             path.stem: list(map(json.loads, path.read_text().splitlines()))
             for path in (host.directory / "records").glob("receiver-*.jsonl")
         },
-        "quarantined": [path.name for path in host.directory.glob("**/quarantine/*.tfb")],
+        "quarantined": [
+            (path.name, hash_recorded_frame(path))
+            for path in host.directory.glob("**/quarantine/*.tfb")
+        ],
     }
 
 
