@@ -28,8 +28,11 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
   if (receiver.frames.size() >= receiver.profile.slot_count) entry.full_turn = receiver.next_turn;
   if (!has_credit(receiver_id)) return;
-  if (is_trusted(receiver_id, now)) {
-    entry.turn = get_next_turn(receiver_id);
+  entry.turn = get_next_turn(receiver_id);
+  const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time;
+  entry.is_suspect = !is_trusted(receiver_id, now) ||
+                     (is_paced && !return_pacer_.try_admit_receiver(suspects_.size(), now));
+  if (!entry.is_suspect) {
     trusted_.emplace(entry.turn, receiver_id);
   } else if (now - monitor_.get_receiver(receiver_id).report_time < kAbsenceTime) {
     suspects_.insert(receiver_id);

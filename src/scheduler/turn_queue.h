@@ -3,6 +3,7 @@
 #include <set>
 
 #include "scheduler/farm_monitor.h"
+#include "scheduler/return_pacer.h"
 
 namespace tfb {
 
@@ -48,6 +49,7 @@ class TurnQueue {
     VirtualTime turn = 0;           // The key in trusted_.
     std::size_t failure_count = 0;  // In a row.
     TimePoint failure_time = kLongAgo;
+    bool is_suspect = false;
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
@@ -62,6 +64,7 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
+  ReturnPacer return_pacer_;
 };
 
 }  // namespace tfb

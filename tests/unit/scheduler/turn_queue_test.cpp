@@ -111,6 +111,31 @@ TEST_F(SingleReceiverTest, ATurnOfAFullReceiverStaysDueForHalfAStride) {
   EXPECT_EQ(get_turn_at(500'000'001), 1'000'000'000);
 }
 
+// Returns how many receivers are trusted `duration` after all have returned with an overdue turn.
+std::size_t count_returned_receivers(std::uint32_t receiver_count, Duration duration) {
+  ClusterState state = make_running_cluster(1, std::vector<double>(receiver_count, 1));
+  state.virtual_time = state.receivers[0].get_stride();
+  FarmMonitor farm{Timing{}};
+  TurnQueue turns(state, farm);
+  const TimePoint start_time{1h};
+  for (const auto& [name, id] : state.receiver_ids) {
+    farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, start_time);
+    turns.begin_backoff(id, start_time - 100ms);
+    turns.update_receiver(id, start_time);
+  }
+  for (Duration time{}; time <= duration; time += 10ms) {
+    turns.update_suspects(start_time + 50ms + time);
+  }
+  return turns.get_trusted_count();
+}
+
+TEST(TurnQueueTest, AGroupReturnsGraduallyAndWithinABoundedTime) {
+  EXPECT_EQ(count_returned_receivers(3, 0ms), 3);
+  EXPECT_EQ(count_returned_receivers(40, 500ms), 23);
+  EXPECT_LT(count_returned_receivers(1000, 500ms), 500);
+  EXPECT_EQ(count_returned_receivers(1000, 1250ms), 1000);
+}
+
 TEST(TurnQueueTest, ARetryPassesOverAReceiverWhoseLastAttemptFailed) {
   const ClusterState state = make_running_cluster(1, {1, 1});
   FarmMonitor farm{Timing{}};
