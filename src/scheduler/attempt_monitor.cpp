@@ -19,9 +19,9 @@ constexpr int kMaxTimeoutFactor = 3;
 
 }  // namespace
 
-AttemptMonitor::AttemptMonitor(const FarmMonitor& farm, const FrameTracker& tracker,
-                               const Timing& timing)
-    : farm_(farm), tracker_(tracker), timing_(timing) {}
+AttemptMonitor::AttemptMonitor(const ClusterState& state, const FarmMonitor& farm,
+                               const FrameTracker& tracker, const Timing& timing)
+    : state_(state), farm_(farm), tracker_(tracker), timing_(timing) {}
 
 void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes) {
@@ -151,21 +151,24 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attem
 // True if the failure would recur on any receiver, so that a revocation would only add load.
 bool AttemptMonitor::has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                                       TimePoint now) const {
-  const Duration half_timeout = timing_.stall_timeout / 2;
   if (cause == RevocationCause::kReceiverDisconnected) return false;
-  const bool is_sender_absent =
-      cause != RevocationCause::kReceiverSilent &&
-      std::any_of(attempt.missing_senders.begin(), attempt.missing_senders.end(),
-                  [&](SenderId sender) {
-                    return !farm_.is_sender_heard(sender, half_timeout, now) ||
-                           now - farm_.get_sender(sender).up_time < kSenderStartTime;
-                  });
-  if (is_sender_absent) return true;
+  if (cause != RevocationCause::kReceiverSilent && is_any_sender_absent(attempt, now)) return true;
   if (attempts_.size() < kCommonFaultAttemptCount) return false;
 
   // A later attempt that is saved shows that the senders and the network work. When no attempts
   // start, one revocation now and then supplies that test.
   return latest_saved_attempt_ < id && now - latest_start_time_ < 2 * timing_.stall_timeout;
+}
+
+bool AttemptMonitor::is_any_sender_absent(const Attempt& attempt, TimePoint now) const {
+  // A revocation would discard the delivered piece of a silent sender, and the retry wait for it.
+  for (const SenderId sender : state_.run.senders) {
+    if (!farm_.is_sender_heard(sender, timing_.stall_timeout * 3 / 4, now)) return true;
+  }
+  return std::ranges::any_of(attempt.missing_senders, [&](SenderId sender) {
+    return !farm_.is_sender_heard(sender, timing_.stall_timeout / 2, now) ||
+           now - farm_.get_sender(sender).up_time < kSenderStartTime;
+  });
 }
 
 std::size_t AttemptMonitor::count_pending_attempts(std::size_t max_count) const {

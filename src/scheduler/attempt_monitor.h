@@ -8,7 +8,8 @@ namespace tfb {
 // Follows the progress of the open attempts of unsaved frames, and finds those to revoke.
 class AttemptMonitor {
  public:
-  AttemptMonitor(const FarmMonitor& farm, const FrameTracker& tracker, const Timing& timing);
+  AttemptMonitor(const ClusterState& state, const FarmMonitor& farm, const FrameTracker& tracker,
+                 const Timing& timing);
 
   // With kUnknownBytes, only a closed connection fails the attempt until complete_frame.
   void add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
@@ -48,7 +49,9 @@ class AttemptMonitor {
   std::optional<RevocationCause> find_failure(const Attempt& attempt, TimePoint now) const;
   bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                         TimePoint now) const;
+  bool is_any_sender_absent(const Attempt& attempt, TimePoint now) const;
 
+  const ClusterState& state_;
   const FarmMonitor& farm_;
   const FrameTracker& tracker_;
   Timing timing_;

@@ -43,7 +43,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       tracker_(state_, timing),
       turns_(state_, farm),
       extender_(state_, farm),
-      attempts_(farm, tracker_, timing),
+      attempts_(state_, farm, tracker_, timing),
       outage_start_time_(outage_start_time),
       start_time_(now),
       reconnect_time_(now + std::min(now - outage_start_time, kMaxReconnectDelay)),

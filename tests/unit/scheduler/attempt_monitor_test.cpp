@@ -39,7 +39,7 @@ class AttemptMonitorTest : public testing::Test {
   const ClusterState state_ = make_running_cluster(1, {1, 1});
   FarmMonitor farm_{timing_};
   FrameTracker tracker_{state_, timing_};
-  AttemptMonitor attempts_{farm_, tracker_, timing_};
+  AttemptMonitor attempts_{state_, farm_, tracker_, timing_};
   TimePoint now_{1h};
   LogPosition position_ = 0;
 };

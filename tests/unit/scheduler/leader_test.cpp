@@ -250,6 +250,19 @@ TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 40);
 }
 
+TEST_F(LeaderTest, KeepsAnAttemptThatHasThePieceOfASilentSender) {
+  start_leader({1, 1});
+  advance_by(1s);
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frames(1, 1ms);
+  up_sender_count_ = kSenderCount - 1;
+  advance_by(400ms);
+  EXPECT_THAT(list_commands<RevokeAttempt>(), IsEmpty());
+  up_sender_count_ = kSenderCount;
+  advance_by(timing_.stall_timeout);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
+}
+
 TEST_F(LeaderTest, DelaysTheRevocationForASenderThatHasJustRestarted) {
   start_leader(std::vector<double>(100, 1));
   advance_by(1s);
