@@ -40,6 +40,7 @@ constexpr CauseText kCauseTexts[] = {
     {"readout", "frame_too_large", "Frames exceed slot_bytes on every receiver."},
     {"sender", "sender_overflow", "The sender's buffer was full. Check its held pieces."},
     {"reconstruction", "worker_lost", "A reconstruction worker exited while it held a frame."},
+    {"reconstruction", "worker_absent", "A frame waits, but no reconstruction worker is running."},
     {"receiver", "frame_lost", "The receiver lost a saved frame, and a sender its second copy."},
     {"reconstruction", "no_free_slot", "Receivers are full, or none is available."},
     {"reconstruction", "falling_behind", "Frames arrive faster than reconstruction releases them."},

@@ -34,9 +34,9 @@ std::string get_name(ReleaseResult result) {
 }
 
 std::string get_name(NodeCondition condition) {
-  return select_name(condition,
-                     {"recovered", "silent", "disconnected", "full", "broken_path", "leader_path",
-                      "readout_late", "worker_lost", "connections_reset", "decisions_lost"});
+  return select_name(condition, {"recovered", "silent", "disconnected", "full", "broken_path",
+                                 "leader_path", "readout_late", "worker_lost", "connections_reset",
+                                 "decisions_lost", "worker_absent"});
 }
 
 std::string get_type_name(const LedgerEvent& event) {

@@ -219,6 +219,8 @@ std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition
       return FaultCause::kMissingPieces;
     case NodeCondition::kWorkerLost:
       return FaultCause::kWorkerLost;
+    case NodeCondition::kWorkerAbsent:
+      return FaultCause::kWorkerAbsent;
     case NodeCondition::kConnectionsReset:
       return FaultCause::kConnectionsReset;
     case NodeCondition::kDecisionsLost:

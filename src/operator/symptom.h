@@ -25,6 +25,7 @@ enum class FaultCause : std::uint8_t {
   kFrameTooLarge,
   kSenderOverflow,
   kWorkerLost,
+  kWorkerAbsent,
   kFrameLost,
   kNoFreeSlot,
   kFallingBehind,

@@ -130,6 +130,7 @@ enum class NodeCondition : std::uint8_t {
   kWorkerLost,        // A reconstruction worker exited while it held a frame.
   kConnectionsReset,  // Many receivers lost their connection to a sender that stayed up.
   kDecisionsLost,     // A sender has acted on decisions that this replica's recovered log lacks.
+  kWorkerAbsent,      // A receiver offers a frame, but no client has its buffer open.
   kCount
 };
 

@@ -78,6 +78,7 @@ struct ReceiverReport {
   std::vector<SenderId> disconnected_senders;  // Ascending.
   // Senders whose connection closed since the previous report, whether it is back or not.
   std::vector<SenderId> lost_senders;
+  bool is_worker_absent = false;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.

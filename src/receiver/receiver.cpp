@@ -73,6 +73,10 @@ class Receiver::Implementation {
     are_connections_changed_ = true;
   }
 
+  void set_worker_absent(bool is_absent) {
+    if (std::exchange(is_worker_absent_, is_absent) != is_absent) report_time_ = kLongAgo;
+  }
+
   void begin_shutdown() {
     is_shutting_down_ = true;
     report_time_ = kLongAgo;
@@ -126,7 +130,8 @@ class Receiver::Implementation {
         .worker_lost_count = counters.worker_lost_count,
         .slots = table_.create_reports(),
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
-        .lost_senders = {lost_senders_.begin(), lost_senders_.end()}});
+        .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
+        .is_worker_absent = is_worker_absent_});
     lost_senders_.clear();
     is_repeat_ = true;
     report_time_ = now + get_repeat_period(now);
@@ -156,6 +161,7 @@ class Receiver::Implementation {
   std::set<SenderId> lost_senders_;
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
+  bool is_worker_absent_ = false;
   bool is_repeat_ = false;  // The next report has no news.
   std::uint64_t sequence_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
@@ -207,6 +213,8 @@ void Receiver::note_worker_lost(SlotIndex slot_index) {
 void Receiver::complete_quarantine(SlotIndex slot_index) {
   implementation_->table_.complete_quarantine(slot_index);
 }
+
+void Receiver::set_worker_absent(bool is_absent) { implementation_->set_worker_absent(is_absent); }
 
 void Receiver::begin_shutdown() { implementation_->begin_shutdown(); }
 

@@ -81,6 +81,8 @@ class Receiver {
   // The worker exited while it held the slot, which is sealed again and not offered.
   void note_worker_lost(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
+  // For diagnosis only.
+  void set_worker_absent(bool is_absent);
   // Asks for no more frames, until the process exits.
   void begin_shutdown();
   void advance_time(TimePoint now);

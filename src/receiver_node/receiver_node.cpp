@@ -121,6 +121,7 @@ class ReceiverNode final : ReceiverOutput {
         receiver_.note_worker_lost(event.slot_index);
       }
     }
+    receiver_.set_worker_absent(store_.is_worker_absent());
   }
 
   PieceReceiverCallbacks make_transport_callbacks() {

@@ -123,7 +123,9 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
   const std::size_t margin = receiver.condition == NodeCondition::kFull ? 1 : 0;
   const bool is_full = receiver.profile.slot_count > 1 &&
                        receiver.frames.size() + margin >= receiver.profile.slot_count;
-  return observe(is_full ? NodeCondition::kFull : NodeCondition::kRecovered);
+  if (is_full) return observe(NodeCondition::kFull);
+  return observe(health.report.is_worker_absent ? NodeCondition::kWorkerAbsent
+                                                : NodeCondition::kRecovered);
 }
 
 }  // namespace tfb

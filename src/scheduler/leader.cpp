@@ -300,6 +300,7 @@ void Leader::assign_incomplete_frame(FrameKey key, TimePoint now) {
                                                         {kLongAgo, true, lookahead_count_}, now)) {
     const std::uint64_t slot_bytes = state_.get_receiver(choice->receiver_id).profile.slot_bytes;
     propose_assignment(key, *choice, slot_bytes, kUnknownBytes, now);
+    ++turn_count_;
   }
 }
 

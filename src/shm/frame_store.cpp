@@ -262,6 +262,10 @@ std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index,
                                                   const std::filesystem::path& directory) const {
   return implementation_->quarantine_slot(slot_index, directory);
 }
+bool FrameStore::is_worker_absent() const {
+  return std::ranges::any_of(implementation_->layout.slots, &SlotHeader::has_open_offer) &&
+         !implementation_->file.is_locked_elsewhere(kClientLockOffset);
+}
 int FrameStore::get_event_descriptor() const {
   return implementation_->receiver_notifier.get_descriptor();
 }

@@ -1,5 +1,6 @@
 """What becomes of one saved frame when its receiver, its worker or its sender is replaced."""
 
+import json
 import shutil
 import signal
 import tempfile
@@ -139,3 +140,13 @@ def test_failed_frame_survives_the_loss_of_tmpfs(cluster, consumer):
     path = Path("state/tfb/recovery-test/receiver-0/quarantine/run-1-frame-0.tfb")
     frames = tfb.read_recording(cluster.directory / path)
     assert [bytes(frame.pieces[0]) for frame in frames] == [PAYLOAD]
+
+
+def test_receiver_without_a_worker_is_diagnosed_before_it_is_full(cluster):
+    def list_active_findings():
+        findings = json.loads(cluster.run_operator("diagnose", "--json"))["findings"]
+        return [(entry["cause"], entry["nodes"]) for entry in findings if entry["is_active"]]
+
+    wait_until(lambda: list_active_findings() == [("worker_absent", ["receiver-0"])])
+    with tfb.FrameConsumer(cluster.directory / "buffers/receiver-0"):
+        wait_until(lambda: list_active_findings() == [])
