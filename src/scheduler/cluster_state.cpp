@@ -299,7 +299,7 @@ class Transition {
         AttemptRevoked{key, std::exchange(frame.attempt, {}), *frame.receiver_id, cause, senders});
     ReceiverRecord& receiver = change_receiver(*frame.receiver_id);
     if (frame.is_saved) return;
-    ++state_.counters.revocation_count;
+    state_.counters.revocation_count += frame.is_incomplete() ? 0 : 1;
     std::erase(receiver.frames, key);
     receiver.next_turn -= std::min(receiver.next_turn, receiver.get_stride());
     frame.receiver_id.reset();
