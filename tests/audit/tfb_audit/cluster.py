@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -104,6 +105,7 @@ class Node:
         self.root = host.directory  # Holds the cluster file and the data directory.
         self.clients: list[subprocess.Popen] = []
         self.is_retired = False
+        self.fault_lock = threading.Lock()
         self.row_path = host.directory / "records" / f"{self.name}.rows"
         if role == "scheduler":
             host.run_command("bootstrap", "--name", self.name).check_returncode()

@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from .cluster import Host, Node, get_loopback_address, kill_processes
@@ -104,6 +104,16 @@ class Driver:
         nodes = self.select_nodes(fault)
         if not nodes:
             return
+        # Two restarts of one node must not overlap, also if the driver is behind its plan.
+        locked_nodes = [] if fault.kind == "pause_clients" else nodes
+        with ExitStack() as locks:
+            for node in sorted(locked_nodes, key=lambda node: node.index):
+                locks.enter_context(node.fault_lock)
+            superseded_records = self.apply_fault_to_nodes(nodes, fault)
+        self.record_exits(superseded_records)
+
+    def apply_fault_to_nodes(self, nodes: list[Node], fault: Fault) -> dict[subprocess.Popen, dict]:
+        """Returns the fault's record for each process that it has superseded."""
         if fault.kind in ("old_disk", "rollback"):
             for node in nodes:
                 # A file can be renamed during the copy; the result is one more kind of old disk.
@@ -115,8 +125,7 @@ class Driver:
         if fault.successor:
             time.sleep(fault.successor.start_s)
             self.inject_fault(nodes, fault.successor)
-        if fault.kind == "duplicate":
-            self.record_exits(dict(zip(processes, records, strict=True)))
+        return dict(zip(processes, records, strict=True)) if fault.kind == "duplicate" else {}
 
     def inject_fault(self, nodes: list[Node], fault: Fault) -> list[dict]:
         start_s = self.host.get_time_s()
