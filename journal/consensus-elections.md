@@ -44,3 +44,24 @@ and changed none of the figures above.
   election. Instead its messages say whether it receives, and the followers decide.
 
 A leader that is itself stalled for 30 ms is still replaced: followers cannot tell that from a pause.
+
+## Elections without a fault
+
+Seven of eleven short full-shape runs had up to four elections, and the headroom benchmark two more
+than its kill explains. We logged each loop iteration above 15 ms with its phase, its CPU time and its
+time in the run queue, and each simulated step above 8 ms.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The kernel doubles a process's descriptor table in `accept`, and with several threads waits for an RCU grace period. | All three replicas stalled for 12 to 28 ms at once, three times in the start-up, with 1 ms of CPU. A 10-line program blocked for 26 to 40 ms in `dup` at descriptors 256 and 512. | Every node allocates its table at the start. |
+| Work that grows with the state: a snapshot, and a new leader's copy. | 25 and 30 ms at 12,500 receivers | The leader announces that time in its messages beforehand. |
+| Bursts of registrations before a run | Steps of 30 to 60 ms | Between runs the leader always announces five timeouts. |
+| The benchmark gave a replica all waiting node messages in one step; the real loop takes 256. | 108 ms for 34,857 inputs | The benchmark takes 256 too. This corrects the model, not the product. |
+
+**What failed.** The announcement of copies and the benchmark's limit together still left four extra
+elections in one run at a load average of 40 to 70; a second trace showed them in the start-up. With the rule for idle
+clusters, 240 x 12,500 had none. The changes were not timed one by one.
+
+**Not built.** A timeout that follows the leader's recent stalls would also cover waits in the run
+queue, which reached 20 ms at nice -15, but it slows the failover exactly under load. A heartbeat
+thread would hide a leader whose main thread is stuck.

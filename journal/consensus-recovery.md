@@ -35,3 +35,29 @@ and 5 replicas found no violation and no stall. That was suspicious, so we plant
 | A refused pre-vote hides the higher term | **Nothing at first**; now `raft_instance_test.cpp` |
 | The sync of replaced entries acknowledges their successors | **Nothing at first**; now `raft_instance_test.cpp` |
 | A proposal starts before all peers are idle | Nothing, and rightly: the next step checks it again |
+
+## Logs that are all too short
+
+**Problem.** The procedure above keeps every entry that one replica has. If a majority returns with
+old or empty disks and the rest had fallen behind, it continued from a log without committed
+decisions, and only reported that afterwards.
+
+| Option | Verdict |
+|---|---|
+| Stop when a node subscribes with a lost position | Rejected: the new term's entries already outrank the better disk that an operator could restore. |
+| Use the positions in the nodes' regular messages | Rejected: a survivor cannot tell whether they are fresh. A receiver does not report after `saved`. |
+| Ask the senders only | Rejected: a receiver learns of a commit at once and a sender up to a batch period later, which is about the lag of a healthy follower. It would save about 0.2 s. |
+| Wait for every node | Rejected: among 1,400 receivers one is usually down. |
+| Ask all nodes once every replica is idle, with timeouts by role | Chosen. The survey's id is derived from the idle Raft ids, so nothing was committed while it lasts. |
+
+A timeout alone passes a cluster whose nodes are all cut off. Waiting without limit for half of the
+active run's senders closes that case, and costs no frame. Without an active run in the log it stays
+open: a cluster must be able to start without senders.
+
+In `data_loss.toml` at the full shape, on a machine with other jobs, the leader was elected 340 ms after
+the restart of all replicas: 1,412 drops, none avoidable, no violation. The old code was not rerun.
+
+**Wrong guesses.** The ledger's durable count looked like free evidence, but it starts at 0 and follows
+the log; the real-process test showed that. The stored length is used instead, up to the first gap,
+because later segments can be of a history that a forced recovery abandoned. And `tfb status` gives an
+election 500 ms, less than the survey's timeout; it now waits while a replica reports `surveying`.

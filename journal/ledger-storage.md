@@ -59,3 +59,17 @@ Copying sealed files whole, or voting while old segments are still being copied,
   query took minutes. Now it waits only if the page it read lacks records that are not yet written.
 - The run report counted every id up to the highest one with an outcome. One stray piece with id
   1,000,000 made 999,700 frames pending.
+
+## Archiving
+
+The ledger grew without limit, and a new replica copied all of it.
+
+| Option | Verdict |
+|---|---|
+| A retention period, or a replicated command that deletes | Rejected: the ledger cannot be recomputed, and one command would remove every copy. |
+| Keep the index files and drop the segments | Not built. Reports would still work on the cluster, but the copy protocol would need a second format. |
+| Move whole segments of a stopped replica | Chosen. It writes a verified copy first, which the existing queries read. |
+
+Segments end at arbitrary records, and a run with half of its records would get a wrong report. So a
+marker hides everything before the first record of the oldest remaining run. A replica adopts a peer's
+marker only when no peer supplies its gap.

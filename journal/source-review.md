@@ -35,7 +35,7 @@ The emulators' records and the fault file last for one test run, and have no sam
 
 | Subject | Checked |
 |---|---|
-| Raft library | The adapter against `timeout.c`, `election.c`, `recv_request_vote.c`, `recv_append_entries.c`, the append and quorum paths of `replication.c`, and `raft_step`. Its writes to `election_timer_start` and the randomized timeouts have the effects that its comments state. A null `batch` makes the library's `raft_free` calls harmless. A follower with unsynced entries does not campaign, so a candidate gets no `RAFT_PERSISTED_ENTRIES`, which would shut the library down. Snapshot installation and membership changes were not compared. |
+| Raft library | The adapter against `timeout.c`, `election.c`, `recv_request_vote.c`, `recv_append_entries.c`, the append and quorum paths of `replication.c`, and `raft_step`. Its writes to `election_timer_start` and the randomized timeouts have the effects that its comments state. A null `batch` makes the library's `raft_free` calls harmless. A follower with unsynced entries does not campaign, so a candidate gets no `RAFT_PERSISTED_ENTRIES`, which would shut the library down. Snapshots and membership changes are [below](#snapshots-membership-changes-and-sync). |
 | Log file | Write, `fdatasync`, rename, directory sync. A failed sync of the log or a slot is fatal; the ledger cuts what was unsynced and does not repeat the sync. |
 | OFD locks | A mapping or a forked child keeps the lock. `MappedFile` unmaps before it closes, and `clients.md` states the effect of `fork`. |
 | `epoll_pwait2` | Linux 5.11, as `host check` says. `EINTR` is handled. |
@@ -94,3 +94,29 @@ were not invoked. Commands that shared one options object therefore ignored `--c
 `TFB_CONFIG` was set: `bootstrap`, `replica list` and `config check`, `nodes` and `targets`. No test
 set both. It showed when `tfb-cluster up README.md` started the tutorial's seven nodes.
 `test_config_option_precedes_the_environment` failed for those five before the fix.
+
+## Snapshots, membership changes and sync
+
+A model compared the adapter with `replication.c`, `restore.c`, `membership.c`, `client.c`,
+`progress.c`, `trail.c`, `convert.c`, `recv_install_snapshot.c` and `raft.c` of cowsql raft 0.22.1, and
+read the log and ledger files for each point at which a write, sync or process can fail.
+
+| Finding | Change | Test |
+|---|---|---|
+| The library has one slot for an uncommitted membership. If a follower learns of the commit of A only from the request that carries B, A never becomes its committed membership. A truncation of B then reverts to the one before A, whose quorum need not intersect a later one. | The adapter marks A as committed before it passes B. | `TruncatedMembershipGivesWayToThePreviousOne`; it failed before. Random faults had never produced it. |
+| If the cut after a failed `fdatasync` threw, that file and all later ones were forgotten, and then counted as durable. | A file stays listed, and marked as failed, until it is cut. | `FailedSyncIsRememberedUntilItsRecordsAreCut` |
+| The `.removed` copy of a cut segment was neither checked nor synced before the truncation. | Both, first | `SegmentIsCutOnlyAfterItsTailIsCopiedDurably` |
+| `consensus.log.damaged` was not synced before the log was replaced. | It is synced. | None: it needs a power loss. |
+
+| No mismatch | Checked |
+|---|---|
+| Installing a snapshot | The library drops entries meanwhile and does not campaign. The adapter reports completion only after the installation's own write. The acknowledged index is committed, so it is valid for any later leader. |
+| Compaction | The adapter keeps exactly the entries of the library's trail, also where `TrailSnapshot` removes nothing. |
+| Sending a snapshot | A dropped one is repeated after a rejected heartbeat or 500 ms. |
+| Starting | The library takes all entries as stored. Only a recovery's membership entry is not, and the campaign waits for it; a forced replica commits no command before it is synced. |
+| Commit notices | A commit index above the library's is harmless in `replicationQuorum` and `convertToLeader`. |
+| Log file | A compaction is not recorded, and later appends fit the older checkpoint. Each start writes and syncs a new file, so unsynced or reordered records of an earlier process cannot reappear. |
+| Index files | They are not synced, but written after their segment's sync and checksummed. |
+
+Left: an append rewrites the last sector of the previous record. A disk that tears that sector loses an
+acknowledged entry, which is handled as an old disk.

@@ -151,7 +151,8 @@ void add_ledger_commands(CLI::App& app) {
   add_limit_option(events.command, events.options, kDefaultLimit);
 
   const QueryCommand ledger_export = add_query_command(
-      get_command_group(app, "ledger", "Read the ledger"), "export", "Print records as JSON lines",
+      get_command_group(app, "ledger", "Read or archive the ledger"), "export",
+      "Print records as JSON lines",
       "tfb ledger export --data-directory /var/lib/tfb/sched-1 > ledger.jsonl", export_ledger);
   ledger_export.add_run_option("Only the records about this run's frames");
   add_time_options(ledger_export.command, ledger_export.options);

@@ -2,6 +2,7 @@
 #include "cli/operator_options.h"
 #include "consensus/disk_store.h"
 #include "consensus/log_file.h"
+#include "ledger/archive.h"
 #include "node/data_directory.h"
 #include "operator/json_text.h"
 
@@ -11,6 +12,8 @@ namespace {
 struct StorageArguments : OperatorOptions {
   NodeArguments node;
   bool is_forced = false;
+  std::optional<std::uint64_t> run_id;
+  std::string output_directory;
 };
 
 // `update_store` returns what it did, as an identifier.
@@ -46,6 +49,22 @@ std::string_view recover_store(const std::filesystem::path& directory, bool is_f
   return "prepared";
 }
 
+ExitStatus archive_runs(const StorageArguments& arguments) {
+  const ClusterConfig config = load_cluster_config(arguments.node.config_path);
+  const NodeConfig node = find_node(config, NodeRole::kScheduler, arguments.node.name);
+  const FileDescriptor lock = lock_data_directory(config.cluster_id, node);
+  const RecordRange range =
+      archive_ledger(node.data_directory, *arguments.run_id, arguments.output_directory);
+  arguments.print_report(
+      {{"name", node.name}, {"record_count", range.end - range.first}, {"start_index", range.end}},
+      [](const Json& report) {
+        return fill_template(
+            "{name}: archived {record_count} records; the ledger starts at index {start_index}\n",
+            report);
+      });
+  return ExitStatus::kSuccess;
+}
+
 }  // namespace
 
 void add_storage_commands(CLI::App& app) {
@@ -65,6 +84,19 @@ void add_storage_commands(CLI::App& app) {
   recover.add_flag("--force", arguments->is_forced,
                    "Accept the loss of entries that only other replicas have. Without it, the "
                    "command only prints the log's end: select the highest term, then index");
+  CLI::App& archive = add_json_command(
+      get_command_group(app, "ledger", "Read or archive the ledger"), "archive",
+      "Move the old runs of a stopped replica's ledger to another directory",
+      "tfb ledger archive --name sched-1 --before-run 4711 --output-directory /archive/2027-01",
+      *arguments, [=] { return archive_runs(*arguments); });
+  add_integer_option(archive, "--before-run", arguments->run_id, "The oldest run that stays", 1,
+                     UINT64_MAX);
+  archive.get_option("--before-run")->required();
+  archive
+      .add_option("--output-directory", arguments->output_directory,
+                  "Queries read it with --data-directory")
+      ->required();
+  add_node_options(archive, arguments->node);
   add_node_options(bootstrap, arguments->node);
   add_node_options(recover, arguments->node);
 }

@@ -160,6 +160,9 @@ class Ledger::Implementation {
       }
       if (has_progress || gaps.empty()) progress_time = Clock::now();
       if (has_progress) continue;
+      if (!gaps.empty() && gaps.front().first < peer_start_index_) {
+        run_logged([this] { adopt_start_index(); });
+      }
       const Duration timeout =
           has_unreachable_peer ? options_.unreachable_gap_timeout : options_.absent_gap_timeout;
       const bool is_abandoned = !gaps.empty() && gaps.back().end <= abandoned_end_;
@@ -177,6 +180,14 @@ class Ledger::Implementation {
     }
   }
 
+  // No peer supplies the first gap, because one has archived its records.
+  void adopt_start_index() {
+    const std::lock_guard lock(store_mutex_);
+    store_.raise_start_index(peer_start_index_);
+    is_sync_requested_ = true;
+    log_info("ledger_start_adopted", {{"start_index", peer_start_index_}});
+  }
+
   // Returns true if the peer had records of `gap`. The query includes the record before the gap,
   // so that the store notices a tail from an abandoned history.
   bool copy_page(const LedgerPeer& peer, RecordRange gap, bool& has_unreachable_peer) {
@@ -184,6 +195,7 @@ class Ledger::Implementation {
       std::optional<LedgerPage> page = peer({range});
       has_unreachable_peer |= !page;
       if (!page || page->next_index <= range.first) break;
+      peer_start_index_ = std::max(peer_start_index_, page->start_index);
       RecordBatch batch{page->records.empty() ? 0 : page->records.front().index};
       for (IndexedRecord& entry : page->records) {
         if (entry.index != batch.get_end_index() || entry.index >= gap.end) break;
@@ -215,6 +227,7 @@ class Ledger::Implementation {
   std::set<std::uint64_t> damaged_segments_;
   bool is_write_requested_ = false;
 
+  std::uint64_t peer_start_index_ = 0;  // The highest. Only the copier thread uses it.
   std::mutex copier_mutex_;
   std::condition_variable_any copier_condition_;
 

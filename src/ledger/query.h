@@ -66,6 +66,7 @@ struct LedgerPage {
   std::vector<IndexedRecord> records;
   RunProgress progress;
   std::uint64_t next_index = 0;
+  std::uint64_t start_index = 0;  // The records below it are archived, and were skipped.
 };
 
 struct LedgerState {

@@ -1,6 +1,7 @@
 #include "ledger/reader.h"
 
 #include "base/codec.h"
+#include "ledger/archive.h"
 
 namespace tfb {
 namespace {
@@ -58,7 +59,8 @@ std::filesystem::path get_ledger_directory(const std::filesystem::path& data_dir
   return data_directory / "ledger";
 }
 
-LedgerReader::LedgerReader(std::filesystem::path directory) : directory_(std::move(directory)) {
+LedgerReader::LedgerReader(std::filesystem::path directory)
+    : directory_(std::move(directory)), start_index_(read_start_index(directory_)) {
   for (const SegmentSummary& summary : load_segment_summaries(directory_)) {
     segments_[summary.range.first] = summary;
   }
@@ -69,11 +71,12 @@ LedgerPage LedgerReader::read_page(const LedgerQuery& query,
   const RecordFilter filter = query.summarized_run_id
                                   ? RecordFilter{.frames = RunFrames{*query.summarized_run_id}}
                                   : query.filter;
-  LedgerPage page{.next_index = query.range.end};
-  const auto segment = select_segment(query.range, filter, page.missing);
+  LedgerPage page{.next_index = query.range.end, .start_index = start_index_};
+  const std::uint64_t start_index = std::max(query.range.first, page.start_index);
+  const auto segment = select_segment({start_index, query.range.end}, filter, page.missing);
   if (!segment) return page;
   const std::uint64_t first_index = segment->range.first;
-  const RecordRange range{std::max(query.range.first, first_index),
+  const RecordRange range{std::max(start_index, first_index),
                           std::min(query.range.end, segment->range.end)};
 
   PageBuilder builder(query, filter, page);
@@ -113,7 +116,7 @@ std::optional<SegmentSummary> LedgerReader::select_segment(
 
 std::vector<RecordRange> LedgerReader::find_missing_ranges(RecordRange range) const {
   std::vector<RecordRange> missing;
-  select_segment(range, {.types = 0}, missing);
+  select_segment({std::max(range.first, get_start_index()), range.end}, {.types = 0}, missing);
   return missing;
 }
 

@@ -1,6 +1,7 @@
 // Answers queries from the files of a ledger directory.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "ledger/segment.h"
@@ -22,6 +23,9 @@ class LedgerReader {
   // Reads from at most one segment.
   LedgerPage read_page(const LedgerQuery& query, const DamageCallback& on_damage = {}) const;
   std::vector<RecordRange> find_missing_ranges(RecordRange range) const;
+  // The records below it are archived: neither read nor missing.
+  std::uint64_t get_start_index() const { return start_index_; }
+  void set_start_index(std::uint64_t start_index) { start_index_ = start_index; }
   // The index after the last stored record.
   std::uint64_t get_end_index() const;
   // The last segment that starts at or before `index`.
@@ -37,6 +41,7 @@ class LedgerReader {
                                                std::vector<RecordRange>& missing) const;
 
   std::filesystem::path directory_;
+  std::atomic<std::uint64_t> start_index_;
   mutable std::mutex mutex_;
   std::map<std::uint64_t, SegmentSummary> segments_;  // By first index; they do not overlap.
 };

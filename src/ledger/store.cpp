@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "file/mapped_file.h"
+#include "ledger/archive.h"
 #include "ledger/block_file.h"
 #include "log/log.h"
 
@@ -142,6 +143,12 @@ void LedgerStore::seal_segments() {
       repair_segment(first_index);
     }
   }
+}
+
+void LedgerStore::raise_start_index(std::uint64_t start_index) {
+  if (start_index <= reader_.get_start_index()) return;
+  write_start_index(directory_, start_index);
+  reader_.set_start_index(start_index);
 }
 
 void LedgerStore::repair_segment(std::uint64_t first_index) {

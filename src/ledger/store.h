@@ -25,6 +25,8 @@ class LedgerStore {
   void sync_segments();
   // Writes the index files of synced segments that will not grow.
   void seal_segments();
+  // Marks the records below `start_index` as archived. It removes no file.
+  void raise_start_index(std::uint64_t start_index);
   // Removes the damaged blocks of a segment. The intact ones after them go to new segments.
   void repair_segment(std::uint64_t first_index);
 

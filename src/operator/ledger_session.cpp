@@ -60,6 +60,11 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
 void LedgerSession::visit_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit) {
   while (query.range.first < query.range.end) {
     LedgerPage page = source_(query);
+    // The query may have continued on a replica that has archived more.
+    start_index_ = start_index_.value_or(page.start_index);
+    const RecordRange skipped{std::max(query.range.first, *start_index_),
+                              std::min(query.range.end, page.start_index)};
+    if (skipped.first < skipped.end) page.missing.insert(page.missing.begin(), skipped);
     for (const RecordRange& gap : page.missing)
       add_frames(missing_records_, {gap.first, gap.end - 1});
     if (!visit(page)) return;
@@ -118,8 +123,9 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   if (found) return *found;
   throw OperatorError(
       OperatorError::Kind::kRefused,
-      fmt::format("the ledger has no run{}{}", run_id ? fmt::format(" {}", *run_id) : "",
-                  missing_records_.empty() ? "" : ", but it lacks records"));
+      fmt::format("the ledger has no run{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
+                  missing_records_.empty() ? "" : ", but it lacks records",
+                  start_index_ > 0U ? "; its oldest runs are archived" : ""));
 }
 
 LedgerContext LedgerSession::find_context_before(const std::vector<IndexedRecord>& records) {

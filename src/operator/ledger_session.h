@@ -44,6 +44,8 @@ class LedgerSession {
 
   PageSource source_;
   std::uint64_t record_count_;
+  std::optional<std::uint64_t>
+      start_index_;           // Of the first page: the earlier records are archived.
   FrameSet missing_records_;  // Of record indexes.
 };
 

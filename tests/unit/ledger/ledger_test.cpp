@@ -50,6 +50,18 @@ class LedgerTest : public testing::Test {
                         .unreachable_gap_timeout = 1h};
 };
 
+TEST_F(LedgerTest, CopiesNoRecordsThatThePeerHasArchived) {
+  peer->set_start_index(230);
+  {
+    Ledger ledger(options);
+    ledger.append_records(records.size(), {});
+    ASSERT_TRUE(wait_until_complete(ledger));
+  }
+  const LedgerReader reader(directory);
+  EXPECT_EQ(reader.get_start_index(), 230U);
+  EXPECT_EQ(read_all_pages(reader, {{0, records.size()}}).records.size(), 270U);
+}
+
 TEST_F(LedgerTest, WritesItsQueueAtDestruction) {
   options.write_period = 1h;
   Ledger(options).append_records(0, records);

@@ -1,0 +1,85 @@
+#include "ledger/archive.h"
+
+#include "ledger_fixture.h"
+
+namespace tfb {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+// Run 8 starts at record 230 and run 9 at record 400. A segment has 100 records.
+class ArchiveTest : public testing::Test {
+ public:
+  ArchiveTest() {
+    records[230].event = RunChanged{{.run_id = 8}};
+    records[400].event = RunChanged{{.run_id = 9}};
+    write_store(directory, records, 100);
+  }
+
+  // Expects that exactly `range` is readable, and that no record is missing.
+  void expect_records(const fs::path& data_directory, RecordRange range) const {
+    const LedgerReader reader(get_ledger_directory(data_directory));
+    const LedgerPage page = read_all_pages(reader, {{0, reader.get_end_index()}});
+    EXPECT_THAT(page.missing, IsEmpty());
+    ASSERT_EQ(page.records.size(), range.end - range.first);
+    for (const IndexedRecord& entry : page.records) {
+      EXPECT_EQ(encode(entry.record), encode(records.at(range.first++)));
+    }
+  }
+
+  void expect_refusal(RunId run_id, const char* message) const {
+    EXPECT_THAT([&] { archive_ledger(data, run_id, archive); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+    EXPECT_EQ(read_start_index(directory), 0U);
+    EXPECT_TRUE(fs::exists(get_ledger_file_path(directory, 0, LedgerFileType::kSegment)));
+  }
+
+  TemporaryDirectory temporary;
+  fs::path data = temporary.get_path() / "data";
+  fs::path archive = temporary.get_path() / "archive";
+  fs::path directory = get_ledger_directory(data);
+  std::vector<LedgerRecord> records = make_records(450);
+};
+
+TEST_F(ArchiveTest, EveryRecordIsInAnArchiveOrInTheLedger) {
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+  EXPECT_TRUE(fs::exists(directory / "00000000000000000230.start"));
+  expect_records(archive, {0, 300});
+  expect_records(data, {230, 450});
+  EXPECT_EQ(LedgerReader(directory).list_segments().size(), 3U);
+  const fs::path second_archive = temporary.get_path() / "second";
+  EXPECT_EQ(archive_ledger(data, 9, second_archive), (RecordRange{230, 400}));
+  expect_records(second_archive, {230, 400});
+  expect_records(data, {400, 450});
+}
+
+TEST_F(ArchiveTest, ReplayedRecordsStayArchived) {
+  archive_ledger(data, 8, archive);
+  write_store(directory, records, 100);
+  EXPECT_EQ(LedgerReader(directory).list_segments().size(), 3U);
+  expect_records(data, {230, 450});
+}
+
+TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
+
+TEST_F(ArchiveTest, RefusesToReplaceALedger) {
+  archive = data;
+  expect_refusal(8, "exists");
+}
+
+TEST_F(ArchiveTest, RefusesAGap) {
+  fs::remove(get_ledger_file_path(directory, 100, LedgerFileType::kSegment));
+  expect_refusal(8, "lacks the record with index=100");
+}
+
+TEST_F(ArchiveTest, RefusesADamagedSegment) {
+  std::fstream(get_ledger_file_path(directory, 100, LedgerFileType::kSegment)).seekp(60)
+      << "damage";
+  expect_refusal(8, "index=100 is damaged");
+}
+
+}  // namespace
+}  // namespace tfb
