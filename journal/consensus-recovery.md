@@ -54,8 +54,12 @@ A timeout alone passes a cluster whose nodes are all cut off. Waiting without li
 active run's senders closes that case, and costs no frame. Without an active run in the log it stays
 open: a cluster must be able to start without senders.
 
-In `data_loss.toml` at the full shape, on a machine with other jobs, the leader was elected 340 ms after
-the restart of all replicas: 1,412 drops, none avoidable, no violation. The old code was not rerun.
+The first version (`ad08d84`) always waited for the receivers, which redial every 0.3 s. In
+`data_loss.toml` at the full shape the leader was elected 340 ms after the restart of all replicas, with
+no avoidable drop. But on 39 lossy machines, receivers that had died during the outage made it wait the
+full 0.6 s, and avoidable drops rose from 99 to 567. Now the receivers are awaited only if the logs of
+a majority lack a position that the senders know. Otherwise a lost entry was on one of those current
+disks, which would have had to lose just its last 10 ms of synced writes.
 
 **Wrong guesses.** The ledger's durable count looked like free evidence, but it starts at 0 and follows
 the log; the real-process test showed that. The stored length is used instead, up to the first gap,

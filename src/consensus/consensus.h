@@ -39,8 +39,11 @@ class ReplicatedApplication {
   virtual std::uint64_t get_durable_record_count() const = 0;
   // No replica can commit, and this one has the most complete log, which ends with
   // `unapplied_entries`. `check_id` differs from that of every earlier check in the cluster.
+  // The logs of a majority have the first `quorum_entry_count` of them; it is empty if they lack
+  // applied entries.
   virtual void begin_recovery_check(std::uint64_t check_id,
-                                    const std::vector<ByteView>& unapplied_entries) = 0;
+                                    std::span<const ByteView> unapplied_entries,
+                                    std::optional<std::size_t> quorum_entry_count) = 0;
   // Called in each heartbeat period from then on. Returns true if that log may continue.
   virtual bool advance_recovery_check() = 0;
 };

@@ -39,16 +39,26 @@ bool RecoveryProposer::is_most_complete(RaftId own_id) const {
 bool RecoveryProposer::advance_check(RaftId own_id) {
   std::uint64_t check_id = to_integer(own_id);
   for (const PeerReplica& peer : peers_.get_peers()) check_id ^= to_integer(peer.header.source);
-  if (std::exchange(check_id_, check_id) != check_id) {
-    std::vector<ByteView> entries;
-    for (auto index = applier_.get_applied_entry().index + 1; index <= log_.get_last_entry().index;
-         ++index) {
-      const LogEntry& entry = log_.get_entry(index);
-      if (entry.type == EntryType::kCommand) entries.emplace_back(entry.data);
-    }
-    application_.begin_recovery_check(check_id, entries);
-  }
+  if (std::exchange(check_id_, check_id) != check_id) begin_check();
   return application_.advance_recovery_check();
+}
+
+void RecoveryProposer::begin_check() {
+  std::vector<EntryId> last_entries = {log_.get_last_entry()};
+  for (const PeerReplica& peer : peers_.get_peers()) last_entries.push_back(peer.status.last_entry);
+  std::ranges::sort(last_entries, std::greater());
+  const EntryId quorum_entry = last_entries[get_quorum_size(last_entries.size()) - 1];
+
+  std::vector<ByteView> entries;
+  std::optional<std::size_t> quorum_entry_count;
+  const std::uint64_t applied_index = applier_.get_applied_entry().index;
+  for (std::uint64_t index = applied_index; index <= log_.get_last_entry().index; ++index) {
+    if (index > applied_index && log_.get_entry(index).type == EntryType::kCommand) {
+      entries.emplace_back(log_.get_entry(index).data);
+    }
+    if (log_.get_entry_id(index) == quorum_entry) quorum_entry_count = entries.size();
+  }
+  application_.begin_recovery_check(check_id_, entries, quorum_entry_count);
 }
 
 void RecoveryProposer::start_proposal(RaftId own_id) {

@@ -34,6 +34,7 @@ class RecoveryProposer {
  private:
   bool is_most_complete(RaftId own_id) const;
   bool advance_check(RaftId own_id);
+  void begin_check();
   void start_proposal(RaftId own_id);
   Action collect_acceptances();
 

@@ -48,14 +48,12 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   if (!records.empty()) output_.append_to_ledger(first_record_index, records);
 }
 
-ClusterState CommittedState::predict_state(const std::vector<ByteView>& entries) const {
-  ClusterState state = state_;
+void apply_without_effects(ClusterState& state, std::span<const ByteView> entries) {
   for (const ByteView bytes : entries) {
     const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
     Effects effects;
     for (const Command& command : entry.commands) apply_command(state, command, effects);
   }
-  return state;
 }
 
 Bytes CommittedState::create_snapshot() const { return encode(state_); }

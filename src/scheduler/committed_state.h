@@ -16,8 +16,6 @@ class CommittedState {
   // `is_serving` is whether the nodes learn of the entry from this replica now. This method and
   // restore_snapshot throw std::runtime_error for another format version.
   void apply_entry(ByteView bytes, bool is_serving, TimePoint now);
-  // The state that would follow from `entries`. It has no effects.
-  ClusterState predict_state(const std::vector<ByteView>& entries) const;
   Bytes create_snapshot() const;
   void restore_snapshot(ByteView snapshot);
   // About twice the time measured on a busy machine; see journal/consensus-elections.md.
@@ -41,5 +39,8 @@ class CommittedState {
   ViewPublisher views_;
   RateMeter meter_;
 };
+
+// Advances a copy of the state by log entries that may be uncommitted.
+void apply_without_effects(ClusterState& state, std::span<const ByteView> entries);
 
 }  // namespace tfb

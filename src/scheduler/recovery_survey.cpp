@@ -34,6 +34,7 @@ void RecoverySurvey::receive_answer(ConnectionId connection, const KnownPosition
   const auto node = nodes_.find(connection);
   if (node == nodes_.end() || !is_active(now) || answer.survey_id != reply_.survey_id) return;
   reply_.known_extent.position = std::max(reply_.known_extent.position, answer.position);
+  reply_.has_sender_position |= node->second.role == NodeRole::kSender && answer.position != 0;
   reply_.nodes.push_back(node->second);
 }
 
@@ -53,10 +54,12 @@ void RecoverySurvey::receive_reply(ReplicaIndex peer, const SurveyReply& reply, 
 }
 
 void RecoverySurvey::begin_survey(std::uint64_t survey_id, const ClusterState& final_state,
-                                  std::uint64_t ledger_record_count, TimePoint now) {
+                                  LogPosition quorum_position, std::uint64_t ledger_record_count,
+                                  TimePoint now) {
   Proposal& proposal =
       proposal_.emplace(Proposal{.survey_id = survey_id,
                                  .log_extent = {final_state.position, final_state.record_count},
+                                 .quorum_position = quorum_position,
                                  .known_extent = {.record_count = ledger_record_count},
                                  .sender_deadline = now + kSenderTimeout,
                                  .receiver_deadline = now + kReceiverTimeout});
@@ -121,11 +124,13 @@ void RecoverySurvey::record_reply(const SurveyReply& reply, TimePoint now) {
   LogExtent& known = proposal.known_extent;
   known.position = std::max(known.position, reply.known_extent.position);
   known.record_count = std::max(known.record_count, reply.known_extent.record_count);
+  proposal.has_sender_position |= reply.has_sender_position;
   for (const NodeName& node : reply.nodes) {
     proposal.unheard_run_senders.erase(node);
     if (proposal.awaited_nodes.erase(node) == 0) continue;
-    proposal.sender_deadline = std::max(proposal.sender_deadline, now + kAnswerInterval);
-    proposal.receiver_deadline = std::max(proposal.receiver_deadline, now + kAnswerInterval);
+    TimePoint& deadline =
+        node.role == NodeRole::kSender ? proposal.sender_deadline : proposal.receiver_deadline;
+    deadline = std::max(deadline, now + kAnswerInterval);
   }
 }
 
@@ -133,8 +138,15 @@ bool RecoverySurvey::is_awaiting_answers(TimePoint now) const {
   const Proposal& proposal = *proposal_;
   if (!proposal.awaited_peers.empty()) return true;
   if (proposal.awaited_nodes.empty()) return false;
-  const bool awaits_receiver = proposal.awaited_nodes.rbegin()->role == NodeRole::kReceiver;
-  return now < (awaits_receiver ? proposal.receiver_deadline : proposal.sender_deadline);
+  if (proposal.awaited_nodes.begin()->role == NodeRole::kSender && now < proposal.sender_deadline) {
+    return true;
+  }
+  // Senders trail the log by one batch. If a majority has all that they know, a receiver can know
+  // more only if a disk has lost just the writes of that last batch period.
+  const bool is_majority_current =
+      proposal.has_sender_position && proposal.known_extent.position <= proposal.quorum_position;
+  return !is_majority_current && proposal.awaited_nodes.rbegin()->role == NodeRole::kReceiver &&
+         now < proposal.receiver_deadline;
 }
 
 RecoveryObstacle RecoverySurvey::find_obstacle(TimePoint now) const {

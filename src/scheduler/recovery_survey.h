@@ -28,8 +28,9 @@ class RecoverySurvey {
   void receive_reply(ReplicaIndex peer, const SurveyReply& reply, TimePoint now);
 
   // Makes this replica the proposer. `final_state` results from all entries of its log.
+  // The logs of a majority reach `quorum_position`.
   void begin_survey(std::uint64_t survey_id, const ClusterState& final_state,
-                    std::uint64_t ledger_record_count, TimePoint now);
+                    LogPosition quorum_position, std::uint64_t ledger_record_count, TimePoint now);
   // Polls the peers. Returns true if the log may continue. Requires begin_survey.
   bool advance_survey(TimePoint now);
 
@@ -40,7 +41,9 @@ class RecoverySurvey {
   struct Proposal {
     std::uint64_t survey_id = 0;
     LogExtent log_extent;
+    LogPosition quorum_position = 0;
     LogExtent known_extent;
+    bool has_sender_position = false;
     std::set<ReplicaIndex> awaited_peers;
     std::set<NodeName> awaited_nodes;
     std::set<NodeName> unheard_run_senders;

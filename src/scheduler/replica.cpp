@@ -266,6 +266,15 @@ void Replica::write_storage(std::uint64_t sequence, StorageWrite write) {
   output_.write_storage(sequence, std::move(write));
 }
 
+void Replica::begin_recovery_check(std::uint64_t check_id, std::span<const ByteView> entries,
+                                   std::optional<std::size_t> quorum_entry_count) {
+  ClusterState state = get_state();
+  apply_without_effects(state, entries.first(quorum_entry_count.value_or(0)));
+  const LogPosition quorum_position = quorum_entry_count ? state.position : 0;
+  apply_without_effects(state, entries.subspan(quorum_entry_count.value_or(0)));
+  survey_.begin_survey(check_id, state, quorum_position, get_known_record_count(), now_);
+}
+
 // Thousands of nodes connect and register before a run, when no frame waits for a failover.
 Duration Replica::get_busy_time(bool is_copy_imminent) const {
   return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +

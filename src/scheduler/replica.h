@@ -75,10 +75,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   Duration get_busy_time(bool is_copy_imminent) const override;
   std::uint64_t get_applied_record_count() const override { return get_state().record_count; }
   std::uint64_t get_durable_record_count() const override { return durable_record_count_; }
-  void begin_recovery_check(std::uint64_t check_id, const std::vector<ByteView>& entries) override {
-    survey_.begin_survey(check_id, committed_.predict_state(entries), get_known_record_count(),
-                         now_);
-  }
+  void begin_recovery_check(std::uint64_t check_id, std::span<const ByteView> entries,
+                            std::optional<std::size_t> quorum_entry_count) override;
   bool advance_recovery_check() override { return survey_.advance_survey(now_); }
 
   const ReplicaOptions options_;

@@ -27,8 +27,9 @@ struct SurveyRequest {
 
 struct SurveyReply {
   std::uint64_t survey_id = 0;
-  LogExtent known_extent;       // The highest in this survey.
-  std::vector<NodeName> nodes;  // Those that have answered since the previous reply.
+  LogExtent known_extent;            // The highest in this survey.
+  bool has_sender_position = false;  // A sender that had followed the log has answered.
+  std::vector<NodeName> nodes;       // Those that have answered since the previous reply.
 };
 
 }  // namespace tfb

@@ -52,7 +52,8 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   std::uint64_t get_applied_record_count() const override { return applied_count; }
   std::uint64_t get_durable_record_count() const override;
   void begin_recovery_check(std::uint64_t /*check_id*/,
-                            const std::vector<ByteView>& /*unapplied_entries*/) override {}
+                            std::span<const ByteView> /*unapplied_entries*/,
+                            std::optional<std::size_t> /*quorum_entry_count*/) override {}
   bool advance_recovery_check() override { return true; }
 
   std::unique_ptr<Consensus> consensus;
