@@ -103,7 +103,7 @@ The lossy runs had no window in which the balance could be checked.
    and 714: a stalled sync was revoked after a fixed 850 ms, so two used the whole 1.7 s while other
    receivers were free. The timeout is now half of the time left. Only 1% of the default seeds have
    this profile, and the same pattern had passed with a latency of 1.69 s.
-6. **A wipe destroys a failed frame's file. Not fixed: a documented limit.** The audit's receivers
+6. **A wipe destroys a failed frame's file. Fixed later for tmpfs** ([saved-frame-recovery.md](saved-frame-recovery.md)). The audit's receivers
    write that file to their data directory. In the second run of I, `receiver-0057` logged the file at
    0.2 s and was wiped at 46.1 s. In the first, the frame failed on `receiver-0066` at 53.2 s, and the
    plan wipes it at 78.1 s; that run's directory was deleted before its report was read, hence the

@@ -29,6 +29,7 @@ struct Assembly {
   SlotIndex slot_index = 0;
   std::uint64_t frame_bytes = 0;  // Sum of the aligned sizes of the frame's pieces.
   std::vector<SenderId> senders;  // Ascending.
+  bool is_incomplete = false;     // A sender is down: no piece is overdue until resume_assembly.
 };
 
 struct AssemblyProgress {

@@ -26,8 +26,8 @@ class ReceiverOutput {
   virtual void begin_assembly(const Assembly& assembly) = 0;
   virtual void set_log_position(LogPosition position) = 0;
   virtual AssemblyProgress get_progress(AttemptId attempt) = 0;
-  // The senders of the missing pieces have just returned: dial them without a backoff.
-  virtual void redial_missing_senders(AttemptId attempt) = 0;
+  // The missing senders of an incomplete frame have returned: dial them without a backoff.
+  virtual void resume_assembly(AttemptId attempt) = 0;
   // On return, nothing writes to the slot any longer. The transport replaces its connections to
   // the senders whose pieces had stalled.
   virtual void cancel_assembly(AttemptId attempt) = 0;

@@ -92,14 +92,14 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
   }
   const bool was_incomplete = std::exchange(slot.is_incomplete, frame.is_incomplete);
   if (slot.state == State::kBuilding && was_incomplete && !frame.is_incomplete) {
-    output_.redial_missing_senders(slot.attempt);
+    output_.resume_assembly(slot.attempt);
   }
   if (slot.state == State::kMissing && has_open_attempt && can_build(frame)) {
     slot.state = State::kBuilding;
     slot.attempt = frame.attempt;
     counters_.refetched_count += frame.is_saved ? 1 : 0;
-    output_.begin_assembly(
-        {frame.attempt, frame.key, slot_index, frame.frame_bytes, frame.senders});
+    output_.begin_assembly({frame.attempt, frame.key, slot_index, frame.frame_bytes, frame.senders,
+                            frame.is_incomplete});
     output_.reach_fault_point(FaultPoint::kBuilding);
   } else if (slot.state == State::kComplete && !has_open_attempt) {
     ++counters_.saved_count;

@@ -170,9 +170,7 @@ class ReceiverNode final : ReceiverOutput {
   AssemblyProgress get_progress(AttemptId attempt) override {
     return transport_.get_progress(attempt);
   }
-  void redial_missing_senders(AttemptId attempt) override {
-    transport_.redial_missing_senders(attempt);
-  }
+  void resume_assembly(AttemptId attempt) override { transport_.resume_assembly(attempt); }
   void cancel_assembly(AttemptId attempt) override { transport_.cancel_assembly(attempt); }
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override {
     store_.offer_slot(slot_index, is_possible_redelivery);

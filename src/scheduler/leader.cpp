@@ -271,10 +271,10 @@ void Leader::revoke_failed_attempts(TimePoint now) {
 
 TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe_time_); }
 
-// The senders that are up send their pieces during a long outage of the others. Otherwise a second
+// The senders that are up send their pieces during an outage of the others. Otherwise a second
 // outage that follows the first would drop the frame. See journal/consecutive-outages.md.
 bool Leader::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
-  return now - frame.first_piece_time >= timing_.get_drop_age() * 5 / 9 &&
+  return now - frame.first_piece_time >= timing_.get_drop_age() / 7 &&
          std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
            return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);
          });

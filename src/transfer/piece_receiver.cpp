@@ -69,9 +69,18 @@ class PieceReceiver::Implementation {
     context_.assemblies.emplace(assembly.attempt, std::make_shared<SlotAssembly>(SlotAssembly{
                                                       FrameAssembly(assembly), slot, now, now,
                                                       context_.counters.closed_connection_count}));
+    // A probe would load a saturated sender, and end the connection to an isolated one.
+    if (assembly.is_incomplete) context_.assemblies.at(assembly.attempt)->probe_time = kNever;
     redial_senders(assembly.senders);
     connections_.schedule_overtaking_input();
     schedule_round();
+  }
+
+  void resume_assembly(AttemptId attempt) {
+    const auto entry = context_.assemblies.find(attempt);
+    if (entry == context_.assemblies.end()) return;
+    entry->second->probe_time = context_.loop.get_time();
+    redial_senders(entry->second->frame.get_missing_senders());
   }
 
   void redial_senders(const std::vector<SenderId>& senders) {
@@ -154,7 +163,7 @@ class PieceReceiver::Implementation {
     const TimePoint now = context_.loop.get_time();
     for (const auto& entry : context_.assemblies) {
       SlotAssembly& assembly = *entry.second;
-      if (now < std::max(assembly.progress_time, assembly.probe_time) + kProbePeriod) continue;
+      if (now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) continue;
       assembly.probe_time = now;
       bool is_path_suspect =
           context_.counters.closed_connection_count > assembly.closed_connection_count;
@@ -267,8 +276,8 @@ AssemblyProgress PieceReceiver::get_progress(AttemptId attempt) const {
   return implementation_->get_progress(attempt);
 }
 
-void PieceReceiver::redial_missing_senders(AttemptId attempt) {
-  implementation_->redial_senders(get_progress(attempt).missing_senders);
+void PieceReceiver::resume_assembly(AttemptId attempt) {
+  implementation_->resume_assembly(attempt);
 }
 
 void PieceReceiver::cancel_assembly(AttemptId attempt) {

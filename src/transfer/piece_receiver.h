@@ -66,7 +66,7 @@ class PieceReceiver {
   void set_log_position(LogPosition position);
   // Empty for an unknown attempt.
   AssemblyProgress get_progress(AttemptId attempt) const;
-  void redial_missing_senders(AttemptId attempt);
+  void resume_assembly(AttemptId attempt);
   // Ignores an unknown attempt. No callback for the attempt follows.
   void cancel_assembly(AttemptId attempt);
 

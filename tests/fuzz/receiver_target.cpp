@@ -28,7 +28,7 @@ struct CheckedOutput : ReceiverOutput {
   }
   void set_log_position(LogPosition /*position*/) override {}
   AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
-  void redial_missing_senders(AttemptId /*attempt*/) override {}
+  void resume_assembly(AttemptId /*attempt*/) override {}
   void cancel_assembly(AttemptId /*attempt*/) override {}
   void offer_slot(SlotIndex slot_index, bool /*is_possible_redelivery*/) override {
     check_invariant(is_slot_used.at(slot_index), "an offered slot has a frame");

@@ -29,7 +29,7 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   void begin_assembly(const Assembly& assembly) override;
   void set_log_position(LogPosition position) override;
   AssemblyProgress get_progress(AttemptId attempt) override;
-  void redial_missing_senders(AttemptId /*attempt*/) override {}  // Dialer has no backoff.
+  void resume_assembly(AttemptId /*attempt*/) override {}  // Dialer has no backoff.
   void cancel_assembly(AttemptId attempt) override;
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override;
   bool withdraw_slot(SlotIndex slot_index) override;

@@ -29,7 +29,7 @@ struct RecordedOutput : ReceiverOutput {
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
   void set_log_position(LogPosition /*position*/) override {}
   AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
-  void redial_missing_senders(AttemptId attempt) override { redials.push_back(attempt); }
+  void resume_assembly(AttemptId attempt) override { redials.push_back(attempt); }
   void cancel_assembly(AttemptId attempt) override { cancellations.push_back(attempt); }
   void offer_slot(SlotIndex /*slot_index*/, bool is_possible_redelivery) override {
     redelivery_marks.push_back(is_possible_redelivery);

@@ -127,9 +127,11 @@ class EarlyAssignmentTest : public LeaderTest {
     start_leader({1, 1});
     up_sender_count_ = kSenderCount - 1;
     publish_frame(0, up_sender_count_);
-    advance_by(900ms);
+    advance_by(230ms);
     EXPECT_THAT(list_commands<AssignFrame>(), IsEmpty());
-    advance_by(300ms);
+    advance_by(30ms);
+    EXPECT_EQ(list_commands<AssignFrame>().size(), 1);
+    advance_by(940ms);
     EXPECT_EQ(list_commands<AssignFrame>().size(), 1);
     EXPECT_EQ(count_outcomes(Outcome::kSaved), 0);
   }

@@ -103,6 +103,17 @@ TEST_P(ThreadedTransferTest, BuildsEveryRemainingFrameUnderRandomCancelsAndResta
   EXPECT_EQ(receiver_->get_counters().checksum_error_count, 0);
 }
 
+TEST_F(TransferTest, ProbesForAnIncompleteFrameOnlyOnceItIsResumed) {
+  start_cluster(1);
+  TestFrame& frame = create_frame({100});
+  frame.assembly.is_incomplete = true;
+  begin_frame(frame);
+  run_loop_for(100ms);
+  EXPECT_EQ(receiver_->get_counters().probe_count, 0);
+  receiver_->resume_assembly(frame.assembly.attempt);
+  wait_until([this] { return receiver_->get_counters().probe_count > 0; });
+}
+
 TEST_F(TransferTest, HoldsAnOvertakingPieceUntilItsAssignment) {
   start_cluster(2);
   TestFrame& frame = create_frame({4096, 100});

@@ -1,0 +1,52 @@
+# Saved frames that were wrongly lost or failed
+
+The lossy audit on 39 machines recorded three frames as `lost` that their workers then finished, and
+an ordinary one as `failed`. Each case below was first reproduced by a test in
+`tests/cluster/test_saved_frame_recovery.py`.
+
+## Lost, although a copy existed
+
+**Cause.** The first guess was a race in the receiver's restart. A repeat of the run showed that all
+three frames had a `duplicate` fault: a second process with an empty buffer took the name, 8 s after a
+sender's disk was wiped. The successor could not fetch them, and the leader recorded the loss at once,
+while the first buffer and its workers were intact. Frames that no worker had acquired yet were lost
+for real, and the audit excused those.
+
+| Option | Verdict |
+|---|---|
+| Record a loss only on an operator's command | It holds a slot and every other sender's piece without a limit. |
+| The superseded process writes its frames to files | The data survives, but is not reconstructed. |
+| It stays until its frames are released | Up to a whole queue of processing times, in every supersession. |
+| It asks the replicas which frames their owner lacks (chosen) | It exits as soon as they are fetched, and needs no new stored state. |
+
+A silent process cannot be told from a destroyed one, so a loss now waits 5 s for a report. The leader
+accepts the old process's release only while the owner's attempt is open; otherwise the owner could
+deliver a frame after its release.
+
+## Failed, although it never crashed a worker
+
+**Cause.** The repeat had two such frames, each ended by a machine loss, a worker kill and another
+machine loss. At start-up, every earlier delivery counted as a crash. Now the slot header counts the
+exits that a running receiver has seen. A frame can take its receiver down too, so all deliveries
+together are limited to four times as many.
+
+Reading the code gave a second case: a worker that holds several frames fails all of them with the one
+that crashes it. Last deliveries now take place one at a time. Offering all redeliveries one at a time
+was rejected, as it would stall a worker that waits for a batch after any single crash.
+
+A worker that is killed three times beside a running receiver still fails its frame: SIGKILL is also
+what a frame that exhausts the memory causes.
+
+## The failed frame's file
+
+| Default for a `data_directory` on tmpfs | Verdict |
+|---|---|
+| `/var/tmp` | systemd-tmpfiles can delete old files there. |
+| Refuse to start without a directory | It breaks every set-up that follows the manual. |
+| The user's state directory (chosen) | If the write fails, the slot and the senders keep the frame. |
+
+The audit's seed 103, which had flagged the loss of this file twice, then passed.
+
+**No second copy is kept.** The senders' pieces are in memory, and a reconstruction bug that fails many
+frames would fill their buffers and stop the run. A file on a second receiver would be right, but needs
+a new frame state in the log and in every checker; it is not built. Replicated storage gives the same.
