@@ -15,6 +15,13 @@ constexpr std::array<Duration, 6> kBackoffs{150ms, 150ms, 400ms, 400ms, 1s, 2s};
 constexpr Duration kReconnectBackoff = 400ms;
 // A receiver that has been gone this long gets no frame even instead of a refusal.
 constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
+// Turns that were forfeited this soon after a failed attempt are repaid: 5% of the balance window.
+constexpr Duration kMaxRepaidTime = 3s;
+// A slower receiver keeps its turn through such a backoff, and one more frame could unbalance it.
+constexpr VirtualTime kMaxRepaidStride = 1'000'000'000;
+constexpr VirtualTime kMaxOwedTime = 4 * kMaxRepaidStride;
+// Each turn repays this part of a stride, so the receiver gets no burst.
+constexpr VirtualTime kRepaymentDivisor = 6;
 
 }  // namespace
 
@@ -26,7 +33,10 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   trusted_.erase({entry.turn, receiver_id});
   suspects_.erase(receiver_id);
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
-  if (receiver.frames.size() >= receiver.profile.slot_count) entry.full_turn = receiver.next_turn;
+  if (receiver.frames.size() >= receiver.profile.slot_count) {
+    entry.full_turn = receiver.next_turn;
+    entry.owed_time = 0;
+  }
   if (!has_credit(receiver_id)) return;
   entry.turn = get_next_turn(receiver_id);
   const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time;
@@ -47,6 +57,7 @@ void TurnQueue::update_suspects(TimePoint now) {
 
 void TurnQueue::begin_backoff(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
+  if (entry.failure_count == 0) entry.first_failure_time = now;
   entry.failure_count = std::min(entry.failure_count + 1, kBackoffs.size());
   entry.failure_time = now;
 }
@@ -77,11 +88,26 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                             (preference.report_time != kLongAgo && failure_count >= 1);
     if (is_turn_near && !is_avoided &&
         monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
-      return Choice{receiver_id, turn, earliest->turn};
+      return repay_turns({receiver_id, turn, earliest->turn}, now);
     }
     if (lookahead_count-- == 0) break;
   }
-  return earliest;
+  return earliest ? std::optional(repay_turns(*earliest, now)) : std::nullopt;
+}
+
+// The next turn is one stride after choice.turn, so an earlier value repays forfeited turns.
+TurnQueue::Choice TurnQueue::repay_turns(Choice choice, TimePoint now) {
+  const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
+  Entry& entry = get_entry(choice.receiver_id);
+  if (entry.failure_count > 0 && now - entry.first_failure_time <= kMaxRepaidTime &&
+      receiver.get_stride() <= kMaxRepaidStride) {
+    entry.owed_time = std::min(entry.owed_time + choice.turn - receiver.next_turn, kMaxOwedTime);
+  }
+  const VirtualTime repaid_time =
+      std::min({entry.owed_time, receiver.get_stride() / kRepaymentDivisor, choice.turn});
+  entry.owed_time -= repaid_time;
+  choice.turn -= repaid_time;
+  return choice;
 }
 
 std::optional<TurnQueue::Choice> TurnQueue::choose_least_loaded(std::uint64_t frame_bytes,

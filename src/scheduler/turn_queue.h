@@ -34,6 +34,7 @@ class TurnQueue {
   void end_backoff(ReceiverId receiver_id);
 
   // Returns the trusted receiver with the earliest turn, or a near one that meets `preference`.
+  // The caller must assign it a frame.
   std::optional<Choice> choose_receiver(std::uint64_t frame_bytes, const Preference& preference,
                                         TimePoint now);
   // Returns the trusted receiver with the fewest frames, for a frame that uses no turn.
@@ -49,11 +50,14 @@ class TurnQueue {
     VirtualTime turn = 0;           // The key in trusted_.
     std::size_t failure_count = 0;  // In a row.
     TimePoint failure_time = kLongAgo;
+    TimePoint first_failure_time = kLongAgo;
+    VirtualTime owed_time = 0;  // Of forfeited turns that are still to be repaid.
     bool is_suspect = false;
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
+  Choice repay_turns(Choice choice, TimePoint now);
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
   bool is_trusted(ReceiverId receiver_id, TimePoint now);

@@ -103,6 +103,26 @@ TEST_F(SingleReceiverTest, ATurnStaysDueForOneStride) {
   EXPECT_EQ(get_turn_at(5'600'000'000), 6'000'000'000);
 }
 
+TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreRepaidGradually) {
+  receiver_.capacity_hz = 1e9 / 600;
+  measure_backoff();
+  EXPECT_EQ(get_turn_at(1200), 1100);
+  turns_.end_backoff(kReceiver);
+  receiver_.next_turn = 1700;
+  for (int count = 0; count < 11; ++count) {
+    const VirtualTime turn = get_turn_at(receiver_.next_turn);
+    EXPECT_EQ(turn, receiver_.next_turn - 100);
+    receiver_.next_turn = turn + 600;
+  }
+  EXPECT_EQ(get_turn_at(receiver_.next_turn), 12 * 600);
+}
+
+TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotRepaid) {
+  measure_backoff();
+  now_ += 3s;
+  EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
+}
+
 TEST_F(SingleReceiverTest, ATurnOfAFullReceiverStaysDueForHalfAStride) {
   receiver_.frames.resize(kSlotCount);
   send_report();
