@@ -41,9 +41,15 @@ void FrameTracker::begin_run(TimePoint now) {
 std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, TimePoint now) {
   std::vector<FrameId> complete_frames;
   const std::size_t sender_count = state_.run.senders.size();
+  auto next = frames_.end();
   for (const PieceReport& piece : status.pieces) {
-    Frame* frame = find_or_add_frame(piece.frame_id, status.sender_id);
-    if (frame == nullptr) continue;
+    // The ids mostly ascend by one, and a backlog has too many for a search each.
+    const auto entry = next != frames_.end() && next->first == piece.frame_id
+                           ? next
+                           : find_or_add_frame(piece.frame_id, status.sender_id);
+    if (entry == frames_.end()) continue;
+    next = std::next(entry);
+    Frame* frame = &entry->second;
     frame->first_piece_time =
         std::min(frame->first_piece_time, now - std::clamp(piece.age, 0us, kMaxAge));
     auto has_piece = frame->has_piece.at(to_integer(status.sender_id));
@@ -61,9 +67,10 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
   return complete_frames;
 }
 
-FrameTracker::Frame* FrameTracker::find_or_add_frame(FrameId frame_id, SenderId sender_id) {
+FrameTracker::FrameMap::iterator FrameTracker::find_or_add_frame(FrameId frame_id,
+                                                                 SenderId sender_id) {
   const auto entry = frames_.lower_bound(frame_id);
-  if (entry != frames_.end() && entry->first == frame_id) return &entry->second;
+  if (entry != frames_.end() && entry->first == frame_id) return entry;
   const FrameKey key{state_.run.run_id, frame_id};
   std::uint32_t& started_count = started_frame_counts_.at(to_integer(sender_id));
   // Each dropped outlier takes a span of the history, which cannot merge it with its neighbours.
@@ -72,11 +79,11 @@ FrameTracker::Frame* FrameTracker::find_or_add_frame(FrameId frame_id, SenderId 
   if (!state_.run.contains_frame(key) || state_.history.find_outcome(key) ||
       started_count == kMaxStartedFrameCount ||
       (is_history_full && frame_id > settled_end_ + kMaxStartedFrameCount)) {
-    return nullptr;
+    return frames_.end();
   }
   ++started_count;
   Frame frame{.has_piece = std::vector(state_.senders.size(), false), .first_sender = sender_id};
-  return &frames_.emplace_hint(entry, frame_id, std::move(frame))->second;
+  return frames_.emplace_hint(entry, frame_id, std::move(frame));
 }
 
 void FrameTracker::remove_frames(FrameRange range) {

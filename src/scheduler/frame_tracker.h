@@ -22,6 +22,8 @@ class FrameTracker {
     SenderId last_sender{};
   };
 
+  using FrameMap = std::map<FrameId, Frame>;
+
   FrameTracker(const ClusterState& state, const Timing& timing);
 
   // Call when a run starts, and at the start of leadership.
@@ -31,7 +33,7 @@ class FrameTracker {
   void remove_frames(FrameRange range);
   void note_stop(TimePoint now) { activity_time_ = now; }
 
-  const std::map<FrameId, Frame>& get_frames() const { return frames_; }
+  const FrameMap& get_frames() const { return frames_; }
   std::vector<SenderId> list_missing_senders(const Frame& frame) const;
   // Returns the ranges that the readout has passed over and that can no longer be filled.
   std::vector<FrameRange> take_expired_gaps(TimePoint now);
@@ -45,13 +47,14 @@ class FrameTracker {
     FrameId frame_id = 0;
   };
 
-  Frame* find_or_add_frame(FrameId frame_id, SenderId sender_id);
+  // Returns the end if the frame is not to be tracked.
+  FrameMap::iterator find_or_add_frame(FrameId frame_id, SenderId sender_id);
   void record_majority_arrival(FrameId frame_id, TimePoint now);
   FrameId find_passed_frame_id(TimePoint now);
 
   const ClusterState& state_;
   Timing timing_;
-  std::map<FrameId, Frame> frames_;
+  FrameMap frames_;
   std::vector<std::uint32_t> started_frame_counts_;  // In frames_, by first_sender.
   // When most senders had a frame. Both fields ascend: a lower id removes the higher ones before
   // it, so an id that the readout does not continue from never counts as passed.
