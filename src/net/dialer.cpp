@@ -49,6 +49,13 @@ class Dialer::Implementation {
     start_dialing({});
   }
 
+  void repeat_attempt() {
+    if (!is_dialing_ || is_handshake_in_progress()) return;
+    if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
+    attempt_.reset();
+    timer_.set_timeout({});
+  }
+
   void stop_dialing() {
     is_dialing_ = false;
     attempt_.reset();
@@ -165,6 +172,7 @@ Dialer::~Dialer() = default;
 
 void Dialer::start_dialing(Duration delay) { implementation_->start_dialing(delay); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
+void Dialer::repeat_attempt() { implementation_->repeat_attempt(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
 void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }
 const std::string& Dialer::get_last_error() const { return implementation_->get_last_error(); }

@@ -37,6 +37,8 @@ class Dialer {
   void start_dialing(Duration delay = {});
   // Dials now, unless a handshake is in progress: the peer is known to be back.
   void restart_dialing();
+  // The same for a peer that may be back: the oldest unanswered attempt and the backoff stay.
+  void repeat_attempt();
   void stop_dialing();
   // Takes effect with the next attempt.
   void set_endpoint(const Endpoint& endpoint);

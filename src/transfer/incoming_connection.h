@@ -18,6 +18,8 @@ struct SlotAssembly {
   TimePoint progress_time;
   TimePoint probe_time;
   std::uint64_t closed_connection_count = 0;  // The receiver's counter when the assembly began.
+  std::size_t probe_round_count = 0;
+  std::size_t disconnected_count = 0;  // Of the missing senders, at the latest probe round.
   bool is_first_piece_reported = false;
   bool is_completion_reported = false;
 };

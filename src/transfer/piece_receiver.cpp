@@ -23,6 +23,7 @@ constexpr Duration kCheckPeriod = 5ms;
 constexpr Duration kProbePeriod = 20ms;
 // Without a sign of a broken path, the senders are only late, and more probes would delay them.
 constexpr std::size_t kSampleProbeCount = 4;
+constexpr std::size_t kProbeRoundsPerDial = 3;
 
 // With one sender, the event loop reads as fast as a worker would.
 std::size_t choose_thread_count(const PieceReceiverOptions& options) {
@@ -165,6 +166,7 @@ class PieceReceiver::Implementation {
       SlotAssembly& assembly = *entry.second;
       if (now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) continue;
       assembly.probe_time = now;
+      repeat_dials(assembly);
       bool is_path_suspect =
           context_.counters.closed_connection_count > assembly.closed_connection_count;
       std::size_t probe_count = 0;
@@ -173,6 +175,20 @@ class PieceReceiver::Implementation {
         is_path_suspect = is_path_suspect || connection.has_unacknowledged_feedback();
         connection.send_probe(entry.first, kProbePeriod);
       });
+    }
+  }
+
+  // The kernel repeats a lost SYN only after 1 s. The senders are tried in turn, which spares a
+  // saturated host, and all at once when one of them has answered.
+  void repeat_dials(SlotAssembly& assembly) {
+    std::vector<SenderId> senders = assembly.frame.get_missing_senders();
+    std::erase_if(senders,
+                  [&](SenderId id) { return connections_.find_connection(id) != nullptr; });
+    if (std::exchange(assembly.disconnected_count, senders.size()) > senders.size()) {
+      for (const SenderId sender_id : senders) connections_.repeat_dial(sender_id);
+    } else if (!senders.empty() && ++assembly.probe_round_count % kProbeRoundsPerDial == 0) {
+      connections_.repeat_dial(
+          senders[assembly.probe_round_count / kProbeRoundsPerDial % senders.size()]);
     }
   }
 

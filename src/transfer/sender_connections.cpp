@@ -61,6 +61,11 @@ void SenderConnections::replace_connection(SenderId sender_id) {
   entries_[to_integer(sender_id)].dialer->restart_dialing();
 }
 
+void SenderConnections::repeat_dial(SenderId sender_id) {
+  if (to_integer(sender_id) < entries_.size())
+    entries_[to_integer(sender_id)].dialer->repeat_attempt();
+}
+
 void SenderConnections::set_burst_limit(std::uint64_t burst_limit_bytes) {
   const auto [low, high] = std::minmax(burst_limit_bytes, burst_limit_bytes_);
   const bool is_restored = burst_limit_bytes == greeting_burst_limit_bytes_ && low != high;

@@ -17,6 +17,8 @@ class SenderConnections {
   IncomingConnection* find_connection(SenderId sender_id) const;
   // Dials at once, whatever the backoff. Any existing connection is closed.
   void replace_connection(SenderId sender_id);
+  // Sends another SYN to a sender without a connection.
+  void repeat_dial(SenderId sender_id);
   // Tells the senders, unless they know a similar limit.
   void set_burst_limit(std::uint64_t burst_limit_bytes);
 

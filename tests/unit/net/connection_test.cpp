@@ -139,6 +139,29 @@ TEST_F(ConnectionTest, RestartKeepsAHandshakeInProgress) {
   EXPECT_EQ(errno, EAGAIN);
 }
 
+TEST_F(ConnectionTest, RepeatAddsAnAttemptAndKeepsTheUnansweredOne) {
+  // The kernel discards a SYN while the accept queue is full.
+  const FileDescriptor full = create_listening_socket(resolve_address({"127.0.0.1"}), {});
+  ASSERT_EQ(listen(full.get(), 0), 0);
+  const SocketAddress address = get_local_address(full.get());
+  const FileDescriptor queued = create_connecting_socket(address, std::nullopt, {});
+  dial_options_.endpoint = address.get_endpoint();
+  dial_options_.connect_timeout = dial_options_.handshake_timeout = 1h;
+  start_dialer();
+  loop_.run_once(loop_.get_time());
+  ASSERT_EQ(listen(full.get(), 8), 0);
+  dialer_->repeat_attempt();
+  std::vector<FileDescriptor> accepted;
+  wait_until(loop_, [&] {
+    FileDescriptor socket(accept(full.get(), nullptr, nullptr));
+    if (socket.is_open()) accepted.push_back(std::move(socket));
+    return accepted.size() == 3;
+  });
+  dialer_->repeat_attempt();
+  loop_.run_once(loop_.get_time());
+  EXPECT_EQ(accept(full.get(), nullptr, nullptr), -1);
+}
+
 TEST_F(ConnectionTest, RefusesAnotherKey) {
   dialer_credentials_.cluster_key = Key{2};
   expect_refusal("another key");
