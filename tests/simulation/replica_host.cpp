@@ -8,8 +8,6 @@ namespace tfb::simulation {
 
 namespace {
 
-constexpr std::size_t kMaxNodeInputCount = 256;  // EventLoop::kMaxEventCount.
-
 // The hello of a connection to a replica; a sender or receiver has no index.
 using PeerIndex = std::optional<ReplicaIndex>;
 
@@ -71,25 +69,15 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     node_sockets_.push_back(&socket);
     socket.handle_message = [this, connection, &socket](ByteView message) {
       trace_message(socket.get_remote_host(), host_, MessageKind::kToReplica, message);
-      queue_node_input([this, connection, bytes = Bytes(message.begin(), message.end())] {
-        require_property(replica_.receive_node_message(connection, bytes, get_local_time()),
-                         "{} rejects a node's message as malformed", host_.get_name());
-      });
+      require_property(replica_.receive_node_message(connection, message, get_local_time()),
+                       "{} rejects a node's message as malformed", host_.get_name());
     };
     socket.handle_close = [this, connection] {
-      queue_node_input(
-          [=, this] { replica_.note_node_disconnected(connection, get_local_time()); });
+      replica_.note_node_disconnected(connection, get_local_time());
     };
   }
 
  private:
-  // If CPU time counts, the nodes' inputs wait for the peers', and a step takes only as many as one
-  // poll of the scheduler's node loop.
-  void queue_node_input(Callback input) {
-    if (!host_.cpu_seconds) return input();
-    node_inputs_.push_back(std::move(input));
-  }
-
   void accept_peer(Socket& socket, ReplicaIndex peer) {
     if (Socket* previous = std::exchange(accepted_peers_[peer], &socket)) {
       previous->close_connection();
@@ -106,14 +94,10 @@ class ReplicaProcess : public Process, private ReplicaOutput {
   }
 
   TimePoint advance_state_machine() override {
-    for (std::size_t count = 0; count < kMaxNodeInputCount && !node_inputs_.empty(); ++count) {
-      node_inputs_.front()();
-      node_inputs_.pop_front();
-    }
     const Duration unix_time = 500000h + get_environment().get_time() + host_.wall_clock_offset;
     replica_.advance_time(get_local_time(),
                           std::chrono::duration_cast<std::chrono::microseconds>(unix_time));
-    return node_inputs_.empty() ? replica_.get_next_deadline() : get_local_time();
+    return replica_.get_next_deadline();
   }
 
   // A random prefix of the writes that were not synced reaches the disk.
@@ -211,7 +195,6 @@ class ReplicaProcess : public Process, private ReplicaOutput {
   std::deque<Dialer> dialers_;  // To the replicas with a lower index.
   std::vector<Socket*> accepted_peers_;
   std::vector<Socket*> node_sockets_;  // Indexed by ConnectionId, less 1.
-  std::deque<Callback> node_inputs_;
   std::deque<std::pair<std::uint64_t, StorageWrite>> pending_writes_;
   std::uint64_t written_record_count_;
   std::uint64_t applied_record_count_ = 0;
