@@ -56,11 +56,19 @@ time in the run queue, and each simulated step above 8 ms.
 | The kernel doubles a process's descriptor table in `accept`, and with several threads waits for an RCU grace period. | All three replicas stalled for 12 to 28 ms at once, three times in the start-up, with 1 ms of CPU. A 10-line program blocked for 26 to 40 ms in `dup` at descriptors 256 and 512. | Every node allocates its table at the start. |
 | Work that grows with the state: a snapshot, and a new leader's copy. | 25 and 30 ms at 12,500 receivers | The leader announces that time in its messages beforehand. |
 | Bursts of registrations before a run | Steps of 30 to 60 ms | Between runs the leader always announces five timeouts. |
-| The benchmark gave a replica all waiting node messages in one step; the real loop takes 256. | 108 ms for 34,857 inputs | The benchmark takes 256 too. This corrects the model, not the product. |
+| The benchmark gave a replica all waiting node messages in one step; the real loop takes 256. | 108 ms for 34,857 inputs | None. A limit of 256 (in `fc330a4`) removed no election, and was reverted. |
 
 **What failed.** The announcement of copies and the benchmark's limit together still left four extra
 elections in one run at a load average of 40 to 70; a second trace showed them in the start-up. With the rule for idle
-clusters, 240 x 12,500 had none. The changes were not timed one by one.
+clusters, 240 x 12,500 had none, with and without the limit (one run each). The changes were not timed
+one by one. A real full-shape run with a leader kill, a pause and a loss of all replicas had only the four
+elections that these and the start explain.
+
+**Still open.** At 1,000 x 12,500 and a load average near 100, the leader is at 0.95 to 1.0 core. Three
+runs had 11, 7 and 5 elections after the failover, and each ended in a violation: twice a drop, and once
+a frame saved after a sender had expired it, probably because the stand-in receivers need no piece. An
+earlier binary (`ad08d84` or just after), run beside the second, had 5 elections and no violation. So a
+regression in the leader's cost since then is not excluded.
 
 **Not built.** A timeout that follows the leader's recent stalls would also cover waits in the run
 queue, which reached 20 ms at nice -15, but it slows the failover exactly under load. A heartbeat

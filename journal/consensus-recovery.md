@@ -59,7 +59,8 @@ The first version (`ad08d84`) always waited for the receivers, which redial ever
 no avoidable drop. But on 39 lossy machines, receivers that had died during the outage made it wait the
 full 0.6 s, and avoidable drops rose from 99 to 567. Now the receivers are awaited only if the logs of
 a majority lack a position that the senders know. Otherwise a lost entry was on one of those current
-disks, which would have had to lose just its last 10 ms of synced writes.
+disks, which would have had to lose just its last 10 ms of synced writes. In a 32 s full-shape run, the leader
+then came 105 ms after the restart of all replicas, with no avoidable drop. The 39 machines were not rerun.
 
 **Wrong guesses.** The ledger's durable count looked like free evidence, but it starts at 0 and follows
 the log; the real-process test showed that. The stored length is used instead, up to the first gap,
