@@ -24,6 +24,10 @@ leader needs 0.18 s to know that a sender is silent, so 0.24 s is close to the m
 - A sender that returns without its pieces frees their slots at once, for the complete frames.
 - A late readout gets no early attempt: omitted pieces would take slots for frames that cannot finish.
 
+At the full shape, six sender outages of 0.6 to 6 s in 75 s caused no avoidable drop and no violation.
+The balance was 9.7%: five receivers were 1.3 frames off in the windows that began during the double
+outage. With 0.94 s and the first four outages it was 6.2%.
+
 The ledger has two more records for each frame that such an outage drops.
 
 ## The handshakes after a restart

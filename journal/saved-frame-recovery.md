@@ -23,6 +23,10 @@ A silent process cannot be told from a destroyed one, so a loss now waits 5 s fo
 accepts the old process's release only while the owner's attempt is open; otherwise the owner could
 deliver a frame after its release.
 
+The first version also waited for the frames of a retired receiver. Simulator seed 40555 showed the
+cost: such a frame blocked the only slot of a healthy receiver for 5 s. That seed's P6 message was
+inexact, as the slot that the ledger showed as free was still held by a worker.
+
 ## Failed, although it never crashed a worker
 
 **Cause.** The repeat had two such frames, each ended by a machine loss, a worker kill and another

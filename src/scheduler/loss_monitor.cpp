@@ -21,8 +21,8 @@ bool has_owner_copy(FrameKey key, const FrameRecord& frame, const ClusterState& 
 }  // namespace
 
 bool LossMonitor::record_missing_piece(FrameKey key, TimePoint now) {
-  Frame& frame = frames_.try_emplace(key, Frame{now}).first->second;
-  frame.unclaimed_time += std::min(now - frame.report_time, kMaxCountedGap);
+  Frame& frame = frames_[key];
+  frame.unclaimed_time += std::min(now - std::min(frame.report_time, now), kMaxCountedGap);
   frame.report_time = now;
   return frame.unclaimed_time >= kHandoverTimeout;
 }
@@ -48,8 +48,16 @@ std::vector<ReleaseFrame> LossMonitor::record_handover(const HandoverReport& rep
 }
 
 void LossMonitor::record_event(const LedgerEvent& event) {
+  const auto* assignment = std::get_if<FrameAssigned>(&event);
+  const bool is_moved = assignment != nullptr && assignment->is_saved && assignment->number != 0;
+  if (is_moved) frames_.try_emplace(assignment->key, Frame{kNever, kHandoverTimeout});
   if (const auto* save = std::get_if<FrameSaved>(&event)) frames_.erase(save->key);
   if (const auto* release = std::get_if<FrameReleased>(&event)) frames_.erase(release->key);
+}
+
+bool LossMonitor::is_piece_missing(FrameKey key) const {
+  const auto entry = frames_.find(key);
+  return entry != frames_.end() && entry->second.report_time != kNever;
 }
 
 HandoverReply create_handover_reply(const HandoverReport& report, const ClusterState& state,

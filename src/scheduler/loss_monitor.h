@@ -12,18 +12,19 @@ class LossMonitor {
   static constexpr Duration kHandoverTimeout = 5s;
 
   // Call for each report that a sender lacks its piece of a saved frame with an open attempt.
-  // Returns true if no process has reported a copy for kHandoverTimeout.
+  // Returns true if no process has reported a copy for kHandoverTimeout. The copy of a retired
+  // receiver is not awaited, because the frame would meanwhile block a healthy receiver's slot.
   bool record_missing_piece(FrameKey key, TimePoint now);
   // Returns the releases of the frames that the superseded process has finished for their owner.
   std::vector<ReleaseFrame> record_handover(const HandoverReport& report,
                                             const ClusterState& state);
   void record_event(const LedgerEvent& event);
-  bool is_piece_missing(FrameKey key) const { return frames_.contains(key); }
+  bool is_piece_missing(FrameKey key) const;
 
  private:
   struct Frame {
-    TimePoint report_time;      // Of the latest record_missing_piece.
-    Duration unclaimed_time{};  // Since a process last reported a copy.
+    TimePoint report_time = kNever;  // Of the latest record_missing_piece.
+    Duration unclaimed_time{};       // Since a process last reported a copy.
   };
 
   std::map<FrameKey, Frame> frames_;

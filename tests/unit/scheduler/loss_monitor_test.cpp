@@ -47,6 +47,12 @@ TEST_F(LossMonitorTest, FrameIsLostOnlyAfterNoProcessHasReportedItForTheTimeout)
   EXPECT_TRUE(report_missing_piece_for(LossMonitor::kHandoverTimeout));
 }
 
+TEST_F(LossMonitorTest, CopyOfARetiredReceiverIsNotAwaited) {
+  losses_.record_event(FrameAssigned{.key = kKey, .number = 1, .is_saved = true});
+  EXPECT_FALSE(list_required_frames().at(0).is_last_copy);
+  EXPECT_TRUE(losses_.record_missing_piece(kKey, now_));
+}
+
 TEST_F(LossMonitorTest, PauseOfTheLeaderDoesNotCount) {
   EXPECT_FALSE(report_missing_piece_for(1s));
   now_ += 1min;
