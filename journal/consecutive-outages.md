@@ -22,6 +22,7 @@ leader needs 0.18 s to know that a sender is silent, so 0.24 s is close to the m
 - Their receivers send no progress reports, which would be 25,000 per second at each replica.
 - They send no probes, which would load a saturated sender and close the connections to an isolated one.
 - A sender that returns without its pieces frees their slots at once, for the complete frames.
+- A frame needs most of its pieces: in simulator seed 41874, a stray id got an attempt.
 - A late readout gets no early attempt: omitted pieces would take slots for frames that cannot finish.
 
 At the full shape, six sender outages of 0.6 to 6 s in 75 s caused no avoidable drop and no violation.

@@ -274,7 +274,9 @@ TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe
 // The senders that are up send their pieces during an outage of the others. Otherwise a second
 // outage that follows the first would drop the frame. See journal/consecutive-outages.md.
 bool Leader::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
+  // An id that at most half of the senders have may be a stray one.
   return now - frame.first_piece_time >= timing_.get_drop_age() / 7 &&
+         2 * frame.piece_count > state_.run.senders.size() &&
          std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
            return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);
          });

@@ -182,6 +182,14 @@ TEST_F(EarlyAssignmentTest, SenderThatHasLostItsPieceDropsTheFrame) {
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
 }
 
+TEST_F(LeaderTest, DoesNotAssignAStrayPieceWhileTheOtherSendersAreDown) {
+  start_leader({1, 1});
+  up_sender_count_ = 1;
+  publish_frame(1000, 1);
+  advance_by(1s);
+  EXPECT_THAT(list_commands<AssignFrame>(), IsEmpty());
+}
+
 TEST_F(LeaderTest, DoesNotAssignAnIncompleteFrameWhoseSendersAreUp) {
   start_leader({1, 1});
   publish_frame(0, kSenderCount - 1);
