@@ -154,6 +154,7 @@ void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
                       now);
     }
     for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
+      extender_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
       complete_frame({run.run_id, frame_id}, now);
     }
   }
@@ -327,13 +328,19 @@ void Leader::assign_frames(TimePoint now) {
   for (auto next = waiting_frames_.begin(); next != waiting_frames_.end();) {
     const auto [key, wait] = *next++;
     const bool has_credit = turns_.get_trusted_count() + turns_.get_suspect_count() > 0;
-    if (has_credit && !extender_.is_turn_open() &&
-        !pacer_.is_ready(attempts_.count_pending_attempts(BacklogPacer::kUnpacedAttemptCount), now))
-      return;
+    if (has_credit && !extender_.is_turn_open() && !is_turn_due(key, now)) return;
     if (has_credit || now - wait.start_time >= timing_.credit_wait) {
       assign_or_refuse(key, wait, now);
     }
   }
+}
+
+bool Leader::is_turn_due(FrameKey key, TimePoint now) const {
+  const auto limit = extender_.find_attempt_limit(get_age(key, now));
+  const std::size_t pending_count = attempts_.count_pending_attempts(
+      std::max(limit.value_or(0), BacklogPacer::kUnpacedAttemptCount));
+  const bool is_retry = state_.find_frame(key) != nullptr;
+  return (is_retry || !limit || pending_count < *limit) && pacer_.is_ready(pending_count, now);
 }
 
 void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
@@ -360,7 +367,7 @@ void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        record != nullptr ? record->payload_bytes : tracked->payload_bytes, now);
-    if (record == nullptr) extender_.record_frame(frame_bytes, tracked->first_piece_time);
+    if (record == nullptr) extender_.record_frame(frame_bytes);
   } else if (is_wait_over && !is_saved && now >= reconnect_time_) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;

@@ -52,6 +52,7 @@ class Leader {
   void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
                           std::uint64_t payload_bytes, TimePoint now);
   void assign_frames(TimePoint now);
+  bool is_turn_due(FrameKey key, TimePoint now) const;
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   bool fits_any_receiver(std::uint64_t frame_bytes) const;
   void drop_expired_frames(TimePoint now);

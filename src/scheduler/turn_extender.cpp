@@ -12,7 +12,10 @@ constexpr double kMinFrameRateHz = 1000;
 constexpr double kMaxTurnDurationS = 2.4;
 // For larger pieces, the packets are full anyway, and each frame would wait for the ones before it.
 constexpr std::uint64_t kMaxTurnBytes = 8 << 20;
-constexpr std::size_t kSampleFrameCount = 256;
+constexpr std::size_t kSampleFrameCount = 128;
+constexpr double kAttemptWindowS = 0.12;
+// On a slow path, the window only delays frames. Older ones ignore it, and still have time.
+constexpr Duration kMaxWindowedAge = 700ms;
 
 }  // namespace
 
@@ -22,8 +25,8 @@ void TurnExtender::begin_turn(ReceiverId receiver_id) {
   free_frame_count_ = count_turn_frames(receiver_id);
 }
 
-void TurnExtender::record_frame(std::uint64_t frame_bytes, TimePoint first_piece_time) {
-  measure_utilisation(first_piece_time);
+void TurnExtender::record_frame(std::uint64_t frame_bytes) {
+  frame_bytes_ = frame_bytes;
   turn_bytes_ += frame_bytes;
   const bool is_full = free_frame_count_ == 0 || turn_bytes_ + frame_bytes > kMaxTurnBytes;
   free_frame_count_ = is_full ? 0 : free_frame_count_ - 1;
@@ -37,7 +40,7 @@ std::optional<TurnQueue::Choice> TurnExtender::find_extension(std::uint64_t fram
 }
 
 // The rate comes from the frames' own times, so the backlog of an outage does not raise it.
-void TurnExtender::measure_utilisation(TimePoint first_piece_time) {
+void TurnExtender::record_arrival(TimePoint first_piece_time) {
   newest_frame_time_ = std::max(newest_frame_time_, first_piece_time);
   if (sample_start_time_ == kLongAgo) sample_start_time_ = newest_frame_time_;
   const std::chrono::duration<double> duration = newest_frame_time_ - sample_start_time_;
@@ -53,6 +56,14 @@ void TurnExtender::measure_utilisation(TimePoint first_piece_time) {
   sample_start_time_ = newest_frame_time_;
 }
 
+std::optional<std::size_t> TurnExtender::find_attempt_limit(Duration frame_age) const {
+  if (frame_rate_hz_ < kMinFrameRateHz || 2 * frame_bytes_ > kMaxTurnBytes ||
+      frame_age > kMaxWindowedAge) {
+    return std::nullopt;
+  }
+  return static_cast<std::size_t>(frame_rate_hz_ * kAttemptWindowS);
+}
+
 std::size_t TurnExtender::count_turn_frames(ReceiverId receiver_id) const {
   if (frame_rate_hz_ < kMinFrameRateHz) return 1;
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
@@ -61,8 +72,9 @@ std::size_t TurnExtender::count_turn_frames(ReceiverId receiver_id) const {
   const std::size_t credit_count = std::min<std::size_t>(
       farm_.find_report(state_, receiver_id)->credit_limit - receiver.assignment_count,
       receiver.profile.slot_count - receiver.frames.size());
-  // One slot stays free for a retry.
-  return std::max<std::size_t>(1, std::min(share_count, credit_count - 1));
+  // One turn alone does not fill the receiver.
+  return std::max<std::size_t>(
+      1, std::min({share_count, credit_count, std::size_t{receiver.profile.slot_count} - 1}));
 }
 
 }  // namespace tfb

@@ -11,10 +11,16 @@ class TurnExtender {
  public:
   TurnExtender(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
 
+  // Call when every piece of a frame has been reported.
+  void record_arrival(TimePoint first_piece_time);
+  // Open attempts take the slots that long turns need, and short turns cost more CPU time. Beyond
+  // this count, a frame of this age therefore waits for its turn.
+  std::optional<std::size_t> find_attempt_limit(Duration frame_age) const;
+
   // The receiver has credit.
   void begin_turn(ReceiverId receiver_id);
   // Call for the first attempt of each frame.
-  void record_frame(std::uint64_t frame_bytes, TimePoint first_piece_time);
+  void record_frame(std::uint64_t frame_bytes);
   // Call before any other command, which could invalidate the turn's credit.
   void end_turn() { free_frame_count_ = 0; }
   bool is_turn_open() const { return free_frame_count_ > 0; }
@@ -22,7 +28,6 @@ class TurnExtender {
   std::optional<TurnQueue::Choice> find_extension(std::uint64_t frame_bytes) const;
 
  private:
-  void measure_utilisation(TimePoint first_piece_time);
   std::size_t count_turn_frames(ReceiverId receiver_id) const;
 
   const ClusterState& state_;
@@ -31,6 +36,7 @@ class TurnExtender {
   ReceiverId receiver_id_{};
   std::size_t free_frame_count_ = 0;
   std::uint64_t turn_bytes_ = 0;
+  std::uint64_t frame_bytes_ = 0;  // Of the latest frame.
 
   double frame_rate_hz_ = 0;
   double utilisation_ = 0;

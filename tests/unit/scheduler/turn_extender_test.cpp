@@ -15,7 +15,7 @@ class TurnExtenderTest : public testing::Test {
     state_.receivers[0].profile.slot_count = 6;
     state_.receivers[0].profile.slot_bytes = 16 << 20;
     report_credit(6);
-    for (Duration time{}; time < 1s; time += frame_period) extender_.record_frame(1, start_ + time);
+    for (Duration time{}; time < 1s; time += frame_period) extender_.record_arrival(start_ + time);
   }
 
   void report_credit(std::uint64_t credit_limit) {
@@ -27,7 +27,7 @@ class TurnExtenderTest : public testing::Test {
     extender_.begin_turn(kReceiver);
     std::size_t frame_count = 0;
     do {
-      extender_.record_frame(frame_bytes, start_);
+      extender_.record_frame(frame_bytes);
       ++frame_count;
     } while (extender_.find_extension(frame_bytes));
     return frame_count;
@@ -40,10 +40,10 @@ class TurnExtenderTest : public testing::Test {
   TurnExtender extender_{state_, farm_};
 };
 
-TEST_F(TurnExtenderTest, UsesAllCreditButOneSlot) {
+TEST_F(TurnExtenderTest, UsesTheCreditUpToAllSlotsButOne) {
   run_farm(1400, 3.2, 250us);
   EXPECT_EQ(count_turn_frames(), 5);
-  report_credit(3);
+  report_credit(2);
   EXPECT_EQ(count_turn_frames(), 2);
   report_credit(1);
   EXPECT_EQ(count_turn_frames(), 1);
@@ -61,6 +61,7 @@ TEST_F(TurnExtenderTest, NeverExtendsATurnOfASlowReceiver) {
 
 TEST_F(TurnExtenderTest, NeverExtendsATurnBelowOneKilohertz) {
   run_farm(10, 100, 2800us);
+  EXPECT_FALSE(extender_.find_attempt_limit(0ms));
   EXPECT_EQ(count_turn_frames(), 1);
 }
 
@@ -70,10 +71,18 @@ TEST_F(TurnExtenderTest, LimitsTheBytesOfATurn) {
   EXPECT_EQ(count_turn_frames(9 << 20), 1);
 }
 
+TEST_F(TurnExtenderTest, LimitsTheOpenAttemptsOnlyForRecentSmallFramesAtAHighRate) {
+  run_farm(1400, 3.2, 250us);
+  EXPECT_NEAR(static_cast<double>(extender_.find_attempt_limit(700ms).value_or(0)), 480, 1);
+  EXPECT_FALSE(extender_.find_attempt_limit(701ms));
+  extender_.record_frame(5 << 20);
+  EXPECT_FALSE(extender_.find_attempt_limit(0ms));
+}
+
 TEST_F(TurnExtenderTest, OffersNoExtensionAfterTheEndOfTheTurn) {
   run_farm(1400, 3.2, 250us);
   extender_.begin_turn(kReceiver);
-  extender_.record_frame(1, start_);
+  extender_.record_frame(1);
   ASSERT_TRUE(extender_.find_extension(1));
   extender_.end_turn();
   EXPECT_FALSE(extender_.find_extension(1));
