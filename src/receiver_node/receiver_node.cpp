@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
 // Without frames, only the schedulers' confirmation is missing, and they may have stopped already.
 constexpr Duration kEmptyDrainTimeout = 1s;
+// A faster receiver can get most of its slots filled in the first second of a run.
+constexpr double kMinPrefaultCapacityHz = 1;
 
 PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
@@ -54,10 +56,12 @@ class ReceiverNode final : ReceiverOutput {
       : context_(context),
         loop_(context.loop),
         fault_injector_(options.fault_file, context.node.index),
-        store_({.data_directory = context.node.data_directory,
-                .slot_count = context.node.settings.slot_count,
-                .slot_bytes = context.node.settings.slot_bytes,
-                .sender_count = count_nodes(context.config, NodeRole::kSender)}),
+        store_(
+            {.data_directory = context.node.data_directory,
+             .slot_count = context.node.settings.slot_count,
+             .slot_bytes = context.node.settings.slot_bytes,
+             .sender_count = count_nodes(context.config, NodeRole::kSender),
+             .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz}),
         store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
                      [this](std::uint32_t) { poll_workers(); }),
         slot_writer_(loop_, store_, context.node.settings.slot_count,

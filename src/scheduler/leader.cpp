@@ -42,7 +42,8 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       timing_(timing),
       tracker_(state_, timing),
       turns_(state_, farm),
-      extender_(state_, farm),
+      load_(state_),
+      extender_(state_, farm, load_),
       attempts_(state_, farm, tracker_, timing),
       outage_start_time_(outage_start_time),
       start_time_(now),
@@ -154,7 +155,7 @@ void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
                       now);
     }
     for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
-      extender_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
+      load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
       complete_frame({run.run_id, frame_id}, now);
     }
   }
@@ -275,8 +276,12 @@ TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe
 // The senders that are up send their pieces during an outage of the others. Otherwise a second
 // outage that follows the first would drop the frame. See journal/consecutive-outages.md.
 bool Leader::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
+  // Such frames are saved in any order, so a farm with small shares begins later.
+  const Duration drop_age = timing_.get_drop_age();
+  const Duration min_age =
+      std::clamp(drop_age - load_.get_reorder_tolerance(), drop_age / 7, drop_age * 5 / 9);
   // An id that at most half of the senders have may be a stray one.
-  return now - frame.first_piece_time >= timing_.get_drop_age() / 7 &&
+  return now - frame.first_piece_time >= min_age &&
          2 * frame.piece_count > state_.run.senders.size() &&
          std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
            return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);

@@ -66,6 +66,7 @@ class Leader {
   Timing timing_;
   FrameTracker tracker_;
   TurnQueue turns_;
+  LoadMeter load_;
   TurnExtender extender_;
   AttemptMonitor attempts_;
   BacklogPacer pacer_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scheduler/load_meter.h"
 #include "scheduler/turn_queue.h"
 
 namespace tfb {
@@ -9,10 +10,9 @@ namespace tfb {
 // receiver's next turn is later by as many strides. See journal/multi-frame-turns.md.
 class TurnExtender {
  public:
-  TurnExtender(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
+  TurnExtender(const ClusterState& state, const FarmMonitor& farm, const LoadMeter& load)
+      : state_(state), farm_(farm), load_(load) {}
 
-  // Call when every piece of a frame has been reported.
-  void record_arrival(TimePoint first_piece_time);
   // Open attempts take the slots that long turns need, and short turns cost more CPU time. Beyond
   // this count, a frame of this age therefore waits for its turn.
   std::optional<std::size_t> find_attempt_limit(Duration frame_age) const;
@@ -32,17 +32,12 @@ class TurnExtender {
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
+  const LoadMeter& load_;
 
   ReceiverId receiver_id_{};
   std::size_t free_frame_count_ = 0;
   std::uint64_t turn_bytes_ = 0;
   std::uint64_t frame_bytes_ = 0;  // Of the latest frame.
-
-  double frame_rate_hz_ = 0;
-  double utilisation_ = 0;
-  std::size_t sample_frame_count_ = 0;
-  TimePoint sample_start_time_ = kLongAgo;
-  TimePoint newest_frame_time_ = kLongAgo;
 };
 
 }  // namespace tfb

@@ -61,7 +61,8 @@ class FrameStore::Implementation {
         worker_notifier_(options.data_directory / kWorkerNotifierName),
         awaited_deliveries_(options.slot_count) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
-    if (options.slot_bytes >= kMinPrefaultSlotBytes && !is_sync_required) {
+    if ((options.slot_bytes >= kMinPrefaultSlotBytes || options.prefaults_small_slots) &&
+        !is_sync_required) {
       MappedFile::prefault_range(layout.region);
     }
     for (SlotIndex index = 0; index < options.slot_count; ++index) {

@@ -15,6 +15,7 @@ struct FrameStoreOptions {
   std::uint32_t slot_count = 0;
   std::uint64_t slot_bytes = 0;
   std::uint32_t sender_count = 0;  // Limit on the pieces of a frame.
+  bool prefaults_small_slots = false;
 };
 
 struct SlotEvent {

@@ -15,7 +15,7 @@ class TurnExtenderTest : public testing::Test {
     state_.receivers[0].profile.slot_count = 6;
     state_.receivers[0].profile.slot_bytes = 16 << 20;
     report_credit(6);
-    for (Duration time{}; time < 1s; time += frame_period) extender_.record_arrival(start_ + time);
+    for (Duration time{}; time < 1s; time += frame_period) load_.record_arrival(start_ + time);
   }
 
   void report_credit(std::uint64_t credit_limit) {
@@ -37,7 +37,8 @@ class TurnExtenderTest : public testing::Test {
   std::uint64_t sequence_ = 0;
   ClusterState state_;
   FarmMonitor farm_{Timing{}};
-  TurnExtender extender_{state_, farm_};
+  LoadMeter load_{state_};
+  TurnExtender extender_{state_, farm_, load_};
 };
 
 TEST_F(TurnExtenderTest, UsesTheCreditUpToAllSlotsButOne) {
