@@ -29,3 +29,7 @@ first use, under 6 ms once per slot by the figures above; prefaulting the 21 GB 
 would add about 12 core-seconds to the launch, mostly for slots that are never used. Clients choose
 with `prefault_region`. A sender does not prefault, because it must restart within a second, and its
 read faults are of the cheap kind (second mapping).
+
+A receiver of at least 1 Hz prefaults small slots too. With [multi-frame turns](multi-frame-turns.md) at
+4,040 Hz, the first 1.7 s of a run touch 7 GB. Without the prefault, 900 frames were saved in the first
+0.8 s; with it, 2,300 (one run each, on a busy machine). The launch took 5.4 s, as before.

@@ -29,6 +29,10 @@ At the full shape, six sender outages of 0.6 to 6 s in 75 s caused no avoidable 
 The balance was 9.7%: five receivers were 1.3 frames off in the windows that began during the double
 outage. With 0.94 s and the first four outages it was 6.2%.
 
+Those 1.3 frames are the reordering: the attempts of up to 1.46 s are saved in the order in which their
+receivers reconnect. A share below 13 does not tolerate that, so the age now follows the smallest share,
+between 0.24 and 0.94 s. The bound is arithmetic; no run compared the two ages with such shares.
+
 The ledger has two more records for each frame that such an outage drops.
 
 ## The handshakes after a restart

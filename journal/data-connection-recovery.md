@@ -52,3 +52,18 @@ While pieces keep arriving, a receiver mutes its data sockets and polls them eve
 `transfer_benchmark` at 240 x 50 this gained nothing: 5.7-6.0 us per piece at the receiver with it, and
 5.0-6.0 us without. There all senders share one timer, so their pieces arrive together anyway. It is
 meant for senders that the decision stream wakes one after another; that case was not measured by itself.
+
+## A lost SYN after a partition
+
+The audit found attempts that were saved exactly 1 s after their connection had been reset, up to
+0.6 s after the partition had healed. The redial's SYN was lost, the connect timeout is 2 s to spare slow
+hosts, and probes skip a sender without a connection. The leader revoked such attempts as soon as others
+were saved, so it looked like a fault of the scheduler, and cost fast receivers several turns.
+
+A building receiver now repeats the dial of one missing sender every 60 ms, and of all once one answers.
+Turns lost in a short backoff are also repaid.
+
+| Worst balance, one audit each | Before | Turns repaid | Also the repeated dial |
+|---|---|---|---|
+| Seed 204, 12 x 240, lossy | 12 to 13% | 9.6% | 8.6% |
+| Seed 205, 10 x 200 | 12 to 13% | 10.01% | 3.9% |

@@ -59,10 +59,38 @@ backlog pacing), 2,500 Hz lost 9,341 of 12,500 frames. Page faults at a slot's f
 suspect: prefaulting two slots lost 8,223 frames against 10,467, and collapsed all the same. Pinning each
 sender to a core only delayed the collapse (5,536 lost).
 
-**The window is the next step.** It was one early return in `Leader::assign_frames`, and the only variant
-that kept working above the limit, at about 1,950 Hz. A constant is wrong, though: 96 attempts at 357 Hz
-allow 270 ms per frame, so a farm with real frames on 25 Gb/s links would lose frames for no reason. It has
-to follow the queueing delay, as a congestion window does, and that was not built.
+That window was one early return in `Leader::assign_frames`. A constant is wrong, though: 96 attempts at
+357 Hz allow 270 ms per frame, so a farm with real frames on 25 Gb/s links would lose frames for no reason.
+[multi-frame-turns.md](multi-frame-turns.md) has the form that was kept, and the change that doubled the rate.
+
+## A second round at 357 Hz
+
+A sender spent 76 µs per batch in user space, spread over dozens of functions: every wake-up begins with
+cold caches. So we tried to shrink the footprint. The rows are sums of process times per piece, from
+alternating runs of 5 or 6 s on a machine that was also compiling.
+
+| Change | With, µs | Without, µs | Kept |
+|---|---|---|---|
+| Heap on transparent huge pages (a glibc tunable) | 134 | 129 | No; also 4 MB more per process |
+| Link-time optimisation | 119, 130 | 127, 126 | No |
+| That and jemalloc | 126, 133 | 127, 126 | No |
+| Receivers wait on one missing sender instead of polling (receivers only) | 17.7, 17.6 | 18.1, 17.6 | `4fcb36e`, removed |
+| Senders wake by a phase-locked timer just after each batch | 131, 123, 128 | 116, 122, 121 | `2c01e63`, removed; p50 up to 10 ms worse |
+| Followers send their batches when the leader does | 109, 130, 123 | 133, 119, 133 | `4c926a1` |
+
+Only the last one survived a quiet machine (12 s runs; the host took CPU time from the third round):
+
+| | Busiest replica, cores | Sum, µs per piece | p50, ms | p99.9, ms |
+|---|---|---|---|---|
+| Independent phases | 0.56, 0.58, 0.57 | 89, 89, 94 | 26, 27, 27 | 38, 33, 37 |
+| Aligned | 0.49, 0.49, 0.53 | 85, 84, 98 | 26, 26, 26 | 40, 31, 90 |
+| Aligned, with a period of 11 ms (not kept) | 0.46, 0.48, 0.48 | 80, 85, 90 | 29, 29, 29 | 40, 35, 41 |
+
+Flat containers and fewer allocations in the sender came with the corked writes, and were not measured
+alone. Together they took a sender from about 38 to 35 µs per piece, on different machines.
+
+Half of ZeroMQ's CPU time is out of reach this way. The readout emulator's wake-up, one cold send and one
+cold receive cost about 50 µs per piece before any scheduling.
 
 ## Not tried
 
@@ -70,10 +98,5 @@ to follow the queueing delay, as a congestion window does, and that was not buil
   frame's size and an incomplete frame takes no slot, so it changes the protocol's rules.
 - **io_uring for a round of batches.** System call entry is about 1% of the busy time; the cost is TCP and
   the wake-up, which io_uring also pays. It was [measured for pieces](large-pieces.md), with no gain.
-- **A shorter `stall_timeout`.** Neither its gain nor its false revocations were measured. At 80 ms, the
-  short runs at 357 Hz had no revocation, but [30 minutes on 43 machines](../docs/scale.md) had 1,937.
 - Fewer messages to receivers, and fewer senders on the leader. The followers use about 0.45 core each, so
   moving senders to them would gain little.
-
-Seven of the eleven short runs at 357 Hz counted more than one election, up to four. None cost a frame. Whether they fall
-in the start-up, when 336,000 connections open, was not checked.
