@@ -70,6 +70,57 @@ We had expected the last change to matter most. The remaining drops are avoidabl
 definition: that host needs seconds for 2,800 handshakes, and its status waits in the same queue.
 Removing them needs admission control at the sender, or connections that outlive its process.
 
+## 4. The audit's avoidable drops
+
+The audit puts senders, receivers and replicas on the same hosts. We repeated its two failing plans on
+39 machines, 90 s each, first with the replicas on hosts of 2 and 4 cores, then all on 4 cores.
+
+| Plan | Commit | Replica hosts | Avoidable drops | Worst balance |
+|---|---|---|---|---|
+| `--seed 3` | `ec469ac` | 4, 2 and 2 cores | 4,483 | 9.1% |
+| `--seed 3` | `ec469ac` | 4 cores | 0 | 6.1% |
+| `--seed 2 --is-lossy` | `ec469ac` | 4, 2 and 2 cores | 3,827 | 14.5% |
+| `--seed 2 --is-lossy` | `ec469ac` | 4 cores | 99 | 9.0% |
+| The same, with slower redials | After `b2af206` | 4 cores | 567 | 9.0% |
+| Also 64 unpaced attempts instead of 24 | After `b2af206` | 4 cores | 4,094 | 9.0% |
+
+They have three causes.
+
+- **A restart of all replicas takes about a second here.** The first leader came 0.3 to 0.45 s after the
+  restart, behind 1,640 handshakes per replica; the first frames were saved up to 0.55 s later. The checker
+  allows 0.95 s. These are the `scheduler_unavailable` drops. The 567 came from the new recovery survey,
+  which waited 600 ms for receivers that had died meanwhile; it now waits only for the senders.
+- **A backlog drains at about 1.5 times the frame rate,** so 2 s after an outage the frames were still
+  0.75 s old, and a sender restart of 0.5 s dropped them. With 64 unpaced attempts it drained at 2.3
+  times, but one 2-core host then collapsed for 15 s. We kept 24.
+- **A saturated sender host does not recover by itself.** Every frame lacks its seven senders, expires,
+  and its receiver replaces those seven connections; the handshakes should cost several times the pieces'
+  packets. The host that also had a replica retransmitted 66,000 SYNs. With that replica unreachable, the
+  plan's next replica fault took the majority. We did not test a remedy. The next thing to try is to keep a
+  connection whose sender is late for all receivers.
+
+"Slower redials" let a receiver with links to a majority retry the other replica only once a second. Its
+two runs on the 2-core host were void: that host had become too slow to start the first, which then
+overlapped the second. With no measured gain, we did not keep it.
+
+## Superseded runs
+
+All on 43 machines, except where noted.
+
+| Run | Commit | Result |
+|---|---|---|
+| 30 minutes without faults | `8a42972` | No drop; maximum 1,056 ms; 1 election; 1,937 revocations, 1,171 on one host; 56 receivers up to 27% off. A repetition lost a sender host after 214 s |
+| Soak | `8a42972` | 27,847 drops, all forced by a sender host that was lost for 78 s; 62 receivers out of balance; one replica grew from 14 to 31 MB |
+| Power losses and partitions, 120 s | `7d2f722` | No drop or violation; p50 82 ms, maximum 373 ms |
+| 0.1% loss, leader and receiver kills, 90 s | | The same; 94 and 326 ms |
+| A receiver host replaced, a follower's destroyed, 130 s | | The same; 96 and 326 ms |
+| 165 machines, the leader's host replaced, 100 s | | No drop; one receiver 10.4% off; 180 and 500 ms |
+| Audit, `--seed 1`, 42 machines | `0995f7b` | No violation |
+| Audit, `--seed 3`, 39 machines | `45362a1` | Balance 13.6% |
+| Audit, `--seed 2 --is-lossy`, 39 machines | `45362a1` | Balance 14.6%; 22 avoidable drops; three frames wrongly `lost` and one `failed` ([fixed](saved-frame-recovery.md)) |
+| 5 minutes without faults | `ec469ac` | No drop or violation; 76 revocations; 73 and 306 ms |
+| Power losses, partitions, a replaced host and 0.1% loss, 150 s | `d262dcd` | No drop or violation; 172 and 673 ms |
+
 ## Smaller findings
 
 - A partition of two receiver hosts from all others made the checker exclude every receiver from the
@@ -83,5 +134,8 @@ Removing them needs admission control at the sender, or connections that outlive
   `tfb events` can list one of them before the real fault.
 - Balance is the promise that separate machines break most often: in the run without faults, the soak
   and two of three audit runs. Where we traced it, stalls of one host or path had caused revocations,
-  and one forfeited turn is enough at a share below 20. Giving back a whole turn is the next thing to try.
+  and one forfeited turn is enough at a share below 20. [slow-hosts.md](slow-hosts.md) has the fix.
 - Two more audit runs on `0995f7b` were never checked: we deleted one host's records by mistake.
+- The median latency of one set of machines rose from 73 to 155 ms in 46 minutes, with the same commit.
+  All of it was in the frame's age at its assignment. The likely cause is that the machines' clocks drift
+  apart, so that one sender host publishes ever later than another. Only runs of the same age compare.
