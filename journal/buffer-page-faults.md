@@ -31,5 +31,5 @@ with `prefault_region`. A sender does not prefault, because it must restart with
 read faults are of the cheap kind (second mapping).
 
 A receiver of at least 1 Hz prefaults small slots too. With [multi-frame turns](multi-frame-turns.md) at
-4,040 Hz, the first 1.7 s of a run touch 7 GB. Without the prefault, 900 frames were saved in the first
+4,040 Hz, the first 1.7 s of a run touch 7 GB. Without the prefault, 840 frames were saved in the first
 0.8 s; with it, 2,300 (one run each, on a busy machine). The launch took 5.4 s, as before.
