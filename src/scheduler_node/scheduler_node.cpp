@@ -99,6 +99,12 @@ class SchedulerNode final : ReplicaOutput {
  private:
   TimePoint get_time() const { return context_.loop.get_time(); }
 
+  // Messages carry ages, so the time of the wake-up would backdate those read late in a long step.
+  TimePoint update_time() {
+    context_.loop.update_time();
+    return get_time();
+  }
+
   void run_iteration(TimePoint deadline) {
     if (nodes_.has_unflushed_messages()) deadline = get_time();
     context_.loop.run_once(
@@ -164,14 +170,14 @@ class SchedulerNode final : ReplicaOutput {
 
   ReplicaMesh::Callbacks make_mesh_callbacks() {
     return {[this](ReplicaIndex peer, ByteView message) {
-              return replica_.receive_replica_message(peer, message, get_time());
+              return replica_.receive_replica_message(peer, message, update_time());
             },
             [this](ReplicaIndex peer) { replica_.note_replica_disconnected(peer, get_time()); }};
   }
 
   NodeConnections::Callbacks make_node_callbacks() {
     return {[this](ConnectionId connection, ByteView message) {
-              return replica_.receive_node_message(connection, message, get_time());
+              return replica_.receive_node_message(connection, message, update_time());
             },
             [this](ConnectionId connection) {
               replica_.note_node_disconnected(connection, get_time());
