@@ -180,6 +180,11 @@ std::size_t AttemptMonitor::count_pending_attempts(std::size_t max_count) const 
   return count;
 }
 
+Duration AttemptMonitor::get_pending_age(TimePoint now) const {
+  const auto entry = attempts_.upper_bound(latest_saved_attempt_);
+  return entry == attempts_.end() ? 0ns : now - std::min(entry->second.start_time, now);
+}
+
 std::vector<SenderId> AttemptMonitor::get_missing_senders(AttemptId attempt) const {
   const auto entry = attempts_.find(attempt);
   return entry == attempts_.end() ? std::vector<SenderId>{} : entry->second.missing_senders;

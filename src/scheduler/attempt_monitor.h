@@ -24,6 +24,8 @@ class AttemptMonitor {
   std::vector<RevokeAttempt> find_failed_attempts(std::size_t max_count,
                                                   std::optional<ReceiverId> exempt_receiver,
                                                   TimePoint now);
+  // The time since the start of the oldest attempt that no later, saved one has overtaken.
+  Duration get_pending_age(TimePoint now) const;
   std::vector<SenderId> get_missing_senders(AttemptId attempt) const;
   // Counts, up to `max_count`, the open attempts that no later one has overtaken.
   std::size_t count_pending_attempts(std::size_t max_count) const;

@@ -40,6 +40,11 @@ class BacklogPacer {
     return now - expiry_time_ < kExpiryMemory ? required_time_ : 0ns;
   }
 
+  // The same from the age of the oldest pending attempt, which is known before any expires.
+  Duration get_required_time(Duration pending_age, TimePoint now) const {
+    return std::max(get_required_time(now), std::min(pending_age * 3 / 2, kMaxPredictedTime));
+  }
+
  private:
   // Frames become complete in batches, which must pass undelayed.
   static constexpr Duration kMaxBurstTime = 20ms;
@@ -47,6 +52,7 @@ class BacklogPacer {
   static constexpr Duration kMaxGap = 2500us;
 
   static constexpr Duration kMaxRequiredTime = 300ms;
+  static constexpr Duration kMaxPredictedTime = 450ms;
   static constexpr Duration kExpiryMemory = 1s;
 
   TimePoint ready_time_ = kLongAgo;

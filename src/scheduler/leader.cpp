@@ -351,7 +351,8 @@ bool Leader::is_turn_due(FrameKey key, TimePoint now) const {
 void Leader::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const FrameRecord* record = state_.find_frame(key);
   const bool is_saved = record != nullptr && record->is_saved;
-  const Duration required_time = record == nullptr ? pacer_.get_required_time(now) : 0ns;
+  const Duration required_time =
+      record == nullptr ? pacer_.get_required_time(attempts_.get_pending_age(now), now) : 0ns;
   if (!is_saved && is_expired(key.frame_id, now + required_time)) return;
   const FrameTracker::Frame* tracked = is_saved ? nullptr : &tracker_.get_frames().at(key.frame_id);
   const bool is_incomplete = !is_saved && tracked->piece_count < state_.run.senders.size();
@@ -419,6 +420,15 @@ void Leader::drop_expired_frame(FrameId frame_id, TimePoint now) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < state_.run.senders.size()) {
     drop.senders = tracker_.list_missing_senders(frame);
+    // The others may have the piece, and not yet have told this new leader.
+    const auto is_unreported = [&](SenderId id) {
+      return !farm_.is_sender_heard(id, now - start_time_, now) && farm_.is_sender_up(id, now);
+    };
+    if (!std::ranges::all_of(drop.senders, is_unreported)) {
+      std::erase_if(drop.senders, is_unreported);
+    } else if (now - start_time_ < timing_.stall_timeout) {
+      return;
+    }
   } else if (frame.last_piece_time - frame.first_piece_time > half_age * 3 / 2) {
     drop.senders = {frame.last_sender};
   } else {

@@ -332,6 +332,35 @@ TEST_F(LeaderTest, SkipsNearlyExpiredFramesOnceAnAttemptHasExpired) {
   EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 2}), Outcome::kSaved);
 }
 
+TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanTheOpenAttemptsTake) {
+  start_leader({1});
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frame(0, kSenderCount - 1);
+  advance_by(timing_.get_drop_age() - 400ms);
+  publish_frame(1);
+  advance_by(200ms);
+  publish_frame(0);
+  advance_by(10ms);
+  EXPECT_EQ(count_assignments(0), 1);
+  receivers_missing_a_piece_.clear();
+  advance_by(10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
+}
+
+TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {
+  start_leader({1});
+  farm_.restart_timers(now_, now_);
+  up_sender_count_ = 1;
+  const SenderStatus status{SenderId{0}, {}, kRunId, {{0, 100, 1690ms}}};
+  leader_->handle_sender_status(status, now_);
+  advance_by(50ms);
+  EXPECT_THAT(list_commands<DropFrames>(), IsEmpty());
+  up_sender_count_ = 2;
+  advance_by(10ms);
+  ASSERT_EQ(list_commands<DropFrames>().size(), 1);
+  EXPECT_THAT(list_commands<DropFrames>()[0].senders, ElementsAre(SenderId{1}));
+}
+
 TEST_F(LeaderTest, RefusesOnlyWhileEverySlotIsInUse) {
   start_leader({1, 1});
   is_reconstruction_stalled_ = true;
