@@ -30,8 +30,10 @@ The balance was 9.7%: five receivers were 1.3 frames off in the windows that beg
 outage. With 0.94 s and the first four outages it was 6.2%.
 
 Those 1.3 frames are the reordering: the attempts of up to 1.46 s are saved in the order in which their
-receivers reconnect. A share below 13 does not tolerate that, so the age now follows the smallest share,
-between 0.24 and 0.94 s. The bound is arithmetic; no run compared the two ages with such shares.
+receivers reconnect. A share below 13 does not tolerate that, so we first let the age follow the smallest share,
+up to 0.94 s (`7abe98a`). The audit, whose smallest share is 9.8, then had 81 avoidable drops in one
+episode (compound seed 611). The age is 0.24 s again, and the order is restored at the other end: a
+finished attempt waits for early attempts that are older by more than the smallest share tolerates.
 
 The ledger has two more records for each frame that such an outage drops.
 

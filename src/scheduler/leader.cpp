@@ -107,6 +107,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   };
   const auto handle_revocation = [&](const AttemptRevoked& revocation) {
     attempts_.remove_attempt(revocation.attempt, false, now);
+    saves_.remove_attempt(revocation.attempt);
     const FrameRecord* frame = state_.find_frame(revocation.key);
     if (frame == nullptr || frame->receiver_id) return;
     waiting_frames_[revocation.key] = {now, now - timing_.stall_timeout / 2};
@@ -114,6 +115,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   const auto handle_save = [&](const FrameSaved& save) {
     if (save.is_copy) return;
     attempts_.remove_attempt(save.attempt, true, now);
+    saves_.remove_attempt(save.attempt);
     tracker_.remove_frames({save.key.frame_id, save.key.frame_id});
     turns_.end_backoff(save.receiver_id);
   };
@@ -226,7 +228,7 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
       attempts_.record_progress(slot, now);
       break;
     case SlotStatus::kComplete:
-      propose_command(SaveFrame{slot.key, slot.attempt, get_age(slot.key, now)}, now);
+      finish_attempt(slot, now);
       break;
     case SlotStatus::kMissing:
       propose_command(RefetchFrame{slot.key, report.incarnation}, now);
@@ -240,12 +242,31 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
   }
 }
 
+void Leader::finish_attempt(const SlotReport& slot, TimePoint now) {
+  const FrameRecord* record = state_.find_frame(slot.key);
+  if (saves_.has_early_attempts() && record != nullptr && record->attempt == slot.attempt &&
+      record->receiver_id && !record->is_saved && !record->is_incomplete()) {
+    attempts_.remove_attempt(slot.attempt, true, now);
+    saves_.add_finished_attempt(slot.attempt, slot.key, now - get_age(slot.key, now));
+    save_due_attempts(now);
+  } else {
+    propose_command(SaveFrame{slot.key, slot.attempt, get_age(slot.key, now)}, now);
+  }
+}
+
+void Leader::save_due_attempts(TimePoint now) {
+  for (const auto& [attempt, key] : saves_.take_due_attempts(load_.get_reorder_tolerance())) {
+    propose_command(SaveFrame{key, attempt, get_age(key, now)}, now);
+  }
+}
+
 void Leader::advance_time(TimePoint now) {
   const bool is_check_due = now >= check_time_;
   if (is_check_due) {
     check_time_ = now + kCheckPeriod;
     drop_expired_frames(now);
     queue_blocked_frames(now);
+    save_due_attempts(now);
   }
   // While credit is scarce, the frame of a failed attempt must get it before the newer frames do.
   if (is_check_due || was_credit_exhausted_) revoke_failed_attempts(now);
@@ -276,12 +297,8 @@ TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe
 // The senders that are up send their pieces during an outage of the others. Otherwise a second
 // outage that follows the first would drop the frame. See journal/consecutive-outages.md.
 bool Leader::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
-  // Such frames are saved in any order, so a farm with small shares begins later.
-  const Duration drop_age = timing_.get_drop_age();
-  const Duration min_age =
-      std::clamp(drop_age - load_.get_reorder_tolerance(), drop_age / 7, drop_age * 5 / 9);
   // An id that at most half of the senders have may be a stray one.
-  return now - frame.first_piece_time >= min_age &&
+  return now - frame.first_piece_time >= timing_.get_drop_age() / 7 &&
          2 * frame.piece_count > state_.run.senders.size() &&
          std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
            return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);
@@ -308,6 +325,7 @@ void Leader::assign_incomplete_frame(FrameKey key, TimePoint now) {
                                                         {kLongAgo, true, lookahead_count_}, now)) {
     const std::uint64_t slot_bytes = state_.get_receiver(choice->receiver_id).profile.slot_bytes;
     propose_assignment(key, *choice, slot_bytes, kUnknownBytes, now);
+    saves_.add_early_attempt(state_.find_frame(key)->attempt, frame.first_piece_time);
     ++turn_count_;
   }
 }

@@ -3,6 +3,7 @@
 #include "scheduler/attempt_monitor.h"
 #include "scheduler/backlog_pacer.h"
 #include "scheduler/loss_monitor.h"
+#include "scheduler/save_sequencer.h"
 #include "scheduler/turn_extender.h"
 #include "scheduler/turn_queue.h"
 
@@ -44,6 +45,8 @@ class Leader {
   void handle_event(const LedgerEvent& event, TimePoint now);
   void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
   void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
+  void finish_attempt(const SlotReport& slot, TimePoint now);
+  void save_due_attempts(TimePoint now);
   void revoke_failed_attempts(TimePoint now);
   void complete_frame(FrameKey key, TimePoint now);
   void queue_blocked_frames(TimePoint now);
@@ -70,6 +73,7 @@ class Leader {
   TurnExtender extender_;
   AttemptMonitor attempts_;
   BacklogPacer pacer_;
+  SaveSequencer saves_;
   LossMonitor losses_;
   std::map<FrameKey, Wait>
       waiting_frames_;  // Without a receiver; complete, or blocked by an outage.
