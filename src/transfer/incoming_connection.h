@@ -15,6 +15,7 @@ namespace tfb {
 struct SlotAssembly {
   FrameAssembly frame;
   std::span<std::uint8_t> slot;
+  TimePoint begin_time;
   TimePoint progress_time;
   TimePoint probe_time;
   std::uint64_t closed_connection_count = 0;  // The receiver's counter when the assembly began.

@@ -24,6 +24,9 @@ constexpr Duration kProbePeriod = 20ms;
 // Without a sign of a broken path, the senders are only late, and more probes would delay them.
 constexpr std::size_t kSampleProbeCount = 4;
 constexpr std::size_t kProbeRoundsPerDial = 3;
+// The leader revokes an attempt sooner if only this receiver's paths fail. Otherwise the sender is
+// at fault, and handshakes from every receiver would keep a slow one from recovering.
+constexpr Duration kMaxOwnFaultAge = 400ms;
 
 // With one sender, the event loop reads as fast as a worker would.
 std::size_t choose_thread_count(const PieceReceiverOptions& options) {
@@ -68,7 +71,7 @@ class PieceReceiver::Implementation {
     const TimePoint now = context_.loop.get_time();
     begin_time_ = now;
     context_.assemblies.emplace(assembly.attempt, std::make_shared<SlotAssembly>(SlotAssembly{
-                                                      FrameAssembly(assembly), slot, now, now,
+                                                      FrameAssembly(assembly), slot, now, now, now,
                                                       context_.counters.closed_connection_count}));
     // A probe would load a saturated sender, and end the connection to an isolated one.
     if (assembly.is_incomplete) context_.assemblies.at(assembly.attempt)->probe_time = kNever;
@@ -108,10 +111,12 @@ class PieceReceiver::Implementation {
     const FrameAssembly& frame = node.mapped()->frame;
     // If most senders are silent on working paths, they are overloaded: spare them the handshakes.
     const bool are_few_missing = frame.get_missing_count() <= options_.senders.size() / 8 + 1;
+    const bool is_own_fault =
+        context_.loop.get_time() - node.mapped()->begin_time < kMaxOwnFaultAge;
     for (const SenderId sender_id : frame.get_missing_senders()) {
       IncomingConnection* const connection = connections_.find_connection(sender_id);
       if (connection == nullptr) continue;
-      if (connection->is_stalled(kProbePeriod) &&
+      if (is_own_fault && connection->is_stalled(kProbePeriod) &&
           (are_few_missing || connection->has_unacknowledged_feedback())) {
         connections_.replace_connection(sender_id);
       } else {

@@ -210,5 +210,19 @@ TEST_F(TransferTest, ReplacesOnlyTheStalledConnectionOnCancel) {
   EXPECT_EQ(receiver_->get_counters().closed_connection_count, 1);
 }
 
+TEST_F(TransferTest, KeepsTheStalledConnectionOfAnAttemptThatIsCancelledLate) {
+  start_cluster(2);
+  TestFrame& stalled = create_frame({100, 100});
+  begin_frame(stalled);
+  send_piece(stalled, 0);
+  run_loop_for(450ms);
+  receiver_->cancel_assembly(stalled.assembly.attempt);
+  TestFrame& frame = create_frame({100, 100});
+  begin_frame(frame);
+  send_frame(frame);
+  expect_frame_built(frame);
+  EXPECT_EQ(receiver_->get_counters().closed_connection_count, 0);
+}
+
 }  // namespace
 }  // namespace tfb
