@@ -17,6 +17,7 @@ constexpr Duration kReconnectBackoff = 400ms;
 constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
 // Turns that were forfeited this soon after a failed attempt are repaid: 5% of the balance window.
 constexpr Duration kMaxRepaidTime = 3s;
+constexpr Duration kMaxReportAge = 60ms;  // Of a receiver that is building.
 // A slower receiver keeps its turn through such a backoff, and one more frame could unbalance it.
 constexpr VirtualTime kMaxRepaidStride = 1'000'000'000;
 constexpr VirtualTime kMaxOwedTime = 4 * kMaxRepaidStride;
@@ -57,7 +58,13 @@ void TurnQueue::update_suspects(TimePoint now) {
 
 void TurnQueue::begin_backoff(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
-  if (entry.failure_count == 0) entry.first_failure_time = now;
+  const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
+  // A receiver that was itself absent gets nothing back.
+  if (health.is_disconnected || now - health.report_time > kMaxReportAge) {
+    entry.first_failure_time = kLongAgo;
+  } else if (entry.failure_count == 0) {
+    entry.first_failure_time = now;
+  }
   entry.failure_count = std::min(entry.failure_count + 1, kBackoffs.size());
   entry.failure_time = now;
 }

@@ -20,3 +20,5 @@ if(NOT TFB_SANITIZERS)
                                               --jobs 2)
 endif()
 add_test(NAME simulation_high_rate COMMAND tfb-simulate --high-rate --seed-count 4 --jobs 2)
+# A restarted receiver is not repaid the turns that it missed.
+add_test(NAME simulation_no_repayment COMMAND tfb-simulate --seed 26385)

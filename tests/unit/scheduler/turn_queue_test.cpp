@@ -105,6 +105,7 @@ TEST_F(SingleReceiverTest, ATurnStaysDueForOneStride) {
 
 TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreRepaidGradually) {
   receiver_.capacity_hz = 1e9 / 600;
+  send_report();
   measure_backoff();
   EXPECT_EQ(get_turn_at(1200), 1100);
   turns_.end_backoff(kReceiver);
@@ -118,8 +119,16 @@ TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreRepaidGradually) {
 }
 
 TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotRepaid) {
+  send_report();
   measure_backoff();
   now_ += 3s;
+  EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
+}
+
+TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotRepaid) {
+  send_report();
+  now_ += 80ms;
+  measure_backoff();
   EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
 }
 
