@@ -20,7 +20,7 @@ struct SlotAssembly {
   TimePoint probe_time;
   std::uint64_t closed_connection_count = 0;  // The receiver's counter when the assembly began.
   std::size_t probe_round_count = 0;
-  std::size_t disconnected_count = 0;  // Of the missing senders, at the latest probe round.
+  std::optional<SenderId> dialed_sender;  // In the latest probe round.
   bool is_first_piece_reported = false;
   bool is_completion_reported = false;
 };

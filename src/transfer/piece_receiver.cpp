@@ -24,6 +24,7 @@ constexpr Duration kProbePeriod = 20ms;
 // Without a sign of a broken path, the senders are only late, and more probes would delay them.
 constexpr std::size_t kSampleProbeCount = 4;
 constexpr std::size_t kProbeRoundsPerDial = 3;
+constexpr std::size_t kMaxDialDelayFactor = 4;  // With that many disconnected senders, or more.
 // The leader revokes an attempt sooner if only this receiver's paths fail. Otherwise the sender is
 // at fault, and handshakes from every receiver would keep a slow one from recovering.
 constexpr Duration kMaxOwnFaultAge = 400ms;
@@ -183,17 +184,20 @@ class PieceReceiver::Implementation {
     }
   }
 
-  // The kernel repeats a lost SYN only after 1 s. The senders are tried in turn, which spares a
-  // saturated host, and all at once when one of them has answered.
+  // The kernel repeats a lost SYN only after 1 s. One sender is tried at a time, which spares a
+  // saturated host. Only an answer within one round shows a healed path, and then all are tried.
   void repeat_dials(SlotAssembly& assembly) {
     std::vector<SenderId> senders = assembly.frame.get_missing_senders();
     std::erase_if(senders,
                   [&](SenderId id) { return connections_.find_connection(id) != nullptr; });
-    if (std::exchange(assembly.disconnected_count, senders.size()) > senders.size()) {
+    const auto dialed_sender = std::exchange(assembly.dialed_sender, std::nullopt);
+    const std::size_t round_count =
+        kProbeRoundsPerDial * std::min(senders.size(), kMaxDialDelayFactor);
+    if (dialed_sender && connections_.find_connection(*dialed_sender) != nullptr) {
       for (const SenderId sender_id : senders) connections_.repeat_dial(sender_id);
-    } else if (!senders.empty() && ++assembly.probe_round_count % kProbeRoundsPerDial == 0) {
-      connections_.repeat_dial(
-          senders[assembly.probe_round_count / kProbeRoundsPerDial % senders.size()]);
+    } else if (!senders.empty() && ++assembly.probe_round_count % round_count == 0) {
+      assembly.dialed_sender = senders[assembly.probe_round_count / round_count % senders.size()];
+      connections_.repeat_dial(*assembly.dialed_sender);
     }
   }
 
