@@ -221,7 +221,8 @@ class Driver:
     def inject_wipe(self, nodes: list[Node], fault: Fault) -> Iterator[None]:
         with self.inject_kill_clients(nodes, fault), self.inject_kill(nodes, fault):
             for node in nodes:
-                shutil.rmtree(node.data_directory)
+                if node.data_directory.exists():  # Not yet, just after an earlier wipe.
+                    shutil.rmtree(node.data_directory)
             yield
 
     @contextmanager
