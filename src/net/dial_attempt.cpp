@@ -9,7 +9,10 @@ DialAttempt::DialAttempt(EventLoop& loop, const Credentials& credentials,
       socket_(std::move(socket)),
       on_result_(std::move(on_result)),
       hello_(create_hello(credentials, options.peer_name, options.greeting)),
-      failure_timer_(loop, [this] { finish_attempt(describe_failure()); }) {
+      failure_timer_(loop, [this] {
+        is_timed_out_ = connect_error_ == 0;
+        finish_attempt(describe_failure());
+      }) {
   // On a fast path the connection is already established or refused, which saves a wake-up.
   is_connected_ = send_fixed_message(socket_.get(), hello_);
   if (!is_connected_ && errno != EAGAIN) {

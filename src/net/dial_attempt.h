@@ -18,6 +18,7 @@ class DialAttempt {
               FileDescriptor socket, ResultCallback on_result);
 
   bool is_connected() const { return is_connected_; }
+  bool is_timed_out() const { return is_timed_out_; }
 
  private:
   std::string describe_failure() const;
@@ -29,6 +30,7 @@ class DialAttempt {
   ResultCallback on_result_;
   Hello hello_;
   bool is_connected_ = false;  // The Hello is sent.
+  bool is_timed_out_ = false;
   int connect_error_ = 0;
   PartialMessage<Challenge> challenge_;
   std::optional<Watch> watch_;

@@ -118,12 +118,13 @@ class Dialer::Implementation {
   void handle_connect_timeout() {
     if (attempt_->is_connected()) return;
     if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
-    retry_after_error("the connection timed out");
+    retry_after_error("the connection timed out", true);
   }
 
   void finish_attempt(const DialAttempt& attempt, FileDescriptor socket, const std::string& error) {
     if (!socket.is_open()) {
-      return &attempt == attempt_.get() ? retry_after_error(error) : overdue_attempt_.reset();
+      return &attempt == attempt_.get() ? retry_after_error(error, attempt.is_timed_out())
+                                        : overdue_attempt_.reset();
     }
     stop_dialing();
     last_error_.clear();
@@ -131,11 +132,12 @@ class Dialer::Implementation {
     on_connected_(std::move(socket));
   }
 
-  void retry_after_error(const std::string& error) {
+  void retry_after_error(const std::string& error, bool is_timeout = false) {
     ++get_network_counters().failed_dial_count;
     note_error(error);
     attempt_.reset();
     timer_.set_timeout(take_backoff());
+    if (options_.on_failure) options_.on_failure(is_timeout);
   }
 
   void note_error(const std::string& error) {

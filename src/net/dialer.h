@@ -20,6 +20,8 @@ struct DialOptions {
   Duration min_backoff = 10ms;
   Duration max_backoff = 400ms;
   int backoff_growth_percent = 100;
+  // Called when an attempt has failed, and the next one is scheduled. It may stop the dialer.
+  std::function<void(bool is_timeout)> on_failure{};
 };
 
 class Dialer {

@@ -32,6 +32,10 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
   for (std::size_t count = 0; count < entries_.size(); ++count) {
     // Each receiver begins with another sender.
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
+    entries_[index].host = options.senders[index].endpoint.host;
+    const auto handle_failure = [this, index](bool is_timeout) {
+      is_timeout ? suspend_dialer(index) : resume_dialers(index);
+    };
     entries_[index].dialer =
         std::make_unique<Dialer>(context_.loop, credentials,
                                  DialOptions{.endpoint = options.senders[index].endpoint,
@@ -42,7 +46,8 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
                                              .connect_timeout = kConnectTimeout,
                                              .min_backoff = kMinBackoff,
                                              .max_backoff = kMaxBackoff,
-                                             .backoff_growth_percent = kBackoffGrowthPercent},
+                                             .backoff_growth_percent = kBackoffGrowthPercent,
+                                             .on_failure = handle_failure},
                                  [this, index](FileDescriptor socket) {
                                    add_connection(static_cast<SenderId>(index), std::move(socket));
                                  });
@@ -58,7 +63,8 @@ IncomingConnection* SenderConnections::find_connection(SenderId sender_id) const
 void SenderConnections::replace_connection(SenderId sender_id) {
   if (to_integer(sender_id) >= entries_.size()) return;
   if (find_connection(sender_id) != nullptr) close_connection(sender_id);
-  entries_[to_integer(sender_id)].dialer->restart_dialing();
+  Entry& entry = entries_[to_integer(sender_id)];
+  if (!entry.is_suspended) entry.dialer->restart_dialing();
 }
 
 void SenderConnections::repeat_dial(SenderId sender_id) {
@@ -106,7 +112,38 @@ void SenderConnections::process_input() {
   }
 }
 
+// A host that does not answer gets the SYNs of one dialer per receiver, not one per sender.
+void SenderConnections::suspend_dialer(std::size_t index) {
+  Entry& failed = entries_[index];
+  Entry* successor = nullptr;
+  for (std::size_t offset = 1; offset < entries_.size(); ++offset) {
+    Entry& other = entries_[(index + offset) % entries_.size()];
+    if (other.connection || other.host != failed.host) continue;
+    if (successor == nullptr || !other.is_suspended) successor = &other;
+  }
+  if (successor == nullptr) return;
+  failed.dialer->stop_dialing();
+  failed.is_suspended = true;
+  if (std::exchange(successor->is_suspended, false)) {
+    successor->dialer->start_dialing();
+  } else {
+    ++suspended_count_;
+  }
+}
+
+// The host of the sender at `index` has answered.
+void SenderConnections::resume_dialers(std::size_t index) {
+  if (suspended_count_ == 0) return;
+  for (Entry& entry : entries_) {
+    if (!entry.is_suspended || entry.host != entries_[index].host) continue;
+    entry.is_suspended = false;
+    --suspended_count_;
+    entry.dialer->restart_dialing();
+  }
+}
+
 void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket) {
+  resume_dialers(to_integer(sender_id));
   auto& connection = entries_[to_integer(sender_id)].connection;
   connection = std::make_unique<IncomingConnection>(context_, sender_id, std::move(socket));
   if (burst_limit_bytes_ != greeting_burst_limit_bytes_) {

@@ -35,10 +35,14 @@ class SenderConnections {
   struct Entry {
     std::unique_ptr<Dialer> dialer;
     std::unique_ptr<IncomingConnection> connection;
+    std::string host;
+    bool is_suspended = false;  // Another dialer tests whether its host answers.
     bool is_scheduled = false;
     bool is_overtaking = false;
   };
 
+  void suspend_dialer(std::size_t index);
+  void resume_dialers(std::size_t index);
   void add_connection(SenderId sender_id, FileDescriptor socket);
   void close_connection(SenderId sender_id);
   bool is_piece_missing(SenderId sender_id) const;
@@ -46,6 +50,7 @@ class SenderConnections {
   ReceiverContext& context_;
   std::function<void()> on_change_;
   std::vector<Entry> entries_;  // Indexed by SenderId.
+  std::size_t suspended_count_ = 0;
   std::vector<SenderId> scheduled_;
   std::vector<SenderId> overtaking_;
   std::vector<std::pair<SenderId, bool>> changes_;
