@@ -96,12 +96,33 @@ They have three causes.
 - **A saturated sender host does not recover by itself.** Every frame lacks its seven senders, expires,
   and its receiver replaces those seven connections; the handshakes should cost several times the pieces'
   packets. The host that also had a replica retransmitted 66,000 SYNs. With that replica unreachable, the
-  plan's next replica fault took the majority. We did not test a remedy. The next thing to try is to keep a
-  connection whose sender is late for all receivers.
+  plan's next replica fault took the majority. The next section has the remedy.
 
 "Slower redials" let a receiver with links to a majority retry the other replica only once a second. Its
 two runs on the 2-core host were void: that host had become too slow to start the first, which then
 overlapped the second. With no measured gain, we did not keep it.
+
+## 5. A SYN storm without any fault
+
+Two runs without faults stopped saving for good, after 639 s (`7abe98a`) and after 128 s (`80197ad`). Each
+time one host with 20 senders had stalled; the first had 32% of its CPU stolen. Within 20 to 40 s the receivers had
+closed all their connections to it. It then had 56,000 half-open connections, two per dialer, received
+53,000 segments and repeated 51,000 SYN-ACKs per second, and accepted four connections per second.
+`TCP_RTO_MAX_MS` caps the SYN backoff at 1 s too, so the load never fell. The tunnels do not drop packets:
+minutes after the programs had ended, the second host still had 150 MB queued. `ec469ac` had not shown this.
+
+500 ms of delay on one sender host for 1.5 s reproduces it. One run each:
+
+| Variant | Drops | Recovery |
+|---|---|---|
+| No replacement after a long attempt (`dd879f6`), and one dialer per silent host and receiver | 4,916 in the first 17 s | Only 6 s after two further disturbances had ended |
+| Also `0332a1d`: a late answer no longer makes every open attempt repeat all its dials (kept) | 273 | Within 3 s |
+| Also no reset after two retransmission timeouts | 309 | Within 8 s |
+
+So the repeated dials started the collapse, and we had wrongly suspected the resets. The limit of one dialer
+cuts the SYNs to a silent host twentyfold (50 instead of up to 2,000 connecting sockets per receiver host),
+which lets a collapse end. We did not run `0332a1d` without it. One more run was void, because that host's
+queue had not drained, and in another the delay came before the load.
 
 ## Superseded runs
 
