@@ -47,3 +47,9 @@ while 31 receivers were limited to 1 Mbit/s.
   that has just returned causes no revocation.
 - One frame, complete at 1.33 s, was skipped because attempts that had expired for another reason had
   raised the required time to 400 ms. Those no longer count, and the limit is 300 ms.
+
+## Frames that cannot finish
+
+On 40 machines, the leader spent 0.45 s after a majority outage on frames with under 250 ms left, and saved
+none: it learned the required time only from the first expiry. It now also uses the age of the oldest
+pending attempt (`80197ad`). The audits before and after differed too much in other ways to show its gain.

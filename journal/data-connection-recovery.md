@@ -67,3 +67,12 @@ Turns lost in a short backoff are also repaid.
 |---|---|---|---|
 | Seed 204, 12 x 240, lossy | 12 to 13% | 9.6% | 8.6% |
 | Seed 205, 10 x 200 | 12 to 13% | 10.01% | 3.9% |
+
+**That fix caused a collapse.** "All once one answers" tested whether the count of disconnected senders had
+fallen. On a saturated host, every late answer then made each of 500 open attempts abandon and repeat its
+other dials. Two runs without faults on 43 machines never recovered from one slow sender host
+([scale.md](scale.md)). All dials are now repeated only if the one just sent is answered within 20 ms
+(`0332a1d`), and an attempt that is cancelled after 400 ms replaces no connection (`dd879f6`).
+
+The repayment also gave a restarted receiver a burst, in one of 100,000 simulator seeds (26385). It now
+applies only to a receiver that was reporting when its attempt failed.

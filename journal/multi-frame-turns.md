@@ -58,3 +58,5 @@ every receiver would be full once per turn, and the checker would then exclude a
 
 Above its limit the cluster still collapses: the frames reach 0.7 s, the limit lifts, and the saturated
 replicas lose their terms.
+
+With the three fixes it held 4,534, 5,089 and 4,534 Hz in three searches, against 2,020 Hz for ZeroMQ.
