@@ -451,8 +451,9 @@ void Leader::drop_expired_frame(FrameId frame_id, TimePoint now) {
     drop.senders = {frame.last_sender};
   } else {
     drop.reason = Outcome::kTransferTimeout;
-    drop.senders =
-        record == nullptr ? state_.run.senders : attempts_.get_missing_senders(record->attempt);
+    drop.senders = record == nullptr || !record->receiver_id
+                       ? state_.run.senders
+                       : attempts_.get_missing_senders(record->attempt);
   }
   if (record != nullptr && !record->is_incomplete())
     pacer_.record_expiry(timing_.get_drop_age() - record->assignment_age, now);

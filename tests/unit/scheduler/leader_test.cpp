@@ -361,6 +361,21 @@ TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {
   EXPECT_THAT(list_commands<DropFrames>()[0].senders, ElementsAre(SenderId{1}));
 }
 
+TEST_F(LeaderTest, AFrameThatExpiresBetweenTwoAttemptsNamesNodes) {
+  start_leader({1});
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frame(0);
+  advance_by(timing_.get_drop_age() - 20ms);
+  const FrameKey key{kRunId, 0};
+  const Incarnation incarnation = leader_->get_state().receivers[0].incarnation;
+  ASSERT_TRUE(leader_->propose_command(ShutDownReceiver{ReceiverId{0}, incarnation}, now_));
+  ASSERT_TRUE(leader_->propose_command(
+      RevokeAttempt{key, leader_->get_state().frames.at(key).attempt}, now_));
+  advance_by(30ms);
+  ASSERT_EQ(count_outcomes(Outcome::kTransferTimeout), 1);
+  EXPECT_EQ(list_commands<DropFrames>()[0].senders.size(), kSenderCount);
+}
+
 TEST_F(LeaderTest, RefusesOnlyWhileEverySlotIsInUse) {
   start_leader({1, 1});
   is_reconstruction_stalled_ = true;
