@@ -124,6 +124,11 @@ cuts the SYNs to a silent host twentyfold (50 instead of up to 2,000 connecting 
 which lets a collapse end. We did not run `0332a1d` without it. One more run was void, because that host's
 queue had not drained, and in another the delay came before the load.
 
+That was not the whole cause. In the next soak, at `1f14981`, the host with the 24 KB pieces went from 1.5 to
+2.8 busy cores at 698 s, and nearly every frame timed out on its senders for the remaining 22 s. We have no
+socket counts of it. The leader kept assigning at the full rate, so that host never had less to send than it
+could. The next thing to try is to assign less while attempts expire on the same senders.
+
 ## Superseded runs
 
 All on 43 machines, except where noted.
