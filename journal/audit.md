@@ -137,3 +137,101 @@ A frame that moves from a retired receiver now uses no turn (`008661a`). The ful
 failed, with the same seed and checks, then had no violation in 111,597 windows, and a worst balance of
 6.2%. The simulator again counts only first saves, and its exemption for a wiped sender covers only
 `scheduler_unavailable`; 4,000 default and 500 `balance` seeds pass.
+
+## Third audit
+
+A third model that wrote none of the code read the audit itself first. Its faults overlapped, but none
+began during another's recovery, only one sender failed at a time, and the one crashing frame came at
+0.2 s, before any fault. It did not check whom a drop names, a release without an outcome, or the
+content of a failed frame's file. `--is-compound` and those checks close these gaps; the older seeds
+keep their faults. One check became more lenient, for the new faults: a replica fault that begins within
+0.2 s of the end of a majority loss continues that loss, since a recovery waits for every replica.
+
+Commands are as in [docs/audit.md](../docs/audit.md); C is `--is-compound`, L is `--is-lossy`. "Wait" is
+the longest time per second that a sampled node waited for a core. Balance is the worst deviation.
+
+### Small and medium shapes, on a busy machine
+
+| Commit | Seed, shape | Wait, s | Result |
+|---|---|---|---|
+| 7b8d9e7 | 201 C, 8 x 140 | 0.18 | No violation, but 2 drops that the checker excuses (finding 8) |
+| 7b8d9e7 | 202 CL, 8 x 140 | 0.12 | 12 avoidable drops (9) |
+| 7b8d9e7 | 203, 6 x 700, 2 kHz, 75 s | 0.10 | All 150,000 saved; balance 6.9% |
+| 1a0126d | 204 CL, 12 x 240 | 0.08 | Balance 13.1% (10) |
+| 1a0126d | 205 C, 10 x 200, 5 replicas | 0.08 | Balance 12.3% (10) |
+| 1a0126d | 206 C, 6 x 1,400, 2.5 kHz | 1.23 | Starved: 23,800 avoidable drops; balance 10.1% |
+| d262dcd | 201, 205 | 0.12, 0.50 | The same 2 drops; balance 12.0% (11) |
+| d262dcd | 207 C, 6 x 1,000, 2 kHz | 0.62 | 91 avoidable drops, 9,281 revocations, balance 15.0% (11) |
+| d262dcd | 208 CL, full shape | 1.00 | Starved: 1,296 avoidable drops, balance 10.8%; one wrong list of senders (12) |
+| 0651e80 | 207 | 1.29 | Starved: 21,087 avoidable drops; balance 10.2% |
+| 0651e80 | 209 CL, 10 x 160 | 1.13 | Starved: 403 avoidable drops; balance 10.7% |
+| 0651e80 | 209 again | 0.43 | No violation; balance 8.8% |
+
+### Full shape on 40 virtual machines, before the final commit
+
+| Commit | Seed | Avoidable drops | P1 violations | Balance |
+|---|---|---|---|---|
+| 90864cf | 2 L | 219 | 804 | 10.8% |
+| 7abe98a | 3 | 3 | 0 | 6.1% |
+| 7abe98a | 2 L | 337 | 822 | 10.5% |
+| 7abe98a | 614 | 79 | 0 | 7.8% |
+| 7abe98a | 612 C | 2,995 | 3,651 | 7.6% |
+| 7abe98a | 613 CL | 6,629 | 8,288 | 22.4% |
+| 80197ad | 3 | 707 | 644 | 10.2% |
+| 80197ad | 2 L | 8,445 | 17,047 | 14.7% |
+| 80197ad | 616 CL | 309 | 601 | 9.1% |
+| 80197ad | 617 C | No leader from 23 s on (16) | | |
+| 80197ad | 617 C, 31 s, three times | 3,141; 4,028; 143 | 3,638; 6,963; 122 | |
+| 0332a1d | 617 C | 279 | 417 | 10.3% |
+
+Three more runs gave no result. Seed 618 at 80197ad started while a host of seed 617 still ran, with
+the same key. Seeds 612 and 613 at dd879f6 each lost a host's record to a defect of the driver. One
+run on one machine (615) was stopped to free the machine. At the final commit, 1f14981, one machine
+disappeared with its records, which voided seeds 613, 612, 617 and 618; they were not repeated. The
+ledger of 613 has 28,857 saved frames, against 22,788 at 7abe98a. The other runs of 1f14981 are in the manual.
+
+### Findings
+
+8. **A revocation discarded the piece of a sender that was down. Fixed in d262dcd.** The retry could
+   not complete.
+9. **A second sender outage before the age of 0.94 s dropped frames.** Incomplete frames are now assigned
+   from 0.24 s (32fbc78). 7abe98a returned to 0.94 s for small shares, and seed 611 dropped 81 frames at the
+   full shape; 5311c0a corrected that. An outage that begins earlier remains a documented limit.
+10. **Fast receivers forfeited 2 to 5 turns per backoff (P5). Fixed in 660c1be.** Owed turns are still
+    lost at a leader change, and a 3 Hz receiver lost 4 turns after a restart of all replicas.
+11. **A SYN lost in a partition cost 1 s after it healed. Fixed in 0651e80.** This was the cause of 8 and 10,
+    and probably of 9: the revocation had redialled, so the fix of 8 left the same two drops. About 200
+    attempts completed together 0.55 s after the partition, 1 s after their connections were reset.
+12. **A new leader named senders whose reports had not arrived. Fixed in 80197ad.**
+13. **A 200 ms step of the leader made frames look older. Fixed in c752808.** Frames published over 180 ms
+    were all dropped within 12 ms, the youngest at 1.53 s. The first guess, reordered statuses, was wrong.
+14. **After a majority outage the leader spent 0.45 s on frames that all expired.** 80197ad skips such
+    frames. The same seed still has avoidable drops after each majority loss.
+15. **Connections to a slow host were replaced faster than it accepted them**, for up to 25 s. The first
+    fix of 11 probably amplified this. dd879f6, 0332a1d and 1f14981 limit the redials.
+16. **One run never had a leader again. Cause not proven, since its logs were deleted too early.** The first
+    guess was a survey that restarts for ever. More likely it is 15: the host of one replica was the slow
+    one from 19 s on, the next replica restarted at 23 s, and a recovery waits for all three. Later wipes
+    then destroyed two logs. Four repeats with logs kept or regained their leader.
+17. **A restarted sender needs about 0.6 s on a 2-core virtual machine. Open.** It accepts 1,400
+    connections before it registers, so an outage of 0.5 s can drop frames.
+
+At 0332a1d, seed 617 also flagged one ordinary frame as failed. Three faults had killed its workers while
+they held it, and its file was correct. That is the documented rule; the check is unchanged.
+
+The driver had two defects. When it fell behind, two restarts of one node overlapped, and a second wipe
+failed if the directory did not exist yet. On several hosts, each replica's host asks for the leader by
+itself, so a fault can hit two replicas; the record has what happened, and the checks use that.
+
+### Review of changed tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| dc764d2: the pacer's test uses a period of 10 ms | **Less strict**; corrected | Its 20 ms limit became the cap of twice `batch_period`, so the fourfold limit was untested. |
+| 9b6047f: the burst check allows one turn above 1 kHz | Accepted | No older profile has a period below 1 ms, and the bound of P5 is unchanged. |
+| 6bd0533, audit: a superseded receiver exits 5 s after its handover | Accepted | The later exit is the new design. A second process no longer excuses a lost frame. |
+| 6bd0533, simulator: which exits justify `failed` | Stricter for three exits, but with a new excuse | Twelve deliveries without a crash also justify it. That matches the code, and is now documented. The simulator now ends a superseded receiver itself, so only real clusters test that exit. |
+| f6d494a: no size check for an early attempt | Accepted | Its size is unknown at the assignment. |
+| 8dc4b23: the restart test waits for a majority | Accepted | The assertion is the same. |
+| b2af206, 32fbc78: backoff and early assignment tests | Accepted: stricter | They assert exact times. |
+| Checker, fuzz and cluster helpers | Accepted | Only names changed. |
