@@ -94,6 +94,12 @@ void FrameTracker::remove_frames(FrameRange range) {
   }
 }
 
+std::chrono::microseconds FrameTracker::get_age(FrameKey key, TimePoint now) const {
+  const auto entry = frames_.find(key.frame_id);
+  if (key.run_id != state_.run.run_id || entry == frames_.end()) return {};
+  return to_microseconds(now - entry->second.first_piece_time);
+}
+
 std::vector<SenderId> FrameTracker::list_missing_senders(const Frame& frame) const {
   std::vector<SenderId> senders;
   for (const SenderId sender_id : state_.run.senders) {

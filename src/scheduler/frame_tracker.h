@@ -34,6 +34,8 @@ class FrameTracker {
   void note_stop(TimePoint now) { activity_time_ = now; }
 
   const FrameMap& get_frames() const { return frames_; }
+  // The time since the frame's first piece, or 0 if the frame is not tracked.
+  std::chrono::microseconds get_age(FrameKey key, TimePoint now) const;
   std::vector<SenderId> list_missing_senders(const Frame& frame) const;
   // Returns the ranges that the readout has passed over and that can no longer be filled.
   std::vector<FrameRange> take_expired_gaps(TimePoint now);
