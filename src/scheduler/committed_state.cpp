@@ -43,9 +43,6 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
       farm_.note_sender_registered(registration->sender_id, now);
     }
-    if (const auto* save = std::get_if<FrameSaved>(&event); save != nullptr && !save->is_copy) {
-      farm_.note_save(save->receiver_id, entry.unix_time, now);
-    }
     records.push_back({entry.unix_time, std::move(event)});
   }
   if (!records.empty()) output_.append_to_ledger(first_record_index, records);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/timing.h"
-#include "scheduler/save_window.h"
+#include "scheduler/cluster_state.h"
 
 namespace tfb {
 
@@ -44,11 +44,6 @@ class FarmMonitor {
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
 
-  void note_save(ReceiverId receiver_id, std::chrono::microseconds entry_time, TimePoint now) {
-    saves_.record_save(receiver_id, entry_time, now);
-  }
-  const SaveWindow& get_saves() const { return saves_; }
-
   const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
   const SenderHealth& get_sender(SenderId sender_id) const;
   // Returns the latest report of the receiver's current incarnation, or nullptr.
@@ -67,7 +62,6 @@ class FarmMonitor {
   void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
 
   Timing timing_;
-  SaveWindow saves_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
   TimePoint stall_start_time_ = kLongAgo;

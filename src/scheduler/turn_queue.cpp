@@ -74,9 +74,6 @@ void TurnQueue::end_backoff(ReceiverId receiver_id) { get_entry(receiver_id).fai
 std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_bytes,
                                                             const Preference& preference,
                                                             TimePoint now) {
-  if (preference.report_time == kLongAgo && !preference.avoids_repeated_failures) {
-    if (const auto choice = choose_by_window(frame_bytes, now)) return repay_turns(*choice, now);
-  }
   std::size_t lookahead_count = preference.lookahead_count;
   std::optional<Choice> earliest;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
@@ -103,41 +100,6 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     if (lookahead_count-- == 0) break;
   }
   return earliest ? std::optional(repay_turns(*earliest, now)) : std::nullopt;
-}
-
-// The earliest deadline if the deadlines leave no spare frame, and otherwise the earliest turn that
-// is past its release time.
-std::optional<TurnQueue::Choice> TurnQueue::choose_by_window(std::uint64_t frame_bytes,
-                                                             TimePoint now) {
-  constexpr double kDeadlineMargin = 1;  // Both in frame periods.
-  constexpr double kReleaseMargin = 0.5;
-  const SaveWindow::Limits limits = monitor_.get_saves().compute_limits(state_, now);
-  if (limits.receivers.empty()) return std::nullopt;
-  const auto count_frames_until = [&](TimePoint time) {
-    return to_seconds(time - now) / to_seconds(limits.frame_period);
-  };
-  std::optional<VirtualTime> earliest_turn;
-  std::optional<Choice> released;
-  std::multimap<TimePoint, Choice> deadlines;
-  for (const ReceiverId id : list_next_receivers(trusted_.size())) {
-    if (!is_trusted(id, now) || state_.get_receiver(id).profile.slot_bytes < frame_bytes) continue;
-    const VirtualTime turn = get_next_turn(id);
-    if (turn != get_entry(id).turn) return std::nullopt;
-    earliest_turn = earliest_turn.value_or(turn);
-    if (turn > *earliest_turn + state_.get_receiver(id).get_stride()) continue;
-    const SaveWindow::Limit& limit = limits.receivers[to_integer(id)];
-    if (limit.release_time > now) continue;
-    const Choice choice{id, turn, *earliest_turn};
-    if (limit.deadline != kNever) deadlines.emplace(limit.deadline, choice);
-    if (!released && (limit.release_time == kLongAgo ||
-                      count_frames_until(limit.release_time) < -kReleaseMargin))
-      released = choice;
-  }
-  double frame_count = kDeadlineMargin;
-  for (const auto& [deadline, choice] : deadlines) {
-    if (count_frames_until(deadline) < ++frame_count) return deadlines.begin()->second;
-  }
-  return released;
 }
 
 // The next turn is one stride after choice.turn, so an earlier value repays forfeited turns.

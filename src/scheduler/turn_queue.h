@@ -57,7 +57,6 @@ class TurnQueue {
   };
 
   Entry& get_entry(ReceiverId receiver_id);
-  std::optional<Choice> choose_by_window(std::uint64_t frame_bytes, TimePoint now);
   Choice repay_turns(Choice choice, TimePoint now);
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
