@@ -83,21 +83,4 @@ overload. Five minutes without faults at 80 ms had 76 revocations, all but two f
 which a revocation outruns. 80 ms stays: each further millisecond is paid in every silent fault, while a false
 revocation now costs one retry and no balance.
 
-## Small farms
-
-A receiver's count is within one frame of its share of virtual time, but the checker's share comes from
-the window's total, which is off too when the farm is small. We compared four orders in a model without
-faults or latency: 400 farms of 8 to 40 receivers, with equal or up to fourfold capacities. The checker
-may count any subset as healthy, so each was also judged on a random half or more.
-
-| Order | Farms outside the bound | Judged on a subset | Worst, in frames for a bound of 1.1 |
-|---|---|---|---|
-| Stride | 38 | 42 | 1.33 |
-| Earliest deadline among eligible turns | 50 | 53 | 1.37 |
-| Tijdeman's rule | 54 | 51 | 1.37 |
-| Stride, limited by the counts of the last 60 s | 0 | 4 | 1.12 |
-
-Quota rules bound the error since the start, and a window has that error at both ends, so they gain
-nothing. Only the last rule helps. It needs every replica to keep a minute of saves, and a guess of who
-the checker calls healthy, and it still misses. We did not build it: the limit stays documented, and the
-simulator's `balance` profile keeps its minimum shares.
+Small farms miss the bound for another reason; see [small-farms.md](small-farms.md).
