@@ -130,11 +130,8 @@ void run_receiver(const Benchmark& benchmark, std::size_t receiver_index) {
   const std::uint64_t slot_bytes = std::ranges::max(benchmark.frame_sizes);
   const Buffer slots(options.slot_count * slot_bytes + 1);
   std::vector<bool> is_slot_used(options.slot_count);
-  std::size_t connected_count = 0;
   PieceReceiverCallbacks callbacks;
-  callbacks.on_sender_connected = [&](SenderId, bool is_connected) {
-    connected_count = is_connected ? connected_count + 1 : connected_count - 1;
-  };
+  callbacks.on_connection_event = [](SenderId, ConnectionEvent) {};
   callbacks.on_assembly_complete = [&](const Assembly& assembly, const auto&) {
     benchmark.build_times[assembly.key.frame_id] = std::chrono::steady_clock::now();
     is_slot_used[assembly.slot_index] = false;
@@ -143,7 +140,7 @@ void run_receiver(const Benchmark& benchmark, std::size_t receiver_index) {
   const Credentials credentials = create_credentials(PeerRole::kReceiver, "receiver");
   PieceReceiver receiver(loop, credentials, create_receiver_options(benchmark), callbacks);
   receiver.connect_to_senders(ReceiverId(receiver_index), kIncarnation);
-  while (connected_count < options.sender_count) loop.run_once();
+  while (receiver.get_counters().connected_sender_count < options.sender_count) loop.run_once();
   ++benchmark.state->ready_count;
   wait_for_start(benchmark, loop);
 

@@ -1,5 +1,7 @@
 #include "net/dialer.h"
 
+#include <netinet/tcp.h>
+
 #include <algorithm>
 #include <random>
 
@@ -36,17 +38,18 @@ class Dialer::Implementation {
         needs_lookup_(!route_),
         timer_(loop, [this] { attempt_ ? handle_connect_timeout() : begin_attempt(); }) {}
 
-  void start_dialing(Duration delay) {
+  void start_dialing() {
     if (std::exchange(is_dialing_, true)) return;
     if (loop_.get_time() >= stable_time_) backoff_ = {};
-    timer_.set_timeout(delay + take_backoff());
+    timer_.set_timeout(take_backoff());
   }
 
   void restart_dialing() {
     if (is_handshake_in_progress()) return;
     stop_dialing();
-    backoff_ = {};
-    start_dialing({});
+    is_dialing_ = true;
+    backoff_ = options_.min_backoff;
+    timer_.set_timeout({});
   }
 
   void repeat_attempt() {
@@ -54,6 +57,11 @@ class Dialer::Implementation {
     if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
     attempt_.reset();
     timer_.set_timeout({});
+  }
+
+  void reschedule_dialing() {
+    is_dialing_ = true;
+    if (!attempt_) timer_.set_timeout(take_backoff());
   }
 
   void stop_dialing() {
@@ -84,7 +92,7 @@ class Dialer::Implementation {
   Duration take_backoff() {
     const Duration growth = backoff_ * options_.backoff_growth_percent / 100;
     const Duration next = std::clamp(backoff_ + growth, options_.min_backoff, options_.max_backoff);
-    return add_jitter(std::exchange(backoff_, next));
+    return add_jitter(std::max(std::exchange(backoff_, next), options_.get_min_delay()));
   }
 
   // The previous address stays in use meanwhile, so a DNS outage breaks nothing that worked.
@@ -99,13 +107,21 @@ class Dialer::Implementation {
     resolve_route(loop_, options_.endpoint, options_.source_address, lookup_callback_);
   }
 
+  void tune_socket(int socket) const {
+    // The dialer answers both packets of the listener, so its acknowledgements need none of their
+    // own.
+    set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+    options_.tune_socket(socket);
+  }
+
   void begin_attempt() {
     if (needs_lookup_ && loop_.get_time() >= next_lookup_time_) begin_lookup();
     if (!route_ || is_handshake_in_progress()) return timer_.set_timeout(take_backoff());
     try {
       attempt_ = std::make_unique<DialAttempt>(
           loop_, credentials_, options_,
-          create_connecting_socket(route_->destination, route_->source, options_.tune_socket),
+          create_connecting_socket(route_->destination, route_->source,
+                                   std::bind_front(&Implementation::tune_socket, this)),
           std::bind_front(&Implementation::finish_attempt, this));
       if (!attempt_->is_connected()) timer_.set_timeout(options_.connect_timeout);
     } catch (const std::system_error& error) {
@@ -172,9 +188,10 @@ Dialer::Dialer(EventLoop& loop, const Credentials& credentials, DialOptions opti
 
 Dialer::~Dialer() = default;
 
-void Dialer::start_dialing(Duration delay) { implementation_->start_dialing(delay); }
+void Dialer::start_dialing() { implementation_->start_dialing(); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
 void Dialer::repeat_attempt() { implementation_->repeat_attempt(); }
+void Dialer::reschedule_dialing() { implementation_->reschedule_dialing(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
 void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }
 const std::string& Dialer::get_last_error() const { return implementation_->get_last_error(); }

@@ -20,6 +20,9 @@ struct DialOptions {
   Duration min_backoff = 10ms;
   Duration max_backoff = 400ms;
   int backoff_growth_percent = 100;
+  // The least delay before the next attempt, also jittered. Only restart_dialing and repeat_attempt
+  // ignore it.
+  std::function<Duration()> get_min_delay = [] { return Duration(); };
   // Called when an attempt has failed, and the next one is scheduled. It may stop the dialer.
   std::function<void(bool is_timeout)> on_failure{};
 };
@@ -36,11 +39,13 @@ class Dialer {
 
   // Leads to one on_connected, never within this call. Call it again when that connection ends:
   // if it was short-lived, the backoff applies. It does nothing while the dialer is dialing.
-  void start_dialing(Duration delay = {});
+  void start_dialing();
   // Dials now, unless a handshake is in progress: the peer is known to be back.
   void restart_dialing();
   // The same for a peer that may be back: the oldest unanswered attempt and the backoff stay.
   void repeat_attempt();
+  // Dials after the current backoff, whatever was planned, unless an attempt is in progress.
+  void reschedule_dialing();
   void stop_dialing();
   // Takes effect with the next attempt.
   void set_endpoint(const Endpoint& endpoint);

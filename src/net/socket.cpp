@@ -27,19 +27,22 @@ void select_reno(int socket) {
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
 }
 
-// See journal/control-connections.md. Older kernels refuse the two RTO options; the user timeout
-// then bounds the retransmission backoff alone.
+// See journal/control-connections.md. Older kernels refuse the RTO options; the user timeout then
+// bounds the retransmission backoff alone.
 void tune_control_socket(int socket) {
-  // The kernel refuses less than 2 ticks, which is 20 ms with CONFIG_HZ=100.
-  if (!set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 10'000)) {
-    set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 20'000);
-  }
   set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1'000);  // The lowest value it accepts.
   set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 3'000);
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   select_reno(socket);
+}
+
+void shorten_retransmission_timeout(int socket) {
+  // The kernel refuses less than 2 ticks, which is 20 ms with CONFIG_HZ=100.
+  if (!set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 10'000)) {
+    set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 20'000);
+  }
 }
 
 FileDescriptor create_listening_socket(const SocketAddress& address, const SocketTuner& tune) {

@@ -22,8 +22,12 @@ bool set_socket_option(int socket, int level, int option, int value);
 // Every user may select Reno. BBR would pace small messages and delay them in its RTT probes.
 void select_reno(int socket);
 
-// For control connections: short retransmission timeouts, and an error once the peer is dead.
+// For control connections: a bounded retransmission backoff, and an error once the peer is dead.
 void tune_control_socket(int socket);
+// For a busy connection that frames wait for. On thousands of idle ones, whose round trip estimates
+// are stale, a queue on the path would multiply the traffic. An established connection takes about
+// 15 round trips to reach the new minimum.
+void shorten_retransmission_timeout(int socket);
 
 // Throws with the address and the cause.
 FileDescriptor create_listening_socket(const SocketAddress& address, const SocketTuner& tune);

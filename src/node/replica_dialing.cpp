@@ -14,7 +14,14 @@ DialOptions make_replica_dial_options(const NodeContext& context, ReplicaIndex r
   return {.endpoint = context.replica_directory.get_endpoint(replica),
           .peer_name = get_node(context.config, NodeRole::kScheduler, replica).name,
           .source_address = context.node.control_source_address,
+          .tune_socket =
+              [role = context.node.role](int socket) {
+                tune_control_socket(socket);
+                // A receiver's messages travel over all its links at once.
+                if (role != NodeRole::kReceiver) shorten_retransmission_timeout(socket);
+              },
           .connect_timeout = retry_period,
+          .min_backoff = context.node.role == NodeRole::kReceiver ? retry_period / 3 : 10ms,
           .max_backoff = retry_period};
 }
 

@@ -4,6 +4,7 @@
 
 #include "log/log.h"
 #include "node/replica_dialing.h"
+#include "protocol/messages.h"
 
 namespace tfb {
 namespace {
@@ -16,10 +17,15 @@ constexpr MessageLimits kLimits{.max_input_bytes = 64 << 20};
 ReplicaLinks::ReplicaLinks(NodeContext& context, Callbacks callbacks)
     : context_(context),
       callbacks_(std::move(callbacks)),
+      dials_sparingly_(context.node.role == NodeRole::kReceiver),
       links_(count_nodes(context.config, NodeRole::kScheduler)) {
   for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
     Link& link = links_[replica];
-    const DialOptions options = make_replica_dial_options(context, replica);
+    DialOptions options = make_replica_dial_options(context, replica);
+    if (dials_sparingly_) {
+      options.get_min_delay = std::bind_front(&ReplicaLinks::get_min_dial_delay, this);
+      options.on_failure = std::bind_front(&ReplicaLinks::handle_dial_failure, this, replica);
+    }
     link.name = options.peer_name;
     link.dialer.emplace(context.loop, context.credentials, options,
                         std::bind_front(&ReplicaLinks::adopt_socket, this, replica));
@@ -37,9 +43,30 @@ void ReplicaLinks::send_message(ReplicaIndex replica, ByteView message) {
 }
 
 void ReplicaLinks::add_metrics(MetricsPage& page) const {
-  const auto is_connected = [](const Link& link) { return link.connection.has_value(); };
   page.add_gauge("connected_replicas", "Replicas that this node has a connection to.",
-                 std::count_if(links_.begin(), links_.end(), is_connected));
+                 count_connections());
+}
+
+std::size_t ReplicaLinks::count_connections() const {
+  return std::ranges::count_if(links_,
+                               [](const Link& link) { return link.connection.has_value(); });
+}
+
+// One link is enough while its replica works, and one of a majority always does.
+Duration ReplicaLinks::get_min_dial_delay() const {
+  const std::size_t count = count_connections();
+  const Duration delay = get_spare_link_delay(count_nodes(context_.config, NodeRole::kReceiver));
+  if (count == 0) return {};
+  return 2 * count > links_.size() ? delay : delay / 2;
+}
+
+// Without any link, the replicas are dialed in turn. When they all restart, each then has to greet
+// only a part of the receivers before frames can be built.
+void ReplicaLinks::handle_dial_failure(ReplicaIndex replica, bool is_timeout) {
+  if (count_connections() > 0) return;
+  // The answer to the overdue attempt may still come.
+  if (!is_timeout) links_[replica].dialer->stop_dialing();
+  links_[(replica + 1) % links_.size()].dialer->reschedule_dialing();
 }
 
 void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
@@ -48,6 +75,11 @@ void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
                                      context_.replica_directory.intercept_addresses(
                                          std::bind_front(callbacks_.on_message, replica)),
                                      std::bind_front(&ReplicaLinks::handle_close, this, replica));
+  if (dials_sparingly_ && count_connections() == 1) {
+    for (Link& link : links_) {
+      if (!link.connection) link.dialer->reschedule_dialing();
+    }
+  }
   log_info("replica_connected", {{"replica", links_[replica].name}});
   callbacks_.on_connected(replica, true);
 }

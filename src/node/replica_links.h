@@ -29,11 +29,16 @@ class ReplicaLinks {
     std::optional<MessageConnection> connection;
   };
 
+  std::size_t count_connections() const;
+  Duration get_min_dial_delay() const;
+  void handle_dial_failure(ReplicaIndex replica, bool is_timeout);
   void adopt_socket(ReplicaIndex replica, FileDescriptor socket);
   void handle_close(ReplicaIndex replica, const std::string& cause);
 
   NodeContext& context_;
   Callbacks callbacks_;
+  const bool
+      dials_sparingly_;      // For receivers, which are numerous. See journal/recovery-traffic.md.
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
 };
 

@@ -59,6 +59,8 @@ enum class SlotStatus : std::uint8_t {
 
 // A frame that is building or waits for a decision. Frames in reconstruction are not listed.
 struct SlotReport {
+  bool operator==(const SlotReport&) const = default;
+
   FrameKey key;
   AttemptId attempt{};
   SlotStatus status{};
@@ -75,7 +77,7 @@ struct ReceiverReport {
   bool is_shutting_down = false;
   std::uint64_t worker_lost_count = 0;
   std::vector<SlotReport> slots;
-  std::vector<SenderId> disconnected_senders;  // Ascending.
+  std::vector<SenderId> disconnected_senders;  // Those that it has failed to reach; ascending.
   // Senders whose connection closed since the previous report, whether it is back or not.
   std::vector<SenderId> lost_senders;
   bool is_worker_absent = false;
@@ -184,8 +186,14 @@ using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionReques
 inline constexpr int kIdlePeriodFactor = 5;
 // An idle receiver reports this often.
 inline constexpr Duration kReceiverHeartbeatPeriod = 1s;
+// A receiver whose attempts make no progress repeats its report after this part of the stall.
+inline constexpr int kStallReportDivisor = 3;
 // The longest mean delay between the attempts of a receiver to connect to a replica.
-inline constexpr Duration kReceiverRedialPeriod = 300ms;
+inline constexpr Duration kReceiverRedialPeriod = 200ms;
+// The mean delay before a receiver dials a replica again while it has links to the others.
+constexpr Duration get_spare_link_delay(std::size_t receiver_count) {
+  return std::min<Duration>(2ms * receiver_count, 3s);
+}
 // A node repeats its registration this often until the log has it.
 inline constexpr Duration kRegistrationRetryPeriod = 200ms;
 

@@ -63,13 +63,11 @@ class Receiver::Implementation {
     if (is_superseded_ && reply.position >= view_.position) table_.apply_handover(reply.frames);
   }
 
-  void set_sender_connected(SenderId sender_id, bool is_connected) {
-    if (is_connected) {
-      disconnected_senders_.erase(sender_id);
-    } else {
-      disconnected_senders_.insert(sender_id);
-      lost_senders_.insert(sender_id);
-    }
+  void set_sender_reachable(SenderId sender_id, bool is_reachable) {
+    const bool is_change = is_reachable ? disconnected_senders_.erase(sender_id) > 0
+                                        : disconnected_senders_.insert(sender_id).second;
+    if (!is_change) return;
+    if (!is_reachable) lost_senders_.insert(sender_id);
     are_connections_changed_ = true;
   }
 
@@ -96,10 +94,7 @@ class Receiver::Implementation {
       send_to_replicas(table_.create_handover_report());
       return;
     }
-    if (is_registered()) {
-      send_report(now);
-      return;
-    }
+    if (is_registered()) return send_report(now);
     report_time_ = now + kRegistrationRetryPeriod;
     if (view_.position != 0) {
       send_to_replicas(
@@ -112,7 +107,7 @@ class Receiver::Implementation {
 
   ReceiverCounters get_counters() const {
     ReceiverCounters counters = table_.get_counters();
-    counters.connected_sender_count = options_.sender_count - disconnected_senders_.size();
+    counters.reachable_sender_count = options_.sender_count - disconnected_senders_.size();
     return counters;
   }
 
@@ -120,6 +115,16 @@ class Receiver::Implementation {
   friend class Receiver;
 
   void send_report(TimePoint now) {
+    std::vector<SlotReport> slots = table_.create_reports();
+    if (slots != reported_slots_) progress_time_ = now;
+    const bool is_news = report_time_ == kLongAgo || !is_repeat_;
+    report_time_ = now + get_repeat_period(now);
+    // Hundreds of attempts can wait for one sender, and their reports must not saturate the
+    // replicas.
+    const Duration stall = now - std::max(progress_time_, change_time_);
+    if (!is_news && table_.is_building() && now - sent_time_ < stall / kStallReportDivisor) return;
+    sent_time_ = now;
+    reported_slots_ = slots;
     const ReceiverCounters counters = table_.get_counters();
     send_to_replicas(ReceiverReport{
         .receiver_id = view_.receiver_id,
@@ -128,13 +133,12 @@ class Receiver::Implementation {
         .credit_limit = view_.assignment_count + counters.free_slot_count,
         .is_shutting_down = is_shutting_down_,
         .worker_lost_count = counters.worker_lost_count,
-        .slots = table_.create_reports(),
+        .slots = std::move(slots),
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
         .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
         .is_worker_absent = is_worker_absent_});
     lost_senders_.clear();
     is_repeat_ = true;
-    report_time_ = now + get_repeat_period(now);
   }
 
   // Every replica keeps the latest report, so a repeat only repairs a lost forwarding. It is not
@@ -166,6 +170,9 @@ class Receiver::Implementation {
   std::uint64_t sequence_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
   TimePoint change_time_ = kLongAgo;
+  TimePoint progress_time_ = kLongAgo;
+  TimePoint sent_time_ = kLongAgo;
+  std::vector<SlotReport> reported_slots_;
   SlotTable table_;
   ReceiverView view_;
   bool is_superseded_ = false;
@@ -194,8 +201,12 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   return true;
 }
 
-void Receiver::set_sender_connected(SenderId sender_id, bool is_connected) {
-  implementation_->set_sender_connected(sender_id, is_connected);
+void Receiver::set_sender_reachable(SenderId sender_id, bool is_reachable) {
+  implementation_->set_sender_reachable(sender_id, is_reachable);
+}
+
+void Receiver::note_connection_closed(SenderId sender_id) {
+  implementation_->lost_senders_.insert(sender_id);
 }
 
 void Receiver::complete_assembly(AttemptId attempt) {

@@ -56,7 +56,7 @@ struct ReceiverOptions {
 
 struct ReceiverCounters {
   std::uint32_t free_slot_count = 0;
-  std::uint32_t connected_sender_count = 0;
+  std::uint32_t reachable_sender_count = 0;
   std::uint64_t saved_count = 0;
   std::uint64_t revoked_count = 0;
   std::uint64_t refetched_count = 0;
@@ -74,7 +74,9 @@ class Receiver {
   void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_message(ByteView message, TimePoint now);
-  void set_sender_connected(SenderId sender_id, bool is_connected);
+  // An unreachable sender makes this receiver ineligible. A closed connection alone does not.
+  void set_sender_reachable(SenderId sender_id, bool is_reachable);
+  void note_connection_closed(SenderId sender_id);
   // Ignored if the attempt was cancelled meanwhile.
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);

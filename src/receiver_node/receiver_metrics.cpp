@@ -6,6 +6,8 @@ namespace tfb {
 namespace {
 
 void add_transport_metrics(const PieceReceiverCounters& counters, MetricsPage& page) {
+  page.add_gauge("receiver_connected_senders", "Senders that have a data connection.",
+                 counters.connected_sender_count);
   page.add_counter("receiver_received_pieces_total", "Pieces verified.",
                    counters.received_piece_count);
   page.add_counter("receiver_received_bytes_total", "Payload received.", counters.received_bytes);
@@ -22,8 +24,6 @@ void add_receiver_metrics(const NodeSettings& settings, const Receiver& receiver
   const ReceiverCounters counters = receiver.get_counters();
   page.add_gauge("receiver_slots", "slot_count.", settings.slot_count);
   page.add_gauge("receiver_free_slots", "Slots without a frame.", counters.free_slot_count);
-  page.add_gauge("receiver_connected_senders", "Senders that have a data connection.",
-                 counters.connected_sender_count);
   page.add_counter("receiver_saved_frames_total", "Frames saved here.", counters.saved_count);
   page.add_counter("receiver_revoked_attempts_total", "Attempts revoked.", counters.revoked_count);
   page.add_counter("receiver_refetched_frames_total", "Saved frames fetched again.",

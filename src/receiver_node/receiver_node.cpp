@@ -14,12 +14,16 @@ constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
 constexpr Duration kEmptyDrainTimeout = 1s;
 // A faster receiver can get most of its slots filled in the first second of a run.
 constexpr double kMinPrefaultCapacityHz = 1;
+// The mean time between the dials that a sender gets from receivers without a frame.
+constexpr Duration kIdleRedialGap = 4ms;
 
 PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
-  PieceReceiverOptions options{.source_address = context.node.data_source_address,
-                               .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
-                               .link_queue_bytes = settings.link_queue_kib * 1024};
+  PieceReceiverOptions options{
+      .source_address = context.node.data_source_address,
+      .idle_redial_delay = kIdleRedialGap * count_nodes(context.config, NodeRole::kReceiver),
+      .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
+      .link_queue_bytes = settings.link_queue_kib * 1024};
   if (settings.io_thread_count != 0) options.max_thread_count = settings.io_thread_count;
   const std::uint32_t sender_count = count_nodes(context.config, NodeRole::kSender);
   for (std::uint32_t index = 0; index < sender_count; ++index) {
@@ -129,8 +133,10 @@ class ReceiverNode final : ReceiverOutput {
   }
 
   PieceReceiverCallbacks make_transport_callbacks() {
-    return {[this](SenderId sender_id, bool is_connected) {
-              receiver_.set_sender_connected(sender_id, is_connected);
+    return {[this](SenderId sender_id, ConnectionEvent event) {
+              if (event == ConnectionEvent::kClosed)
+                return receiver_.note_connection_closed(sender_id);
+              receiver_.set_sender_reachable(sender_id, event == ConnectionEvent::kConnected);
             },
             [this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
               store_.seal_slot(assembly.slot_index, assembly.key, pieces);

@@ -115,7 +115,12 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
       return {NodeRole::kReceiver, index, NodeCondition::kBrokenPath, std::move(senders)};
     }
   }
-  if (health.report_time > start_time_ &&
+  // A receiver that has other links is slow to dial a replica that has restarted.
+  const TimePoint link_time =
+      health.direct_report_time == kLongAgo
+          ? start_time_ + get_spare_link_delay(state_.receivers.size()) * 3 / 2
+          : start_time_;
+  if (health.report_time > link_time &&
       health.report_time - health.direct_report_time > kReceiverHeartbeatPeriod * 3 / 2) {
     return observe(NodeCondition::kLeaderPath);
   }

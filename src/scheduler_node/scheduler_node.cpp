@@ -157,6 +157,7 @@ class SchedulerNode final : ReplicaOutput {
   }
 
   void adopt_socket(FileDescriptor socket, const Peer& peer) {
+    if (peer.role != PeerRole::kReceiver) shorten_retransmission_timeout(socket.get());
     if (peer.role == PeerRole::kScheduler) {
       mesh_.adopt_accepted_socket(std::move(socket), peer.name);
     } else if (peer.role == PeerRole::kSender && !sender_names_.contains(peer.name)) {

@@ -20,7 +20,6 @@ constexpr int kTcpDelackMaxUs = 46;  // Linux 6.15; absent from Debian 12's head
 
 void tune_data_socket(int socket) {
   select_reno(socket);
-  set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 20'000);
   set_socket_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, 8'000);
   set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1'000);
 }

@@ -86,25 +86,32 @@ void IncomingConnection::send_feedback(const Feedback& feedback) {
   context_.schedule_input(sender_id_);
 }
 
-void IncomingConnection::send_probe(AttemptId attempt, Duration silence) {
+bool IncomingConnection::send_probe(AttemptId attempt, Duration silence) {
   const TimePoint now = context_.loop.get_time();
   const bool awaits_grant = assembly_ != nullptr && granted_bytes_ <= received_bytes_;
-  if (awaits_grant || is_job_pending_ || now - input_time_ < silence) return;
+  if (awaits_grant || is_job_pending_ || now - input_time_ < silence ||
+      has_unacknowledged_probe({}))
+    return false;
   ++context_.counters.probe_count;
   probe_time_ = std::min(probe_time_, now);
-  if (get_retransmission_state(socket_.get()).is_in_backoff) {
-    has_failed_ = true;
-    return context_.schedule_input(sender_id_);
-  }
+  latest_probe_time_ = now;
   send_feedback({FeedbackKind::kProbe, attempt});
+  return true;
+}
+
+void IncomingConnection::close_if_in_backoff() {
+  if (probe_time_ == kNever || !get_retransmission_state(socket_.get()).is_in_backoff) return;
+  has_failed_ = true;
+  context_.schedule_input(sender_id_);
 }
 
 bool IncomingConnection::is_stalled(Duration probe_age) const {
   return probe_time_ <= context_.loop.get_time() - probe_age;
 }
 
-bool IncomingConnection::has_unacknowledged_feedback() const {
-  return get_unacknowledged_bytes(socket_.get()) > 0;
+bool IncomingConnection::has_unacknowledged_probe(Duration min_age) const {
+  return probe_time_ != kNever && context_.loop.get_time() - latest_probe_time_ >= min_age &&
+         get_unacknowledged_bytes(socket_.get()) > 0;
 }
 
 void IncomingConnection::poll_partial_chunk() {

@@ -57,11 +57,14 @@ class IncomingConnection final : private Job {
   void send_grant(std::uint64_t limit_bytes);
   void send_feedback(const Feedback& feedback);
 
-  // Asks for an overdue piece, unless the connection has just delivered or waits for this receiver.
-  void send_probe(AttemptId attempt, Duration silence);
+  // Asks for an overdue piece. Returns false instead if the connection has just delivered, waits
+  // for this receiver, or has an unacknowledged probe.
+  bool send_probe(AttemptId attempt, Duration silence);
+  // For a probe that TCP would repeat only after a long time.
+  void close_if_in_backoff();
   // True if nothing has arrived since a probe that is at least this old.
   bool is_stalled(Duration probe_age) const;
-  bool has_unacknowledged_feedback() const;
+  bool has_unacknowledged_probe(Duration min_age) const;
   // Makes process_input read what has arrived below the socket's low-water mark.
   void poll_partial_chunk();
 
@@ -88,6 +91,7 @@ class IncomingConnection final : private Job {
   int low_water_bytes_ = 1;
   TimePoint input_time_;
   TimePoint probe_time_ = kNever;  // Of the first probe since input_time_.
+  TimePoint latest_probe_time_ = kLongAgo;
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
   bool is_announced_ = false;

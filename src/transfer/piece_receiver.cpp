@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "transfer/sender_connections.h"
+#include "transfer/path_repair.h"
 
 namespace tfb {
 
@@ -20,14 +20,6 @@ constexpr int kPollsPerAge = 4;
 constexpr double kMaxPolledBytesPerSecond = 50e6;
 // Period at which a building receiver looks for partial chunks and overdue pieces.
 constexpr Duration kCheckPeriod = 5ms;
-constexpr Duration kProbePeriod = 20ms;
-// Without a sign of a broken path, the senders are only late, and more probes would delay them.
-constexpr std::size_t kSampleProbeCount = 4;
-constexpr std::size_t kProbeRoundsPerDial = 3;
-constexpr std::size_t kMaxDialDelayFactor = 4;  // With that many disconnected senders, or more.
-// The leader revokes an attempt sooner if only this receiver's paths fail. Otherwise the sender is
-// at fault, and handshakes from every receiver would keep a slow one from recovering.
-constexpr Duration kMaxOwnFaultAge = 400ms;
 
 // With one sender, the event loop reads as fast as a worker would.
 std::size_t choose_thread_count(const PieceReceiverOptions& options) {
@@ -51,6 +43,7 @@ class PieceReceiver::Implementation {
                    schedule_round();
                  }},
         connections_(context_),
+        repair_(context_, connections_, options_.senders.size()),
         socket_watch_(loop, context_.socket_loop.get_descriptor(), EPOLLIN,
                       [this](std::uint32_t) { schedule_round(); }),
         round_timer_(loop, [this] { run_round(); }) {}
@@ -90,7 +83,7 @@ class PieceReceiver::Implementation {
 
   void redial_senders(const std::vector<SenderId>& senders) {
     for (const SenderId sender_id : senders) {
-      if (!connections_.find_connection(sender_id)) connections_.replace_connection(sender_id);
+      connections_.request_connection(sender_id);
     }
   }
 
@@ -109,20 +102,9 @@ class PieceReceiver::Implementation {
   void cancel_assembly(AttemptId attempt) {
     const auto node = context_.assemblies.extract(attempt);
     if (node.empty()) return;
-    const FrameAssembly& frame = node.mapped()->frame;
-    // If most senders are silent on working paths, they are overloaded: spare them the handshakes.
-    const bool are_few_missing = frame.get_missing_count() <= options_.senders.size() / 8 + 1;
-    const bool is_own_fault =
-        context_.loop.get_time() - node.mapped()->begin_time < kMaxOwnFaultAge;
-    for (const SenderId sender_id : frame.get_missing_senders()) {
-      IncomingConnection* const connection = connections_.find_connection(sender_id);
-      if (connection == nullptr) continue;
-      if (is_own_fault && connection->is_stalled(kProbePeriod) &&
-          (are_few_missing || connection->has_unacknowledged_feedback())) {
-        connections_.replace_connection(sender_id);
-      } else {
-        connection->abandon_attempt(attempt);
-      }
+    repair_.replace_failed_connections(*node.mapped());
+    for (auto* connection : connections_.list_missing_connections(node.mapped()->frame)) {
+      connection->abandon_attempt(attempt);
     }
     schedule_round();
   }
@@ -148,7 +130,7 @@ class PieceReceiver::Implementation {
       connections_.find_connection(grant.sender_id)->send_grant(grant.limit_bytes);
     }
     if (is_check_due) {
-      probe_overdue_pieces();
+      for (const auto& entry : context_.assemblies) repair_.check_assembly(*entry.second);
       check_time_ = now + kCheckPeriod;
     }
     if (count_missing_pieces() == 0) {
@@ -161,52 +143,8 @@ class PieceReceiver::Implementation {
 
   void poll_partial_chunks() {
     for (const auto& entry : context_.assemblies) {
-      visit_missing_connections(*entry.second, &IncomingConnection::poll_partial_chunk);
-    }
-  }
-
-  // A probe draws a reset from a half-open connection, and ends the sender's backoff.
-  void probe_overdue_pieces() {
-    const TimePoint now = context_.loop.get_time();
-    for (const auto& entry : context_.assemblies) {
-      SlotAssembly& assembly = *entry.second;
-      if (now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) continue;
-      assembly.probe_time = now;
-      repeat_dials(assembly);
-      bool is_path_suspect =
-          context_.counters.closed_connection_count > assembly.closed_connection_count;
-      std::size_t probe_count = 0;
-      visit_missing_connections(assembly, [&](IncomingConnection& connection) {
-        if (++probe_count > kSampleProbeCount && !is_path_suspect) return;
-        is_path_suspect = is_path_suspect || connection.has_unacknowledged_feedback();
-        connection.send_probe(entry.first, kProbePeriod);
-      });
-    }
-  }
-
-  // The kernel repeats a lost SYN only after 1 s. One sender is tried at a time, which spares a
-  // saturated host. Only an answer within one round shows a healed path, and then all are tried.
-  void repeat_dials(SlotAssembly& assembly) {
-    std::vector<SenderId> senders = assembly.frame.get_missing_senders();
-    std::erase_if(senders,
-                  [&](SenderId id) { return connections_.find_connection(id) != nullptr; });
-    const auto dialed_sender = std::exchange(assembly.dialed_sender, std::nullopt);
-    const std::size_t round_count =
-        kProbeRoundsPerDial * std::min(senders.size(), kMaxDialDelayFactor);
-    if (dialed_sender && connections_.find_connection(*dialed_sender) != nullptr) {
-      for (const SenderId sender_id : senders) connections_.repeat_dial(sender_id);
-    } else if (!senders.empty() && ++assembly.probe_round_count % round_count == 0) {
-      assembly.dialed_sender = senders[assembly.probe_round_count / round_count % senders.size()];
-      connections_.repeat_dial(*assembly.dialed_sender);
-    }
-  }
-
-  template <typename Visitor>
-  void visit_missing_connections(const SlotAssembly& assembly, const Visitor& visit) {
-    if (assembly.frame.get_missing_count() == 0) return;
-    for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
-      if (auto* connection = connections_.find_connection(sender_id)) {
-        std::invoke(visit, *connection);
+      for (auto* connection : connections_.list_missing_connections(entry.second->frame)) {
+        connection->poll_partial_chunk();
       }
     }
   }
@@ -240,8 +178,8 @@ class PieceReceiver::Implementation {
   }
 
   void report_events() {
-    for (const auto& [sender_id, is_connected] : connections_.take_changes()) {
-      callbacks_.on_sender_connected(sender_id, is_connected);
+    for (const auto& [sender_id, event] : connections_.take_events()) {
+      callbacks_.on_connection_event(sender_id, event);
     }
     // A callback may begin or cancel any assembly, so no iterator is kept across it.
     auto& assemblies = context_.assemblies;
@@ -272,6 +210,7 @@ class PieceReceiver::Implementation {
   const PieceReceiverCallbacks callbacks_;
   ReceiverContext context_;
   SenderConnections connections_;
+  PathRepair repair_;
   Watch socket_watch_;
   Timer round_timer_;
   TimePoint check_time_;

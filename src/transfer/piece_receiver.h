@@ -22,6 +22,8 @@ struct SenderAddress {
 struct PieceReceiverOptions {
   std::vector<SenderAddress> senders;  // Indexed by SenderId.
   std::string source_address;          // Empty: the kernel selects it.
+  // The mean delay before a closed connection is dialed again while no frame needs it.
+  Duration idle_redial_delay = 20ms;
   // The ingress link and the switch queue in front of it; 0 if unknown.
   double link_bytes_per_s = 0;
   std::uint64_t link_queue_bytes = 0;
@@ -29,9 +31,15 @@ struct PieceReceiverOptions {
   std::size_t max_thread_count = 8;
 };
 
+enum class ConnectionEvent : std::uint8_t {
+  kConnected,
+  kClosed,       // A frame that needs the connection would dial at once, and probably succeed.
+  kUnreachable,  // A dial or an attempt has failed since then. Also the initial state.
+};
+
 // Called from the event loop, never within a method of PieceReceiver. They may call its methods.
 struct PieceReceiverCallbacks {
-  std::function<void(SenderId sender_id, bool is_connected)> on_sender_connected;
+  std::function<void(SenderId sender_id, ConnectionEvent event)> on_connection_event;
   // Every piece is in the slot and verified. `pieces` is in the order of Assembly::senders.
   // get_progress reports the attempt as complete until cancel_assembly or the slot's next assembly.
   std::function<void(const Assembly& assembly, const std::vector<PieceLocation>& pieces)>
@@ -41,6 +49,7 @@ struct PieceReceiverCallbacks {
 };
 
 struct PieceReceiverCounters {
+  std::uint64_t connected_sender_count = 0;
   std::uint64_t received_piece_count = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t discarded_piece_count = 0;  // Duplicates, and pieces of superseded attempts.

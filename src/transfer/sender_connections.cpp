@@ -17,40 +17,46 @@ constexpr Duration kMaxBackoff = 640ms;
 // The kernel repeats the SYN after 1 s. Faster attempts by all receivers keep a slow sender host
 // saturated (journal/scale.md); a receiver that gets a frame dials at once anyway.
 constexpr Duration kConnectTimeout = 2s;
-// A killed sender is not back sooner, and all receivers notice its exit at the same time.
-constexpr Duration kIdleRedialDelay = 20ms;
 
 }  // namespace
 
 void SenderConnections::connect_to_senders(const Credentials& credentials,
                                            const PieceReceiverOptions& options,
                                            const DataGreeting& greeting,
-                                           std::function<void()> on_change) {
-  on_change_ = std::move(on_change);
+                                           std::function<void()> on_event) {
+  on_event_ = std::move(on_event);
   greeting_burst_limit_bytes_ = burst_limit_bytes_ = greeting.burst_limit_bytes;
   entries_.resize(options.senders.size());
   for (std::size_t count = 0; count < entries_.size(); ++count) {
     // Each receiver begins with another sender.
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
     entries_[index].host = options.senders[index].endpoint.host;
-    const auto handle_failure = [this, index](bool is_timeout) {
-      is_timeout ? suspend_dialer(index) : resume_dialers(index);
+    const auto sender_id = static_cast<SenderId>(index);
+    // A restarted sender serves the receivers that have frames before it greets all the others.
+    const auto get_min_delay = [this, sender_id, idle_delay = options.idle_redial_delay] {
+      const bool is_idle =
+          !entries_[to_integer(sender_id)].is_unreachable && !is_piece_missing(sender_id);
+      return is_idle ? idle_delay : 0ns;
     };
-    entries_[index].dialer =
-        std::make_unique<Dialer>(context_.loop, credentials,
-                                 DialOptions{.endpoint = options.senders[index].endpoint,
-                                             .peer_name = options.senders[index].name,
-                                             .source_address = options.source_address,
-                                             .greeting = encode(greeting),
-                                             .tune_socket = tune_data_socket,
-                                             .connect_timeout = kConnectTimeout,
-                                             .min_backoff = kMinBackoff,
-                                             .max_backoff = kMaxBackoff,
-                                             .backoff_growth_percent = kBackoffGrowthPercent,
-                                             .on_failure = handle_failure},
-                                 [this, index](FileDescriptor socket) {
-                                   add_connection(static_cast<SenderId>(index), std::move(socket));
-                                 });
+    const auto handle_failure = [this, sender_id](bool is_timeout) {
+      if (!is_timeout) return resume_dialers(to_integer(sender_id));
+      mark_unreachable(sender_id);
+      suspend_dialer(to_integer(sender_id));
+    };
+    entries_[index].dialer = std::make_unique<Dialer>(
+        context_.loop, credentials,
+        DialOptions{.endpoint = options.senders[index].endpoint,
+                    .peer_name = options.senders[index].name,
+                    .source_address = options.source_address,
+                    .greeting = encode(greeting),
+                    .tune_socket = tune_data_socket,
+                    .connect_timeout = kConnectTimeout,
+                    .min_backoff = kMinBackoff,
+                    .max_backoff = kMaxBackoff,
+                    .backoff_growth_percent = kBackoffGrowthPercent,
+                    .get_min_delay = get_min_delay,
+                    .on_failure = handle_failure},
+        std::bind_front(&SenderConnections::add_connection, this, sender_id));
     entries_[index].dialer->start_dialing();
   }
 }
@@ -60,11 +66,27 @@ IncomingConnection* SenderConnections::find_connection(SenderId sender_id) const
   return index < entries_.size() ? entries_[index].connection.get() : nullptr;
 }
 
+std::vector<IncomingConnection*> SenderConnections::list_missing_connections(
+    const FrameAssembly& frame) const {
+  std::vector<IncomingConnection*> connections;
+  if (frame.get_missing_count() == 0) return connections;
+  for (const SenderId sender_id : frame.get_missing_senders()) {
+    if (auto* connection = find_connection(sender_id)) connections.push_back(connection);
+  }
+  return connections;
+}
+
+void SenderConnections::request_connection(SenderId sender_id) {
+  if (to_integer(sender_id) >= entries_.size()) return;
+  Entry& entry = entries_[to_integer(sender_id)];
+  if (!entry.connection && !entry.is_suspended) entry.dialer->restart_dialing();
+}
+
 void SenderConnections::replace_connection(SenderId sender_id) {
   if (to_integer(sender_id) >= entries_.size()) return;
   if (find_connection(sender_id) != nullptr) close_connection(sender_id);
-  Entry& entry = entries_[to_integer(sender_id)];
-  if (!entry.is_suspended) entry.dialer->restart_dialing();
+  mark_unreachable(sender_id);
+  request_connection(sender_id);
 }
 
 void SenderConnections::repeat_dial(SenderId sender_id) {
@@ -107,7 +129,7 @@ void SenderConnections::process_input() {
     }
     if (state == InputState::kFailed) {
       close_connection(sender_id);
-      entry.dialer->start_dialing(is_piece_missing(sender_id) ? 0ms : kIdleRedialDelay);
+      entry.dialer->start_dialing();
     }
   }
 }
@@ -149,8 +171,9 @@ void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket
   if (burst_limit_bytes_ != greeting_burst_limit_bytes_) {
     connection->send_feedback({FeedbackKind::kBurstLimit, {}, burst_limit_bytes_});
   }
-  changes_.emplace_back(sender_id, true);
-  on_change_();
+  entries_[to_integer(sender_id)].is_unreachable = false;
+  ++context_.counters.connected_sender_count;
+  add_event(sender_id, ConnectionEvent::kConnected);
 }
 
 void SenderConnections::close_connection(SenderId sender_id) {
@@ -158,7 +181,18 @@ void SenderConnections::close_connection(SenderId sender_id) {
   Entry& entry = entries_[to_integer(sender_id)];
   entry.connection.reset();
   if (std::exchange(entry.is_overtaking, false)) std::erase(overtaking_, sender_id);
-  changes_.emplace_back(sender_id, false);
+  --context_.counters.connected_sender_count;
+  add_event(sender_id, ConnectionEvent::kClosed);
+}
+
+void SenderConnections::mark_unreachable(SenderId sender_id) {
+  if (std::exchange(entries_[to_integer(sender_id)].is_unreachable, true)) return;
+  add_event(sender_id, ConnectionEvent::kUnreachable);
+}
+
+void SenderConnections::add_event(SenderId sender_id, ConnectionEvent event) {
+  events_.emplace_back(sender_id, event);
+  on_event_();
 }
 
 bool SenderConnections::is_piece_missing(SenderId sender_id) const {

@@ -10,12 +10,16 @@ class SenderConnections {
  public:
   explicit SenderConnections(ReceiverContext& context) : context_(context) {}
 
-  // `on_change` is called when a connection is established.
+  // `on_event` is called when take_events has something new.
   void connect_to_senders(const Credentials& credentials, const PieceReceiverOptions& options,
-                          const DataGreeting& greeting, std::function<void()> on_change);
+                          const DataGreeting& greeting, std::function<void()> on_event);
   // Null while the sender is disconnected.
   IncomingConnection* find_connection(SenderId sender_id) const;
-  // Dials at once, whatever the backoff. Any existing connection is closed.
+  // The connections of the senders whose pieces `frame` lacks.
+  std::vector<IncomingConnection*> list_missing_connections(const FrameAssembly& frame) const;
+  // Dials at once, whatever the backoff, if there is no connection.
+  void request_connection(SenderId sender_id);
+  // Closes any connection, and dials. The sender is unreachable until that succeeds.
   void replace_connection(SenderId sender_id);
   // Sends another SYN to a sender without a connection.
   void repeat_dial(SenderId sender_id);
@@ -28,14 +32,16 @@ class SenderConnections {
   bool has_scheduled_input() const { return !scheduled_.empty(); }
   bool has_overtaking_input() const { return !overtaking_.empty(); }
 
-  // Every connect and disconnect since the last call, in order.
-  std::vector<std::pair<SenderId, bool>> take_changes() { return std::exchange(changes_, {}); }
+  using Events = std::vector<std::pair<SenderId, ConnectionEvent>>;
+  // Every event since the last call, in order.
+  Events take_events() { return std::exchange(events_, {}); }
 
  private:
   struct Entry {
     std::unique_ptr<Dialer> dialer;
     std::unique_ptr<IncomingConnection> connection;
     std::string host;
+    bool is_unreachable = true;
     bool is_suspended = false;  // Another dialer tests whether its host answers.
     bool is_scheduled = false;
     bool is_overtaking = false;
@@ -45,15 +51,17 @@ class SenderConnections {
   void resume_dialers(std::size_t index);
   void add_connection(SenderId sender_id, FileDescriptor socket);
   void close_connection(SenderId sender_id);
+  void mark_unreachable(SenderId sender_id);
+  void add_event(SenderId sender_id, ConnectionEvent event);
   bool is_piece_missing(SenderId sender_id) const;
 
   ReceiverContext& context_;
-  std::function<void()> on_change_;
+  std::function<void()> on_event_;
   std::vector<Entry> entries_;  // Indexed by SenderId.
   std::size_t suspended_count_ = 0;
   std::vector<SenderId> scheduled_;
   std::vector<SenderId> overtaking_;
-  std::vector<std::pair<SenderId, bool>> changes_;
+  Events events_;
   std::uint64_t greeting_burst_limit_bytes_ = 0;
   std::uint64_t burst_limit_bytes_ = 0;
 };

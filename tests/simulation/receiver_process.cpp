@@ -19,7 +19,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {
-                    receiver_.set_sender_connected(sender_id, is_connected);
+                    receiver_.set_sender_reachable(sender_id, is_connected);
                   },
                   [this](const Assembly& assembly) { sync_slot(assembly); }}) {
   dial_replicas(
@@ -35,7 +35,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
 bool ReceiverProcess::is_ready() const {
   return !is_shutting_down_ &&
          incarnation_ == context_.history.receivers[host_.index_].incarnation &&
-         receiver_.get_counters().connected_sender_count == context_.scenario.sender_count;
+         receiver_.get_counters().reachable_sender_count == context_.scenario.sender_count;
 }
 
 void ReceiverProcess::notify_worker_done(SlotIndex slot_index, bool is_worker_lost) {

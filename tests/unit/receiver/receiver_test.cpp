@@ -28,7 +28,7 @@ struct RecordedOutput : ReceiverOutput {
   void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation /*incarnation*/) override {}
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
   void set_log_position(LogPosition /*position*/) override {}
-  AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
+  AssemblyProgress get_progress(AttemptId /*attempt*/) override { return progress; }
   void resume_assembly(AttemptId attempt) override { redials.push_back(attempt); }
   void cancel_assembly(AttemptId attempt) override { cancellations.push_back(attempt); }
   void offer_slot(SlotIndex /*slot_index*/, bool is_possible_redelivery) override {
@@ -40,6 +40,7 @@ struct RecordedOutput : ReceiverOutput {
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   bool is_withdrawable = false;
+  AssemblyProgress progress;
   ReceiverReport report;
   HandoverReport handover_report;
   std::vector<AttemptId> assemblies;
@@ -94,6 +95,31 @@ class ReceiverTest : public testing::Test {
   RecordedOutput output_;
   std::optional<Receiver> receiver_;
 };
+
+TEST_F(ReceiverTest, ReportsAStalledAttemptEverMoreRarelyAndItsProgressAtOnce) {
+  start_receiver();
+  receive_view(1, {{kKey, kAttempt}});
+  const TimePoint start_time = now_;
+  std::vector<std::int64_t> report_times_ms;
+  while (now_ - start_time < 700ms) {
+    if (now_ - start_time == 640ms) output_.progress.received_bytes = 1;
+    const std::uint64_t sequence = output_.report.sequence;
+    receiver_->advance_time(now_ += 1ms);
+    if (output_.report.sequence > sequence) report_times_ms.push_back((now_ - start_time) / 1ms);
+  }
+  EXPECT_THAT(report_times_ms, ElementsAre(20, 40, 60, 100, 160, 240, 360, 540, 660, 680, 700));
+}
+
+TEST_F(ReceiverTest, AClosedConnectionWaitsForTheNextReportAndLeavesTheSenderReachable) {
+  start_receiver();
+  receive_view(0, {});
+  receiver_->note_connection_closed(SenderId{3});
+  receiver_->advance_time(now_ += kReceiverHeartbeatPeriod / 2);
+  EXPECT_THAT(output_.report.lost_senders, IsEmpty());
+  receiver_->advance_time(now_ += kReceiverHeartbeatPeriod / 2);
+  EXPECT_THAT(output_.report.lost_senders, ElementsAre(SenderId{3}));
+  EXPECT_THAT(output_.report.disconnected_senders, IsEmpty());
+}
 
 TEST_F(ReceiverTest, DeliversOnlyAfterTheCommit) {
   build_frame();

@@ -37,11 +37,11 @@ TEST_F(RecoverySurveyTest, CurrentMajorityWaitsForNoReceiver) {
 }
 
 TEST_F(RecoverySurveyTest, OldMajorityWaitsForTheReceivers) {
-  EXPECT_EQ(measure_wait(state_.position - 1, state_.position), 600ms);
+  EXPECT_EQ(measure_wait(state_.position - 1, state_.position), 400ms);
 }
 
 TEST_F(RecoverySurveyTest, RestartedSenderProvesNothing) {
-  EXPECT_EQ(measure_wait(state_.position, 0), 600ms);
+  EXPECT_EQ(measure_wait(state_.position, 0), 400ms);
 }
 
 TEST_F(RecoverySurveyTest, PositionBeyondTheLogStopsTheRecovery) {

@@ -21,7 +21,14 @@ class ProbeTest : public TransferTest {
 };
 
 TEST_F(ProbeTest, ProbesASampleOfSendersThatAreOnlyLate) {
+  EXPECT_EQ(count_probes_of_next_round(), 1);
   EXPECT_EQ(count_probes_of_next_round(), 4);
+}
+
+TEST_F(ProbeTest, ProbesEverMoreRarely) {
+  // At most 32 rounds of 20 ms, of which 1, 2, 4, 8, 16, 24 and 32 send probes.
+  run_loop_for(650ms);
+  EXPECT_LE(receiver_->get_counters().probe_count, 1 + 6 * 4);
 }
 
 TEST_F(ProbeTest, ProbesAllSendersOnceAConnectionHasClosed) {

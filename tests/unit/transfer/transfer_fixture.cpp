@@ -58,7 +58,13 @@ void TransferTest::start_receiver(PieceReceiverOptions options, Incarnation inca
   }
   const std::size_t sender_count = options.senders.size();
   PieceReceiverCallbacks callbacks;
-  callbacks.on_sender_connected = [this](SenderId sender_id, bool is_connected) {
+  callbacks.on_connection_event = [this](SenderId sender_id, ConnectionEvent event) {
+    if (event == ConnectionEvent::kUnreachable) {
+      EXPECT_FALSE(connected_senders_.contains(sender_id));
+      unreachable_senders_.push_back(sender_id);
+      return;
+    }
+    const bool is_connected = event == ConnectionEvent::kConnected;
     EXPECT_NE(connected_senders_.erase(sender_id) == 1, is_connected);
     if (is_connected) connected_senders_.insert(sender_id);
   };

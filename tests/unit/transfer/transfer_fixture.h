@@ -62,6 +62,7 @@ class TransferTest : public testing::Test {
   std::vector<std::unique_ptr<TestSender>> senders_;
   std::unique_ptr<PieceReceiver> receiver_;
   std::set<SenderId> connected_senders_;
+  std::vector<SenderId> unreachable_senders_;  // One per event.
 };
 
 }  // namespace tfb

@@ -1,0 +1,90 @@
+#include "transfer/path_repair.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace tfb {
+
+namespace {
+
+// A round follows each such period without progress.
+constexpr Duration kProbePeriod = 20ms;
+// Rounds 1, 2, 4 and so on send probes, until the gap has grown to this.
+constexpr std::size_t kMaxRoundsPerProbe = 8;
+// Without a sign of a broken path, the senders are only late, and more probes would delay them.
+constexpr std::size_t kSampleProbeCount = 4;
+constexpr std::size_t kRoundsPerDial = 6;
+constexpr std::size_t kMaxDialDelayFactor = 4;  // With that many disconnected senders, or more.
+// The leader revokes an attempt sooner if only this receiver's paths fail. Otherwise the sender is
+// at fault, and handshakes from every receiver would keep a slow one from recovering.
+constexpr Duration kMaxOwnFaultAge = 400ms;
+
+}  // namespace
+
+void PathRepair::check_assembly(SlotAssembly& assembly) {
+  const TimePoint now = context_.loop.get_time();
+  if (assembly.frame.get_missing_count() == 0 ||
+      now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) {
+    return;
+  }
+  assembly.probe_time = now;
+  const std::size_t round_number = ++assembly.probe_round_count;
+  repeat_dials(assembly);
+  if (std::has_single_bit(round_number) || round_number % kMaxRoundsPerProbe == 0) {
+    send_probes(assembly);
+  }
+}
+
+// A probe draws a reset from a half-open connection, and makes the sender repeat a lost packet.
+// Further probes wait for the acknowledgement of the first, which shows that no queue holds them.
+void PathRepair::send_probes(const SlotAssembly& assembly) {
+  std::size_t probe_count = assembly.probe_round_count == 1 ? 1 : kSampleProbeCount;
+  if (is_any_probe_unacknowledged(assembly)) {
+    probe_count = assembly.probe_round_count >= kMaxRoundsPerProbe ? 1 : 0;
+  } else if (context_.counters.closed_connection_count > assembly.closed_connection_count) {
+    probe_count = sender_count_;
+  }
+  const AttemptId attempt = assembly.frame.get_assembly().attempt;
+  for (IncomingConnection* connection : connections_.list_missing_connections(assembly.frame)) {
+    connection->close_if_in_backoff();
+    if (probe_count > 0 && connection->send_probe(attempt, kProbePeriod)) --probe_count;
+  }
+}
+
+// The kernel repeats a lost SYN only after 1 s. One sender is tried at a time, which spares a
+// saturated host. Only an answer within one round shows a healed path, and then all are tried.
+void PathRepair::repeat_dials(SlotAssembly& assembly) {
+  std::vector<SenderId> senders = assembly.frame.get_missing_senders();
+  std::erase_if(senders, [&](SenderId id) { return connections_.find_connection(id) != nullptr; });
+  const auto dialed_sender = std::exchange(assembly.dialed_sender, std::nullopt);
+  const std::size_t round_count = kRoundsPerDial * std::min(senders.size(), kMaxDialDelayFactor);
+  if (dialed_sender && connections_.find_connection(*dialed_sender) != nullptr) {
+    for (const SenderId sender_id : senders) connections_.repeat_dial(sender_id);
+  } else if (!senders.empty() && assembly.probe_round_count % round_count == 0) {
+    assembly.dialed_sender = senders[assembly.probe_round_count / round_count % senders.size()];
+    connections_.repeat_dial(*assembly.dialed_sender);
+  }
+}
+
+void PathRepair::replace_failed_connections(const SlotAssembly& assembly) {
+  if (context_.loop.get_time() - assembly.begin_time >= kMaxOwnFaultAge) return;
+  // If most senders are silent on working paths, they are overloaded: spare them the handshakes.
+  const bool are_few_missing = assembly.frame.get_missing_count() <= sender_count_ / 8 + 1;
+  const bool is_path_silent = is_any_probe_unacknowledged(assembly);
+  for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
+    const IncomingConnection* const connection = connections_.find_connection(sender_id);
+    if (connection == nullptr || is_path_silent ||
+        (are_few_missing && connection->is_stalled(kProbePeriod))) {
+      connections_.replace_connection(sender_id);
+    }
+  }
+}
+
+bool PathRepair::is_any_probe_unacknowledged(const SlotAssembly& assembly) const {
+  return std::ranges::any_of(connections_.list_missing_connections(assembly.frame),
+                             [](const IncomingConnection* connection) {
+                               return connection->has_unacknowledged_probe(kProbePeriod);
+                             });
+}
+
+}  // namespace tfb
