@@ -9,6 +9,8 @@ namespace {
 
 // With fewer open attempts, a fault common to all of them cannot be told from separate faults.
 constexpr std::size_t kCommonFaultAttemptCount = 4;
+// This many open attempts point to a queue.
+constexpr std::size_t kQueuedAttemptCount = 64;
 // A sender that has just returned is busy with the handshakes of all receivers.
 constexpr Duration kSenderStartTime = 300ms;
 // The stall timeout grows to at most 1.5 times this, which still leaves time for three retries.
@@ -24,21 +26,27 @@ AttemptMonitor::AttemptMonitor(const ClusterState& state, const FarmMonitor& far
     : state_(state), farm_(farm), tracker_(tracker), timing_(timing) {}
 
 void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
-                                 std::uint64_t frame_bytes) {
+                                 std::uint64_t frame_bytes, TimePoint now) {
   attempts_[attempt] = {key, receiver_id, frame_bytes};
+  if (frame_bytes != kUnknownBytes) window_.add_attempt(attempt, now, now);
 }
 
 void AttemptMonitor::complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now) {
   Attempt& open = attempts_.at(attempt);
   open.frame_bytes = frame_bytes;
+  window_.add_attempt(attempt, kNever, now);
   open.longest_stall = {};
-  if (open.start_time != kNever) open.start_time = open.progress_time = latest_start_time_ = now;
+  if (open.start_time != kNever) start_timers(open, now);
+}
+
+void AttemptMonitor::start_timers(Attempt& attempt, TimePoint now) {
+  attempt.start_time = attempt.progress_time = attempt.change_time = latest_start_time_ = now;
 }
 
 void AttemptMonitor::note_commit(LogPosition position, TimePoint now) {
   for (auto entry = attempts_.upper_bound(AttemptId{committed_position_});
        entry != attempts_.end() && entry->first <= AttemptId{position}; ++entry) {
-    entry->second.start_time = entry->second.progress_time = latest_start_time_ = now;
+    start_timers(entry->second, now);
   }
   committed_position_ = position;
 }
@@ -50,6 +58,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint now) {
   if (report.received_bytes > attempt.received_bytes ||
       report.missing_senders.size() < attempt.missing_senders.size()) {
     attempt.longest_stall = std::max(attempt.longest_stall, now - attempt.progress_time);
+    attempt.change_time = now;
     // The progress happened at some time since the previous report.
     attempt.progress_time = std::max(attempt.progress_time, now - timing_.progress_period / 2);
   }
@@ -59,6 +68,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint now) {
 }
 
 void AttemptMonitor::remove_attempt(AttemptId attempt, bool is_saved, TimePoint now) {
+  window_.remove_attempt(attempt, is_saved, now);
   const auto node = attempts_.extract(attempt);
   if (!node || !is_saved) return;
   latest_saved_attempt_ = std::max(latest_saved_attempt_, attempt);
@@ -101,7 +111,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     if (attempt.start_time == kNever || revocations.size() == max_count) break;
-    const auto cause = find_failure(attempt, now);
+    const auto cause = find_failure(id, attempt, now);
     if (!cause || attempt.receiver_id == exempt_receiver) continue;
     const bool is_common_cause = has_common_cause(id, attempt, *cause, now);
     if (std::exchange(attempt.had_common_cause, is_common_cause) && !is_common_cause) {
@@ -116,7 +126,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(
   return revocations;
 }
 
-std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attempt,
+std::optional<RevocationCause> AttemptMonitor::find_failure(AttemptId id, const Attempt& attempt,
                                                             TimePoint now) const {
   if (farm_.get_receiver(attempt.receiver_id).is_disconnected) {
     return RevocationCause::kReceiverDisconnected;
@@ -130,7 +140,11 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attem
       std::max(timing_.stall_timeout, (drop_time - attempt.start_time) / 4);
   const Duration stall_timeout = std::min(get_timeout(attempt.receiver_id, now), max_timeout);
   if (now - attempt.progress_time >= stall_timeout) {
-    const bool is_reporting = now - attempt.report_time < stall_timeout * 3 / 4;
+    const Duration report_period =
+        timing_.progress_period +
+        (attempt.report_time - attempt.change_time) / (kStallReportDivisor - 1);
+    const bool is_reporting =
+        now - attempt.report_time < std::max(stall_timeout * 3 / 4, report_period * 5 / 4);
     if (!is_reporting) return RevocationCause::kReceiverSilent;
     // With every piece there, the receiver is syncing its store.
     if (!attempt.missing_senders.empty()) return RevocationCause::kMissingSenders;
@@ -141,7 +155,11 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(const Attempt& attem
       std::chrono::duration<double>(elapsed) / (drop_time - attempt.start_time);
   const bool is_too_slow = static_cast<double>(attempt.received_bytes) <
                            available_fraction * static_cast<double>(attempt.frame_bytes);
-  const bool is_sync_stalled = now - attempt.progress_time > 2 * max_timeout;
+  // A frame that has used half of its time does not wait long for a disk that is slower than
+  // others.
+  const bool is_urgent =
+      id < latest_saved_attempt_ && drop_time - attempt.start_time < timing_.get_drop_age() / 2;
+  const bool is_sync_stalled = now - attempt.progress_time > (is_urgent ? 1 : 2) * max_timeout;
   if ((is_too_slow && attempt.received_bytes > 0) || is_sync_stalled) {
     return RevocationCause::kSlowTransfer;
   }
@@ -153,6 +171,11 @@ bool AttemptMonitor::has_common_cause(AttemptId id, const Attempt& attempt, Revo
                                       TimePoint now) const {
   if (cause == RevocationCause::kReceiverDisconnected) return false;
   if (cause != RevocationCause::kReceiverSilent && is_any_sender_absent(attempt, now)) return true;
+  // Behind a queue, an attempt that needs a handshake takes three times as long as the others.
+  if (cause != RevocationCause::kReceiverSilent && attempts_.size() >= kQueuedAttemptCount &&
+      now - attempt.progress_time < 3 * get_recovered_stall(now)) {
+    return true;
+  }
   if (attempts_.size() < kCommonFaultAttemptCount) return false;
 
   // A later attempt that is saved shows that the senders and the network work. When no attempts

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scheduler/attempt_window.h"
 #include "scheduler/farm_monitor.h"
 #include "scheduler/frame_tracker.h"
 
@@ -13,7 +14,7 @@ class AttemptMonitor {
 
   // With kUnknownBytes, only a closed connection fails the attempt until complete_frame.
   void add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
-                   std::uint64_t frame_bytes);
+                   std::uint64_t frame_bytes, TimePoint now);
   void complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now);
   // Starts the timers of the attempts up to `position`: nobody acts on them before their commit.
   void note_commit(LogPosition position, TimePoint now);
@@ -29,6 +30,7 @@ class AttemptMonitor {
   std::vector<SenderId> get_missing_senders(AttemptId attempt) const;
   // Counts, up to `max_count`, the open attempts that no later one has overtaken.
   std::size_t count_pending_attempts(std::size_t max_count) const;
+  const AttemptWindow& get_window() const { return window_; }
 
  private:
   struct Attempt {
@@ -38,17 +40,20 @@ class AttemptMonitor {
     TimePoint start_time = kNever;
     TimePoint progress_time = kLongAgo;
     TimePoint report_time = kLongAgo;
-    Duration longest_stall{};  // Among those that have ended.
+    TimePoint change_time = kLongAgo;  // The reports become rarer from then on.
+    Duration longest_stall{};          // Among those that have ended.
     std::uint64_t received_bytes = 0;
     std::vector<SenderId> missing_senders;
     bool had_common_cause = false;
   };
 
+  void start_timers(Attempt& attempt, TimePoint now);
   void lengthen_timeout(ReceiverId receiver_id);
   void shorten_timeout(ReceiverId receiver_id, Duration stall);
   Duration get_timeout(ReceiverId receiver_id, TimePoint now) const;
   Duration get_recovered_stall(TimePoint now) const;
-  std::optional<RevocationCause> find_failure(const Attempt& attempt, TimePoint now) const;
+  std::optional<RevocationCause> find_failure(AttemptId id, const Attempt& attempt,
+                                              TimePoint now) const;
   bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                         TimePoint now) const;
   bool is_any_sender_absent(const Attempt& attempt, TimePoint now) const;
@@ -60,6 +65,7 @@ class AttemptMonitor {
   std::map<AttemptId, Attempt> attempts_;
   // The stall timeouts above timing_.stall_timeout, of receivers whose attempts were revoked.
   std::map<ReceiverId, Duration> receiver_timeouts_;
+  AttemptWindow window_;
   LogPosition committed_position_ = 0;
   AttemptId latest_saved_attempt_{};
   TimePoint latest_start_time_ = kLongAgo;

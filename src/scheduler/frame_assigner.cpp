@@ -11,18 +11,25 @@ namespace {
 
 // A receiver's delay before it reconnects grows with the outage, up to this, jitter included.
 constexpr Duration kMaxReconnectDelay = kReceiverRedialPeriod * 5 / 3;
+// A frame is promised an attempt if the schedulers' outage has left it this much time. Older ones
+// need a multiple of the attempts' duration. Otherwise a backlog that drains slowly would stay at
+// the deadline, where any delay drops the frames behind them.
+constexpr Duration kRecoveryTime = 500ms;
+constexpr int kRecoveryMarginFactor = 6;
 
 }  // namespace
 
 FrameAssigner::FrameAssigner(const ClusterState& state, const FarmMonitor& farm,
                              const FrameTracker& tracker, const AttemptMonitor& attempts,
-                             const LoadMeter& load, TurnQueue& turns, LookaheadProber& prober,
-                             ProposeCommand propose_command, const Timing& timing,
-                             TimePoint outage_start_time, TimePoint now)
+                             const FrameExpiry& expiry, const LoadMeter& load, TurnQueue& turns,
+                             LookaheadProber& prober, ProposeCommand propose_command,
+                             const Timing& timing, TimePoint outage_start_time, TimePoint now)
     : state_(state),
       farm_(farm),
       tracker_(tracker),
       attempts_(attempts),
+      expiry_(expiry),
+      load_(load),
       turns_(turns),
       prober_(prober),
       propose_command_(std::move(propose_command)),
@@ -136,15 +143,27 @@ bool FrameAssigner::is_turn_due(FrameKey key, TimePoint now) const {
   const auto limit = extender_.find_attempt_limit(tracker_.get_age(key, now));
   const std::size_t pending_count = attempts_.count_pending_attempts(
       std::max(limit.value_or(0), BacklogPacer::kUnpacedAttemptCount));
-  const bool is_retry = state_.find_frame(key) != nullptr;
-  return (is_retry || !limit || pending_count < *limit) && pacer_.is_ready(pending_count, now);
+  if (!pacer_.is_ready(pending_count, now)) return false;
+  if (state_.find_frame(key) != nullptr) return true;  // A retry replaces an attempt.
+  if (limit) return pending_count < *limit;
+  return attempts_.get_window().has_room(tracker_.get_frames().at(key.frame_id).frame_bytes,
+                                         load_.get_frame_rate_hz(), now);
+}
+
+// The time that a frame must have left for a first attempt.
+Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const {
+  const Duration pending_age = attempts_.get_pending_age(now);
+  const Duration required_time = pacer_.get_required_time(pending_age, now);
+  const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));
+  if (timing_.get_drop_age() - outage_time >= kRecoveryTime) return required_time;
+  const Duration duration = std::max(pending_age, attempts_.get_window().get_mean_duration());
+  return std::max(required_time, kRecoveryMarginFactor * duration);
 }
 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const FrameRecord* record = state_.find_frame(key);
   const bool is_saved = record != nullptr && record->is_saved;
-  const Duration required_time =
-      record == nullptr ? pacer_.get_required_time(attempts_.get_pending_age(now), now) : 0ns;
+  const Duration required_time = record == nullptr ? get_required_time(key.frame_id, now) : 0ns;
   if (!is_saved && is_expired(key.frame_id, now + required_time)) return;
   const FrameTracker::Frame* tracked = is_saved ? nullptr : &tracker_.get_frames().at(key.frame_id);
   const bool is_incomplete = !is_saved && tracked->piece_count < state_.run.senders.size();

@@ -4,6 +4,7 @@
 
 #include "scheduler/attempt_monitor.h"
 #include "scheduler/backlog_pacer.h"
+#include "scheduler/frame_expiry.h"
 #include "scheduler/lookahead_prober.h"
 #include "scheduler/turn_extender.h"
 
@@ -18,9 +19,9 @@ class FrameAssigner {
 
   // `outage_start_time` is when this replica last had a lasting leader.
   FrameAssigner(const ClusterState& state, const FarmMonitor& farm, const FrameTracker& tracker,
-                const AttemptMonitor& attempts, const LoadMeter& load, TurnQueue& turns,
-                LookaheadProber& prober, ProposeCommand propose_command, const Timing& timing,
-                TimePoint outage_start_time, TimePoint now);
+                const AttemptMonitor& attempts, const FrameExpiry& expiry, const LoadMeter& load,
+                TurnQueue& turns, LookaheadProber& prober, ProposeCommand propose_command,
+                const Timing& timing, TimePoint outage_start_time, TimePoint now);
 
   // Both restart the frame's wait for credit.
   void queue_frame(FrameKey key, TimePoint now);
@@ -50,6 +51,7 @@ class FrameAssigner {
   void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
                           std::uint64_t payload_bytes, TimePoint now);
   bool is_turn_due(FrameKey key, TimePoint now) const;
+  Duration get_required_time(FrameId frame_id, TimePoint now) const;
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   bool fits_any_receiver(std::uint64_t frame_bytes) const;
   bool is_expired(FrameId frame_id, TimePoint now) const;
@@ -58,6 +60,8 @@ class FrameAssigner {
   const FarmMonitor& farm_;
   const FrameTracker& tracker_;
   const AttemptMonitor& attempts_;
+  const FrameExpiry& expiry_;
+  const LoadMeter& load_;
   TurnQueue& turns_;
   LookaheadProber& prober_;
   ProposeCommand propose_command_;

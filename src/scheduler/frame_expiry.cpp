@@ -25,17 +25,21 @@ std::vector<DropFrames> FrameExpiry::find_drops(TimePoint now) const {
   return drops;
 }
 
+Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
+  const auto get_overlap = [&](TimePoint start_time, TimePoint end_time) {
+    return end_time - std::max(frame.first_piece_time, start_time);
+  };
+  return std::max(get_overlap(outage_start_time_, term_start_time_),
+                  get_overlap(farm_.get_stall_start_time(), farm_.get_restart_time()));
+}
+
 // Names the cause that took most of the frame's time.
 std::optional<DropFrames> FrameExpiry::make_drop(FrameId frame_id, const FrameTracker::Frame& frame,
                                                  TimePoint now) const {
   const FrameRecord* record = state_.find_frame({state_.run.run_id, frame_id});
   const Duration half_age = timing_.get_drop_age() / 2;
   DropFrames drop{state_.run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece};
-  const auto is_long_outage = [&](TimePoint start_time, TimePoint end_time) {
-    return end_time - std::max(frame.first_piece_time, start_time) > half_age;
-  };
-  if (is_long_outage(outage_start_time_, term_start_time_) ||
-      is_long_outage(farm_.get_stall_start_time(), farm_.get_restart_time())) {
+  if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < state_.run.senders.size()) {
     drop.senders = tracker_.list_missing_senders(frame);

@@ -14,6 +14,8 @@ class FrameExpiry {
 
   // Returns one drop per expired frame, by ascending frame id.
   std::vector<DropFrames> find_drops(TimePoint now) const;
+  // How long the frame has waited for this term, or through the latest stall of this leader.
+  Duration get_outage_time(const FrameTracker::Frame& frame) const;
 
  private:
   // Returns nullopt while the senders' reports may still complete the frame.

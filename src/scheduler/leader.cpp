@@ -36,16 +36,16 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       load_(state_),
       attempts_(state_, farm, tracker_, timing),
       prober_(state_, farm, turns_),
-      assigner_(state_, farm, tracker_, attempts_, load_, turns_, prober_,
-                std::bind_front(&Leader::propose_command, this), timing, outage_start_time, now),
       expiry_(state_, farm, tracker_, attempts_, timing, outage_start_time, now),
+      assigner_(state_, farm, tracker_, attempts_, expiry_, load_, turns_, prober_,
+                std::bind_front(&Leader::propose_command, this), timing, outage_start_time, now),
       check_time_(now),
       probe_time_(now) {
   tracker_.begin_run(now);
   assigner_.queue_unassigned_frames(now);
   for (const auto& [key, frame] : state_.frames) {
     if (frame.receiver_id && !frame.is_saved) {
-      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame));
+      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame), now);
     }
   }
   propose_command(term, now);
@@ -89,7 +89,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     assigner_.record_assignment(assignment, now);
     if (assignment.is_saved) return;
     attempts_.add_attempt(assignment.attempt, assignment.key, assignment.receiver_id,
-                          get_known_bytes(assignment));
+                          get_known_bytes(assignment), now);
     if (assignment.payload_bytes != kUnknownBytes) return;
     saves_.add_early_attempt(assignment.attempt,
                              tracker_.get_frames().at(assignment.key.frame_id).first_piece_time);
@@ -273,7 +273,9 @@ void Leader::revoke_failed_attempts(TimePoint now) {
       trusted_count == 1 ? std::optional(turns_.list_next_receivers(1)[0]) : std::nullopt;
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(trusted_count, only_trusted, now)) {
-    turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, now);
+    const bool is_absent = revocation.cause == RevocationCause::kReceiverSilent ||
+                           revocation.cause == RevocationCause::kReceiverDisconnected;
+    turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, is_absent, now);
     propose_command(revocation, now);
   }
 }

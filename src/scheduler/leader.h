@@ -52,8 +52,8 @@ class Leader {
   LoadMeter load_;
   AttemptMonitor attempts_;
   LookaheadProber prober_;
-  FrameAssigner assigner_;
   FrameExpiry expiry_;
+  FrameAssigner assigner_;
   SaveSequencer saves_;
   LossMonitor losses_;
   std::deque<Command> commands_;

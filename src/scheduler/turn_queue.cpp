@@ -17,7 +17,6 @@ constexpr Duration kReconnectBackoff = 400ms;
 constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
 // Turns that were forfeited this soon after a failed attempt are repaid: 5% of the balance window.
 constexpr Duration kMaxRepaidTime = 3s;
-constexpr Duration kMaxReportAge = 60ms;  // Of a receiver that is building.
 // A slower receiver keeps its turn through such a backoff, and one more frame could unbalance it.
 constexpr VirtualTime kMaxRepaidStride = 1'000'000'000;
 constexpr VirtualTime kMaxOwedTime = 4 * kMaxRepaidStride;
@@ -40,7 +39,10 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   }
   if (!has_credit(receiver_id)) return;
   entry.turn = get_next_turn(receiver_id);
-  const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time;
+  // Receivers that a new leader had not heard from are not on one host.
+  const bool is_first_contact =
+      entry.failure_count == 0 && now - monitor_.get_restart_time() < kReceiverHeartbeatPeriod;
+  const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time && !is_first_contact;
   entry.is_suspect = !is_trusted(receiver_id, now) ||
                      (is_paced && !return_pacer_.try_admit_receiver(suspects_.size(), now));
   if (!entry.is_suspect) {
@@ -51,16 +53,15 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
 }
 
 void TurnQueue::update_suspects(TimePoint now) {
-  for (const ReceiverId id : std::vector(suspects_.begin(), suspects_.end())) {
-    update_receiver(id, now);
-  }
+  std::vector suspects(suspects_.begin(), suspects_.end());
+  std::ranges::stable_sort(suspects, {}, [&](ReceiverId id) { return get_entry(id).turn; });
+  for (const ReceiverId id : suspects) update_receiver(id, now);
 }
 
-void TurnQueue::begin_backoff(ReceiverId receiver_id, TimePoint now) {
+void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_absent, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
-  const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
   // A receiver that was itself absent gets nothing back.
-  if (health.is_disconnected || now - health.report_time > kMaxReportAge) {
+  if (is_absent) {
     entry.first_failure_time = kLongAgo;
   } else if (entry.failure_count == 0) {
     entry.first_failure_time = now;

@@ -14,7 +14,7 @@ class AttemptMonitorTest : public testing::Test {
     now_ += 2s;  // The stalls of earlier attempts no longer affect all receivers.
     const FrameId frame_id = position_++;
     tracker_.record_pieces({SenderId{0}, {}, kRunId, {{frame_id, 100}}}, now_);
-    attempts_.add_attempt(AttemptId{position_}, {kRunId, frame_id}, receiver_id, 100);
+    attempts_.add_attempt(AttemptId{position_}, {kRunId, frame_id}, receiver_id, 100, now_);
     attempts_.note_commit(position_, now_);
     return AttemptId{position_};
   }

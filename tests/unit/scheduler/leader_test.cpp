@@ -347,6 +347,34 @@ TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanTheOpenAttemptsTake) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
 }
 
+TEST_F(LeaderTest, HoldsFramesWhileTheAttemptWindowIsFull) {
+  start_leader(std::vector<double>(200, 1));
+  publish_frames(1, 10ms);
+  for (std::uint32_t index = 0; index < 200; ++index) {
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  }
+  publish_frames(70, 3ms);
+  EXPECT_EQ(list_commands<AssignFrame>().size(), 1 + 40);
+  receivers_missing_a_piece_.clear();
+  advance_by(10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1 + 70);
+}
+
+TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
+  start_leader({1});
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  farm_.restart_timers(now_ - 2s, now_);
+  publish_frame(2);
+  advance_by(70ms);
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    send_status(index, {{0, 100, 1320ms}, {1, 100, 1250ms}});
+  }
+  advance_by(2ms);
+  const auto assignments = list_commands<AssignFrame>();
+  ASSERT_EQ(assignments.size(), 2);
+  EXPECT_EQ(assignments[1].key.frame_id, 1);
+}
+
 TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {
   start_leader({1});
   farm_.restart_timers(now_, now_);

@@ -35,7 +35,7 @@ class SingleReceiverTest : public testing::Test {
   }
 
   void fail_attempt() {
-    turns_.begin_backoff(kReceiver, now_);
+    turns_.begin_backoff(kReceiver, is_absent_, now_);
     turns_.update_receiver(kReceiver, now_);
   }
 
@@ -61,6 +61,7 @@ class SingleReceiverTest : public testing::Test {
   FarmMonitor farm_{Timing{}};
   TurnQueue turns_{state_, farm_};
   TimePoint now_{1h};
+  bool is_absent_ = false;  // When an attempt fails.
   std::uint64_t sequence_ = 0;
 };
 
@@ -127,7 +128,7 @@ TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotRepaid) {
 
 TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotRepaid) {
   send_report();
-  now_ += 80ms;
+  is_absent_ = true;
   measure_backoff();
   EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
 }
@@ -149,7 +150,7 @@ std::size_t count_returned_receivers(std::uint32_t receiver_count, Duration dura
   const TimePoint start_time{1h};
   for (const auto& [name, id] : state.receiver_ids) {
     farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, start_time);
-    turns.begin_backoff(id, start_time - 100ms);
+    turns.begin_backoff(id, true, start_time - 100ms);
     turns.update_receiver(id, start_time);
   }
   for (Duration time{}; time <= duration; time += 10ms) {
@@ -165,12 +166,28 @@ TEST(TurnQueueTest, AGroupReturnsGraduallyAndWithinABoundedTime) {
   EXPECT_EQ(count_returned_receivers(1000, 1250ms), 1000);
 }
 
+TEST(TurnQueueTest, ReceiversThatANewLeaderHadNotHeardAreTrustedAtOnce) {
+  ClusterState state = make_running_cluster(1, std::vector<double>(40, 1));
+  state.virtual_time = state.receivers[0].get_stride();
+  const TimePoint now{1h};
+  FarmMonitor farm{Timing{}};
+  farm.restart_timers(now, now);
+  TurnQueue turns(state, farm);
+  for (const auto& [name, id] : state.receiver_ids) {
+    farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now - 4s);
+    turns.update_receiver(id, now + 100ms);
+    farm.record_report({id, state.get_receiver(id).incarnation, 2, kSlotCount}, true, now + 200ms);
+    turns.update_receiver(id, now + 200ms);
+  }
+  EXPECT_EQ(turns.get_trusted_count(), 40);
+}
+
 TEST(TurnQueueTest, ARetryPassesOverAReceiverWhoseLastAttemptFailed) {
   const ClusterState state = make_running_cluster(1, {1, 1});
   FarmMonitor farm{Timing{}};
   TurnQueue turns(state, farm);
   const TimePoint now{1h};
-  turns.begin_backoff(ReceiverId{0}, now - 1s);
+  turns.begin_backoff(ReceiverId{0}, true, now - 1s);
   for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
     farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now);
     turns.update_receiver(id, now);

@@ -1,0 +1,95 @@
+#include "scheduler/attempt_window.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace tfb {
+namespace {
+
+constexpr double kFrameRateHz = 500;  // The least window is then 60 attempts.
+
+class AttemptWindowTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    add_attempt();
+    save_attempt(10ms);
+  }
+
+  bool has_room() const { return window_.has_room(1 << 20, kFrameRateHz, now_); }
+
+  void add_attempt() {
+    open_attempts_.push_back(AttemptId{++position_});
+    window_.add_attempt(open_attempts_.back(), now_, now_);
+  }
+
+  // Saves the oldest open attempt after `delay`.
+  void save_attempt(Duration delay = {}) {
+    now_ += delay;
+    window_.remove_attempt(open_attempts_.front(), true, now_);
+    open_attempts_.pop_front();
+  }
+
+  std::size_t fill_window() {
+    const std::size_t initial_count = open_attempts_.size();
+    while (has_room() && open_attempts_.size() < 1000) add_attempt();
+    return open_attempts_.size() - initial_count;
+  }
+
+  AttemptWindow window_;
+  std::deque<AttemptId> open_attempts_;
+  LogPosition position_ = 0;
+  TimePoint now_ = TimePoint() + 1h;
+};
+
+TEST_F(AttemptWindowTest, StaysSmallBehindAQueueThatDrainsFasterThanFramesArrive) {
+  for (int count = 0; count < 5000; ++count) {
+    fill_window();
+    save_attempt(1200us);
+  }
+  EXPECT_EQ(open_attempts_.size(), 59);
+}
+
+TEST_F(AttemptWindowTest, GrowsToWhatALongPathNeeds) {
+  for (int round = 0; round < 3; ++round) {
+    fill_window();
+    now_ += 200ms;
+    while (!open_attempts_.empty()) save_attempt();
+  }
+  EXPECT_NEAR(fill_window(), 130, 2);
+}
+
+TEST_F(AttemptWindowTest, OpensWhileNothingIsSaved) {
+  fill_window();
+  now_ += 239ms;
+  EXPECT_FALSE(has_room());
+  now_ += 1ms;
+  EXPECT_TRUE(has_room());
+}
+
+TEST_F(AttemptWindowTest, ForgetsTheStalledAttemptsOnceALaterOneIsSaved) {
+  fill_window();
+  now_ += 240ms;
+  open_attempts_.clear();
+  add_attempt();
+  save_attempt(10ms);
+  EXPECT_EQ(fill_window(), 60);
+}
+
+TEST_F(AttemptWindowTest, ForgetsAttemptsThatMostRecentSavesHaveOvertaken) {
+  for (int count = 0; count < 50; ++count) add_attempt();
+  open_attempts_.clear();
+  ASSERT_EQ(fill_window(), 10);
+  for (int count = 0; count < 7; ++count) save_attempt();
+  EXPECT_EQ(fill_window(), 7);
+  save_attempt();
+  EXPECT_EQ(fill_window(), 51);
+}
+
+TEST_F(AttemptWindowTest, DoesNotHoldLargeFrames) {
+  fill_window();
+  EXPECT_TRUE(window_.has_room(64 << 20, kFrameRateHz, now_));
+}
+
+}  // namespace
+}  // namespace tfb
