@@ -7,7 +7,9 @@
 namespace tfb {
 
 void LeaderLink::forward_report(NodeReport report) {
-  if (leader_) reports_.push_back(std::move(report));
+  if (!leader_) return;
+  if (!std::holds_alternative<ReceiverReport>(report)) has_urgent_report_ = true;
+  reports_.push_back(std::move(report));
 }
 
 void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,
@@ -22,8 +24,9 @@ void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now)
   // Until the first receipt, the leader may still be committing its first entry.
   const Duration period = is_working(now) ? timing_.replica_timeout / 4 : 1ms;
   const bool needs_receipt = now - request_time_ >= period;
+  if (!std::exchange(has_urgent_report_, false) && !needs_receipt) return;
   ForwardedReports message{std::exchange(reports_, {}), needs_receipt};
-  if (!leader_ || (message.reports.empty() && !needs_receipt)) return;
+  if (!leader_) return;
   if (needs_receipt) request_time_ = now;
   output_.send_to_replica(*leader_, encode(ReplicaMessage{std::move(message)}));
 }

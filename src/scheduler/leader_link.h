@@ -31,7 +31,8 @@ class LeaderLink {
  public:
   LeaderLink(const Timing& timing, ReplicaOutput& output) : timing_(timing), output_(output) {}
 
-  // Reports are repeated by their nodes, so they are discarded while there is no leader.
+  // Reports are repeated by their nodes, so they are discarded while there is no leader. A receiver
+  // also reports to the leader directly, so its report waits for the next message to the leader.
   void forward_report(NodeReport report);
   void receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position, TimePoint now);
   void advance_time(std::optional<ReplicaIndex> leader, TimePoint now);
@@ -43,6 +44,7 @@ class LeaderLink {
   ReplicaOutput& output_;
   std::optional<ReplicaIndex> leader_;
   std::vector<NodeReport> reports_;
+  bool has_urgent_report_ = false;
   TimePoint request_time_ = kLongAgo;
   TimePoint receipt_time_ = kLongAgo;
   LogPosition required_position_ = 0;  // A follower that stays below it is lagging.
