@@ -15,6 +15,8 @@ constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxCatchUpBytesPerRound = std::size_t{1} << 20;
 
 constexpr std::size_t kMaxTermGapCount = 16;
+// The part of each batch period that is left for the commit of its entry.
+constexpr Duration kMinCommitTime = 5ms;
 
 bool concerns_senders(const LedgerEvent& event) {
   return std::visit(Overloaded{
@@ -109,6 +111,12 @@ bool DecisionStream::try_resume_from(LogPosition position) {
 
 TimePoint DecisionStream::get_next_deadline() const {
   return subscribers_.empty() ? kNever : get_batch_time();
+}
+
+TimePoint DecisionStream::get_collection_end_time() const {
+  if (!state_.run.is_active()) return kLongAgo;
+  const Duration period = pacer_.get_period(state_.senders.size());
+  return batch_time_ + std::min(period / 2, period - kMinCommitTime);
 }
 
 TimePoint DecisionStream::get_batch_time() const {

@@ -36,6 +36,9 @@ class DecisionStream {
   // Returns true if a round was due.
   bool send_batches(std::uint64_t term, TimePoint now);
   TimePoint get_next_deadline() const;
+  // Until then, the answers to the latest round are arriving, and an entry that is submitted later
+  // still reaches the senders with the next round.
+  TimePoint get_collection_end_time() const;
 
  private:
   struct Chunk {

@@ -56,7 +56,7 @@ void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time
                           NodeCondition::kDecisionsLost},
         now);
   }
-  while (now >= leader_.get_submit_time() && can_submit() && consensus_.is_leader()) {
+  while (now >= get_submit_time() && consensus_.is_leader()) {
     consensus_.submit_entry(
         encode(CommandBatch{.unix_time = unix_time,
                             .commands = leader_.take_commands(kMaxCommandsPerEntry)}),
@@ -65,7 +65,7 @@ void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time
 }
 
 TimePoint LeaderTerm::get_next_deadline() const {
-  return std::min(leader_.get_next_deadline(), can_submit() ? leader_.get_submit_time() : kNever);
+  return std::min(leader_.get_next_deadline(), get_submit_time());
 }
 
 void LeaderTerm::redirect_pending_commands() {
@@ -82,8 +82,9 @@ std::chrono::microseconds LeaderTerm::find_max_frame_age(TimePoint now) const {
   return max_age;
 }
 
-bool LeaderTerm::can_submit() const {
-  return consensus_.get_uncommitted_entry_count() < kMaxUncommittedEntryCount;
+TimePoint LeaderTerm::get_submit_time() const {
+  if (consensus_.get_uncommitted_entry_count() >= kMaxUncommittedEntryCount) return kNever;
+  return std::max(leader_.get_submit_time(), min_submit_time_);
 }
 
 CommandResult make_redirection(const Consensus& consensus) {

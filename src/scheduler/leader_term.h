@@ -23,6 +23,8 @@ class LeaderTerm {
   // `is_decision_lost` records NodeCondition::kDecisionsLost.
   void advance_time(TimePoint now, std::chrono::microseconds unix_time, bool is_decision_lost);
   TimePoint get_next_deadline() const;
+  // Commands wait until `time`, so that they share one entry.
+  void defer_submission(TimePoint time) { min_submit_time_ = time; }
 
   bool is_current() const { return consensus_.is_leader() && consensus_.get_term() == number_; }
   // Call before destroying a term that is not current.
@@ -39,7 +41,8 @@ class LeaderTerm {
     CommandResult result;
   };
 
-  bool can_submit() const;
+  // Returns kNever while there is no command, or no room for an entry.
+  TimePoint get_submit_time() const;
 
   const FarmMonitor& farm_;
   const ReplicaOptions& options_;
@@ -49,6 +52,7 @@ class LeaderTerm {
   Leader leader_;
   ConditionObserver observer_;
   std::deque<PendingRequest> requests_;
+  TimePoint min_submit_time_ = kLongAgo;
 };
 
 // The answer of a replica that cannot execute an operator command now.

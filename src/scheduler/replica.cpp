@@ -146,6 +146,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   consensus_.advance_time(now);
   committed_.advance_time(now);
   if (update_term()) {
+    term_->defer_submission(committed_.get_stream().get_collection_end_time());
     term_->advance_time(now, unix_time, committed_.get_stream().take_decision_loss());
   }
   const auto leader_index = consensus_.get_leader_index();
