@@ -1,23 +1,10 @@
 #include "scheduler/decision_stream.h"
 
-#include "base/codec.h"
 #include "cluster_fixture.h"
+#include "recorded_output.h"
 
 namespace tfb {
 namespace {
-
-struct RecordedOutput : ReplicaOutput {
-  void send_to_node(ConnectionId /*connection*/, ByteView message) override {
-    messages.push_back(decode<SenderMessage>(message).value());
-  }
-  void send_to_replica(ReplicaIndex /*peer*/, ByteView /*message*/) override {}
-  void write_storage(std::uint64_t /*sequence*/, StorageWrite /*write*/) override {}
-  void append_to_ledger(std::uint64_t /*first_record_index*/,
-                        std::span<const LedgerRecord> /*records*/) override {}
-  void complete_command(std::uint64_t /*request_id*/, const CommandResult& /*result*/) override {}
-
-  std::vector<SenderMessage> messages;
-};
 
 // Subscribes `offset` positions after the end of a term that another has followed.
 bool is_snapshot_sent(LogPosition offset) {
@@ -66,6 +53,20 @@ TEST(DecisionStream, KeepsItsPeriodWithoutTheLeadersRounds) {
   const auto times = list_last_rounds(3ms, 100ms);
   ASSERT_EQ(times.size(), 3);
   EXPECT_EQ(times[2] - times[0], 20'000);
+}
+
+Duration get_collection_duration(std::uint32_t sender_count) {
+  const ClusterState state = make_running_cluster(sender_count, {1});
+  RecordedOutput output;
+  DecisionStream stream(state, Timing(), output);
+  stream.send_batches(1, TimePoint(1h));
+  return stream.get_collection_end_time() - TimePoint(1h);
+}
+
+TEST(DecisionStream, LeavesFiveMillisecondsOfEachPeriodForTheCommit) {
+  EXPECT_EQ(get_collection_duration(240), 5ms);
+  EXPECT_EQ(get_collection_duration(150), 1300us);
+  EXPECT_LE(get_collection_duration(24), 0ms);
 }
 
 }  // namespace

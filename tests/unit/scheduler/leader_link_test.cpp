@@ -1,0 +1,44 @@
+#include "scheduler/leader_link.h"
+
+#include <gtest/gtest.h>
+
+#include "recorded_output.h"
+
+namespace tfb {
+namespace {
+
+class LeaderLinkTest : public testing::Test {
+ protected:
+  LeaderLinkTest() {
+    link_.advance_time(0, kStartTime);
+    link_.receive_receipt({}, 0, kStartTime);
+  }
+
+  // Returns the number of reports that the link sends at `time`.
+  std::size_t count_forwarded_reports(TimePoint time) {
+    output_.replica_messages.clear();
+    link_.advance_time(0, time);
+    if (output_.replica_messages.empty()) return 0;
+    return std::get<ForwardedReports>(output_.replica_messages.front()).reports.size();
+  }
+
+  static constexpr TimePoint kStartTime{1h};
+  RecordedOutput output_;
+  LeaderLink link_{Timing(), output_};
+};
+
+TEST_F(LeaderLinkTest, ForwardsAReceiverReportWithTheNextStatus) {
+  link_.forward_report(ReceiverReport{});
+  EXPECT_EQ(count_forwarded_reports(kStartTime + 1ms), 0);
+  link_.forward_report(SenderStatus{});
+  EXPECT_EQ(count_forwarded_reports(kStartTime + 2ms), 2);
+}
+
+TEST_F(LeaderLinkTest, ForwardsAReceiverReportAtItsDeadline) {
+  link_.forward_report(ReceiverReport{});
+  EXPECT_EQ(link_.get_next_deadline(), kStartTime + Timing().replica_timeout / 4);
+  EXPECT_EQ(count_forwarded_reports(link_.get_next_deadline()), 1);
+}
+
+}  // namespace
+}  // namespace tfb
