@@ -18,7 +18,14 @@ namespace {
 
 constexpr std::chrono::seconds kExitTimeout = 5s;
 constexpr Duration kHandoverTimeout = 1s;
-constexpr Duration kNodePollPeriod = 750us;  // See journal/event-loop.md.
+
+// The statuses of a round must reach the leader in the first half of the batch period. See
+// journal/event-loop.md and journal/speed.md.
+Duration choose_node_poll_period(const ClusterConfig& config) {
+  const Duration batch_period =
+      BatchPacer(config.timing.batch_period).get_period(count_nodes(config, NodeRole::kSender));
+  return std::clamp<Duration>(batch_period * 3 / 20, 750us, 1500us);
+}
 
 ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger) {
   ReplicaOptions options{
@@ -63,7 +70,7 @@ class SchedulerNode final : ReplicaOutput {
                      [this](std::uint32_t) {
                        replica_.complete_writes(store_.collect_durable_sequence(), get_time());
                      }),
-        node_loop_(context.loop, kNodePollPeriod),
+        node_loop_(context.loop, choose_node_poll_period(context.config)),
         mesh_(context, make_mesh_callbacks()),
         nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
         replica_(make_replica_options(context, ledger), store_.take_loaded_state(), *this,
