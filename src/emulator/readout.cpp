@@ -7,6 +7,8 @@
 #include <numeric>
 #include <thread>
 
+#include "base/scheduling.h"
+
 namespace tfb {
 
 struct Readout::Tag {
@@ -225,6 +227,7 @@ void run_readout(const EmulatorOptions& options) {
   constexpr std::uint32_t kWaitingReadoutCount = 3;
   const Duration max_poll_period = options.index < kWaitingReadoutCount ? 0ms : 6ms;
 
+  disable_wakeup_preemption();
   const bool is_restart = read_start_time(options.start_file).has_value();
   Readout readout(options);
   const TimePoint start_time = wait_for_start_time(options.start_file);

@@ -1,9 +1,8 @@
 #include "node/node_context.h"
 
-#include <sched.h>
-
 #include <random>
 
+#include "base/scheduling.h"
 #include "node/data_directory.h"
 #include "node/node_metrics.h"
 
@@ -13,13 +12,6 @@ namespace {
 PeerRole get_peer_role(NodeRole role) {
   constexpr PeerRole kRoles[] = {PeerRole::kScheduler, PeerRole::kSender, PeerRole::kReceiver};
   return kRoles[to_integer(role)];
-}
-
-// On a shared host, a woken node would preempt its waker in the middle of a round of sends. Applies
-// to this thread and to those that it starts later. See journal/speed.md.
-void disable_wakeup_preemption() {
-  const sched_param parameters{};
-  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 }  // namespace
