@@ -12,7 +12,7 @@ namespace {
 // While input keeps coming and this many pieces are missing, the sockets are polled instead of
 // waking the process.
 constexpr std::size_t kMinPolledPieceCount = 4;
-constexpr Duration kMinPollPeriod = 1ms;
+constexpr Duration kMinPollPeriod = 400us;
 // Without grants, the period grows with the frame's age, so that a slow frame costs few wake-ups.
 constexpr Duration kMaxPollPeriod = 10ms;
 constexpr int kPollsPerAge = 4;
