@@ -1,6 +1,5 @@
 #include "transfer/incoming_connection.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -213,8 +212,6 @@ bool IncomingConnection::complete_piece() {
     return false;
   }
   ++context_.counters.received_piece_count;
-  // Delays the acknowledgement of the next piece.
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
   assembly_->frame.complete_piece(sender_id_, reader_.get_checksum());
   release_piece();
   return true;
