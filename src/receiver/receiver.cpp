@@ -88,7 +88,6 @@ class Receiver::Implementation {
     }
     if (table_.take_change()) report_time_ = kLongAgo;
     if (now < report_time_) return;
-    is_heartbeat_ = report_time_ != kLongAgo && is_repeat_ && !table_.has_reports();
     if (report_time_ == kLongAgo) change_time_ = now;
     if (is_superseded_) {
       report_time_ = now + kHandoverReportPeriod;
@@ -156,8 +155,6 @@ class Receiver::Implementation {
   void send_to_replicas(const NodeMessage& node_message) {
     const Bytes message = encode(node_message);
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
-      const std::uint64_t turn = sequence_ + to_integer(view_.receiver_id);
-      if (is_heartbeat_ && turn % options_.replica_count != replica) continue;
       output_.send_to_replica(replica, message);
     }
   }
@@ -169,7 +166,6 @@ class Receiver::Implementation {
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
   bool is_worker_absent_ = false;
-  bool is_heartbeat_ = false;
   bool is_repeat_ = false;  // The next report has no news.
   std::uint64_t sequence_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.

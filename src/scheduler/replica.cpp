@@ -241,10 +241,7 @@ bool Replica::receive_report(NodeReport report, bool is_direct) {
 }
 
 void Replica::serve_nodes() {
-  if (has_current_state()) {
-    committed_.get_views().send_views(options_.consensus.replica_index,
-                                      options_.consensus.replica_count);
-  }
+  if (has_current_state()) committed_.get_views().send_views();
   const bool was_serving = is_serving_;
   is_serving_ =
       has_current_state() && get_leader_index() && (update_term() || link_.is_working(now_));

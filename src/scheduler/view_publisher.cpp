@@ -52,15 +52,12 @@ void ViewPublisher::note_all_changed() {
   for (const auto& entry : subscribers_) index_subscriber(entry.first);
 }
 
-void ViewPublisher::send_views(ReplicaIndex replica_index, std::uint32_t replica_count) {
+void ViewPublisher::send_views() {
   for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
     Subscriber& subscriber = subscribers_.at(outdated_.front());
     subscriber.is_outdated = false;
-    if (!state_.run.is_active() || !subscriber.receiver_id ||
-        to_integer(*subscriber.receiver_id) % replica_count == replica_index) {
-      output_.send_to_node(outdated_.front(),
-                           encode(ReceiverMessage{create_view(subscriber.receiver_id)}));
-    }
+    output_.send_to_node(outdated_.front(),
+                         encode(ReceiverMessage{create_view(subscriber.receiver_id)}));
     outdated_.pop_front();
   }
 }

@@ -22,7 +22,7 @@ class ViewPublisher {
   void note_change(ReceiverId receiver_id);
   // Call when a snapshot has replaced the state.
   void note_all_changed();
-  void send_views(ReplicaIndex replica_index, std::uint32_t replica_count);
+  void send_views();
   bool has_views_to_send() const { return !outdated_.empty(); }
 
  private:
