@@ -92,11 +92,70 @@ alone. Together they took a sender from about 38 to 35 µs per piece, on differe
 Half of ZeroMQ's CPU time is out of reach this way. The readout emulator's wake-up, one cold send and one
 cold receive cost about 50 µs per piece before any scheduling.
 
+## A third round: the replicas
+
+`perf` on the replicas: 53% in `send`, over half of which wakes the peer, and 10% in `fdatasync`, at about
+350 syncs a second. Followers woke the leader after every poll, because 1,400 heartbeats a second leave no
+poll empty. The machine carried 255,000 packets a second: 149,000 with data, 11,000 delayed acknowledgements
+and 1,000 keepalive probes. Nearly all others are immediate acknowledgements, one per piece.
+
+Three rounds of 9 s runs in the order of the rows, on a quiet machine. The host took CPU time during
+the first four rows of the second round. "Sum" is the process time of all roles.
+
+| Variant | Busiest replica, cores | Sum, µs per piece | p99.9, ms | Kept |
+|---|---|---|---|---|
+| Before | 0.52, 0.55, 0.52 | 90, 102, 92 | 32, 49, 34 | |
+| A: a follower forwards receiver reports only with a status or a receipt request | 0.47, 0.55, 0.48 | 87, 107, 87 | 37, 52, 34 | Yes |
+| B: the commands of the first 5 ms of a round share one entry | 0.42, 0.50, 0.45 | 81, 100, 87 | 35, 65, 67 | Yes |
+| A and B | 0.41, 0.46, 0.44 | 82, 95, 87 | 37, 35, 37 | |
+| A, B, and a node poll period of 1.5 ms | 0.39, 0.43, 0.42 | 81, 87, 85 | 31, 33, 35 | Yes |
+| A, B, and the readout emulators under `SCHED_BATCH` | 0.39, 0.41, 0.38 | 78, 81, 74 | 31, 36, 35 | Yes |
+| A, B, and views and heartbeats through one replica | 0.37, 0.41, 0.35 | 79, 84, 76 | 36, 31, 31 | No: `@3@`, removed |
+
+- B adds no wait, since senders read the entry with the next round in any case. Spacing entries by 1.5 ms,
+  above, was too little. B's risk is a commit that takes over 5 ms, which then costs a whole period;
+  periods up to 5 ms therefore defer nothing. Slow disks were not timed.
+- `SCHED_BATCH` took the emulators from 2.1-2.4 to 1.7-1.8 cores, and their lateness stayed at 1.7 to 1.8 ms
+  (p99.9). **That gain is in the emulator, not in the nodes,** and the baselines do not have it.
+- The last row is an upper bound that cannot survive the loss of a replica. A real design needs a failover
+  on every receiver, for less than 0.09 core.
+
+The p99.9 of a 9 s run is its third slowest frame, so the kept changes were compared again, in alternating
+runs of 35 s. The host took much CPU time from the first "before" run.
+
+| | Busiest replica, cores | Sum, µs per piece | p50, ms | p99.9, ms | p99 of 6 s at 4 kHz, ms |
+|---|---|---|---|---|---|
+| Before | 0.54, 0.50, 0.50 | 97, 84, 87 | 26 | 42, 41, 33 | 2,229 (failed), 113, 164 |
+| After | 0.43, 0.38, 0.43 | 83, 76, 86 | 26 | 31, 31, 32 | 131, 99, 141 |
+
+A replica's 8,000 batches and 8,000 statuses a second take an estimated 0.25 core by themselves, so the goal
+of 0.25 needs fewer rounds, which costs latency.
+
+Two changes to the data path, on top of these (10 s runs):
+
+| Variant | Senders, cores | Receivers, cores | Kept |
+|---|---|---|---|
+| Neither | 3.11, 3.08, 3.00 | 1.09, 0.96, 0.93 | |
+| Receivers poll every 1 ms instead of 0.4 ms | 2.86, 3.04, 2.92 | 0.97, 0.94, 0.90 | No: `@1@`, removed. The emulators varied as much |
+| `TCP_QUICKACK` off after each piece | 2.75, 2.94, 2.95 | 0.98, 1.01, 1.00 | No: `@2@`, removed. The cost moves to the receivers |
+
+**Wrong guesses.** The `getsockopt` of `detect_loss` is not among a sender's 50 largest symbols: a transfer
+normally ends one period after its write. The readouts make one system call per piece, the sleep, and none
+for outcomes, releases or records.
+
+**`real_size_receiver.toml` had not become slower.** Alternating 8 s runs on one machine had a p50 of 200, 219 and
+189 ms at `ec469ac`, and 193, 223 and 189 ms at `e0503d9`. The 127 ms once measured at `ec469ac` was not
+reproduced with that commit.
+
+**The trap again.** `cpu_us_per_piece` was 70, 84 and 98 in the three "after" runs, whose sums are 83, 76 and 86.
+The kernel samples busy time every 4 ms, and the load is periodic. A few runs of that figure cannot show a
+change of 10%.
+
 ## Not tried
 
 - **Assigning ahead of the data** would remove one of a frame's three waits. An assignment carries the
   frame's size and an incomplete frame takes no slot, so it changes the protocol's rules.
 - **io_uring for a round of batches.** System call entry is about 1% of the busy time; the cost is TCP and
   the wake-up, which io_uring also pays. It was [measured for pieces](large-pieces.md), with no gain.
-- Fewer messages to receivers, and fewer senders on the leader. The followers use about 0.45 core each, so
-  moving senders to them would gain little.
+- Fewer senders on the leader. The three replicas average about 0.05 core less than the busiest, which
+  bounds the gain.
