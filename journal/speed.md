@@ -110,7 +110,7 @@ the first four rows of the second round. "Sum" is the process time of all roles.
 | A and B | 0.41, 0.46, 0.44 | 82, 95, 87 | 37, 35, 37 | |
 | A, B, and a node poll period of 1.5 ms | 0.39, 0.43, 0.42 | 81, 87, 85 | 31, 33, 35 | Yes |
 | A, B, and the readout emulators under `SCHED_BATCH` | 0.39, 0.41, 0.38 | 78, 81, 74 | 31, 36, 35 | Yes |
-| A, B, and views and heartbeats through one replica | 0.37, 0.41, 0.35 | 79, 84, 76 | 36, 31, 31 | No: `@3@`, removed |
+| A, B, and views and heartbeats through one replica | 0.37, 0.41, 0.35 | 79, 84, 76 | 36, 31, 31 | No: `3b4a26a`, removed |
 
 - B adds no wait, since senders read the entry with the next round in any case. Spacing entries by 1.5 ms,
   above, was too little. B's risk is a commit that takes over 5 ms, which then costs a whole period;
@@ -136,8 +136,8 @@ Two changes to the data path, on top of these (10 s runs):
 | Variant | Senders, cores | Receivers, cores | Kept |
 |---|---|---|---|
 | Neither | 3.11, 3.08, 3.00 | 1.09, 0.96, 0.93 | |
-| Receivers poll every 1 ms instead of 0.4 ms | 2.86, 3.04, 2.92 | 0.97, 0.94, 0.90 | No: `@1@`, removed. The emulators varied as much |
-| `TCP_QUICKACK` off after each piece | 2.75, 2.94, 2.95 | 0.98, 1.01, 1.00 | No: `@2@`, removed. The cost moves to the receivers |
+| Receivers poll every 1 ms instead of 0.4 ms | 2.86, 3.04, 2.92 | 0.97, 0.94, 0.90 | No: `eb76a9c`, removed. The emulators varied as much |
+| `TCP_QUICKACK` off after each piece | 2.75, 2.94, 2.95 | 0.98, 1.01, 1.00 | No: `eaa25f5`, removed. The cost moves to the receivers |
 
 **Wrong guesses.** The `getsockopt` of `detect_loss` is not among a sender's 50 largest symbols: a transfer
 normally ends one period after its write. The readouts make one system call per piece, the sleep, and none
