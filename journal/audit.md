@@ -235,3 +235,80 @@ itself, so a fault can hit two replicas; the record has what happened, and the c
 | 8dc4b23: the restart test waits for a majority | Accepted | The assertion is the same. |
 | b2af206, 32fbc78: backoff and early assignment tests | Accepted: stricter | They assert exact times. |
 | Checker, fuzz and cluster helpers | Accepted | Only names changed. |
+
+## Fourth audit, after the bounds on recovery traffic
+
+A fourth model that wrote none of the code audited 9ec790c. No check, limit, seed or workload changed.
+
+### Full shape on 40 virtual machines
+
+The machines are as in the third audit. Seeds 731 and 732 were new. Each run was made once, and none was void.
+
+| Commit | Seed | Avoidable drops | P1 violations | Balance | Revocations |
+|---|---|---|---|---|---|
+| 1f14981 | 3 | 961 | 1,708 | 11.0% | |
+| 1f14981 | 2 L | 942 | 1,066 | 9.0% | |
+| 1f14981 | 619 | 126 | 37 | 7.3% | |
+| Uncommitted precursor, run by its author | 3 | 0 | 0 | 6.0% | |
+| The same | 617 C | 0 | 0 | 6.1% | |
+| The same | 2 L | 51, after two majority losses | 1 | 10.5%, on a host with 40 to 50% steal time | |
+| 9ec790c | 2 L | 0 | 0 | 8.7% | 1,141 |
+| 9ec790c | 619 | 0 | 0 | 5.6% | 28 |
+| 9ec790c | 731 C | 0 | 0 | 5.5% | 262 |
+| 9ec790c | 732 CL, `--episode-period-s 5` | 0 | 0 | 9.8% | 497 |
+
+The rows of 1f14981 move here from the manual, as do these on one machine: 2 L passed at 80197ad and
+7abe98a (7.5% and 7.9%), 3 passed at 7abe98a (5.2%), and 611 CL had 81 avoidable drops there (finding 9).
+At 9ec790c, no host had more than 11% steal time over a run, or 38% in one second, against 48% at
+1f14981. So these runs do not show that a host with lasting steal time keeps its balance.
+
+### Limited packet rates, on one machine
+
+The author of the fixes had reproduced the collapse by queueing packets with `ifb` and `tbf`. That is now
+`--sender-packet-rate` and `--scheduler-packet-rate`. The machine's load average was 40 to 85, on 32 cores.
+
+| Shape, packets/s of six senders and of a replica | Seed | e0503d9 | 9ec790c |
+|---|---|---|---|
+| 12 x 1,400, 46 s; 14,000 and 30,000 | 617 C | 726 deliveries of 16,428 frames; the replicas ended in `log_incomplete`, with an empty ledger | All saved, no violation |
+| The same | 2 L | 11,995 avoidable drops | No violation |
+| The same | 733 C | 15,478 avoidable drops | All saved, no violation |
+| 6 x 140, 71 Hz, 20 s; 5,000 and 3,500, replicas unlimited | 617 C | 1,257 and 1,263 avoidable drops of 1,428 | All saved in both |
+| The same for 14 s; 5,000 | 617 C | 834, 824 and 833 avoidable drops of 1,000 | All saved in six runs, three of them on 2 shared cores |
+| The same, unlimited | 617 C | All saved | Not run |
+
+The 14 s form is now in `test_audit.py`. The runs of e0503d9 also had late outcomes and up to 10 saved frames
+without a recorded release. Its first row resembles finding 16, and supports the explanation given there.
+
+The first version applied the limits from the launch on. e0503d9 then never started its run, as no receiver
+became ready, which says nothing about recovery; the limits now begin after the launch. A run of 9ec790c
+with that version was building frames when it was stopped for the change.
+
+### Findings from reading the changes
+
+18. **A receiver stays ineligible for up to 8.4 s after a sender returns (P5). Reproduced.** When the dial of
+    an idle receiver times out, the dialer draws its next delay before the sender is marked unreachable, so it
+    draws the idle one. The receiver then gets no frame, which would have made it dial. In a transport test it
+    reconnected after 4.6, 6.8 and 7.4 s, instead of within 1 s. The audit's outages are too short for this.
+19. **The survey can miss a running receiver. Not reproduced.** It waits 0.4 s. A half-open link to one replica
+    delays the dials to the others, and a receiver without links can need 0.5 s, or 0.9 s if two replicas refuse.
+20. **The sparing dials to replicas have no unit test, and the simulator does not model them.** It redials within
+    60 ms, and treats a closed data connection as an unreachable sender. Only real clusters test the new behaviour.
+21. **A new leader can take a stalled attempt's receiver for silent. Not reproduced.** The receiver's reports have
+    become rare, but the leader expects them at the rate of a new attempt.
+22. **The wide margin for old frames counts the election as outage.** It can therefore apply to frames that the
+    audit requires to be saved. No run showed such a drop.
+
+No window that stays closed, and no dialer that stops for ever, was found.
+
+### Review of changed tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `TurnsOfASilentReceiverAreNotRepaid` passes `is_absent` instead of letting time pass | **Less strict** | The decision moved to the leader, untested. With `is_absent` always false there, all 89 scheduler unit tests pass. |
+| The survey waits 400 ms for receivers, not 600 | Accepted as a test: still exact | It follows the redial period. Whether 400 ms suffice is finding 19. |
+| The first probe round sends one probe, the second four | Accepted: stricter | Both counts are exact. |
+| `ProbesEverMoreRarely` | New; only an upper bound | It would pass if probes stopped after the second round. |
+| The transport fixture takes connection events | Accepted | The old assertion remains, and one is added. |
+| The simulator's receiver calls `set_sender_reachable` | Only names changed | It now differs from the real receiver (finding 20). |
+| Other calls of `begin_backoff` and `add_attempt` | Accepted | Only arguments were added. |
+| Window, redial, stalled report, margin and first contact tests | New | They assert exact counts, times or events. |

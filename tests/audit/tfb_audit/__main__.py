@@ -9,12 +9,14 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .cluster import Host
 from .history import History
 from .host_record import read_record, write_record
 from .host_run import run_host
+from .packet_limits import limit_packet_rates
 from .plan import Plan
 from .report import check_history
 
@@ -26,6 +28,9 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run and check a cluster in a new network namespace")
     run.add_argument("--launch-s", type=float, default=4, help="time from launch to the load")
+    for role, subject in (("sender", "each six senders"), ("scheduler", "each replica")):
+        description = f"packets per second to and from {subject}; 0 is unlimited"
+        run.add_argument(f"--{role}-packet-rate", type=int, default=0, help=description)
     host = commands.add_parser("host", help="run one host's share of a cluster")
     host.add_argument("--hosts", nargs="+", required=True, help="all hosts, at least three")
     host.add_argument("--host-index", type=int, required=True)
@@ -81,7 +86,14 @@ def main() -> int:
         arguments.hosts, arguments.host_index, arguments.secret_file = [], 0, None
         arguments.start_time = time.time() + arguments.launch_s
         arguments.record_file = arguments.directory / "record.json.xz"
-        record_host(arguments)
+        limits = [
+            ("sender", arguments.sender_count, arguments.sender_packet_rate),
+            ("scheduler", arguments.scheduler_count, arguments.scheduler_packet_rate),
+        ]
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit(limit_packet_rates, limits, arguments.start_time)
+            record_host(arguments)
+        future.result()
         arguments.record_files = [arguments.record_file]
     report = check_history(History([read_record(path) for path in arguments.record_files]))
     print(json.dumps(report, indent=1))
