@@ -283,6 +283,10 @@ The first version applied the limits from the launch on. e0503d9 then never star
 became ready, which says nothing about recovery; the limits now begin after the launch. A run of 9ec790c
 with that version was building frames when it was stopped for the change.
 
+The first pytest run, at ded38b3, failed both the new test and the older one, with finding 6: their directory
+was on a disk, and a wipe removed a failed frame's file. The older test had passed only while frame 77 went to
+a receiver that is not wiped. Both now run on tmpfs, like every documented command, with the same seeds and checks.
+
 ### Findings from reading the changes
 
 18. **A receiver stays ineligible for up to 8.4 s after a sender returns (P5). Reproduced.** When the dial of

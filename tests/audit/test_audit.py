@@ -4,6 +4,7 @@ import copy
 import json
 import subprocess
 import sys
+import tempfile
 from dataclasses import replace
 from pathlib import Path
 
@@ -17,28 +18,30 @@ ARGUMENTS = "--seed 3 --sender-count 4 --receiver-count 18 --period-us 20000 --r
 KEY = (1, 20)  # A frame before the first fault.
 
 
-def run_audit(directory, arguments):
-    command = [sys.executable, "-m", "tfb_audit", "run", directory, *arguments.split()]
-    result = subprocess.run(command, cwd=Path(__file__).parent, capture_output=True, check=False)
-    assert result.stdout, result.stderr.decode()
-    report = json.loads(result.stdout)
-    assert report["violations"] == {}
-    return report
+def run_audit(arguments):
+    # Only on tmpfs do receivers write a failed frame's file outside the directory of a wipe.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as parent:
+        directory = Path(parent) / "run"
+        command = [sys.executable, "-m", "tfb_audit", "run", directory, *arguments.split()]
+        result = subprocess.run(
+            command, cwd=Path(__file__).parent, capture_output=True, check=False
+        )
+        assert result.stdout, result.stderr.decode()
+        assert json.loads(result.stdout)["violations"] == {}
+        return History([read_record(directory / "record.json.xz")])
 
 
 @pytest.fixture(scope="module")
-def recorded_history(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("audit") / "run"
-    run_audit(directory, ARGUMENTS)
-    return History([read_record(directory / "record.json.xz")])
+def recorded_history():
+    return run_audit(ARGUMENTS)
 
 
-def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate(tmp_path):
+def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate():
     arguments = (
         "--seed 617 --is-compound --sender-count 6 --receiver-count 140 --period-us 14000"
         " --launch-s 8 --run-duration-s 14 --sender-packet-rate 5000"
     )
-    assert run_audit(tmp_path / "run", arguments)["outcomes"] == {"saved": 1000}
+    assert check_history(run_audit(arguments))["outcomes"] == {"saved": 1000}
 
 
 def test_every_frame_is_saved_through_overlapping_faults(recorded_history):
