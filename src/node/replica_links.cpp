@@ -69,17 +69,21 @@ void ReplicaLinks::handle_dial_failure(ReplicaIndex replica, bool is_timeout) {
   links_[(replica + 1) % links_.size()].dialer->reschedule_dialing();
 }
 
+// The delay depends on the number of links, which has changed.
+void ReplicaLinks::reschedule_dialers(const Link* excluded_link) {
+  if (!dials_sparingly_) return;
+  for (Link& link : links_) {
+    if (!link.connection && &link != excluded_link) link.dialer->reschedule_dialing();
+  }
+}
+
 void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
   set_replica_link_timeout(context_, socket.get());
   links_[replica].connection.emplace(context_.loop, std::move(socket), kLimits,
                                      context_.replica_directory.intercept_addresses(
                                          std::bind_front(callbacks_.on_message, replica)),
                                      std::bind_front(&ReplicaLinks::handle_close, this, replica));
-  if (dials_sparingly_ && count_connections() == 1) {
-    for (Link& link : links_) {
-      if (!link.connection) link.dialer->reschedule_dialing();
-    }
-  }
+  if (count_connections() == 1) reschedule_dialers();
   log_info("replica_connected", {{"replica", links_[replica].name}});
   callbacks_.on_connected(replica, true);
 }
@@ -88,6 +92,7 @@ void ReplicaLinks::handle_close(ReplicaIndex replica, const std::string& cause) 
   Link& link = links_[replica];
   log_warning("replica_disconnected", {{"replica", link.name}, {"cause", cause}});
   link.connection.reset();
+  reschedule_dialers(&link);
   link.dialer->start_dialing();
   callbacks_.on_connected(replica, false);
 }

@@ -32,6 +32,7 @@ class ReplicaLinks {
   std::size_t count_connections() const;
   Duration get_min_dial_delay() const;
   void handle_dial_failure(ReplicaIndex replica, bool is_timeout);
+  void reschedule_dialers(const Link* excluded_link = nullptr);
   void adopt_socket(ReplicaIndex replica, FileDescriptor socket);
   void handle_close(ReplicaIndex replica, const std::string& cause);
 

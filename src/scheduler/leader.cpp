@@ -53,7 +53,11 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
     const auto receiver_id = static_cast<ReceiverId>(index);
     handle_receiver_change(receiver_id, now);
     // This replica may have been cut off from the receiver, which others can still reach.
-    if (!farm_.is_receiver_up(state_, receiver_id, now)) {
+    // A probe also makes a receiver whose attempt has stalled report often again.
+    const bool is_building =
+        std::ranges::any_of(state_.get_receiver(receiver_id).frames,
+                            [&](FrameKey key) { return !state_.find_frame(key)->is_saved; });
+    if (is_building || !farm_.is_receiver_up(state_, receiver_id, now)) {
       propose_command(ProbeReceiver{receiver_id}, now);
     }
   }

@@ -89,12 +89,10 @@ void IncomingConnection::send_feedback(const Feedback& feedback) {
 bool IncomingConnection::send_probe(AttemptId attempt, Duration silence) {
   const TimePoint now = context_.loop.get_time();
   const bool awaits_grant = assembly_ != nullptr && granted_bytes_ <= received_bytes_;
-  if (awaits_grant || is_job_pending_ || now - input_time_ < silence ||
-      has_unacknowledged_probe({}))
-    return false;
+  if (awaits_grant || is_job_pending_ || now - input_time_ < silence) return false;
   ++context_.counters.probe_count;
+  if (!has_unacknowledged_probe({})) unacknowledged_time_ = now;
   probe_time_ = std::min(probe_time_, now);
-  latest_probe_time_ = now;
   send_feedback({FeedbackKind::kProbe, attempt});
   return true;
 }
@@ -110,7 +108,7 @@ bool IncomingConnection::is_stalled(Duration probe_age) const {
 }
 
 bool IncomingConnection::has_unacknowledged_probe(Duration min_age) const {
-  return probe_time_ != kNever && context_.loop.get_time() - latest_probe_time_ >= min_age &&
+  return probe_time_ != kNever && context_.loop.get_time() - unacknowledged_time_ >= min_age &&
          get_unacknowledged_bytes(socket_.get()) > 0;
 }
 

@@ -57,8 +57,8 @@ class IncomingConnection final : private Job {
   void send_grant(std::uint64_t limit_bytes);
   void send_feedback(const Feedback& feedback);
 
-  // Asks for an overdue piece. Returns false instead if the connection has just delivered, waits
-  // for this receiver, or has an unacknowledged probe.
+  // Asks for an overdue piece. Returns false instead if the connection has just delivered, or waits
+  // for this receiver.
   bool send_probe(AttemptId attempt, Duration silence);
   // For a probe that TCP would repeat only after a long time.
   void close_if_in_backoff();
@@ -90,8 +90,8 @@ class IncomingConnection final : private Job {
   bool has_failed_ = false;
   int low_water_bytes_ = 1;
   TimePoint input_time_;
-  TimePoint probe_time_ = kNever;  // Of the first probe since input_time_.
-  TimePoint latest_probe_time_ = kLongAgo;
+  TimePoint probe_time_ = kNever;             // Of the first probe since input_time_.
+  TimePoint unacknowledged_time_ = kLongAgo;  // Of the oldest probe that may be unacknowledged.
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
   bool is_announced_ = false;

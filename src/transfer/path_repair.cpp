@@ -9,7 +9,8 @@ namespace {
 
 // A round follows each such period without progress.
 constexpr Duration kProbePeriod = 20ms;
-// Rounds 1, 2, 4 and so on send probes, until the gap has grown to this.
+// Rounds 1, 2, 4 and so on send probes, until the gap has grown to this. After progress, round 2
+// is next.
 constexpr std::size_t kMaxRoundsPerProbe = 8;
 // Without a sign of a broken path, the senders are only late, and more probes would delay them.
 constexpr std::size_t kSampleProbeCount = 4;
@@ -27,6 +28,9 @@ void PathRepair::check_assembly(SlotAssembly& assembly) {
       now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) {
     return;
   }
+  if (assembly.progress_time > assembly.probe_time) {
+    assembly.probe_round_count = std::min<std::size_t>(assembly.probe_round_count, 1);
+  }
   assembly.probe_time = now;
   const std::size_t round_number = ++assembly.probe_round_count;
   repeat_dials(assembly);
@@ -36,16 +40,23 @@ void PathRepair::check_assembly(SlotAssembly& assembly) {
 }
 
 // A probe draws a reset from a half-open connection, and makes the sender repeat a lost packet.
-// Further probes wait for the acknowledgement of the first, which shows that no queue holds them.
+// Several are sent only after an answer, which shows that no queue holds them.
 void PathRepair::send_probes(const SlotAssembly& assembly) {
-  std::size_t probe_count = assembly.probe_round_count == 1 ? 1 : kSampleProbeCount;
-  if (is_any_probe_unacknowledged(assembly)) {
-    probe_count = assembly.probe_round_count >= kMaxRoundsPerProbe ? 1 : 0;
-  } else if (context_.counters.closed_connection_count > assembly.closed_connection_count) {
-    probe_count = sender_count_;
+  const auto connections = connections_.list_missing_connections(assembly.frame);
+  const bool has_closed =
+      context_.counters.closed_connection_count > assembly.closed_connection_count;
+  const bool is_answered = std::ranges::any_of(connections,
+                                               [](const auto* connection) {
+                                                 return connection->is_stalled({}) &&
+                                                        !connection->has_unacknowledged_probe({});
+                                               }) ||
+                           !is_any_probe_unacknowledged(assembly);
+  std::size_t probe_count = 1;
+  if (is_answered && (has_closed || assembly.probe_round_count > 1)) {
+    probe_count = has_closed || are_few_missing(assembly) ? sender_count_ : kSampleProbeCount;
   }
   const AttemptId attempt = assembly.frame.get_assembly().attempt;
-  for (IncomingConnection* connection : connections_.list_missing_connections(assembly.frame)) {
+  for (IncomingConnection* connection : connections) {
     connection->close_if_in_backoff();
     if (probe_count > 0 && connection->send_probe(attempt, kProbePeriod)) --probe_count;
   }
@@ -68,16 +79,19 @@ void PathRepair::repeat_dials(SlotAssembly& assembly) {
 
 void PathRepair::replace_failed_connections(const SlotAssembly& assembly) {
   if (context_.loop.get_time() - assembly.begin_time >= kMaxOwnFaultAge) return;
-  // If most senders are silent on working paths, they are overloaded: spare them the handshakes.
-  const bool are_few_missing = assembly.frame.get_missing_count() <= sender_count_ / 8 + 1;
   const bool is_path_silent = is_any_probe_unacknowledged(assembly);
   for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
     const IncomingConnection* const connection = connections_.find_connection(sender_id);
     if (connection == nullptr || is_path_silent ||
-        (are_few_missing && connection->is_stalled(kProbePeriod))) {
+        (are_few_missing(assembly) && connection->is_stalled(kProbePeriod))) {
       connections_.replace_connection(sender_id);
     }
   }
+}
+
+// If many senders are silent on working paths, they are overloaded.
+bool PathRepair::are_few_missing(const SlotAssembly& assembly) const {
+  return assembly.frame.get_missing_count() <= sender_count_ / 8 + 1;
 }
 
 bool PathRepair::is_any_probe_unacknowledged(const SlotAssembly& assembly) const {

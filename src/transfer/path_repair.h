@@ -21,6 +21,7 @@ class PathRepair {
  private:
   void send_probes(const SlotAssembly& assembly);
   void repeat_dials(SlotAssembly& assembly);
+  bool are_few_missing(const SlotAssembly& assembly) const;
   bool is_any_probe_unacknowledged(const SlotAssembly& assembly) const;
 
   const ReceiverContext& context_;

@@ -41,6 +41,7 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     const auto handle_failure = [this, sender_id](bool is_timeout) {
       if (!is_timeout) return resume_dialers(to_integer(sender_id));
       mark_unreachable(sender_id);
+      entries_[to_integer(sender_id)].dialer->reschedule_dialing();  // Without the idle delay.
       suspend_dialer(to_integer(sender_id));
     };
     entries_[index].dialer = std::make_unique<Dialer>(
@@ -146,9 +147,11 @@ void SenderConnections::suspend_dialer(std::size_t index) {
   if (successor == nullptr) return;
   failed.dialer->stop_dialing();
   failed.is_suspended = true;
+  mark_unreachable(static_cast<SenderId>(successor - entries_.data()));
   if (std::exchange(successor->is_suspended, false)) {
     successor->dialer->start_dialing();
   } else {
+    successor->dialer->reschedule_dialing();
     ++suspended_count_;
   }
 }

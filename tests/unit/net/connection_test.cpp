@@ -102,6 +102,19 @@ TEST_F(ConnectionTest, RetriesUntilTheListenerIsBack) {
   wait_for_peers(2);
 }
 
+TEST_F(ConnectionTest, WaitsForTheMinimumDelayUntilItIsRescheduled) {
+  Duration min_delay = 1h;
+  dial_options_.get_min_delay = [&] { return min_delay; };
+  start_listener();
+  start_dialer();
+  const TimePoint end_time = loop_.get_time() + 50ms;
+  while (loop_.get_time() < end_time) loop_.run_once(end_time);
+  EXPECT_TRUE(peers_.empty());
+  min_delay = {};
+  dialer_->reschedule_dialing();
+  wait_for_peers(1);
+}
+
 TEST_F(ConnectionTest, BackoffBoundsTheAttemptRate) {
   start_listener();
   listener_.reset();

@@ -250,6 +250,43 @@ TEST_F(LeaderTest, GivesAReturningReceiverNoBurst) {
   EXPECT_NEAR(count_assignments(0), 5, 1);
 }
 
+// Receiver 0 fails its first attempt, and forfeits turns in its backoff.
+class RepaymentTest : public LeaderTest {
+ protected:
+  // Returns how many of 90 later frames it gets.
+  std::uint64_t count_later_assignments(std::set<ReceiverId>& faulty_receivers) {
+    start_leader({1, 1, 1});
+    advance_by(400ms);
+    faulty_receivers = {ReceiverId{0}};
+    while (list_commands<RevokeAttempt>().empty()) publish_frames(1, 40ms);
+    faulty_receivers.clear();
+    publish_frames(20, 5ms);
+    advance_by(100ms);
+    const std::uint64_t earlier_count = count_assignments(0);
+    publish_frames(90, 10ms);
+    return count_assignments(0) - earlier_count;
+  }
+};
+
+TEST_F(RepaymentTest, AReceiverWithABadPathGetsItsTurnsBack) {
+  EXPECT_GE(count_later_assignments(receivers_missing_a_piece_), 32);
+}
+
+TEST_F(RepaymentTest, ASilentReceiverDoesNot) {
+  EXPECT_NEAR(count_later_assignments(silent_receivers_), 30, 1);
+}
+
+TEST_F(LeaderTest, ANewLeaderProbesTheReceiversThatAreBuilding) {
+  start_leader({1, 1});
+  receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}};
+  publish_frames(1, 10ms);
+  Leader successor(leader_->get_state(), BeginTerm{2}, farm_, timing_, now_, now_);
+  const std::vector<Command> commands = successor.take_commands(SIZE_MAX);
+  ASSERT_EQ(commands.size(), 2);
+  EXPECT_EQ(std::get<ProbeReceiver>(commands[1]).receiver_id,
+            list_commands<AssignFrame>().at(0).receiver_id);
+}
+
 TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
   start_leader(std::vector<double>(50, 1));
   advance_by(1s);  // A sender that has just started causes no revocation.

@@ -48,5 +48,30 @@ TEST_F(TransferTest, DialsOneSenderOfASilentHostAtATimeAndAllOnceItAnswers) {
   expect_frame_built(frame);
 }
 
+class IdleSilentHostTest : public TransferTest, public testing::WithParamInterface<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(SenderCount, IdleSilentHostTest, testing::Values(1, 2));
+
+// The receiver is ineligible meanwhile, so no frame would make it dial.
+TEST_P(IdleSilentHostTest, DialsWithoutTheIdleDelayAfterATimeout) {
+  start_cluster(GetParam(), {.idle_redial_delay = 1h});
+  std::vector<SilentListener> listeners;
+  for (const auto& sender : senders_) {
+    sender->transport.reset();
+    listeners.emplace_back(sender->port);
+  }
+  wait_until([&] { return connected_senders_.empty(); });
+  TestFrame& frame = create_frame({100});  // Of the first sender only.
+  frame.assembly.is_incomplete = true;
+  begin_frame(frame);
+  run_loop_for(450ms);
+  receiver_->cancel_assembly(frame.assembly.attempt);
+  wait_until([&] { return !unreachable_senders_.empty(); });
+  // The overdue attempt, which could still connect, is refused.
+  listeners.clear();
+  run_loop_for(1500ms);
+  for (std::size_t index = 0; index < GetParam(); ++index) start_sender(index);
+  wait_until([&] { return connected_senders_.size() == GetParam(); });
+}
+
 }  // namespace
 }  // namespace tfb
