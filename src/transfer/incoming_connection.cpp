@@ -91,9 +91,11 @@ bool IncomingConnection::send_probe(AttemptId attempt, Duration silence) {
   const bool awaits_grant = assembly_ != nullptr && granted_bytes_ <= received_bytes_;
   if (awaits_grant || is_job_pending_ || now - input_time_ < silence) return false;
   ++context_.counters.probe_count;
-  if (!has_unacknowledged_probe({})) unacknowledged_time_ = now;
+  const bool is_unacknowledged = has_unacknowledged_probe({});
+  const bool is_repeat = probe_time_ != kNever && !is_unacknowledged;
+  if (!is_unacknowledged) unacknowledged_time_ = now;
   probe_time_ = std::min(probe_time_, now);
-  send_feedback({FeedbackKind::kProbe, attempt});
+  send_feedback({FeedbackKind::kProbe, attempt, is_repeat});
   return true;
 }
 

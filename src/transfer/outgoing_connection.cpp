@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxTurnBytes = 16 << 20;
 // Only a transfer that ends this long after its piece was written is checked for packet loss.
 constexpr Duration kLossCheckAge = 25ms;
 constexpr Duration kKernelTick = 4ms;
+// Such a piece is sent again in less time than a retransmission timeout takes.
+constexpr std::uint64_t kMaxResentBytes = 64 << 10;
 
 }  // namespace
 
@@ -122,10 +124,7 @@ bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
       is_skipped_ = is_skipped_ || is_current;
       return true;
     case FeedbackKind::kProbe:
-      // The probe shows that the path works, so do not wait for the next retransmission timeout.
-      if (get_unacknowledged_bytes(socket_.get()) == 0) return true;
-      queue_notice(ChunkKind::kProbeReply, feedback.attempt);
-      return !get_retransmission_state(socket_.get()).is_in_backoff;
+      return answer_probe(feedback);
     case FeedbackKind::kBurstLimit:
       greeting_.burst_limit_bytes = feedback.bytes;
       return true;
@@ -134,10 +133,24 @@ bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
   return false;
 }
 
+// The probe shows that the path works, so do not wait for the next retransmission timeout.
+// Returns false if a new connection is the faster way.
+bool OutgoingConnection::answer_probe(const Feedback& probe) {
+  if (get_unacknowledged_bytes(socket_.get()) == 0) return true;
+  // An acknowledgement has overtaken the piece and the reply. TCP repeats a lost retransmission
+  // only after a timeout.
+  const bool is_stuck =
+      std::exchange(replied_attempt_, probe.attempt) == probe.attempt && probe.bytes != 0;
+  if (is_stuck && is_piece_small_) return false;
+  queue_notice(ChunkKind::kProbeReply, probe.attempt);
+  return !get_retransmission_state(socket_.get()).is_in_backoff;
+}
+
 void OutgoingConnection::begin_next_piece() {
   piece_ = queue_.front();
   queue_.erase(queue_.begin());
   if (std::exchange(piece_->was_begun, true)) ++context_.counters.resent_piece_count;
+  is_piece_small_ = piece_->size_bytes <= kMaxResentBytes;
   writer_.begin_piece(piece_->transfer.attempt, piece_->segments, piece_->size_bytes);
   // Frames whose pieces follow each other reach the receiver as one burst.
   burst_bytes_ = (is_job_corked_ ? burst_bytes_ : 0) + piece_->transfer.frame_bytes;

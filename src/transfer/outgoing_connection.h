@@ -53,6 +53,7 @@ class OutgoingConnection final : private Job {
   void handle_events(std::uint32_t events);
   bool read_feedback();
   bool apply_feedback(const Feedback& feedback);
+  bool answer_probe(const Feedback& probe);
   void begin_next_piece();
   void run_job() override;
   void finish_job() override;
@@ -68,6 +69,8 @@ class OutgoingConnection final : private Job {
   Bytes feedback_prefix_;  // An incomplete record.
   bool is_blocked_ = false;
   std::uint32_t lost_segment_count_ = 0;
+  AttemptId replied_attempt_{};  // Of the latest probe that found unacknowledged data.
+  bool is_piece_small_ = false;  // The latest one that was begun.
 
   boost::container::small_vector<OutgoingPiece*, 4> queue_;  // Oldest first.
   OutgoingPiece* piece_ = nullptr;                           // In progress.
