@@ -28,13 +28,13 @@ AttemptMonitor::AttemptMonitor(const ClusterState& state, const FarmMonitor& far
 void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes, TimePoint now) {
   attempts_[attempt] = {key, receiver_id, frame_bytes};
-  if (frame_bytes != kUnknownBytes) window_.add_attempt(attempt, now, now);
+  if (frame_bytes != kUnknownBytes) window_.add_attempt(attempt, false, now);
 }
 
 void AttemptMonitor::complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now) {
   Attempt& open = attempts_.at(attempt);
   open.frame_bytes = frame_bytes;
-  window_.add_attempt(attempt, kNever, now);
+  window_.add_attempt(attempt, true, now);
   open.longest_stall = {};
   if (open.start_time != kNever) start_timers(open, now);
 }

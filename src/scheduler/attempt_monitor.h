@@ -19,6 +19,7 @@ class AttemptMonitor {
   // Starts the timers of the attempts up to `position`: nobody acts on them before their commit.
   void note_commit(LogPosition position, TimePoint now);
   void record_progress(const SlotReport& report, TimePoint now);
+  void record_expiry(AttemptId attempt, TimePoint now) { window_.record_expiry(attempt, now); }
   void remove_attempt(AttemptId attempt, bool is_saved, TimePoint now);
 
   // Returns at most `max_count` revocations, oldest attempt first.

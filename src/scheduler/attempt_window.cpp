@@ -1,7 +1,6 @@
 #include "scheduler/attempt_window.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace tfb {
@@ -15,44 +14,55 @@ constexpr Duration kMinDuration = 120ms;
 constexpr std::uint64_t kMaxFrameBytes = 32 << 20;
 // On a long path, the window grows to this multiple of the attempts that the frame rate needs.
 // Behind a queue that drains faster than that, it shrinks.
-constexpr double kWindowGain = 1.3;
-constexpr int kSmoothedAttemptCount = 32;
-// Without any save, a fault holds the attempts, and frames must not wait for them until they
-// expire.
+constexpr double kWindowGain = 1.1;
+constexpr int kSmoothedAttemptCount = 64;
+// An attempt that needs a handshake passes a queue three times as often as the others.
+constexpr int kMaxDurationRatio = 4;
+// After this long without a save, a fault holds the attempts, and frames must not wait for them.
 constexpr Duration kMaxStallTime = 240ms;
+// After an attempt has expired in a queue, the window keeps its least size for this long.
+constexpr Duration kOverloadMemory = 1s;
 
 }  // namespace
 
-void AttemptWindow::add_attempt(AttemptId attempt, TimePoint start_time, TimePoint now) {
-  if (start_times_.empty()) progress_time_ = now;
-  start_times_[attempt] = start_time;
+void AttemptWindow::add_attempt(AttemptId attempt, bool is_resumed, TimePoint now) {
+  if (attempts_.empty()) progress_time_ = now;
+  attempts_[attempt] = {now, is_resumed};
 }
 
 void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint now) {
-  const auto node = start_times_.extract(attempt);
+  const auto node = attempts_.extract(attempt);
   if (!node || !is_saved) return;
-  const bool was_stalled = now - std::exchange(progress_time_, now) >= kMaxStallTime;
-  if (node.mapped() != kNever) {
-    const Duration duration = std::min(now - node.mapped(), mean_duration_ + kMaxStallTime);
-    mean_duration_ +=
-        (duration - mean_duration_) / (recent_saves_.empty() ? 1 : kSmoothedAttemptCount);
+  has_save_ = true;
+  progress_time_ = now;
+  const Duration duration = now - node.mapped().start_time;
+  if (!node.mapped().is_resumed) {
+    mean_duration_ += std::min(duration - mean_duration_, kMaxStallTime) / kSmoothedAttemptCount;
   }
-  recent_saves_.push_back(attempt);
-  std::array<AttemptId, kRecentSaveCount> saves{};
-  std::ranges::copy(recent_saves_, saves.begin());
-  auto* const median = saves.begin() + kRecentSaveCount / 2;
-  std::ranges::nth_element(saves, median);
-  start_times_.erase(start_times_.begin(),
-                     start_times_.lower_bound(was_stalled ? attempt : *median));
+  for (auto entry = attempts_.begin();
+       entry != attempts_.end() && entry->first < attempt &&
+       now - entry->second.start_time > kMaxDurationRatio * duration;) {
+    entry = attempts_.erase(entry);
+  }
+}
+
+// While other attempts are saved, or still in the same overload, the cause is not an outage.
+void AttemptWindow::record_expiry(AttemptId attempt, TimePoint now) {
+  const auto entry = attempts_.find(attempt);
+  if (entry == attempts_.end() || now - entry->second.start_time < kMaxStallTime) return;
+  if (now < overload_end_time_ || now - progress_time_ < kMaxStallTime) {
+    overload_end_time_ = now + kOverloadMemory;
+  }
 }
 
 bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const {
-  if (recent_saves_.empty()) return true;  // The attempts' duration is unknown.
-  const std::chrono::duration<double> duration =
-      std::max<std::chrono::duration<double>>(kMinDuration, kWindowGain * mean_duration_);
-  return frame_bytes > kMaxFrameBytes || start_times_.size() < kMinAttemptCount ||
-         static_cast<double>(start_times_.size()) < frame_rate_hz * duration.count() ||
-         now - progress_time_ >= kMaxStallTime;
+  const auto fits = [&](std::chrono::duration<double> duration) {
+    return static_cast<double>(attempts_.size()) < frame_rate_hz * duration.count();
+  };
+  if (!has_save_ || frame_bytes > kMaxFrameBytes) return true;
+  if (attempts_.size() < kMinAttemptCount || fits(kMinDuration)) return true;
+  return now >= overload_end_time_ &&
+         (fits(kWindowGain * mean_duration_) || now - progress_time_ >= kMaxStallTime);
 }
 
 }  // namespace tfb

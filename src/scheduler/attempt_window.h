@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <map>
 
 #include "base/time.h"
@@ -13,21 +12,27 @@ namespace tfb {
 // pieces. Frames therefore wait at the leader instead. See journal/recovery-traffic.md.
 class AttemptWindow {
  public:
-  // For an attempt whose frame is complete. Its duration counts unless `start_time` is kNever.
-  void add_attempt(AttemptId attempt, TimePoint start_time, TimePoint now);
+  // For an attempt whose frame is complete. A resumed one was assigned before that.
+  void add_attempt(AttemptId attempt, bool is_resumed, TimePoint now);
   void remove_attempt(AttemptId attempt, bool is_saved, TimePoint now);
+  // Call before the removal of an attempt that has reached the drop age.
+  void record_expiry(AttemptId attempt, TimePoint now);
 
   bool has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const;
   Duration get_mean_duration() const { return mean_duration_; }
 
  private:
-  static constexpr std::size_t kRecentSaveCount = 15;
+  struct Attempt {
+    TimePoint start_time;
+    bool is_resumed = false;
+  };
 
-  // Without the attempts that most recent saves have overtaken: those have faults of their own.
-  std::map<AttemptId, TimePoint> start_times_;
-  boost::circular_buffer<AttemptId> recent_saves_{kRecentSaveCount};
+  // Without those that a much faster one has overtaken: they have faults of their own.
+  std::map<AttemptId, Attempt> attempts_;
+  bool has_save_ = false;  // Until then, the attempts' duration is unknown.
   Duration mean_duration_{};
   TimePoint progress_time_ = kLongAgo;
+  TimePoint overload_end_time_ = kLongAgo;
 };
 
 }  // namespace tfb

@@ -291,7 +291,10 @@ void Leader::drop_expired_frames(TimePoint now) {
   // A new leader first lets the senders' reports arrive.
   if (!run.is_active() || now - farm_.get_restart_time() < timing_.replica_timeout) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
-    assigner_.record_expiry({drop.run_id, drop.range.first}, now);
+    const FrameKey key{drop.run_id, drop.range.first};
+    assigner_.record_expiry(key, now);
+    if (const FrameRecord* frame = state_.find_frame(key))
+      attempts_.record_expiry(frame->attempt, now);
     propose_command(drop, now);
   }
   for (const FrameRange gap : tracker_.take_expired_gaps(now)) {

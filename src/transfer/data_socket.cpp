@@ -20,9 +20,6 @@ constexpr int kTcpDelackMaxUs = 46;  // Linux 6.15; absent from Debian 12's head
 
 void tune_data_socket(int socket) {
   select_reno(socket);
-  // Probes repair most losses sooner. A queue that the congestion window allows must not cause
-  // retransmissions, which would lengthen it.
-  set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 120'000);
   set_socket_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, 8'000);
   set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1'000);
 }

@@ -86,13 +86,13 @@ void IncomingConnection::send_feedback(const Feedback& feedback) {
   context_.schedule_input(sender_id_);
 }
 
-bool IncomingConnection::send_probe(AttemptId attempt, Duration silence) {
+bool IncomingConnection::send_probe(AttemptId attempt, Duration silence, bool is_path_fast) {
   const TimePoint now = context_.loop.get_time();
   const bool awaits_grant = assembly_ != nullptr && granted_bytes_ <= received_bytes_;
   if (awaits_grant || is_job_pending_ || now - input_time_ < silence) return false;
   ++context_.counters.probe_count;
   const bool is_unacknowledged = has_unacknowledged_probe({});
-  const bool is_repeat = probe_time_ != kNever && !is_unacknowledged;
+  const bool is_repeat = is_path_fast && probe_time_ != kNever && !is_unacknowledged;
   if (!is_unacknowledged) unacknowledged_time_ = now;
   probe_time_ = std::min(probe_time_, now);
   send_feedback({FeedbackKind::kProbe, attempt, is_repeat});
@@ -111,7 +111,11 @@ bool IncomingConnection::is_stalled(Duration probe_age) const {
 
 bool IncomingConnection::has_unacknowledged_probe(Duration min_age) const {
   return probe_time_ != kNever && context_.loop.get_time() - unacknowledged_time_ >= min_age &&
-         get_unacknowledged_bytes(socket_.get()) > 0;
+         has_unacknowledged_feedback();
+}
+
+bool IncomingConnection::has_unacknowledged_feedback() const {
+  return get_unacknowledged_bytes(socket_.get()) > 0;
 }
 
 void IncomingConnection::poll_partial_chunk() {

@@ -20,7 +20,10 @@ struct SlotAssembly {
   TimePoint probe_time;
   std::uint64_t closed_connection_count = 0;  // The receiver's counter when the assembly began.
   std::size_t probe_round_count = 0;
-  std::optional<SenderId> dialed_sender;  // In the latest probe round.
+  // Both are of the latest probe round.
+  std::optional<SenderId> dialed_sender;
+  std::optional<SenderId> probed_sender;
+  bool is_path_fast = false;
   bool is_first_piece_reported = false;
   bool is_completion_reported = false;
 };
@@ -59,11 +62,12 @@ class IncomingConnection final : private Job {
 
   // Asks for an overdue piece. Returns false instead if the connection has just delivered, or waits
   // for this receiver.
-  bool send_probe(AttemptId attempt, Duration silence);
+  bool send_probe(AttemptId attempt, Duration silence, bool is_path_fast);
   // For a probe that TCP would repeat only after a long time.
   void close_if_in_backoff();
   // True if nothing has arrived since a probe that is at least this old.
   bool is_stalled(Duration probe_age) const;
+  bool has_unacknowledged_feedback() const;
   bool has_unacknowledged_probe(Duration min_age) const;
   // Makes process_input read what has arrived below the socket's low-water mark.
   void poll_partial_chunk();

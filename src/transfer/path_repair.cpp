@@ -9,8 +9,8 @@ namespace {
 
 // A round follows each such period without progress.
 constexpr Duration kProbePeriod = 20ms;
-// Rounds 1, 2, 4 and so on send probes, until the gap has grown to this. After progress, round 2
-// is next.
+// Rounds 1 and 2, and every multiple of this, send probes. On a fast path so does round 4, and
+// progress makes round 2 the next.
 constexpr std::size_t kMaxRoundsPerProbe = 8;
 // Without a sign of a broken path, the senders are only late, and more probes would delay them.
 constexpr std::size_t kSampleProbeCount = 4;
@@ -23,42 +23,51 @@ constexpr Duration kMaxOwnFaultAge = 400ms;
 }  // namespace
 
 void PathRepair::check_assembly(SlotAssembly& assembly) {
+  if (assembly.frame.get_missing_count() == 0) return;
   const TimePoint now = context_.loop.get_time();
-  if (assembly.frame.get_missing_count() == 0 ||
-      now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) {
-    return;
-  }
-  if (assembly.progress_time > assembly.probe_time) {
-    assembly.probe_round_count = std::min<std::size_t>(assembly.probe_round_count, 1);
+  check_probe_answer(assembly);
+  if (now - kProbePeriod < std::max(assembly.progress_time, assembly.probe_time)) return;
+  if (assembly.is_path_fast && assembly.progress_time > assembly.probe_time) {
+    assembly.probe_round_count = 1;
   }
   assembly.probe_time = now;
-  const std::size_t round_number = ++assembly.probe_round_count;
+  assembly.probed_sender.reset();
+  ++assembly.probe_round_count;
   repeat_dials(assembly);
-  if (std::has_single_bit(round_number) || round_number % kMaxRoundsPerProbe == 0) {
-    send_probes(assembly);
-  }
+  if (const std::size_t probe_count = count_probes(assembly)) send_probes(assembly, probe_count);
+}
+
+// A prompt acknowledgement shows that no queue delays the pieces.
+void PathRepair::check_probe_answer(SlotAssembly& assembly) const {
+  if (assembly.is_path_fast || !assembly.probed_sender) return;
+  const IncomingConnection* const connection =
+      connections_.find_connection(*assembly.probed_sender);
+  assembly.is_path_fast = context_.loop.get_time() - assembly.probe_time < kProbePeriod * 3 / 2 &&
+                          (connection == nullptr || !connection->has_unacknowledged_feedback());
+}
+
+std::size_t PathRepair::count_probes(const SlotAssembly& assembly) const {
+  const std::size_t round_number = assembly.probe_round_count;
+  const bool is_periodic = round_number % kMaxRoundsPerProbe == 0;
+  const bool has_closed =
+      context_.counters.closed_connection_count > assembly.closed_connection_count;
+  if (has_closed && round_number == 1) return sender_count_;
+  if (!assembly.is_path_fast) return round_number <= 2 || is_periodic ? 1 : 0;
+  if (!std::has_single_bit(round_number) && !is_periodic) return 0;
+  return has_closed || are_few_missing(assembly) ? sender_count_ : kSampleProbeCount;
 }
 
 // A probe draws a reset from a half-open connection, and makes the sender repeat a lost packet.
-// Several are sent only after an answer, which shows that no queue holds them.
-void PathRepair::send_probes(const SlotAssembly& assembly) {
-  const auto connections = connections_.list_missing_connections(assembly.frame);
-  const bool has_closed =
-      context_.counters.closed_connection_count > assembly.closed_connection_count;
-  const bool is_answered = std::ranges::any_of(connections,
-                                               [](const auto* connection) {
-                                                 return connection->is_stalled({}) &&
-                                                        !connection->has_unacknowledged_probe({});
-                                               }) ||
-                           !is_any_probe_unacknowledged(assembly);
-  std::size_t probe_count = 1;
-  if (is_answered && (has_closed || assembly.probe_round_count > 1)) {
-    probe_count = has_closed || are_few_missing(assembly) ? sender_count_ : kSampleProbeCount;
-  }
+void PathRepair::send_probes(SlotAssembly& assembly, std::size_t probe_count) {
   const AttemptId attempt = assembly.frame.get_assembly().attempt;
-  for (IncomingConnection* connection : connections) {
+  for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
+    IncomingConnection* const connection = connections_.find_connection(sender_id);
+    if (connection == nullptr) continue;
     connection->close_if_in_backoff();
-    if (probe_count > 0 && connection->send_probe(attempt, kProbePeriod)) --probe_count;
+    if (probe_count == 0 || !connection->send_probe(attempt, kProbePeriod, assembly.is_path_fast))
+      continue;
+    --probe_count;
+    assembly.probed_sender = sender_id;
   }
 }
 

@@ -19,7 +19,9 @@ class PathRepair {
   void replace_failed_connections(const SlotAssembly& assembly);
 
  private:
-  void send_probes(const SlotAssembly& assembly);
+  void check_probe_answer(SlotAssembly& assembly) const;
+  std::size_t count_probes(const SlotAssembly& assembly) const;
+  void send_probes(SlotAssembly& assembly, std::size_t probe_count);
   void repeat_dials(SlotAssembly& assembly);
   bool are_few_missing(const SlotAssembly& assembly) const;
   bool is_any_probe_unacknowledged(const SlotAssembly& assembly) const;

@@ -47,9 +47,9 @@ ChunkHeader seal_header(ChunkHeader header);
 bool is_valid_header(const ChunkHeader& header);
 
 enum class FeedbackKind : std::uint64_t {
-  kGrant = 1,  // The attempt's piece may be sent up to the offset `bytes`.
-  kSkip,       // The attempt's announced piece is not needed.
-  kProbe,      // The attempt's piece is overdue. `bytes` is 1 if an earlier probe was acknowledged.
+  kGrant = 1,   // The attempt's piece may be sent up to the offset `bytes`.
+  kSkip,        // The attempt's announced piece is not needed.
+  kProbe,       // The attempt's piece is overdue. `bytes` is 1 if an earlier one arrived promptly.
   kBurstLimit,  // `bytes` replaces DataGreeting::burst_limit_bytes.
 };
 

@@ -20,7 +20,7 @@ class AttemptWindowTest : public testing::Test {
 
   void add_attempt() {
     open_attempts_.push_back(AttemptId{++position_});
-    window_.add_attempt(open_attempts_.back(), now_, now_);
+    window_.add_attempt(open_attempts_.back(), false, now_);
   }
 
   // Saves the oldest open attempt after `delay`.
@@ -51,12 +51,12 @@ TEST_F(AttemptWindowTest, StaysSmallBehindAQueueThatDrainsFasterThanFramesArrive
 }
 
 TEST_F(AttemptWindowTest, GrowsToWhatALongPathNeeds) {
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < 4; ++round) {
     fill_window();
     now_ += 200ms;
     while (!open_attempts_.empty()) save_attempt();
   }
-  EXPECT_NEAR(fill_window(), 130, 2);
+  EXPECT_NEAR(fill_window(), 110, 2);
 }
 
 TEST_F(AttemptWindowTest, OpensWhileNothingIsSaved) {
@@ -76,14 +76,32 @@ TEST_F(AttemptWindowTest, ForgetsTheStalledAttemptsOnceALaterOneIsSaved) {
   EXPECT_EQ(fill_window(), 60);
 }
 
-TEST_F(AttemptWindowTest, ForgetsAttemptsThatMostRecentSavesHaveOvertaken) {
+TEST_F(AttemptWindowTest, KeepsAttemptsThatAnOnlySomewhatFasterOneHasOvertaken) {
   for (int count = 0; count < 50; ++count) add_attempt();
   open_attempts_.clear();
-  ASSERT_EQ(fill_window(), 10);
-  for (int count = 0; count < 7; ++count) save_attempt();
-  EXPECT_EQ(fill_window(), 7);
-  save_attempt();
-  EXPECT_EQ(fill_window(), 51);
+  now_ += 100ms;
+  add_attempt();
+  save_attempt(50ms);
+  EXPECT_EQ(fill_window(), 10);
+}
+
+TEST_F(AttemptWindowTest, ShrinksAndStaysShutAfterAnExpiryAmongSaves) {
+  fill_window();
+  now_ += 400ms;
+  for (int count = 0; count < 50; ++count) save_attempt();
+  window_.record_expiry(open_attempts_.front(), now_);
+  EXPECT_EQ(fill_window(), 50);
+  now_ += 999ms;
+  EXPECT_FALSE(has_room());
+  now_ += 1ms;
+  EXPECT_TRUE(has_room());
+}
+
+TEST_F(AttemptWindowTest, StaysOpenAfterAnExpiryInAnOutage) {
+  fill_window();
+  now_ += 1700ms;
+  window_.record_expiry(open_attempts_.front(), now_);
+  EXPECT_TRUE(has_room());
 }
 
 TEST_F(AttemptWindowTest, DoesNotHoldLargeFrames) {
