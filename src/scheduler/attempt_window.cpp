@@ -21,7 +21,9 @@ constexpr int kMaxDurationRatio = 4;
 // After this long without a save, a fault holds the attempts, and frames must not wait for them.
 constexpr Duration kMaxStallTime = 240ms;
 // After an attempt has expired in a queue, the window keeps its least size for this long.
-constexpr Duration kOverloadMemory = 1s;
+constexpr Duration kOverloadMemory = 2s;
+// This many more expiries than saves are a collapse. The window is then smaller by that count.
+constexpr std::size_t kMaxExpiryCount = 32;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint n
   const auto node = attempts_.extract(attempt);
   if (!node || !is_saved) return;
   has_save_ = true;
+  expiry_count_ -= expiry_count_ > 0;
   progress_time_ = now;
   const Duration duration = now - node.mapped().start_time;
   if (!node.mapped().is_resumed) {
@@ -50,9 +53,13 @@ void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint n
 void AttemptWindow::record_expiry(AttemptId attempt, TimePoint now) {
   const auto entry = attempts_.find(attempt);
   if (entry == attempts_.end() || now - entry->second.start_time < kMaxStallTime) return;
-  if (now < overload_end_time_ || now - progress_time_ < kMaxStallTime) {
-    overload_end_time_ = now + kOverloadMemory;
+  if (now >= overload_end_time_) {
+    if (now - progress_time_ >= kMaxStallTime) return;
+    expiry_count_ = 0;
   }
+  overload_end_time_ = now + kOverloadMemory;
+  expiry_count_ = std::min(expiry_count_ + 1, kMaxExpiryCount);
+  if (expiry_count_ == kMaxExpiryCount) collapse_end_time_ = now + kOverloadMemory;
 }
 
 bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const {
@@ -60,6 +67,8 @@ bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, Ti
     return static_cast<double>(attempts_.size()) < frame_rate_hz * duration.count();
   };
   if (!has_save_ || frame_bytes > kMaxFrameBytes) return true;
+  if (is_collapsed(now) && expiry_count_ > 0)
+    return attempts_.size() < kMinAttemptCount - expiry_count_;
   if (attempts_.size() < kMinAttemptCount || fits(kMinDuration)) return true;
   return now >= overload_end_time_ &&
          (fits(kWindowGain * mean_duration_) || now - progress_time_ >= kMaxStallTime);

@@ -19,6 +19,8 @@ class AttemptWindow {
   void record_expiry(AttemptId attempt, TimePoint now);
 
   bool has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const;
+  // The queue no longer drains under the load of a backlog, which therefore has to be dropped.
+  bool is_collapsed(TimePoint now) const { return now < collapse_end_time_; }
   Duration get_mean_duration() const { return mean_duration_; }
 
  private:
@@ -33,6 +35,8 @@ class AttemptWindow {
   Duration mean_duration_{};
   TimePoint progress_time_ = kLongAgo;
   TimePoint overload_end_time_ = kLongAgo;
+  std::size_t expiry_count_ = 0;  // In this overload, less the saves.
+  TimePoint collapse_end_time_ = kLongAgo;
 };
 
 }  // namespace tfb

@@ -152,6 +152,7 @@ bool FrameAssigner::is_turn_due(FrameKey key, TimePoint now) const {
 
 // The time that a frame must have left for a first attempt.
 Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const {
+  if (attempts_.get_window().is_collapsed(now)) return timing_.get_drop_age() * 5 / 6;
   const Duration pending_age = attempts_.get_pending_age(now);
   const Duration required_time = pacer_.get_required_time(pending_age, now);
   const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));

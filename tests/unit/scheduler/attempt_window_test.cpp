@@ -91,10 +91,24 @@ TEST_F(AttemptWindowTest, ShrinksAndStaysShutAfterAnExpiryAmongSaves) {
   for (int count = 0; count < 50; ++count) save_attempt();
   window_.record_expiry(open_attempts_.front(), now_);
   EXPECT_EQ(fill_window(), 50);
-  now_ += 999ms;
+  now_ += 1999ms;
   EXPECT_FALSE(has_room());
   now_ += 1ms;
   EXPECT_TRUE(has_room());
+}
+
+TEST_F(AttemptWindowTest, CollapsesAfterManyExpiriesAndReopensWithEachSave) {
+  fill_window();
+  save_attempt(400ms);
+  for (; !open_attempts_.empty(); open_attempts_.pop_front()) {
+    EXPECT_EQ(window_.is_collapsed(now_), open_attempts_.size() <= 59 - 32);
+    window_.record_expiry(open_attempts_.front(), now_);
+    window_.remove_attempt(open_attempts_.front(), false, now_);
+  }
+  EXPECT_EQ(fill_window(), 8);
+  save_attempt();
+  EXPECT_EQ(fill_window(), 2);
+  EXPECT_FALSE(window_.is_collapsed(now_ + 2s));
 }
 
 TEST_F(AttemptWindowTest, StaysOpenAfterAnExpiryInAnOutage) {
