@@ -11,10 +11,11 @@ namespace {
 
 // A receiver's delay before it reconnects grows with the outage, up to this, jitter included.
 constexpr Duration kMaxReconnectDelay = kReceiverRedialPeriod * 5 / 3;
-// A frame is promised an attempt if the schedulers' outage has left it this much time. Older ones
-// need a multiple of the attempts' duration. Otherwise a backlog that drains slowly would stay at
-// the deadline, where any delay drops the frames behind them.
-constexpr Duration kRecoveryTime = 500ms;
+// A frame that has less time left than this when the leader starts was too old to be promised an
+// attempt when the majority returned. It needs a multiple of the attempts' duration. Otherwise a
+// backlog that drains slowly would stay at the deadline, where any delay drops the frames behind
+// it.
+constexpr Duration kRecoveryTime = 250ms;
 constexpr int kRecoveryMarginFactor = 6;
 
 }  // namespace

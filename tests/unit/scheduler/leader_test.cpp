@@ -404,7 +404,7 @@ TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
   publish_frame(2);
   advance_by(70ms);
   for (std::size_t index = 0; index < kSenderCount; ++index) {
-    send_status(index, {{0, 100, 1320ms}, {1, 100, 1250ms}});
+    send_status(index, {{0, 100, 1550ms}, {1, 100, 1500ms}});
   }
   advance_by(2ms);
   const auto assignments = list_commands<AssignFrame>();
