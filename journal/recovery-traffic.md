@@ -39,8 +39,8 @@ escape by age defeated the window exactly when it was needed, since a backlog is
 ### The window leaked
 
 The first window (`9ec790c`) dropped attempts that most of the last 15 saves had overtaken, and grew to 1.3 times
-the attempts that the rate needs. It passed every audit. A few more probes then made the same seed collapse in
-four runs of four, while we blamed first the timeout and then the probes. The cause was the window: after a
+the attempts that the rate needs. It passed every audit. With a few more probes the same seed collapsed in
+four runs of four, two of them with a timeout of 120 ms, while we blamed first the timeout and then the probes. The cause was the window: after a
 sender restart, the attempts that need a handshake take three times as long, are overtaken, and no longer count.
 With a gain of 1.3, a queue that drains at less than 1.3 times the rate also makes the window grow. Now an attempt
 counts until one that is four times faster overtakes it, and the gain is 1.1. All frames were saved again, the
