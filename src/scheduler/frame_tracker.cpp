@@ -159,7 +159,8 @@ FrameId FrameTracker::find_end_frame_id() const {
     const auto [last, outcome] = entry->second;
     const bool is_newest = majority_arrivals_.empty() ? state_.newest_frame == entry->first
                                                       : majority_arrivals_.back().frame_id == last;
-    const bool is_outlier = first == last && first - end > kOutlierDistance && !is_newest;
+    const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
+    const bool is_outlier = is_isolated && first - end > kOutlierDistance && !is_newest;
     if (first == end || (implies_all_pieces(outcome) && !is_outlier)) end = last + 1;
   }
   return end;

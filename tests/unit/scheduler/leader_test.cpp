@@ -231,6 +231,17 @@ TEST_F(LeaderTest, EndsTheRunAtTheLastFrameOfMostSenders) {
   EXPECT_EQ(next_leader.get_tracker().find_end_frame_id(), 5001);
 }
 
+TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
+  start_leader({1});
+  publish_frames(3, 5ms);
+  publish_frame(5000);
+  advance_by(5ms);
+  publish_frame(5001);
+  ASSERT_TRUE(leader_->propose_command(
+      DropFrames{kRunId, {5001, 5001}, Outcome::kSchedulerUnavailable}, now_));
+  EXPECT_EQ(leader_->get_tracker().find_end_frame_id(), 5002);
+}
+
 TEST_F(LeaderTest, FindsASilentReceiverByAProbeBeforeItsTurn) {
   start_leader({1, 1});
   silent_receivers_ = {ReceiverId{0}};
