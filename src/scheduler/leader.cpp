@@ -277,9 +277,8 @@ void Leader::revoke_failed_attempts(TimePoint now) {
       trusted_count == 1 ? std::optional(turns_.list_next_receivers(1)[0]) : std::nullopt;
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(trusted_count, only_trusted, now)) {
-    const bool is_absent = revocation.cause == RevocationCause::kReceiverSilent ||
-                           revocation.cause == RevocationCause::kReceiverDisconnected;
-    turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, is_absent, now);
+    const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
+    turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, is_own_fault, now);
     propose_command(revocation, now);
   }
 }

@@ -58,10 +58,10 @@ void TurnQueue::update_suspects(TimePoint now) {
   for (const ReceiverId id : suspects) update_receiver(id, now);
 }
 
-void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_absent, TimePoint now) {
+void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
-  // A receiver that was itself absent gets nothing back.
-  if (is_absent) {
+  // A receiver that was itself absent or slow gets nothing back.
+  if (is_own_fault) {
     entry.first_failure_time = kLongAgo;
   } else if (entry.failure_count == 0) {
     entry.first_failure_time = now;

@@ -30,7 +30,7 @@ class TurnQueue {
   void update_receiver(ReceiverId receiver_id, TimePoint now);
   void update_suspects(TimePoint now);
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
-  void begin_backoff(ReceiverId receiver_id, bool is_absent, TimePoint now);
+  void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
   void end_backoff(ReceiverId receiver_id);
 
   // Returns the trusted receiver with the earliest turn, or a near one that meets `preference`.

@@ -22,3 +22,5 @@ endif()
 add_test(NAME simulation_high_rate COMMAND tfb-simulate --high-rate --seed-count 4 --jobs 2)
 # A restarted receiver is not repaid the turns that it missed.
 add_test(NAME simulation_no_repayment COMMAND tfb-simulate --seed 26385)
+# Nor is one whose disk was slow.
+add_test(NAME simulation_no_repayment_for_slow_disk COMMAND tfb-simulate --seed 33492)

@@ -35,7 +35,7 @@ class SingleReceiverTest : public testing::Test {
   }
 
   void fail_attempt() {
-    turns_.begin_backoff(kReceiver, is_absent_, now_);
+    turns_.begin_backoff(kReceiver, is_own_fault_, now_);
     turns_.update_receiver(kReceiver, now_);
   }
 
@@ -61,7 +61,7 @@ class SingleReceiverTest : public testing::Test {
   FarmMonitor farm_{Timing{}};
   TurnQueue turns_{state_, farm_};
   TimePoint now_{1h};
-  bool is_absent_ = false;  // When an attempt fails.
+  bool is_own_fault_ = false;  // When an attempt fails.
   std::uint64_t sequence_ = 0;
 };
 
@@ -128,7 +128,7 @@ TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotRepaid) {
 
 TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotRepaid) {
   send_report();
-  is_absent_ = true;
+  is_own_fault_ = true;
   measure_backoff();
   EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
 }
