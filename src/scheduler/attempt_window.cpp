@@ -20,8 +20,12 @@ constexpr int kSmoothedAttemptCount = 64;
 constexpr int kMaxDurationRatio = 4;
 // After this long without a save, a fault holds the attempts, and frames must not wait for them.
 constexpr Duration kMaxStallTime = 240ms;
-// After an attempt has expired in a queue, the window keeps its least size for this long.
+// For this long after an expiry among saves, the window follows the shortest recent duration
+// instead of the mean. A new queue does not raise that, and a long path still gets the attempts
+// that it needs.
 constexpr Duration kOverloadMemory = 2s;
+constexpr double kOverloadGain = 1.4;
+constexpr Duration kMinDurationPeriod = 2s;  // That duration is the least of two such periods.
 // This many more expiries than saves are a collapse. The window is then smaller by that count.
 constexpr std::size_t kMaxExpiryCount = 32;
 
@@ -41,6 +45,11 @@ void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint n
   const Duration duration = now - node.mapped().start_time;
   if (!node.mapped().is_resumed) {
     mean_duration_ += std::min(duration - mean_duration_, kMaxStallTime) / kSmoothedAttemptCount;
+    if (now - period_start_time_ >= kMinDurationPeriod) {
+      period_start_time_ = now;
+      previous_min_duration_ = std::exchange(min_duration_, duration);
+    }
+    min_duration_ = std::min(min_duration_, duration);
   }
   for (auto entry = attempts_.begin();
        entry != attempts_.end() && entry->first < attempt &&
@@ -70,8 +79,10 @@ bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, Ti
   if (is_collapsed(now) && expiry_count_ > 0)
     return attempts_.size() < kMinAttemptCount - expiry_count_;
   if (attempts_.size() < kMinAttemptCount || fits(kMinDuration)) return true;
-  return now >= overload_end_time_ &&
-         (fits(kWindowGain * mean_duration_) || now - progress_time_ >= kMaxStallTime);
+  if (now < overload_end_time_) {
+    return fits(kOverloadGain * std::min(min_duration_, previous_min_duration_));
+  }
+  return fits(kWindowGain * mean_duration_) || now - progress_time_ >= kMaxStallTime;
 }
 
 }  // namespace tfb

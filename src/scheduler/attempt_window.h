@@ -33,6 +33,9 @@ class AttemptWindow {
   std::map<AttemptId, Attempt> attempts_;
   bool has_save_ = false;  // Until then, the attempts' duration is unknown.
   Duration mean_duration_{};
+  Duration min_duration_{};
+  Duration previous_min_duration_{};
+  TimePoint period_start_time_ = kLongAgo;
   TimePoint progress_time_ = kLongAgo;
   TimePoint overload_end_time_ = kLongAgo;
   std::size_t expiry_count_ = 0;  // In this overload, less the saves.

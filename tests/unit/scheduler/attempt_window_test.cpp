@@ -97,6 +97,20 @@ TEST_F(AttemptWindowTest, ShrinksAndStaysShutAfterAnExpiryAmongSaves) {
   EXPECT_TRUE(has_room());
 }
 
+TEST_F(AttemptWindowTest, FollowsTheShortestDurationAfterAnExpiry) {
+  now_ += 2s;
+  add_attempt();
+  save_attempt(300ms);
+  now_ += 2s;
+  fill_window();
+  save_attempt(300ms);
+  window_.record_expiry(open_attempts_.front(), now_);
+  save_attempt();
+  save_attempt(100ms);
+  fill_window();
+  EXPECT_NEAR(open_attempts_.size(), 210, 1);
+}
+
 TEST_F(AttemptWindowTest, CollapsesAfterManyExpiriesAndReopensWithEachSave) {
   fill_window();
   save_attempt(400ms);
