@@ -316,3 +316,84 @@ No window that stays closed, and no dialer that stops for ever, was found.
 | The simulator's receiver calls `set_sender_reachable` | Only names changed | It now differs from the real receiver (finding 20). |
 | Other calls of `begin_backoff` and `add_attempt` | Accepted | Only arguments were added. |
 | Window, redial, stalled report, margin and first contact tests | New | They assert exact counts, times or events. |
+
+## Fifth audit, on the final code
+
+A fifth model that wrote none of the code audited 6121d5a, and 444a450 and 96a6606 as they landed. No check,
+limit, seed or workload changed. Seeds 843, 851, 852 and 853 were new. Each row was run once, and none was void.
+
+### Runs
+
+| Where | Commit | Seed | Avoidable drops | Late outcomes | Healthy frames recorded as failed | Balance | Revocations |
+|---|---|---|---|---|---|---|---|
+| 12 x 1,400 with packet limits | 6121d5a | 617 C | 0 | 0 | 0 | | 116 |
+| The same | 6121d5a | 2 L | 0 | 0 | 0 | | 329 |
+| The same | 6121d5a | 843 C | 0 | 0 | **1** | | 126 |
+| 40 machines | 444a450 | 2 L | **181** | **1**, by 34 ms | 0 | 8.9% | 1,363 |
+| The same | 444a450 | 3 | 0 | 0 | 0 | 5.9% | 47 |
+| The same | 444a450 | 617 C | 0 | 0 | **1** | 6.0% | 206 |
+| The same | 444a450 | 851 C | 0 | 0 | **2** | 5.7% | 217 |
+| The same | 444a450 | 852 CL, `--episode-period-s 5` | **6** | 0 | 0 | 9.2% | 479 |
+| The same | 96a6606 | 2 L | **150** | 0 | 0 | 9.0% | 1,244 |
+| The same | 96a6606 | 853 C | 0 | 0 | **1** | 5.5% | 274 |
+
+The one machine's load average was 32 to 57, on 32 cores. No virtual machine had more than 16% steal time over
+a run, or 53% in one second. The first run on 40 machines had 13 s for its launch instead of 22; its first
+violation is at 37 s. The packet limits were not repeated at 96a6606, which changes the window under overload.
+
+### Findings
+
+23. **After one expiry, a long path never got its window back (P3). Reproduced; fixed in 96a6606.** An expiry
+    among saves limited the window to the frames of 120 ms for 2 s. Longer attempts then carried only a part
+    of the rate, the backlog reached the deadline, and each further expiry renewed the limit. These scenarios
+    ran at 6121d5a, at 8 x 140 and 357 Hz for 22 s. A partition separates another sender from the receivers.
+
+    | One sender's delay each way, for 17 s | Partitions | Avoidable drops |
+    |---|---|---|
+    | None | 1.9 s | 0 |
+    | 100 ms | 1.9 s | 0 |
+    | 150 ms | 1.3 s, and 1.9 s later on | **932**, all after the second; 43 attempts were open for most of 6 s |
+
+    The author of the fix reports no avoidable drop in the last row; the auditor did not repeat it. By reading,
+    the small window still applies in a leader's first 2 s, and for up to 4 s after a path becomes long.
+24. **The backlog of a majority loss drains more slowly than at 9ec790c (P8). Open.** 173 of the 181 drops, and
+    all 150, follow one fault of seed 2: two replicas are down from 38.05 to 38.73 s, and return with old disks.
+
+    | Commit | Leader at | From then to the 10th assignment | Saves in its first second (357 frames arrive) | Avoidable drops |
+    |---|---|---|---|---|
+    | 9ec790c | 39.24 s | 57 ms | 420 | 0 |
+    | 444a450 | 39.28 s | 189 ms | 180 | 173 |
+    | 96a6606 | 39.26 s | 160 ms | 215 | 150 |
+
+    In all three, the busiest hosts were at 90 to 100% CPU, with 20 to 27% steal time. This looks like a regression,
+    but it was not bisected, 9ec790c ran once and on other machines, and the fault hit another pair of replicas there.
+    Candidates are the deferred forwarding of receiver reports (a receiver that has just reconnected has one link,
+    often not to the leader), one entry per round, the new leader's probes, and the tighter window. The packet
+    limits on one machine do not show it. The other 8 drops, and the 6 of seed 852, are the last ones of the backlog
+    of a longer majority loss, which suggests the wide margin of finding 22.
+25. **Three killed workers fail a healthy frame (P7, a documented limit).** Four of the five runs with only
+    `--is-compound` had such frames, five in all. For each, the record has three `kill_clients` faults while a worker
+    held it, and a byte-exact file. The third audit saw it once. The receiver cannot tell a killed worker from a
+    crashed one. The check was not relaxed, so these runs count as failed.
+26. **No unit test connects the window's collapse to the leader.** Without the call of `record_expiry` in
+    `leader.cpp`, or without the `is_collapsed` line of `get_required_time`, all 98 scheduler tests of 6121d5a pass.
+
+| Earlier finding | State |
+|---|---|
+| 18, idle redial delay | Fixed for the failed dialer and its successor, with a test for each |
+| 19, survey | Losing a link now reschedules the other dials. The 0.4 s and the half-open link remain, as documented limits. |
+| 20, sparing dials | Partly: `reschedule_dialing` has a test. `ReplicaLinks` has none, and the simulator does not model it. |
+| 21, rare reports after a failover | Fixed by a probe, with a test |
+| 22, wide margin | Narrowed from 1.2 to 1.45 s and documented. The value was chosen on 2 L with packet limits, so that run is no independent evidence. |
+
+### Review of changed tests
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `RepaymentTest` | Restores the strictness that the fourth audit found lost | With `is_absent` always false, or always true, one of its tests fails. |
+| The wide margin's frames are 1,550 and 1,500 ms old, not 1,320 and 1,250 | Accepted | They still lie on both sides of the threshold. It fails without the margin. |
+| A long path's window is 110 attempts after four rounds, not 130 after three | Accepted | It follows the gain and the smoothing, with the same tolerance. |
+| `ForgetsAttemptsThatMostRecentSavesHaveOvertaken` is replaced | Accepted | That rule is gone. Exact counts test both sides of the new one. |
+| a0cb781: the audit's tests run on tmpfs | Accepted, by reading | Seeds and assertions are the same, and the loss on a disk is a documented limit. These tests no longer cover receivers that sync, and a failed one keeps no logs. |
+| `RecordedOutput` moved; `is_absent_` renamed | Accepted | No assertion changed. |
+| Overload, collapse, forwarding, collection time and end-of-run tests | New | They assert counts or times. |
