@@ -106,3 +106,19 @@ that it had not yet heard as if they were one returning host; it no longer does.
 The simulator's strict `balance` workload (seed 1520) dropped a frame after four stalled syncs, each of which got half of
 the remaining time. A frame that has used half of its time now gives a quarter, if a later attempt has been saved. That
 seed then saves it after 1.69 s, so more slow disks in a row still drop a frame.
+
+## After the audit of these changes
+
+- **The reaction to an expiry starved a long path.** With one sender 150 ms away, a single expiry kept the window at
+  120 ms of frames, and the expiries that this caused renewed it: 932 avoidable drops, against 277 before any window.
+  The window now follows the shortest recent duration, and that scenario has none. Two forms of that minimum came first:
+  since the expiry, and one sample kept for 4 s. With 10,000 packets/s they saved 2,602 and 1,392 of 8,571 frames,
+  but the machine was starved too. Either can take its value from a queue. The final form was not run with that limit.
+- **100,000 simulator seeds found two older bugs** that the new timing exposed: a run that ended before a saved frame
+  (seeds 22209, 79838), and a burst for a receiver whose own disk had been slow (33492). Both are fixed.
+- **`--seed 2 --is-lossy` on 40 machines fails again**, with 150 to 181 avoidable drops; `9ec790c` had passed it once. In
+  both, the one surviving replica serves every sender for 0.6 s after the election, and saves stop for 50 to 100 ms
+  half a second after it. In the failing run, the first attempts took 120 to 290 ms instead of 75 to 150, and the window held
+  about 43 of them. The second window grows more slowly than the first, and begins from zero instead of the first sample. That, and
+  the deferred forwarding of reports, are the suspects. Neither was tested. The wait of 400 ms for receivers that have died
+  takes most of the margin.

@@ -147,11 +147,12 @@ All on 43 machines, except where noted.
 | 5 minutes without faults | `ec469ac` | No drop or violation; 76 revocations; 73 and 306 ms |
 | Power losses, partitions, a replaced host and 0.1% loss, 150 s | `d262dcd` | No drop or violation; 172 and 673 ms |
 
-These runs on 43 machines preceded the [congestion window](recovery-traffic.md):
+These runs, on 43 machines unless noted, preceded the [congestion window](recovery-traffic.md):
 
 | Run | Commit | Result |
 |---|---|---|
 | The faults of the manual, 160 s | `1f14981` | No drop or violation; p50 194 ms, maximum 591 ms |
+| Leader power loss and kill, 260 machines | Just before `b090514` | No drop or violation; p50 155 ms, maximum 424 ms |
 | 500 ms of delay on one sender host for 1.5 s | `1f14981` | 273 drops; normal within 3 s |
 | Two senders restart on the slowest one-core host of 165, two runs | `0995f7b` | 1,010 and 1,151 drops; it needed about 4 s for 2,800 handshakes |
 | Soak | `7abe98a` | No drop for 1,985 s. Then a sender host was lost for 232 s (87,142 drops), and a SYN storm began at 2,517 s. Stopped at 2,720 s |
