@@ -152,8 +152,9 @@ class Dialer::Implementation {
     ++get_network_counters().failed_dial_count;
     note_error(error);
     attempt_.reset();
-    timer_.set_timeout(take_backoff());
     if (options_.on_failure) options_.on_failure(is_timeout);
+    const Duration delay = take_backoff();  // The backoff also grows for a stopped dialer.
+    if (is_dialing_) timer_.set_timeout(delay);
   }
 
   void note_error(const std::string& error) {

@@ -23,7 +23,7 @@ struct DialOptions {
   // The least delay before the next attempt, also jittered. Only restart_dialing and repeat_attempt
   // ignore it.
   std::function<Duration()> get_min_delay = [] { return Duration(); };
-  // Called when an attempt has failed, and the next one is scheduled. It may stop the dialer.
+  // Called when an attempt has failed, before the next one is scheduled. It may stop the dialer.
   std::function<void(bool is_timeout)> on_failure{};
 };
 

@@ -38,8 +38,8 @@ class ReplicaLinks {
 
   NodeContext& context_;
   Callbacks callbacks_;
-  const bool
-      dials_sparingly_;      // For receivers, which are numerous. See journal/recovery-traffic.md.
+  // For receivers, which are numerous. See journal/recovery-traffic.md.
+  const bool dials_sparingly_;
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
 };
 

@@ -54,6 +54,7 @@ class IncomingConnection final : private Job {
   IncomingConnection(ReceiverContext& context, SenderId sender_id, FileDescriptor socket);
   ~IncomingConnection() override;
 
+  SenderId get_sender_id() const { return sender_id_; }
   InputState process_input();
   // On return, nothing writes to that attempt's slot any longer.
   void abandon_attempt(AttemptId attempt);

@@ -60,14 +60,12 @@ std::size_t PathRepair::count_probes(const SlotAssembly& assembly) const {
 // A probe draws a reset from a half-open connection, and makes the sender repeat a lost packet.
 void PathRepair::send_probes(SlotAssembly& assembly, std::size_t probe_count) {
   const AttemptId attempt = assembly.frame.get_assembly().attempt;
-  for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
-    IncomingConnection* const connection = connections_.find_connection(sender_id);
-    if (connection == nullptr) continue;
+  for (auto* connection : connections_.list_missing_connections(assembly.frame)) {
     connection->close_if_in_backoff();
     if (probe_count == 0 || !connection->send_probe(attempt, kProbePeriod, assembly.is_path_fast))
       continue;
     --probe_count;
-    assembly.probed_sender = sender_id;
+    assembly.probed_sender = connection->get_sender_id();
   }
 }
 

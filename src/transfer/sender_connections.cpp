@@ -41,7 +41,6 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     const auto handle_failure = [this, sender_id](bool is_timeout) {
       if (!is_timeout) return resume_dialers(to_integer(sender_id));
       mark_unreachable(sender_id);
-      entries_[to_integer(sender_id)].dialer->reschedule_dialing();  // Without the idle delay.
       suspend_dialer(to_integer(sender_id));
     };
     entries_[index].dialer = std::make_unique<Dialer>(
@@ -152,17 +151,14 @@ void SenderConnections::suspend_dialer(std::size_t index) {
     successor->dialer->start_dialing();
   } else {
     successor->dialer->reschedule_dialing();
-    ++suspended_count_;
   }
 }
 
 // The host of the sender at `index` has answered.
 void SenderConnections::resume_dialers(std::size_t index) {
-  if (suspended_count_ == 0) return;
   for (Entry& entry : entries_) {
     if (!entry.is_suspended || entry.host != entries_[index].host) continue;
     entry.is_suspended = false;
-    --suspended_count_;
     entry.dialer->restart_dialing();
   }
 }

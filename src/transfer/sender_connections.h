@@ -58,7 +58,6 @@ class SenderConnections {
   ReceiverContext& context_;
   std::function<void()> on_event_;
   std::vector<Entry> entries_;  // Indexed by SenderId.
-  std::size_t suspended_count_ = 0;
   std::vector<SenderId> scheduled_;
   std::vector<SenderId> overtaking_;
   Events events_;
