@@ -23,12 +23,18 @@ constexpr int kMaxTimeoutFactor = 3;
 
 AttemptMonitor::AttemptMonitor(const ClusterState& state, const FarmMonitor& farm,
                                const FrameTracker& tracker, const Timing& timing)
-    : state_(state), farm_(farm), tracker_(tracker), timing_(timing) {}
+    : state_(state),
+      farm_(farm),
+      tracker_(tracker),
+      timing_(timing),
+      inherited_position_(state.position) {}
 
 void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes, TimePoint now) {
   attempts_[attempt] = {key, receiver_id, frame_bytes};
-  if (frame_bytes != kUnknownBytes) window_.add_attempt(attempt, false, now);
+  if (frame_bytes != kUnknownBytes) {
+    window_.add_attempt(attempt, to_integer(attempt) <= inherited_position_, now);
+  }
 }
 
 void AttemptMonitor::complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now) {
@@ -138,7 +144,10 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(AttemptId id, const 
   // The timeout of this attempt must leave time for further ones.
   const Duration max_timeout =
       std::max(timing_.stall_timeout, (drop_time - attempt.start_time) / 4);
-  const Duration stall_timeout = std::min(get_timeout(attempt.receiver_id, now), max_timeout);
+  const Duration min_duration = window_.get_min_duration();
+  if (drop_time - now < min_duration) return std::nullopt;  // No retry could finish.
+  const Duration stall_timeout =
+      std::min(get_timeout(attempt.receiver_id, now), std::max(max_timeout, min_duration * 5 / 4));
   if (now - attempt.progress_time >= stall_timeout) {
     const Duration report_period =
         timing_.progress_period +
@@ -150,7 +159,9 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(AttemptId id, const 
     if (!attempt.missing_senders.empty()) return RevocationCause::kMissingSenders;
   }
   const Duration elapsed = now - attempt.start_time;
-  if (elapsed < std::min(3 * timing_.stall_timeout, max_timeout * 3 / 2)) return std::nullopt;
+  if (elapsed < std::min(3 * timing_.stall_timeout, std::max(max_timeout, min_duration) * 3 / 2)) {
+    return std::nullopt;
+  }
   const double available_fraction =
       std::chrono::duration<double>(elapsed) / (drop_time - attempt.start_time);
   const bool is_too_slow = static_cast<double>(attempt.received_bytes) <

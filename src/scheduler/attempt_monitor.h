@@ -63,6 +63,7 @@ class AttemptMonitor {
   const FarmMonitor& farm_;
   const FrameTracker& tracker_;
   Timing timing_;
+  LogPosition inherited_position_;  // Attempts up to it are those of earlier leaders.
   std::map<AttemptId, Attempt> attempts_;
   // The stall timeouts above timing_.stall_timeout, of receivers whose attempts were revoked.
   std::map<ReceiverId, Duration> receiver_timeouts_;

@@ -9,23 +9,24 @@ namespace {
 
 constexpr std::size_t kMinAttemptCount = 40;
 // The window holds at least the frames that arrive in this time.
-constexpr Duration kMinDuration = 120ms;
+constexpr Duration kMinWindowTime = 120ms;
 // Grants pace larger frames, and the packets that a stall causes are few beside theirs.
 constexpr std::uint64_t kMaxFrameBytes = 32 << 20;
-// On a long path, the window grows to this multiple of the attempts that the frame rate needs.
-// Behind a queue that drains faster than that, it shrinks.
-constexpr double kWindowGain = 1.1;
+// The window holds this multiple of the attempts that the frame rate needs at their shortest recent
+// duration. A new queue does not raise that duration, and a backlog on a long path drains.
+constexpr double kMinDurationGain = 1.4;
+constexpr Duration kMinDurationPeriod = 2s;  // That duration is the least of two such periods.
+// The same for the mean duration, which notices sooner that a path has become long. Behind a queue
+// that drains faster than this multiple of the frame rate, the window shrinks.
+constexpr double kMeanDurationGain = 1.1;
 constexpr int kSmoothedAttemptCount = 64;
+constexpr int kMinSampleCount = 4;
 // An attempt that needs a handshake passes a queue three times as often as the others.
 constexpr int kMaxDurationRatio = 4;
 // After this long without a save, a fault holds the attempts, and frames must not wait for them.
 constexpr Duration kMaxStallTime = 240ms;
-// For this long after an expiry among saves, the window follows the shortest recent duration
-// instead of the mean. A new queue does not raise that, and a long path still gets the attempts
-// that it needs.
+// For this long after an expiry among saves, the window ignores the mean duration and stalls.
 constexpr Duration kOverloadMemory = 2s;
-constexpr double kOverloadGain = 1.4;
-constexpr Duration kMinDurationPeriod = 2s;  // That duration is the least of two such periods.
 // This many more expiries than saves are a collapse. The window is then smaller by that count.
 constexpr std::size_t kMaxExpiryCount = 32;
 
@@ -43,19 +44,29 @@ void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint n
   expiry_count_ -= expiry_count_ > 0;
   progress_time_ = now;
   const Duration duration = now - node.mapped().start_time;
-  if (!node.mapped().is_resumed) {
-    mean_duration_ += std::min(duration - mean_duration_, kMaxStallTime) / kSmoothedAttemptCount;
-    if (now - period_start_time_ >= kMinDurationPeriod) {
-      period_start_time_ = now;
-      previous_min_duration_ = std::exchange(min_duration_, duration);
-    }
-    min_duration_ = std::min(min_duration_, duration);
-  }
+  if (!node.mapped().is_resumed) record_duration(duration, now);
   for (auto entry = attempts_.begin();
        entry != attempts_.end() && entry->first < attempt &&
        now - entry->second.start_time > kMaxDurationRatio * duration;) {
     entry = attempts_.erase(entry);
   }
+}
+
+void AttemptWindow::record_duration(Duration duration, TimePoint now) {
+  if (sample_count_ == 0) min_duration_ = duration;
+  sample_count_ = std::min(sample_count_ + 1, kSmoothedAttemptCount);
+  mean_duration_ += std::min(duration - mean_duration_, kMaxStallTime) / sample_count_;
+  if (now - period_start_time_ >= kMinDurationPeriod) {
+    period_start_time_ = now;
+    previous_min_duration_ = std::exchange(min_duration_, duration);
+  }
+  min_duration_ = std::min(min_duration_, duration);
+}
+
+// Frames are skipped by this value, so the stall of a leader's first attempts must not decide it.
+Duration AttemptWindow::get_min_duration() const {
+  if (sample_count_ < kMinSampleCount) return {};
+  return std::min({min_duration_, previous_min_duration_, kMaxStallTime});
 }
 
 // While other attempts are saved, or still in the same overload, the cause is not an outage.
@@ -78,11 +89,12 @@ bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, Ti
   if (!has_save_ || frame_bytes > kMaxFrameBytes) return true;
   if (is_collapsed(now) && expiry_count_ > 0)
     return attempts_.size() < kMinAttemptCount - expiry_count_;
-  if (attempts_.size() < kMinAttemptCount || fits(kMinDuration)) return true;
-  if (now < overload_end_time_) {
-    return fits(kOverloadGain * std::min(min_duration_, previous_min_duration_));
+  if (attempts_.size() < kMinAttemptCount || fits(kMinWindowTime) ||
+      fits(kMinDurationGain * std::min(min_duration_, previous_min_duration_))) {
+    return true;
   }
-  return fits(kWindowGain * mean_duration_) || now - progress_time_ >= kMaxStallTime;
+  return now >= overload_end_time_ &&
+         (fits(kMeanDurationGain * mean_duration_) || now - progress_time_ >= kMaxStallTime);
 }
 
 }  // namespace tfb

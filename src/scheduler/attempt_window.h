@@ -12,7 +12,8 @@ namespace tfb {
 // pieces. Frames therefore wait at the leader instead. See journal/recovery-traffic.md.
 class AttemptWindow {
  public:
-  // For an attempt whose frame is complete. A resumed one was assigned before that.
+  // For an attempt whose frame is complete. A resumed one was assigned before that, or by an
+  // earlier leader, so its duration is unknown.
   void add_attempt(AttemptId attempt, bool is_resumed, TimePoint now);
   void remove_attempt(AttemptId attempt, bool is_saved, TimePoint now);
   // Call before the removal of an attempt that has reached the drop age.
@@ -22,6 +23,8 @@ class AttemptWindow {
   // The queue no longer drains under the load of a backlog, which therefore has to be dropped.
   bool is_collapsed(TimePoint now) const { return now < collapse_end_time_; }
   Duration get_mean_duration() const { return mean_duration_; }
+  // No recent attempt was faster. It is zero before the first few samples.
+  Duration get_min_duration() const;
 
  private:
   struct Attempt {
@@ -29,9 +32,12 @@ class AttemptWindow {
     bool is_resumed = false;
   };
 
+  void record_duration(Duration duration, TimePoint now);
+
   // Without those that a much faster one has overtaken: they have faults of their own.
   std::map<AttemptId, Attempt> attempts_;
   bool has_save_ = false;  // Until then, the attempts' duration is unknown.
+  int sample_count_ = 0;   // Saturates at the length of the moving average.
   Duration mean_duration_{};
   Duration min_duration_{};
   Duration previous_min_duration_{};

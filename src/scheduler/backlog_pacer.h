@@ -40,9 +40,9 @@ class BacklogPacer {
     return now - expiry_time_ < kExpiryMemory ? required_time_ : 0ns;
   }
 
-  // The same from the age of the oldest pending attempt, which is known before any expires.
-  Duration get_required_time(Duration pending_age, TimePoint now) const {
-    return std::max(get_required_time(now), std::min(pending_age * 3 / 2, kMaxPredictedTime));
+  // The same from the `duration` that attempts take at least, which is known before any expires.
+  Duration get_required_time(Duration duration, TimePoint now) const {
+    return std::max(get_required_time(now), std::min(duration * 3 / 2, kMaxPredictedTime));
   }
 
  private:

@@ -1,6 +1,7 @@
 // The replicated state. Only apply_command changes it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "protocol/operator_command.h"
@@ -51,6 +52,10 @@ struct ClusterState {
   const FrameRecord* find_frame(FrameKey key) const {
     const auto entry = frames.find(key);
     return entry == frames.end() ? nullptr : &entry->second;
+  }
+  bool has_unsaved_frame(ReceiverId id) const {
+    return std::ranges::any_of(get_receiver(id).frames,
+                               [&](FrameKey key) { return !frames.at(key).is_saved; });
   }
 
   std::uint32_t format_version = kStateFormatVersion;

@@ -153,13 +153,14 @@ bool FrameAssigner::is_turn_due(FrameKey key, TimePoint now) const {
 
 // The time that a frame must have left for a first attempt.
 Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const {
-  if (attempts_.get_window().is_collapsed(now)) return timing_.get_drop_age() * 5 / 6;
-  const Duration pending_age = attempts_.get_pending_age(now);
-  const Duration required_time = pacer_.get_required_time(pending_age, now);
+  const AttemptWindow& window = attempts_.get_window();
+  if (window.is_collapsed(now)) return timing_.get_drop_age() * 5 / 6;
+  const Duration duration = std::max(attempts_.get_pending_age(now), window.get_min_duration());
+  const Duration required_time = pacer_.get_required_time(duration, now);
   const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));
   if (timing_.get_drop_age() - outage_time >= kRecoveryTime) return required_time;
-  const Duration duration = std::max(pending_age, attempts_.get_window().get_mean_duration());
-  return std::max(required_time, kRecoveryMarginFactor * duration);
+  return std::max(required_time,
+                  kRecoveryMarginFactor * std::max(duration, window.get_mean_duration()));
 }
 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {

@@ -54,10 +54,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
     handle_receiver_change(receiver_id, now);
     // This replica may have been cut off from the receiver, which others can still reach.
     // A probe also makes a receiver whose attempt has stalled report often again.
-    const bool is_building =
-        std::ranges::any_of(state_.get_receiver(receiver_id).frames,
-                            [&](FrameKey key) { return !state_.find_frame(key)->is_saved; });
-    if (is_building || !farm_.is_receiver_up(state_, receiver_id, now)) {
+    if (state_.has_unsaved_frame(receiver_id) || !farm_.is_receiver_up(state_, receiver_id, now)) {
       propose_command(ProbeReceiver{receiver_id}, now);
     }
   }

@@ -31,8 +31,9 @@ class LeaderLink {
  public:
   LeaderLink(const Timing& timing, ReplicaOutput& output) : timing_(timing), output_(output) {}
 
-  // Reports are repeated by their nodes, so they are discarded while there is no leader. A receiver
-  // also reports to the leader directly, so its report waits for the next message to the leader.
+  // Reports are repeated by their nodes, so they are discarded while there is no leader. A
+  // receiver's report waits for the next message to the leader, at most replica_timeout / 4: it
+  // usually has a link to the leader too.
   void forward_report(NodeReport report);
   void receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position, TimePoint now);
   void advance_time(std::optional<ReplicaIndex> leader, TimePoint now);

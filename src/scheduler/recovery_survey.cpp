@@ -13,6 +13,11 @@ constexpr Duration kReceiverTimeout = 2 * kReceiverRedialPeriod;
 constexpr Duration kAnswerInterval = 100ms;
 // A survey has ended if its proposer has not polled for this long.
 constexpr Duration kPollTimeout = 500ms;
+// Longer than an election, so that only a loss of the majority causes probes.
+constexpr Duration kFirstProbeDelay = 150ms;
+// The period of the probes is this, or a quarter of the outage's duration if that is longer.
+constexpr Duration kMinProbePeriod = 200ms;
+constexpr std::uint64_t kProbeId = 0;  // No survey has it.
 
 bool is_down(NodeCondition condition) {
   return condition == NodeCondition::kSilent || condition == NodeCondition::kDisconnected;
@@ -29,10 +34,32 @@ void RecoverySurvey::add_receiver(ConnectionId connection, const std::string& na
   add_node(connection, {NodeRole::kReceiver, name}, now);
 }
 
+void RecoverySurvey::remove_node(ConnectionId connection, TimePoint now) {
+  if (const auto node = nodes_.extract(connection)) note_unreachable(node.mapped(), now);
+}
+
+void RecoverySurvey::probe_receivers(bool is_outage, TimePoint now) {
+  if (!is_outage) {
+    outage_start_time_ = kNever;
+  } else if (outage_start_time_ == kNever) {
+    outage_start_time_ = now;
+    probe_time_ = now + kFirstProbeDelay;
+  } else if (now >= probe_time_ && !is_active(now)) {
+    probe_time_ = now + std::max(kMinProbePeriod, (now - outage_start_time_) / 4);
+    for (const auto& [connection, node] : nodes_) {
+      if (node.role != NodeRole::kReceiver) continue;
+      note_unreachable(node, now);
+      request_position(connection, node.role, kProbeId);
+    }
+  }
+}
+
 void RecoverySurvey::receive_answer(ConnectionId connection, const KnownPosition& answer,
                                     TimePoint now) {
   const auto node = nodes_.find(connection);
-  if (node == nodes_.end() || !is_active(now) || answer.survey_id != reply_.survey_id) return;
+  if (node == nodes_.end()) return;
+  unreachable_receivers_.erase(node->second);
+  if (!is_active(now) || answer.survey_id != reply_.survey_id) return;
   reply_.known_extent.position = std::max(reply_.known_extent.position, answer.position);
   reply_.has_sender_position |= node->second.role == NodeRole::kSender && answer.position != 0;
   reply_.nodes.push_back(node->second);
@@ -76,10 +103,24 @@ void RecoverySurvey::begin_survey(std::uint64_t survey_id, const ClusterState& f
     }
   }
   proposal.run_sender_count = proposal.unheard_run_senders.size();
+  proposal.awaited_nodes.merge(list_awaited_receivers(final_state, now));
+}
+
+std::set<NodeName> RecoverySurvey::list_awaited_receivers(const ClusterState& final_state,
+                                                          TimePoint now) const {
+  std::set<NodeName> reachable;
+  std::set<NodeName> timed_out;
   for (const ReceiverRecord& receiver : final_state.receivers) {
     if (receiver.is_retired || is_down(receiver.condition)) continue;
-    proposal.awaited_nodes.insert({NodeRole::kReceiver, receiver.profile.name});
+    const NodeName node{NodeRole::kReceiver, receiver.profile.name};
+    const auto entry = unreachable_receivers_.find(node);
+    const bool is_timed_out =
+        entry != unreachable_receivers_.end() && now - entry->second >= kReceiverTimeout;
+    (is_timed_out ? timed_out : reachable).insert(node);
   }
+  // So many point to a fault of this replica's own links, and the peers may reach them.
+  if (4 * timed_out.size() > reachable.size()) reachable.merge(timed_out);
+  return reachable;
 }
 
 bool RecoverySurvey::advance_survey(TimePoint now) {
@@ -102,7 +143,14 @@ bool RecoverySurvey::is_active(TimePoint now) const { return now < poll_time_ + 
 
 void RecoverySurvey::add_node(ConnectionId connection, NodeName node, TimePoint now) {
   const auto [entry, is_new] = nodes_.try_emplace(connection, std::move(node));
-  if (is_new && is_active(now)) request_position(connection, entry->second.role);
+  unreachable_receivers_.erase(entry->second);
+  if (is_new && is_active(now)) request_position(connection, entry->second.role, reply_.survey_id);
+}
+
+void RecoverySurvey::note_unreachable(const NodeName& node, TimePoint now) {
+  if (node.role == NodeRole::kReceiver && unreachable_receivers_.size() < kMaxReceiverCount) {
+    unreachable_receivers_.try_emplace(node, now);
+  }
 }
 
 void RecoverySurvey::join_survey(std::uint64_t survey_id, TimePoint now) {
@@ -110,11 +158,12 @@ void RecoverySurvey::join_survey(std::uint64_t survey_id, TimePoint now) {
   poll_time_ = now;
   if (was_active && survey_id == reply_.survey_id) return;
   reply_ = {survey_id};
-  for (const auto& [connection, node] : nodes_) request_position(connection, node.role);
+  for (const auto& [connection, node] : nodes_) request_position(connection, node.role, survey_id);
 }
 
-void RecoverySurvey::request_position(ConnectionId connection, NodeRole role) {
-  const PositionRequest request{reply_.survey_id};
+void RecoverySurvey::request_position(ConnectionId connection, NodeRole role,
+                                      std::uint64_t survey_id) {
+  const PositionRequest request{survey_id};
   output_.send_to_node(connection, role == NodeRole::kSender ? encode(SenderMessage{request})
                                                              : encode(ReceiverMessage{request}));
 }

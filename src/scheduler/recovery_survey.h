@@ -20,7 +20,10 @@ class RecoverySurvey {
 
   void add_sender(ConnectionId connection, SenderId sender_id, TimePoint now);
   void add_receiver(ConnectionId connection, const std::string& name, TimePoint now);
-  void remove_node(ConnectionId connection) { nodes_.erase(connection); }
+  void remove_node(ConnectionId connection, TimePoint now);
+  // Call regularly. In an outage, it probes the receivers, so that a survey finds the timeout of an
+  // unreachable one expired. See journal/majority-recovery.md.
+  void probe_receivers(bool is_outage, TimePoint now);
   void receive_answer(ConnectionId connection, const KnownPosition& answer, TimePoint now);
   // `ledger_record_count` is this replica's.
   void receive_request(ReplicaIndex proposer, const SurveyRequest& request,
@@ -54,8 +57,10 @@ class RecoverySurvey {
 
   bool is_active(TimePoint now) const;
   void add_node(ConnectionId connection, NodeName node, TimePoint now);
+  void note_unreachable(const NodeName& node, TimePoint now);
+  std::set<NodeName> list_awaited_receivers(const ClusterState& final_state, TimePoint now) const;
   void join_survey(std::uint64_t survey_id, TimePoint now);
-  void request_position(ConnectionId connection, NodeRole role);
+  void request_position(ConnectionId connection, NodeRole role, std::uint64_t survey_id);
   void record_reply(const SurveyReply& reply, TimePoint now);
   bool is_awaiting_answers(TimePoint now) const;
   RecoveryObstacle find_obstacle(TimePoint now) const;
@@ -63,6 +68,10 @@ class RecoverySurvey {
   const ReplicaOptions& options_;
   ReplicaOutput& output_;
   std::map<ConnectionId, NodeName> nodes_;
+  // Since when each has been disconnected, or has not answered a probe.
+  std::map<NodeName, TimePoint> unreachable_receivers_;
+  TimePoint outage_start_time_ = kNever;
+  TimePoint probe_time_ = kNever;
   SurveyReply reply_;  // The answers that this replica has not passed on yet.
   TimePoint poll_time_ = kLongAgo;
   RecoveryObstacle obstacle_{};

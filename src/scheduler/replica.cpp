@@ -72,7 +72,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
 void Replica::note_node_disconnected(ConnectionId connection, TimePoint now) {
   set_time(now);
   committed_.get_stream().remove_subscriber(connection);
-  survey_.remove_node(connection);
+  survey_.remove_node(connection, now);
   if (const auto sender = sender_ids_.extract(connection); sender && update_term()) {
     farm_.note_sender_disconnected(sender.mapped());
   }
@@ -152,6 +152,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   const auto leader_index = consensus_.get_leader_index();
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
                      now);
+  survey_.probe_receivers(!leader_index && get_state().run.is_active(), now);
   serve_nodes();
 }
 

@@ -39,7 +39,7 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   }
   if (!has_credit(receiver_id)) return;
   entry.turn = get_next_turn(receiver_id);
-  // Receivers that a new leader had not heard from are not on one host.
+  // Receivers that a leader has not heard from because it is new or has stalled share no host.
   const bool is_first_contact =
       entry.failure_count == 0 && now - monitor_.get_restart_time() < kReceiverHeartbeatPeriod;
   const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time && !is_first_contact;
@@ -179,8 +179,7 @@ bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
       std::max(kBackoffs.at(entry.failure_count - 1),
                health.report.disconnected_senders.empty() ? 0ns : kReconnectBackoff);
   return now < entry.failure_time + backoff || health.report_time <= entry.failure_time ||
-         std::ranges::any_of(state_.get_receiver(receiver_id).frames,
-                             [&](FrameKey key) { return !state_.find_frame(key)->is_saved; });
+         state_.has_unsaved_frame(receiver_id);
 }
 
 bool TurnQueue::is_trusted(ReceiverId receiver_id, TimePoint now) {

@@ -59,6 +59,45 @@ TEST_F(AttemptWindowTest, GrowsToWhatALongPathNeeds) {
   EXPECT_NEAR(fill_window(), 110, 2);
 }
 
+// The window of a new leader.
+class NewAttemptWindowTest : public AttemptWindowTest {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(NewAttemptWindowTest, DrainsABacklogOnALongPathFromTheFirstSave) {
+  add_attempt();
+  save_attempt(200ms);
+  EXPECT_NEAR(fill_window(), 140, 1);
+}
+
+TEST_F(NewAttemptWindowTest, FollowsTheMeanOfItsFirstSamples) {
+  for (const Duration duration : {100ms, 200ms, 300ms}) {
+    add_attempt();
+    save_attempt(duration);
+  }
+  EXPECT_NEAR(fill_window(), 110, 1);
+}
+
+TEST_F(NewAttemptWindowTest, KeepsWhatALongPathNeedsAfterAnExpiry) {
+  add_attempt();
+  add_attempt();
+  save_attempt(300ms);
+  window_.record_expiry(open_attempts_.front(), now_);
+  EXPECT_NEAR(fill_window(), 209, 1);
+}
+
+TEST_F(NewAttemptWindowTest, TakesNoSampleFromAResumedAttempt) {
+  window_.add_attempt(AttemptId{++position_}, true, now_);
+  window_.remove_attempt(AttemptId{position_}, true, now_);
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_EQ(window_.get_min_duration(), 0ms);
+    add_attempt();
+    save_attempt(200ms);
+  }
+  EXPECT_EQ(window_.get_min_duration(), 200ms);
+}
+
 TEST_F(AttemptWindowTest, OpensWhileNothingIsSaved) {
   fill_window();
   now_ += 239ms;

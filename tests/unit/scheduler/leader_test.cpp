@@ -395,6 +395,48 @@ TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanTheOpenAttemptsTake) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
 }
 
+TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanRecentAttemptsTook) {
+  start_leader({1});
+  for (int count = 0; count < 4; ++count) {
+    receivers_missing_a_piece_ = {ReceiverId{0}};
+    publish_frames(1, 200ms);
+    receivers_missing_a_piece_.clear();
+    advance_by(10ms);
+  }
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    send_status(index, {{4, 100, 1450ms}, {5, 100, 1350ms}});
+  }
+  advance_by(1ms);
+  const auto assignments = list_commands<AssignFrame>();
+  ASSERT_EQ(assignments.size(), 5);
+  EXPECT_EQ(assignments.back().key.frame_id, 5);
+}
+
+TEST_F(LeaderTest, AssignsOnlyYoungFramesAfterACollapse) {
+  start_leader(std::vector<double>(60, 1));
+  // These attempts expire just after a save, so the cause is no outage.
+  for (std::uint32_t index = 0; index < 60; ++index) {
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  }
+  for (FrameId id = 0; id < 36; ++id) {
+    for (std::size_t index = 0; index < kSenderCount; ++index) {
+      send_status(index, {{id, 100, 1400ms}});
+    }
+  }
+  up_sender_count_ = 0;  // No attempt is revoked while a sender is silent.
+  advance_by(280ms);
+  receivers_missing_a_piece_.erase(list_commands<AssignFrame>().front().receiver_id);
+  advance_by(40ms);
+  ASSERT_EQ(list_commands<DropFrames>().size(), 35);
+  receivers_missing_a_piece_.clear();
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    send_status(index, {{36, 100, 300ms}, {37, 100, 200ms}});
+  }
+  advance_by(10ms);
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 36}), std::nullopt);
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 37}), Outcome::kSaved);
+}
+
 TEST_F(LeaderTest, HoldsFramesWhileTheAttemptWindowIsFull) {
   start_leader(std::vector<double>(200, 1));
   publish_frames(1, 10ms);
