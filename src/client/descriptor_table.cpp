@@ -86,6 +86,15 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
   return PublishResult::kQueued;
 }
 
+void DescriptorTable::discard_payload(std::uint32_t index) {
+  visit_own_segments(layout_, index, [&](std::uint32_t segment_index, auto, auto) {
+    free_segments_.push_back(segment_index);
+  });
+  // In this order, an exit between the stores leaves no empty piece.
+  layout_.descriptors[index].kind.store(DescriptorKind::kSkipped);
+  layout_.descriptors[index].segment_count.store(0);
+}
+
 void DescriptorTable::record_overflow(PieceId id) const {
   ProducerState& state = *layout_.producer;
   const std::uint64_t count = state.overflow_count.load();
@@ -164,7 +173,7 @@ std::vector<DescriptorTable::Entry> DescriptorTable::get_entries() const {
   std::vector<Entry> entries;
   for (std::uint32_t index = 0; index < stages_.size(); ++index) {
     if (stages_[index] == Stage::kFree) continue;
-    entries.push_back({{get_id(index)}, layout_.descriptors[index].kind.load()});
+    entries.push_back({{get_id(index)}, layout_.descriptors[index].kind.load(), index});
     visit_own_segments(layout_, index, [&](auto, std::uint64_t offset, std::uint64_t size_bytes) {
       entries.back().piece.segments.push_back({offset, size_bytes});
     });

@@ -12,6 +12,7 @@ class DescriptorTable {
   struct Entry {
     HeldPiece piece;
     DescriptorKind kind{};
+    std::uint32_t index = 0;
   };
   struct Event {
     PieceEvent event;
@@ -25,6 +26,8 @@ class DescriptorTable {
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
                                    std::span<const Segment> segments);
+  // Turns the held piece with this Entry::index into a skipped one.
+  void discard_payload(std::uint32_t index);
   std::optional<Event> poll_event();
   bool has_pending_event();
   std::vector<Entry> get_entries() const;

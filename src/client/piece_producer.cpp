@@ -45,12 +45,15 @@ class PieceProducer::Implementation {
         notifier(data_directory / kProducerNotifierName),
         table(layout),
         allocator(layout.region.size()) {
-    for (const auto& [piece, kind] : table.get_entries()) {
+    for (const auto& [piece, kind, index] : table.get_entries()) {
       if (kind == DescriptorKind::kSegments && !piece.segments.empty()) ++segmented_piece_count;
       if (kind != DescriptorKind::kLoan) continue;
-      if (piece.segments.size() != 1 ||
-          !allocator.reserve_range(piece.segments[0].offset_bytes, piece.segments[0].size_bytes)) {
+      if (piece.segments.size() != 1) {
         throw std::runtime_error(file.get_path().string() + " has a corrupt loan descriptor");
+      }
+      // Loans overlap in a copy of a running buffer, but only those released during the copy.
+      if (!allocator.reserve_range(piece.segments[0].offset_bytes, piece.segments[0].size_bytes)) {
+        table.discard_payload(index);
       }
     }
   }

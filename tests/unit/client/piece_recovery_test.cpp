@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -50,6 +51,29 @@ TEST_F(PieceBufferTest, RestartedProducerInheritsHeldPieces) {
   store->release_piece(piece.handle);
   EXPECT_THAT(poll_events(), ElementsAre("0 saved", "0 released"));
   EXPECT_TRUE(producer->loan_buffer(64));
+}
+
+TEST_F(PieceBufferTest, CopyOfARunningBufferOpensWithOverlappingLoans) {
+  for (FrameId id = 0; id < 3; ++id) publish_text(id, std::to_string(id));
+  store.reset();
+  producer.reset();
+  {
+    // After their descriptors were copied, pieces 0 and 1 were released, and a new piece got the
+    // segment entry of one and the range of the other.
+    const MappedFile file(buffer_path, O_RDWR, PROT_READ | PROT_WRITE);
+    const PieceLayout layout(file);
+    layout.segments[1].offset_bytes.store(layout.segments[0].offset_bytes.load());
+  }
+  store.emplace(options);
+  producer.emplace(directory.get_path());
+  const auto pieces = poll_pieces();
+  ASSERT_EQ(pieces.size(), 3);
+  EXPECT_EQ(pieces[1].kind, PieceKind::kSkipped);
+
+  finish_piece(pieces[1]);
+  EXPECT_THAT(poll_events(), ElementsAre("1 saved", "1 released"));
+  publish_text(3, "3");
+  EXPECT_EQ(read_text(pieces[0]) + read_text(pieces[2]), "02");
 }
 
 TEST_F(PieceBufferTest, RebootDiscardsUnsyncedPiecesAndKeepsTheState) {
