@@ -105,12 +105,6 @@ class Receiver::Implementation {
   TimePoint get_next_deadline() const { return report_time_; }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
-  ReceiverCounters get_counters() const {
-    ReceiverCounters counters = table_.get_counters();
-    counters.reachable_sender_count = options_.sender_count - disconnected_senders_.size();
-    return counters;
-  }
-
  private:
   friend class Receiver;
 
@@ -246,6 +240,6 @@ bool Receiver::is_handed_over() const {
   return is_superseded() && implementation_->table_.create_handover_report().slots.empty();
 }
 
-ReceiverCounters Receiver::get_counters() const { return implementation_->get_counters(); }
+ReceiverCounters Receiver::get_counters() const { return implementation_->table_.get_counters(); }
 
 }  // namespace tfb

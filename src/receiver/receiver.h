@@ -56,7 +56,6 @@ struct ReceiverOptions {
 
 struct ReceiverCounters {
   std::uint32_t free_slot_count = 0;
-  std::uint32_t reachable_sender_count = 0;
   std::uint64_t saved_count = 0;
   std::uint64_t revoked_count = 0;
   std::uint64_t refetched_count = 0;

@@ -19,6 +19,11 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {
+                    if (is_connected) {
+                      reachable_senders_.insert(sender_id);
+                    } else {
+                      reachable_senders_.erase(sender_id);
+                    }
                     receiver_.set_sender_reachable(sender_id, is_connected);
                   },
                   [this](const Assembly& assembly) { sync_slot(assembly); }}) {
@@ -35,7 +40,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
 bool ReceiverProcess::is_ready() const {
   return !is_shutting_down_ &&
          incarnation_ == context_.history.receivers[host_.index_].incarnation &&
-         receiver_.get_counters().reachable_sender_count == context_.scenario.sender_count;
+         reachable_senders_.size() == context_.scenario.sender_count;
 }
 
 void ReceiverProcess::notify_worker_done(SlotIndex slot_index, bool is_worker_lost) {

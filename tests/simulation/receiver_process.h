@@ -40,6 +40,7 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   ClusterContext& context_;
   ReceiverHost& host_;
   Receiver receiver_;
+  std::set<SenderId> reachable_senders_;
   PieceAssembler assembler_;
   ReplicaDialers dialers_;
   Incarnation incarnation_{};
