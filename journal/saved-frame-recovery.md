@@ -39,7 +39,7 @@ that crashes it. Last deliveries now take place one at a time. Offering all rede
 was rejected, as it would stall a worker that waits for a batch after any single crash.
 
 A worker that is killed three times beside a running receiver still fails its frame: SIGKILL is also
-what a frame that exhausts the memory causes.
+what a frame that exhausts the memory causes. [redelivery-delay.md](redelivery-delay.md) narrows this case.
 
 ## The failed frame's file
 

@@ -81,6 +81,8 @@ class Receiver::Implementation {
   }
 
   void advance_time(TimePoint now) {
+    if (!is_worker_absent_) table_.begin_redelivery_delays(now);
+    table_.end_redelivery_delays(now);
     if (std::exchange(are_connections_changed_, false)) {
       is_repeat_ = false;
       const Duration delay = disconnected_senders_.empty() ? 0ms : kConnectionReportDelay;
@@ -102,7 +104,7 @@ class Receiver::Implementation {
     }
   }
 
-  TimePoint get_next_deadline() const { return report_time_; }
+  TimePoint get_next_deadline() const { return std::min(report_time_, table_.get_next_deadline()); }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
  private:

@@ -10,6 +10,10 @@
 
 namespace tfb {
 
+// After a worker's exit, its frame waits until a worker is present, and then this long. A worker
+// that exits again just after its start thus uses none of the frame's max_delivery_count.
+inline constexpr Duration kRedeliveryDelay = 500ms;
+
 enum class FaultPoint : std::uint8_t { kBuilding, kBeforeAck, kAfterSave };
 
 // Implemented by the receiver node and by the simulator. Methods never call back.
@@ -82,7 +86,7 @@ class Receiver {
   // The worker exited while it held the slot, which is sealed again and not offered.
   void note_worker_lost(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
-  // For diagnosis only.
+  // For diagnosis, and for the start of kRedeliveryDelay.
   void set_worker_absent(bool is_absent);
   // Asks for no more frames, until the process exits.
   void begin_shutdown();

@@ -126,6 +126,7 @@ bool SlotTable::is_last_delivery(const Slot& slot) const {
 void SlotTable::deliver_frame(SlotIndex slot_index) {
   Slot& slot = slots_[slot_index];
   slot.state = State::kSealed;
+  if (slot.redelivery_time) return;
   // One frame's crash ends every delivery of its worker, so last deliveries take place one at a
   // time. The release of the other frame causes the next view.
   const auto is_in_last_delivery = [&](const Slot& other) {
@@ -160,7 +161,7 @@ void SlotTable::note_worker_lost(SlotIndex slot_index) {
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
-  ++slot.lost_worker_count;
+  if (++slot.lost_worker_count < options_.max_delivery_count) slot.redelivery_time = kNever;
   slot.is_possible_redelivery = true;
   is_changed_ = true;
   if (slot.is_listed && !is_handing_over_) {
@@ -174,6 +175,28 @@ void SlotTable::complete_quarantine(SlotIndex slot_index) {
   if (slots_.at(slot_index).state != State::kQuarantining) return;
   ++counters_.failed_count;
   finish_frame(slot_index, State::kFailed);
+}
+
+void SlotTable::begin_redelivery_delays(TimePoint now) {
+  for (Slot& slot : slots_) {
+    if (slot.redelivery_time == kNever) slot.redelivery_time = now + kRedeliveryDelay;
+  }
+}
+
+void SlotTable::end_redelivery_delays(TimePoint now) {
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (now < slot.redelivery_time.value_or(kNever)) continue;
+    slot.redelivery_time.reset();
+    if (slot.is_listed && !is_handing_over_) deliver_frame(index);
+  }
+}
+
+TimePoint SlotTable::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const Slot& slot : slots_)
+    deadline = std::min(deadline, slot.redelivery_time.value_or(kNever));
+  return deadline;
 }
 
 void SlotTable::finish_frame(SlotIndex slot_index, State state) {

@@ -17,6 +17,11 @@ class SlotTable {
   void note_worker_lost(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
 
+  // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
+  void begin_redelivery_delays(TimePoint now);
+  void end_redelivery_delays(TimePoint now);
+  TimePoint get_next_deadline() const;
+
   // This process is superseded: it builds and offers nothing more, except by apply_handover.
   void begin_handover();
   // Keeps only `frames` listed, and delivers those of which this is the last copy.
@@ -38,7 +43,7 @@ class SlotTable {
     kMissing,  // Reserved for a saved frame whose data is gone.
     kBuilding,
     kComplete,   // Acknowledged, and waiting for the commit.
-    kSealed,     // Not offered: it waits for a view or a HandoverReply that allows the delivery.
+    kSealed,     // Not offered: it waits for a view, a HandoverReply or its redelivery_time.
     kDelivered,  // Offered to a worker, or held by one.
     kQuarantining,
     kReleased,  // Waiting for the release to be committed, like kFailed.
@@ -52,6 +57,8 @@ class SlotTable {
     bool is_incomplete = false;  // As in ListedFrame.
     bool is_possible_redelivery = false;
     std::uint32_t lost_worker_count = 0;
+    // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
+    std::optional<TimePoint> redelivery_time;
   };
 
   static std::optional<SlotStatus> get_status(State state);

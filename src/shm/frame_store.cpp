@@ -264,7 +264,11 @@ std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index,
   return implementation_->quarantine_slot(slot_index, directory);
 }
 bool FrameStore::is_worker_absent() const {
-  return std::ranges::any_of(implementation_->layout.slots, &SlotHeader::has_open_offer) &&
+  const auto needs_worker = [](const SlotHeader& slot) {
+    return slot.has_open_offer() || (slot.lost_worker_count.load() > 0 &&
+                                     slot.is_sealed.load() != 0 && slot.is_released.load() == 0);
+  };
+  return std::ranges::any_of(implementation_->layout.slots, needs_worker) &&
          !implementation_->file.is_locked_elsewhere(kClientLockOffset);
 }
 int FrameStore::get_event_descriptor() const {

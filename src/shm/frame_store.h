@@ -65,7 +65,7 @@ class FrameStore {
   // Readable when poll_events has work to do.
   int get_event_descriptor() const;
   std::vector<SlotEvent> poll_events();
-  // True if a slot is offered while no client has the buffer open.
+  // True if a slot is offered, or has lost its worker, while no client has the buffer open.
   bool is_worker_absent() const;
 
  private:

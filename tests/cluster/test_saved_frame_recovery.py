@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -128,6 +129,20 @@ def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer
         cluster.start_node("receiver")
     frame = wait_until(lambda: consumer.acquire_frame(0))
     frame.release_frame()
+    assert cluster.wait_for_result() == "reconstructed"
+
+
+@pytest.mark.parametrize("outage_s", [0, 2])
+def test_frame_survives_workers_that_exit_just_after_their_start(cluster, outage_s):
+    data_directory = cluster.directory / "buffers/receiver-0"
+    with tfb.FrameConsumer(data_directory) as worker:
+        worker.acquire_frame(TIMEOUT_S).abandon_frame()
+    time.sleep(outage_s)
+    for _ in range(2):
+        with tfb.FrameConsumer(data_directory) as worker:
+            assert worker.acquire_frame(0.05) is None
+    with tfb.FrameConsumer(data_directory) as worker, worker.acquire_frame(TIMEOUT_S) as frame:
+        assert frame.is_possible_redelivery
     assert cluster.wait_for_result() == "reconstructed"
 
 

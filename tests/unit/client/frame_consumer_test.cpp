@@ -75,6 +75,17 @@ TEST_F(FrameBufferTest, PausedWorkerKeepsItsFrameAndKilledWorkerLosesIt) {
   EXPECT_EQ(store->get_stored_slots().at(0).lost_worker_count, 2);
 }
 
+TEST_F(FrameBufferTest, WorkerIsAbsentWhileAFrameAwaitsItsRedelivery) {
+  offer_frame(0, 10);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  EXPECT_FALSE(store->is_worker_absent());
+  consumer.reset();
+  EXPECT_TRUE(store->is_worker_absent());
+  store->clear_slot(0);
+  EXPECT_FALSE(store->is_worker_absent());
+}
+
 TEST_F(FrameBufferTest, WorkerThatExitsWhileTheReceiverIsDownIsNotCounted) {
   offer_frame(0, 10);
   std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);

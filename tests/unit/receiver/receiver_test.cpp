@@ -88,6 +88,13 @@ class ReceiverTest : public testing::Test {
     receiver_->advance_time(now_);
   }
 
+  // Reports the exit of the worker of these slots, and advances the time to their redelivery.
+  void lose_worker(const std::vector<SlotIndex>& slot_indices) {
+    for (const SlotIndex slot_index : slot_indices) receiver_->note_worker_lost(slot_index);
+    receiver_->advance_time(now_);
+    receiver_->advance_time(now_ += kRedeliveryDelay);
+  }
+
   SlotStatus get_reported_status() const { return output_.report.slots.at(0).status; }
 
   TimePoint now_{1h};
@@ -212,12 +219,56 @@ TEST_F(ReceiverTest, GivesNoCreditForASlotThatAWorkerStillHolds) {
 TEST_F(ReceiverTest, QuarantinesAFrameAfterThreeLostWorkers) {
   build_frame();
   receive_view(1, {{kKey, {}, true}});
-  for (int count = 0; count < 3; ++count) receiver_->note_worker_lost(0);
+  for (int count = 0; count < 2; ++count) lose_worker({0});
+  receiver_->note_worker_lost(0);
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true, true));
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
   receiver_->complete_quarantine(0);
   receiver_->advance_time(now_);
   EXPECT_EQ(get_reported_status(), SlotStatus::kFailed);
+}
+
+TEST_F(ReceiverTest, RedeliveryDelayBeginsWhenAWorkerIsPresent) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  receiver_->set_worker_absent(true);
+  lose_worker({0});
+  receiver_->set_worker_absent(false);
+  receiver_->advance_time(now_ += 1min);
+  EXPECT_EQ(receiver_->get_next_deadline(), now_ + kRedeliveryDelay);
+  receiver_->set_worker_absent(true);  // Short-lived workers must not postpone the offer for ever.
+  now_ += kRedeliveryDelay - 1ms;
+  receive_view(1, {{kKey, {}, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
+  receiver_->advance_time(now_ += 1ms);
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
+  EXPECT_GT(receiver_->get_next_deadline(), now_);
+}
+
+TEST_F(ReceiverTest, RedeliveryDelayDoesNotApplyToOtherFrames) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  receiver_->note_worker_lost(0);
+  receive_view(2, {{kKey, {}, true}, {{1, 6}, AttemptId{12}}});
+  receiver_->complete_assembly(AttemptId{12});
+  receive_view(2, {{kKey, {}, true}, {{1, 6}, {}, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, false));
+}
+
+TEST_F(ReceiverTest, RedeliveryNeedsAViewAfterARestart) {
+  start_receiver({{0, kKey, StoredSlotState::kHeld, 1}});
+  lose_worker({0});
+  EXPECT_THAT(output_.redelivery_marks, IsEmpty());
+  receive_view(0, {{kKey, {}, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(true));
+}
+
+TEST_F(ReceiverTest, SupersededProcessRedeliversOnlyALastCopy) {
+  supersede_with_saved_frame();
+  lose_worker({0});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
+  receive_reply(view_.position, {{kKey, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
 }
 
 TEST_F(ReceiverTest, DoesNotCountDeliveriesThatEndedWithTheReceiver) {
@@ -239,7 +290,7 @@ TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
   const ListedFrame other{{1, 6}, {}, true};
   start_receiver({{0, kKey, StoredSlotState::kSealed}, {1, other.key, StoredSlotState::kSealed}});
   receive_view(0, {{kKey, {}, true}, other});
-  for (const SlotIndex slot_index : {0, 1, 0, 1}) receiver_->note_worker_lost(slot_index);
+  for (int count = 0; count < 2; ++count) lose_worker({0, 1});
   EXPECT_EQ(output_.redelivery_marks.size(), 5);  // Only slot 0 has its third delivery.
   receiver_->note_worker_lost(0);
   receiver_->complete_quarantine(0);
