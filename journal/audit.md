@@ -397,3 +397,29 @@ violation is at 37 s. The packet limits were not repeated at 96a6606, which chan
 | a0cb781: the audit's tests run on tmpfs | Accepted, by reading | Seeds and assertions are the same, and the loss on a disk is a documented limit. These tests no longer cover receivers that sync, and a failed one keeps no logs. |
 | `RecordedOutput` moved; `is_absent_` renamed | Accepted | No assertion changed. |
 | Overload, collapse, forwarding, collection time and end-of-run tests | New | They assert counts or times. |
+
+## Sixth audit
+
+A sixth model that wrote none of the code audited 2a35412, on 6 cores. It ended early, at finding 27.
+
+| Shape | Arguments | Restored copies | Result |
+|---|---|---|---|
+| 8 x 60, 45 s | `--seed 901 --is-restoring --episode-period-s 1 --piece-scale 4` | 420 receivers, 42 replicas | All saved, no violation |
+| 8 x 140, 45 s | `--seed 902 --is-restoring --is-lossy --episode-period-s 3` | 161 receivers, 32 senders, 13 replicas | No violation |
+| 24 x 140, 70 s | `--seed 904 --is-lossy` | 5 | No violation |
+| 2 x 24, 26 s | Every node restored at once, with `cp -a` | 6 times | Second outcomes, as documented; no wrong content |
+| 2 x 24, 22 s | The same, and the piece buffers are copied at 50 MB/s | 5 times | The same, and **138 frames with wrong content** |
+
+27. **A restored piece buffer can supply wrong bytes (P2). Reproduced.** A sequential copy reads the descriptors
+    before the payloads. A piece that is released in between is still held in the copy, with the bytes of a later
+    piece. Nothing detects that, as checksums are computed when a piece is sent. If the replicas' copies lack the
+    release too, and the receiver's copy no longer has the frame, the frame is fetched again, saved and delivered
+    with those bytes. Every sender must still hold its piece, so it takes a restore of the whole cluster.
+28. **The survey does not await a receiver that only the proposer cannot reach. By reading.** Its timeout now runs
+    on the proposer's own link. The close of an old connection also starts it after a new one has subscribed,
+    until a probe is answered. It matters only if no sender knows the lost decision.
+
+**The check of finding 25 was wrong.** Three kills of a frame's worker look the same to a receiver as a frame that
+exhausts the memory three times, which must be recorded as failed. The check now accepts a failed healthy frame
+only if three of its deliveries were each ended by a `kill_clients` fault of their own, no worker released it, and
+its file is byte-exact. Eleven planted defects test these conditions.

@@ -16,6 +16,7 @@ from tfb_audit.report import check_history
 
 ARGUMENTS = "--seed 3 --sender-count 4 --receiver-count 18 --period-us 20000 --run-duration-s 13"
 KEY = (1, 20)  # A frame before the first fault.
+KEY_FILE_NAME = "run-1-frame-20.tfb"
 
 
 def run_audit(arguments):
@@ -129,3 +130,47 @@ def test_checker_finds_defect(recorded_history, message):
     history = copy.deepcopy(recorded_history)
     add_defect(history, history.frames[KEY])
     assert any(message in text for text in check_history(history)["violations"][promise])
+
+
+def fail_frame_by_kills(history, frame):
+    """Records three deliveries, a kill of the worker in each, and the failure with its file."""
+    first = replace(frame.deliveries[0], release_s=None)
+    frame.deliveries = [
+        replace(first, acquire_s=20 + index, is_redelivery=index > 0) for index in range(3)
+    ]
+    kills = [
+        {"node": first.receiver, "kind": "kill_clients", "start_s": time_s, "end_s": time_s + 0.1}
+        for time_s in (20.5, 21.5, 22.5)
+    ]
+    history.faults_by_node[first.receiver] += kills
+    frame.releases[0].update(result="failed", time_s=22.6)
+    history.quarantined[KEY_FILE_NAME] = {frame.pieces["digest"]}
+    return kills
+
+
+# Each takes the history, the frame and the kills of fail_frame_by_kills.
+WRONG_FAILURES = {
+    "two deliveries": lambda _, frame, __: frame.deliveries.pop(),
+    "no delivery": lambda _, frame, __: frame.deliveries.clear(),
+    "kill before the first delivery": lambda _, __, kills: kills[0].update(start_s=19),
+    "two kills in one delivery": lambda _, __, kills: kills[1].update(start_s=20.8),
+    "failure before the third kill": lambda _, frame, __: frame.releases[0].update(time_s=22.4),
+    "kill of the receiver": lambda _, __, kills: kills[1].update(kind="kill"),
+    "wipe of the receiver": lambda _, __, kills: kills[1].update(kind="wipe"),
+    "kills on another receiver": lambda history, frame, _: history.faults_by_node.update(
+        other=history.faults_by_node.pop(frame.deliveries[0].receiver)
+    ),
+    "released by a worker": lambda _, frame, __: setattr(frame.deliveries[2], "release_s", 22.4),
+    "no file": lambda history, *_: history.quarantined.pop(KEY_FILE_NAME),
+    "damaged file": lambda history, *_: history.quarantined.update({KEY_FILE_NAME: {1}}),
+}
+
+
+@pytest.mark.parametrize("defect", WRONG_FAILURES)
+def test_healthy_frame_may_fail_only_by_three_worker_kills(recorded_history, defect):
+    history = copy.deepcopy(recorded_history)
+    frame = history.frames[KEY]
+    kills = fail_frame_by_kills(history, frame)
+    assert "P7" not in check_history(history)["violations"]
+    WRONG_FAILURES[defect](history, frame, kills)
+    assert f"frame {KEY}" in check_history(history)["violations"]["P7"][0]

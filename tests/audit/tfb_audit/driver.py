@@ -16,8 +16,7 @@ from .cluster import Host, Node, get_loopback_address, kill_processes
 from .compound_faults import CompoundFaultGenerator
 from .faults import PACKET_FAULTS, Fault, FaultGenerator
 from .plan import SETTLING_S
-
-PREPARATION_S = 0.9  # A fault resolves its targets and copies their disks this long in advance.
+from .restore_faults import RestoreFaultGenerator
 
 
 @contextmanager
@@ -38,6 +37,8 @@ class Driver:
 
     def run_plan(self, controls_runs: bool) -> None:
         generator_type = CompoundFaultGenerator if self.plan.is_compound else FaultGenerator
+        if self.plan.is_restoring:
+            generator_type = RestoreFaultGenerator
         faults = generator_type(self.plan).draw_faults()
         with ThreadPoolExecutor(len(faults) + 2) as pool:
             futures = [pool.submit(self.apply_fault, fault) for fault in faults]
@@ -100,7 +101,7 @@ class Driver:
         return [self.nodes[key] for index in indices if (key := (fault.role, index)) in self.nodes]
 
     def apply_fault(self, fault: Fault) -> None:
-        self.host.sleep_until(fault.start_s - PREPARATION_S)
+        self.host.sleep_until(fault.start_s - fault.preparation_s)
         nodes = self.select_nodes(fault)
         if not nodes:
             return

@@ -29,6 +29,7 @@ class Fault:
     indices: tuple[int, ...]  # For schedulers: offsets from the leader's index.
     # A fault of the same nodes. Its start_s counts from the end of this one.
     successor: "Fault | None" = None
+    preparation_s: float = 0.9  # It resolves its targets and copies their disks this long before.
 
 
 class FaultGenerator:

@@ -146,9 +146,25 @@ class FrameChecker:
             if early_s > self.history.skew_s:
                 yield "P3", f"a sender released its piece {early_s:.3f} s before the worker did"
 
+    def count_worker_kills(self, frame: Frame) -> int:
+        """Counts the deliveries, before the frame's release, that a kill_clients fault ended."""
+        deliveries = sorted(frame.deliveries, key=lambda delivery: delivery.acquire_s)
+        release_s = frame.releases[0]["time_s"] + self.history.skew_s
+        end_times_s = [*(delivery.acquire_s for delivery in deliveries), release_s][1:]
+        return sum(
+            any(
+                fault["kind"] == "kill_clients"
+                and delivery.acquire_s <= fault["start_s"] < min(end_s, release_s)
+                for fault in self.history.faults_by_node[delivery.receiver]
+            )
+            for delivery, end_s in zip(deliveries, end_times_s, strict=True)
+        )
+
     def check_durability(self, key: tuple[int, int], frame: Frame) -> Violations:
         results = [record["result"] for record in frame.releases]
         is_reconstructed = any(delivery.release_s for delivery in frame.deliveries)
+        digests = self.history.quarantined.get(f"run-{key[0]}-frame-{key[1]}.tfb")
+        has_file = digests == {frame.pieces["digest"]}
         if results == ["lost"]:
             interval = (frame.time_s, frame.releases[0]["time_s"])
             faults = self.history.find_faults(frame.outcomes[0]["receiver"], *interval)
@@ -158,12 +174,15 @@ class FrameChecker:
                 for fault in self.piece_losses
             )
         elif self.history.plan.is_poison(key[1]):
-            digests = self.history.quarantined.get(f"run-{key[0]}-frame-{key[1]}.tfb")
-            is_expected = results == ["failed"] and digests == {frame.pieces["digest"]}
+            is_expected = results == ["failed"] and has_file
             # A fault of the receiver can hide a worker's exit from it.
             is_faulty = self.history.faults_by_node[frame.outcomes[0]["receiver"]]
             excess_count = len(frame.deliveries) - MAX_DELIVERY_COUNT
             is_expected &= excess_count == 0 or (excess_count > 0 and bool(is_faulty))
+        elif results == ["failed"]:
+            # To a receiver, these kills equal those of a frame that exhausts its worker's memory.
+            is_expected = self.count_worker_kills(frame) >= MAX_DELIVERY_COUNT
+            is_expected &= has_file and not is_reconstructed
         else:
             is_expected = results == ["reconstructed"] and is_reconstructed
         if not is_expected:

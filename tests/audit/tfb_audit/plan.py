@@ -24,6 +24,7 @@ class Plan:
     episode_period_s: int = 4
     is_lossy: bool = False
     is_compound: bool = False
+    is_restoring: bool = False
     host_count: int = 1
 
     @property
