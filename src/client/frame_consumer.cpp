@@ -13,7 +13,7 @@ class SlotHolder {
  public:
   SlotHolder(const std::filesystem::path& data_directory, Duration timeout)
       : file_(wait_for_buffer(data_directory / kFrameBufferName, kFrameBufferFormat, O_RDWR,
-                              /*requires_current_boot=*/false, timeout)),
+                              timeout)),
         layout_(file_),
         worker_notifier_(data_directory / kWorkerNotifierName),
         receiver_notifier_(data_directory / kReceiverNotifierName) {

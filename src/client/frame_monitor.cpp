@@ -15,7 +15,7 @@ class FrameMonitor::Implementation {
   Implementation(const std::filesystem::path& data_directory, double fraction, Duration timeout)
       : fraction_(fraction),
         file_(wait_for_buffer(data_directory / kFrameBufferName, kFrameBufferFormat, O_RDONLY,
-                              /*requires_current_boot=*/false, timeout)),
+                              timeout)),
         layout_(file_),
         visited_checksums_(layout_.slots.size()) {}
 

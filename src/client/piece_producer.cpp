@@ -14,7 +14,7 @@ namespace {
 
 MappedFile open_as_only_producer(const std::filesystem::path& data_directory, Duration timeout) {
   MappedFile file = wait_for_buffer(data_directory / kPieceBufferName, kPieceBufferFormat, O_RDWR,
-                                    /*requires_current_boot=*/true, timeout);
+                                    timeout, has_valid_payloads);
   if (!file.try_lock(kProducerLockOffset)) {
     throw std::runtime_error("another producer has opened " + file.get_path().string());
   }
@@ -51,7 +51,7 @@ class PieceProducer::Implementation {
       if (piece.segments.size() != 1) {
         throw std::runtime_error(file.get_path().string() + " has a corrupt loan descriptor");
       }
-      // Loans overlap in a copy of a running buffer, but only those released during the copy.
+      // Loans that were released during a copy overlap if that was written back into this file.
       if (!allocator.reserve_range(piece.segments[0].offset_bytes, piece.segments[0].size_bytes)) {
         table.discard_payload(index);
       }

@@ -134,6 +134,16 @@ bool MappedFile::is_locked_elsewhere(std::int64_t offset) const {
   return lock.l_type != F_UNLCK;
 }
 
+std::uint64_t MappedFile::get_file_id() const {
+  struct statx status {};
+  check_system_call(statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
+                    "statx");
+  const std::uint64_t birth_time_ns =
+      static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 +
+      status.stx_btime.tv_nsec;
+  return (status.stx_ino + birth_time_ns) << 1 | 1;
+}
+
 bool MappedFile::is_deleted() const { return get_status(get_descriptor()).st_nlink == 0; }
 
 bool MappedFile::is_on_tmpfs() const {

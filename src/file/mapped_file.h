@@ -67,6 +67,8 @@ class MappedFile {
   void unlock(std::int64_t offset) const noexcept;
   bool is_locked_elsewhere(std::int64_t offset) const;
 
+  // Differs in a copy of the file, also if that reuses the inode number. Never 0.
+  std::uint64_t get_file_id() const;
   bool is_deleted() const;
   bool is_on_tmpfs() const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/time.h"
@@ -20,8 +21,11 @@ class AttemptWindow {
   void record_expiry(AttemptId attempt, TimePoint now);
 
   bool has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const;
+  // Fewer attempts are open than have just been saved, so the next one needs no pacing.
+  bool is_below_save_rate(TimePoint now) const;
   // The queue no longer drains under the load of a backlog, which therefore has to be dropped.
   bool is_collapsed(TimePoint now) const { return now < collapse_end_time_; }
+  // Zero before the first sample.
   Duration get_mean_duration() const { return mean_duration_; }
   // No recent attempt was faster. It is zero before the first few samples.
   Duration get_min_duration() const;
@@ -36,8 +40,9 @@ class AttemptWindow {
 
   // Without those that a much faster one has overtaken: they have faults of their own.
   std::map<AttemptId, Attempt> attempts_;
-  bool has_save_ = false;  // Until then, the attempts' duration is unknown.
-  int sample_count_ = 0;   // Saturates at the length of the moving average.
+  bool has_save_ = false;             // Until then, the attempts' duration is unknown.
+  std::deque<TimePoint> save_times_;  // Those within kSaveRateTime of the latest.
+  int sample_count_ = 0;              // Saturates at the length of the moving average.
   Duration mean_duration_{};
   Duration min_duration_{};
   Duration previous_min_duration_{};

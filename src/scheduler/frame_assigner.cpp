@@ -144,11 +144,13 @@ bool FrameAssigner::is_turn_due(FrameKey key, TimePoint now) const {
   const auto limit = extender_.find_attempt_limit(tracker_.get_age(key, now));
   const std::size_t pending_count = attempts_.count_pending_attempts(
       std::max(limit.value_or(0), BacklogPacer::kUnpacedAttemptCount));
-  if (!pacer_.is_ready(pending_count, now)) return false;
+  const AttemptWindow& window = attempts_.get_window();
+  const bool is_paced = limit || !window.is_below_save_rate(now);
+  if (is_paced && !pacer_.is_ready(pending_count, now)) return false;
   if (state_.find_frame(key) != nullptr) return true;  // A retry replaces an attempt.
   if (limit) return pending_count < *limit;
-  return attempts_.get_window().has_room(tracker_.get_frames().at(key.frame_id).frame_bytes,
-                                         load_.get_frame_rate_hz(), now);
+  return window.has_room(tracker_.get_frames().at(key.frame_id).frame_bytes,
+                         load_.get_frame_rate_hz(), now);
 }
 
 // The time that a frame must have left for a first attempt.
@@ -159,6 +161,10 @@ Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const
   const Duration required_time = pacer_.get_required_time(duration, now);
   const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));
   if (timing_.get_drop_age() - outage_time >= kRecoveryTime) return required_time;
+  // One attempt is enough to learn the duration.
+  if (window.get_mean_duration() == 0ns && attempts_.count_pending_attempts(1) > 0) {
+    return kRecoveryTime;
+  }
   return std::max(required_time,
                   kRecoveryMarginFactor * std::max(duration, window.get_mean_duration()));
 }

@@ -38,6 +38,8 @@ class RecoverySurvey {
   bool advance_survey(TimePoint now);
 
   RecoveryObstacle get_obstacle(TimePoint now) const;
+  // True on every replica during a survey, and for 0.5 s after it.
+  bool is_active(TimePoint now) const;
 
  private:
   // What only the proposer knows.
@@ -55,7 +57,6 @@ class RecoverySurvey {
     TimePoint receiver_deadline;
   };
 
-  bool is_active(TimePoint now) const;
   void add_node(ConnectionId connection, NodeName node, TimePoint now);
   void note_unreachable(const NodeName& node, TimePoint now);
   std::set<NodeName> list_awaited_receivers(const ClusterState& final_state, TimePoint now) const;

@@ -277,10 +277,11 @@ void Replica::begin_recovery_check(std::uint64_t check_id, std::span<const ByteV
   survey_.begin_survey(check_id, state, quorum_position, get_known_record_count(), now_);
 }
 
-// Thousands of nodes connect and register before a run, when no frame waits for a failover.
+// Thousands of nodes connect before a run and after a recovery. Another leader would be as slow.
 Duration Replica::get_busy_time(bool is_copy_imminent) const {
+  const bool is_farm_connecting = !get_state().run.is_active() || survey_.is_active(now_);
   return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +
-         (get_state().run.is_active() ? 0s : kIdlePeriodFactor * get_timing().election_timeout);
+         (is_farm_connecting ? kIdlePeriodFactor * get_timing().election_timeout : 0s);
 }
 
 void Replica::apply_entry(ByteView entry) {

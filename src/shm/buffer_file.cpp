@@ -102,15 +102,14 @@ MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader
 }
 
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
-                           bool requires_current_boot, Duration timeout) {
+                           Duration timeout, bool (*is_usable)(const MappedFile&)) {
   const TimePoint deadline = get_deadline_after(timeout);
   for (Duration delay = 2ms;; delay = std::min<Duration>(2 * delay, 100ms)) {
     if (exists(path)) {
       MappedFile file(path, flags, PROT_READ);
       check_format(file, format);
-      const bool is_usable =
-          !requires_current_boot || get_buffer_header(file).boot_id == read_boot_id();
-      if (is_usable && file.try_lock(kClientLockOffset, /*is_shared=*/true) && !file.is_deleted()) {
+      if ((is_usable == nullptr || is_usable(file)) &&
+          file.try_lock(kClientLockOffset, /*is_shared=*/true) && !file.is_deleted()) {
         return file;
       }
     }

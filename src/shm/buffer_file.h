@@ -56,9 +56,10 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
                                  const std::function<bool(const MappedFile&)>& can_keep);
 
-// For a client: waits until the file exists, and maps it read-only. `flags` are for open.
+// For a client: waits until the file exists and `is_usable`, and maps it read-only. `flags` are for
+// open.
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
-                           bool requires_current_boot, Duration timeout);
+                           Duration timeout, bool (*is_usable)(const MappedFile&) = nullptr);
 
 // Throws std::runtime_error if a client's file is no longer the one in the data directory.
 void check_buffer_is_current(const MappedFile& file);

@@ -6,6 +6,8 @@ namespace tfb {
 
 namespace {
 
+static_assert(round_up(sizeof(SenderState), 64) == 128, "format version 1 has this section size");
+
 constexpr std::uint64_t kMaxDescriptorCount = 1 << 22;
 
 struct SectionOffsets {
@@ -48,6 +50,12 @@ PieceLayout::PieceLayout(const MappedFile& file) {
   segments = file.get_array<SegmentEntry>(offsets.segments, count * kSegmentsPerDescriptor);
   publish_ring = file.get_array<SharedIndex>(offsets.publish_ring, count);
   region = file.get_array<std::uint8_t>(offsets.region, region_bytes);
+}
+
+bool has_valid_payloads(const MappedFile& file) {
+  if (get_buffer_header(file).boot_id != read_boot_id()) return false;
+  const std::uint64_t file_id = PieceLayout(file).sender->file_id.load();
+  return file_id == 0 || file_id == file.get_file_id();
 }
 
 }  // namespace tfb

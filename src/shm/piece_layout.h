@@ -48,6 +48,7 @@ struct SenderState {
   SharedWord overflow_position, overflow_frame_count;
   SharedWord run_version;  // runs[run_version % 2] is current.
   std::array<SharedRun, 2> runs;
+  SharedWord file_id;  // Of the file that a sender has opened; 0 after an orderly exit.
 };
 
 struct SharedOverflowRange {
@@ -121,5 +122,9 @@ struct PieceLayout {
   std::span<SegmentEntry> segments;
   std::span<std::uint8_t> region;
 };
+
+// False after a reboot, since payloads are not synced. Also false for a copy that was taken while a
+// sender ran: a piece that was released during the copy can have the payload of a later one.
+bool has_valid_payloads(const MappedFile& file);
 
 }  // namespace tfb

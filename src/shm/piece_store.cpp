@@ -42,7 +42,7 @@ MappedFile open_piece_buffer(const PieceStoreOptions& options) {
   const auto header = make_piece_buffer_header({options.region_bytes, options.descriptor_count});
   const auto can_keep = [&](const MappedFile& file) {
     const BufferHeader& stored = get_buffer_header(file);
-    if (stored.boot_id != read_boot_id()) return false;
+    if (!has_valid_payloads(file)) return false;
     if (stored.dimensions == header.dimensions) return true;
     const PieceLayout layout(file);
     const auto count = find_unreleased_pieces(layout, layout.producer->publish_count.load()).size();
@@ -68,12 +68,15 @@ class PieceStore::Implementation {
     if (!file_.try_lock(kSenderLockOffset)) {
       throw std::runtime_error("another sender process uses " + file_.get_path().string());
     }
+    layout_.sender->file_id.store(file_.get_file_id());
     scan_descriptors(layout_.producer->publish_count.load());
     // The last process may have ended between a result and its event: make the producer scan.
     event_count_ += layout_.event_ring.size();
     layout_.sender->event_count.store(event_count_);
     notifier_.send_signal();
   }
+
+  ~Implementation() { layout_.sender->file_id.store(0); }
 
   std::optional<PublishedPiece> poll_piece(TimePoint now) {
     const std::uint64_t publish_count = layout_.producer->publish_count.load();

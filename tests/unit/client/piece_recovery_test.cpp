@@ -76,6 +76,28 @@ TEST_F(PieceBufferTest, CopyOfARunningBufferOpensWithOverlappingLoans) {
   EXPECT_EQ(read_text(pieces[0]) + read_text(pieces[2]), "02");
 }
 
+TEST_F(PieceBufferTest, CopyOfARunningSenderIsDiscardedAndThatOfAStoppedOneIsKept) {
+  publish_text(0, "a");
+  const auto running_copy = directory.get_path() / "running";
+  const auto stopped_copy = directory.get_path() / "stopped";
+  copy_file(buffer_path, running_copy);
+  store.reset();
+  producer.reset();
+  copy_file(buffer_path, stopped_copy);
+
+  rename(stopped_copy, buffer_path);
+  EXPECT_EQ(PieceProducer(directory.get_path(), 0s).get_held_pieces().size(), 1);
+  store.emplace(options);
+  EXPECT_EQ(read_text(poll_pieces().at(0)), "a");
+  store.reset();
+
+  rename(running_copy, buffer_path);
+  EXPECT_THROW(PieceProducer(directory.get_path(), 0s), std::system_error);
+  store.emplace(options);
+  EXPECT_THAT(poll_pieces(), IsEmpty());
+  EXPECT_THAT(PieceProducer(directory.get_path(), 0s).get_held_pieces(), IsEmpty());
+}
+
 TEST_F(PieceBufferTest, RebootDiscardsUnsyncedPiecesAndKeepsTheState) {
   publish_text(0, "a");
   store->store_state(get_text_bytes("state"));

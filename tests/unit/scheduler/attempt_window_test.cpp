@@ -45,9 +45,20 @@ class AttemptWindowTest : public testing::Test {
 TEST_F(AttemptWindowTest, StaysSmallBehindAQueueThatDrainsFasterThanFramesArrive) {
   for (int count = 0; count < 5000; ++count) {
     fill_window();
+    save_attempt(1500us);
+  }
+  EXPECT_EQ(open_attempts_.size(), 73);  // The saves of 110 ms.
+}
+
+TEST_F(AttemptWindowTest, FollowsTheSaveRateUntilSavesStop) {
+  for (int count = 0; count < 5000; ++count) {
+    fill_window();
     save_attempt(1200us);
   }
-  EXPECT_EQ(open_attempts_.size(), 59);
+  EXPECT_EQ(open_attempts_.size(), 91);
+  EXPECT_TRUE(window_.is_below_save_rate(now_));
+  now_ += 2ms;
+  EXPECT_FALSE(has_room());
 }
 
 TEST_F(AttemptWindowTest, GrowsToWhatALongPathNeeds) {
@@ -68,7 +79,7 @@ class NewAttemptWindowTest : public AttemptWindowTest {
 TEST_F(NewAttemptWindowTest, DrainsABacklogOnALongPathFromTheFirstSave) {
   add_attempt();
   save_attempt(200ms);
-  EXPECT_NEAR(fill_window(), 140, 1);
+  EXPECT_NEAR(fill_window(), 125, 1);
 }
 
 TEST_F(NewAttemptWindowTest, FollowsTheMeanOfItsFirstSamples) {

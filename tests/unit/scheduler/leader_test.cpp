@@ -465,6 +465,20 @@ TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
   EXPECT_EQ(assignments[1].key.frame_id, 1);
 }
 
+TEST_F(LeaderTest, FramesThatAnOutageHasLeftLittleTimeWaitForTheFirstSave) {
+  start_leader({1, 1});
+  receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}};
+  farm_.restart_timers(now_ - 2s, now_);
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    send_status(index, {{0, 100, 1500ms}, {1, 100, 1500ms}, {2, 100, 1400ms}});
+  }
+  advance_by(10ms);
+  EXPECT_EQ(list_commands<AssignFrame>().size(), 2);
+  receivers_missing_a_piece_.clear();
+  advance_by(10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 3);
+}
+
 TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {
   start_leader({1});
   farm_.restart_timers(now_, now_);
