@@ -13,6 +13,8 @@ constexpr Duration kMinWindowTime = 120ms;
 // The window also holds the attempts that were saved in this time. A backlog thus drains as fast as
 // the farm can build, and queues for no longer than this.
 constexpr Duration kSaveRateTime = 110ms;
+// The limit of that rule. A burst of saves overstates the rate, and a long queue lowers it.
+constexpr std::size_t kMaxSaveCount = 60;
 // Grants pace larger frames, and the packets that a stall causes are few beside theirs.
 constexpr std::uint64_t kMaxFrameBytes = 32 << 20;
 // The window holds this multiple of the attempts that the frame rate needs at their shortest recent
@@ -47,7 +49,7 @@ void AttemptWindow::remove_attempt(AttemptId attempt, bool is_saved, TimePoint n
   if (!node || !is_saved) return;
   has_save_ = true;
   save_times_.push_back(now);
-  while (now - save_times_.front() >= kSaveRateTime) save_times_.pop_front();
+  if (save_times_.size() > kMaxSaveCount) save_times_.pop_front();
   expiry_count_ -= expiry_count_ > 0;
   progress_time_ = now;
   const Duration duration = now - node.mapped().start_time;
@@ -91,7 +93,8 @@ void AttemptWindow::record_expiry(AttemptId attempt, TimePoint now) {
 
 bool AttemptWindow::is_below_save_rate(TimePoint now) const {
   const std::size_t count = attempts_.size();
-  return count < save_times_.size() && now - save_times_.rbegin()[count] < kSaveRateTime;
+  return count < save_times_.size() &&
+         now - save_times_[save_times_.size() - 1 - count] < kSaveRateTime;
 }
 
 bool AttemptWindow::has_room(std::uint64_t frame_bytes, double frame_rate_hz, TimePoint now) const {

@@ -41,7 +41,7 @@ class AttemptWindow {
   // Without those that a much faster one has overtaken: they have faults of their own.
   std::map<AttemptId, Attempt> attempts_;
   bool has_save_ = false;             // Until then, the attempts' duration is unknown.
-  std::deque<TimePoint> save_times_;  // Those within kSaveRateTime of the latest.
+  std::deque<TimePoint> save_times_;  // Of the latest saves.
   int sample_count_ = 0;              // Saturates at the length of the moving average.
   Duration mean_duration_{};
   Duration min_duration_{};

@@ -45,20 +45,21 @@ class AttemptWindowTest : public testing::Test {
 TEST_F(AttemptWindowTest, StaysSmallBehindAQueueThatDrainsFasterThanFramesArrive) {
   for (int count = 0; count < 5000; ++count) {
     fill_window();
-    save_attempt(1500us);
-  }
-  EXPECT_EQ(open_attempts_.size(), 73);  // The saves of 110 ms.
-}
-
-TEST_F(AttemptWindowTest, FollowsTheSaveRateUntilSavesStop) {
-  for (int count = 0; count < 5000; ++count) {
-    fill_window();
     save_attempt(1200us);
   }
-  EXPECT_EQ(open_attempts_.size(), 91);
-  EXPECT_TRUE(window_.is_below_save_rate(now_));
-  now_ += 2ms;
-  EXPECT_FALSE(has_room());
+  EXPECT_EQ(open_attempts_.size(), 59);
+}
+
+TEST_F(AttemptWindowTest, HoldsTheRecentSavesUpToALimit) {
+  for (const auto& [gap, expected_count] : {std::pair(2000us, 55), std::pair(1000us, 60)}) {
+    for (int count = 0; count < 200; ++count) {
+      while (window_.has_room(1 << 20, 100, now_)) add_attempt();
+      save_attempt(gap);
+    }
+    EXPECT_EQ(open_attempts_.size(), expected_count - 1);
+    EXPECT_TRUE(window_.is_below_save_rate(now_));
+  }
+  EXPECT_FALSE(window_.is_below_save_rate(now_ + 60ms));
 }
 
 TEST_F(AttemptWindowTest, GrowsToWhatALongPathNeeds) {
