@@ -1,0 +1,67 @@
+# A saturated sender host: probes, not dials
+
+## Problem
+
+With `--sender-packet-rate 8000`, building did not resume after a sender restart
+([recovery-traffic.md](recovery-traffic.md)). We suspected SYNs and planned a dial backoff. **That guess was wrong
+for the onset**, and no dial backoff was tried. A capture on the limited host's `ifb` device, classified by TCP flags and
+record kind, showed three stages. The normal load is 4,300 packets/s.
+
+| Queue | What it adds | Packets/s, without their acknowledgements |
+|---|---|---|
+| Above 20 ms | Two probes per attempt, a reply to each, and tail loss probes for both | 560 probes, 490 replies, 460 retransmissions |
+| Above 100 ms | Retransmission timeouts, which senders report as loss. Receivers then lower their burst limits, and need grants for several frames | Up to 1,500 repeated pieces, 1,200 loss reports, 1,700 burst limits, 1,400 announcements and grants |
+| Above about 1 s | Resets, and dials that time out | Up to 2,700 SYNs and SYN-ACKs, and 1,900 resets (at a limit of 7,000) |
+
+The first stage takes the spare capacity that would drain the queue. The second outlasts the queue.
+
+## Each change by itself
+
+12 x 1,400 nodes on 8 cores, `--run-duration-s 24 --seed 617 --is-compound --episode-period-s 30`, with the window of
+`e16ef86`. One figure per run.
+
+| Variant | Frames saved of 8,571, at 8,000 packets/s | At 7,000 |
+|---|---|---|
+| Unchanged | 2,796; 2,849 | |
+| No loss reports | 3,987; the queue grew to 2.7 s | |
+| No loss reports, and only the first probe | 6,375 | |
+| No probes until a path is known to be fast | All | |
+| No probe replies | All, the latest after 1.42 s | |
+| No probe replies, and only the first probe | All, the latest after 1.09 s | |
+| No reply while the sender detects a queue | 4,450 | |
+| Also no loss report then | All, the latest after 1.47 s | 1,568 |
+| That, and the second probe to another sender | 6,045 | |
+| That, and the second probe after 80 ms | All, the latest after 1.10 s (to another sender) | 5,413 (to the same) |
+
+A second probe after 80 ms is too late for a lost packet, because the leader then revokes the attempt.
+
+## The candidate
+
+Commit `3043b48` has it, with its tests; `5f8c577` removes it.
+
+- A sender samples one written connection every 8 ms. While the last four all have unacknowledged data, it reports
+  no loss, and answers only probes that follow a prompt acknowledgement.
+- A receiver repeats an unacknowledged probe after 40 ms only if few pieces are missing. At 240 senders, one slow host
+  is "few", so that shape gains only the first part. It was not run.
+
+Alternating runs, on `2a35412`:
+
+| | Before | Candidate |
+|---|---|---|
+| Frames saved at 8,000 packets/s | 3,901; 3,626; 2,864 | All; all; all |
+| 1% loss at 120 senders, maximum latency in ms | 129, 211, 238 | 156, 144, 135 |
+| 3% loss, maximum latency in ms | 414, 341, 375 | 395, 457, 379 |
+| 3% loss, p99 in ms | 253, 276, 243 | 212, 246, 216 |
+| 14,000 packets/s, `--seed 617 --is-compound` | Not run | No violation |
+| 14,000 packets/s, `--seed 2 --is-lossy` | No avoidable drop; one outcome 19 ms late | **159 avoidable drops; 56 late outcomes** |
+
+Two earlier runs of the candidate at 8,000 saved all frames and 7,683; in the second, the queue was gone 7 s after the fault.
+
+## Why it is not enabled
+
+The lossy run failed, and its cause is not known. While one replica was cut off, the connection between the other two
+timed out, which cost an election, and the ledger has no record for at least 0.75 s. The queues of both sender hosts
+were empty at that time, so nothing points to the candidate, but one run of each version does not exclude it.
+The next step is to explain that timeout.
+
+The candidate also does not end the third stage, which a dial backoff might.
