@@ -116,14 +116,14 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(
     std::size_t max_count, std::optional<ReceiverId> exempt_receiver, TimePoint now) {
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
-    if (attempt.start_time == kNever || revocations.size() == max_count) break;
+    if (attempt.start_time == kNever) break;
     const auto cause = find_failure(id, attempt, now);
     if (!cause || attempt.receiver_id == exempt_receiver) continue;
     const bool is_common_cause = has_common_cause(id, attempt, *cause, now);
     if (std::exchange(attempt.had_common_cause, is_common_cause) && !is_common_cause) {
       // The common fault has just ended: the attempt gets time to finish.
       attempt.progress_time = now - timing_.stall_timeout / 2;
-    } else if (!is_common_cause) {
+    } else if (!is_common_cause && revocations.size() < max_count) {
       revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
       latest_start_time_ = now;
       if (*cause != RevocationCause::kReceiverDisconnected) lengthen_timeout(attempt.receiver_id);
@@ -166,15 +166,25 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(AttemptId id, const 
       std::chrono::duration<double>(elapsed) / (drop_time - attempt.start_time);
   const bool is_too_slow = static_cast<double>(attempt.received_bytes) <
                            available_fraction * static_cast<double>(attempt.frame_bytes);
-  // A frame that has used half of its time does not wait long for a disk that is slower than
-  // others.
-  const bool is_urgent =
-      id < latest_saved_attempt_ && drop_time - attempt.start_time < timing_.get_drop_age() / 2;
-  const bool is_sync_stalled = now - attempt.progress_time > (is_urgent ? 1 : 2) * max_timeout;
-  if ((is_too_slow && attempt.received_bytes > 0) || is_sync_stalled) {
+  if ((is_too_slow && attempt.received_bytes > 0) || is_sync_stalled(id, attempt, drop_time, now)) {
     return RevocationCause::kSlowTransfer;
   }
   return std::nullopt;
+}
+
+bool AttemptMonitor::is_sync_stalled(AttemptId id, const Attempt& attempt, TimePoint drop_time,
+                                     TimePoint now) const {
+  const bool is_overtaken = id < latest_saved_attempt_;
+  // The time of a slow transfer is deducted if other attempts are fast enough for a retry.
+  const bool can_retry = is_overtaken && window_.get_mean_duration() < drop_time - now;
+  const Duration available_time =
+      drop_time - (can_retry ? attempt.progress_time : attempt.start_time);
+  // A frame that has used half of its time does not wait long for a disk that is slower than
+  // others.
+  const bool is_urgent =
+      is_overtaken && drop_time - attempt.start_time < timing_.get_drop_age() / 2;
+  const Duration timeout = std::max(timing_.stall_timeout, available_time / 4);
+  return now - attempt.progress_time > (is_urgent ? 1 : 2) * timeout;
 }
 
 // True if the failure would recur on any receiver, so that a revocation would only add load.

@@ -55,6 +55,8 @@ class AttemptMonitor {
   Duration get_recovered_stall(TimePoint now) const;
   std::optional<RevocationCause> find_failure(AttemptId id, const Attempt& attempt,
                                               TimePoint now) const;
+  bool is_sync_stalled(AttemptId id, const Attempt& attempt, TimePoint drop_time,
+                       TimePoint now) const;
   bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                         TimePoint now) const;
   bool is_any_sender_absent(const Attempt& attempt, TimePoint now) const;

@@ -38,8 +38,9 @@ class RecoverySurvey {
   bool advance_survey(TimePoint now);
 
   RecoveryObstacle get_obstacle(TimePoint now) const;
-  // True on every replica during a survey, and for 0.5 s after it.
+  // True on every replica during a survey, and until end_survey or 0.5 s after it.
   bool is_active(TimePoint now) const;
+  void end_survey() { poll_time_ = kLongAgo; }
 
  private:
   // What only the proposer knows.

@@ -247,6 +247,7 @@ void Replica::serve_nodes() {
   is_serving_ =
       has_current_state() && get_leader_index() && (update_term() || link_.is_working(now_));
   if (!is_serving_) return;
+  if (!get_state().run.is_active()) survey_.end_survey();  // No backlog awaits the farm.
   if (!was_serving) {
     committed_.get_stream().expedite_batches();
     service_start_time_ = now_;

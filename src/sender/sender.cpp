@@ -50,7 +50,10 @@ class Sender::Implementation {
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
     is_status_due_ = true;
-    if (is_new_replica || batch.term != term_) is_full_status_due_ = true;
+    if (is_new_replica || batch.term != term_) {  // Earlier reports may be lost.
+      is_full_status_due_ = true;
+      registration_time_ = kLongAgo;
+    }
     term_ = batch.term;
     batch_timestamp_ = batch.timestamp;
     batch_period_ = std::chrono::milliseconds(batch.period_ms);
@@ -74,6 +77,7 @@ class Sender::Implementation {
       is_superseded_ = true;
     } else {
       registration_time_ = kLongAgo;
+      is_joining_run_ = snapshot.run.is_active();
     }
   }
 
@@ -140,7 +144,7 @@ class Sender::Implementation {
 
   Duration get_replica_timeout() const {
     const Timing& timing = options_.timing;
-    if (!table_.get_run().is_active()) {
+    if (!(is_registered() ? table_.get_run().is_active() : is_joining_run_)) {
       return kIdlePeriodFactor *
              std::max(timing.replica_timeout, kTimeoutPeriodCount * timing.batch_period);
     }
@@ -155,6 +159,7 @@ class Sender::Implementation {
   Duration batch_period_{};
   Incarnation latest_incarnation_{};  // Of this name, whichever process has it.
   bool needs_snapshot_ = true;
+  bool is_joining_run_ = false;  // A run is active, and waits for this registration.
   bool is_status_due_ = false;
   bool is_full_status_due_ = false;
   TimePoint advance_time_ = kLongAgo;

@@ -79,6 +79,20 @@ TEST_F(AttemptMonitorTest, KeepsAnAttemptWhenNoRetryCouldFinish) {
   EXPECT_EQ(measure_timeout(kOtherReceiver, 1510ms), 1s);
 }
 
+TEST_F(AttemptMonitorTest, ASyncAfterASlowTransferLeavesTimeForARetry) {
+  tracker_.begin_run(now_);
+  const AttemptId attempt = begin_attempt(kSlowReceiver);
+  const TimePoint start_time = now_;
+  attempts_.add_attempt(AttemptId{++position_}, {kRunId, 0}, kOtherReceiver, 100, now_);
+  attempts_.remove_attempt(AttemptId{position_}, true, now_ + 5ms);
+  for (now_ += 1300ms; now_ - start_time < 2s; now_ += 10ms) {
+    farm_.record_status({SenderId{0}}, now_);
+    attempts_.record_progress({.attempt = attempt, .received_bytes = 100}, now_);
+    if (!attempts_.find_failed_attempts(1, {}, now_).empty()) break;
+  }
+  EXPECT_EQ(now_ - start_time, 1500ms);
+}
+
 TEST_F(AttemptMonitorTest, AttemptsOfEarlierLeadersHaveNoKnownDuration) {
   tracker_.begin_run(now_);
   position_ = state_.position - 1;

@@ -452,6 +452,8 @@ TEST_F(LeaderTest, HoldsFramesWhileTheAttemptWindowIsFull) {
 
 TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
   start_leader({1});
+  publish_frame(3);  // Before the first save, both frames would wait.
+  advance_by(10ms);
   receivers_missing_a_piece_ = {ReceiverId{0}};
   farm_.restart_timers(now_ - 2s, now_);
   publish_frame(2);
@@ -461,14 +463,13 @@ TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
   }
   advance_by(2ms);
   const auto assignments = list_commands<AssignFrame>();
-  ASSERT_EQ(assignments.size(), 2);
-  EXPECT_EQ(assignments[1].key.frame_id, 1);
+  ASSERT_EQ(assignments.size(), 3);
+  EXPECT_EQ(assignments[2].key.frame_id, 1);
 }
 
-TEST_F(LeaderTest, FramesThatAnOutageHasLeftLittleTimeWaitForTheFirstSave) {
+TEST_F(LeaderTest, OldFramesWaitForALeadersFirstSave) {
   start_leader({1, 1});
   receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}};
-  farm_.restart_timers(now_ - 2s, now_);
   for (std::size_t index = 0; index < kSenderCount; ++index) {
     send_status(index, {{0, 100, 1500ms}, {1, 100, 1500ms}, {2, 100, 1400ms}});
   }

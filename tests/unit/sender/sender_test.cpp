@@ -23,6 +23,9 @@ struct RecordedOutput : SenderOutput {
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
       piece_report_count += status->pieces.size();
     }
+    if (std::get_if<RegisterSender>(std::get_if<NodeReport>(&decoded)) != nullptr) {
+      registrations.push_back(replica);
+    }
   }
   void start_transfer(const Transfer& transfer) override { transfers.push_back(transfer.attempt); }
   void end_transfer(AttemptId attempt) override { ended_transfers.push_back(attempt); }
@@ -35,6 +38,7 @@ struct RecordedOutput : SenderOutput {
 
   std::vector<AttemptId> ended_transfers;
   std::vector<ReplicaIndex> subscriptions;
+  std::vector<ReplicaIndex> registrations;
   std::vector<AttemptId> transfers;
   std::vector<Outcome> outcomes;
   std::vector<PieceHandle> releases;
@@ -46,7 +50,8 @@ class SenderTest : public testing::Test {
  protected:
   SenderTest() { start_sender({}); }
 
-  void start_sender(const std::vector<PublishedPiece>& stored_pieces) {
+  void start_sender(const std::vector<PublishedPiece>& stored_pieces,
+                    std::uint64_t registered_token = kToken) {
     sender_.emplace(SenderOptions{.process_token = kToken, .stored_state = output_.stored_state},
                     output_);
     for (const PublishedPiece& piece : stored_pieces) sender_->add_piece(piece, now_);
@@ -55,7 +60,7 @@ class SenderTest : public testing::Test {
     }
     sender_->advance_time(now_);
     const RunInfo run{.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}};
-    receive_message(SenderSnapshot{position_, Incarnation{1}, kToken, run});
+    receive_message(SenderSnapshot{position_, Incarnation{1}, registered_token, run});
     receive_events({});
   }
 
@@ -186,6 +191,15 @@ TEST_F(SenderTest, SubscribesToTheOtherReplicasWhenItsOwnIsSilent) {
   EXPECT_THAT(output_.subscriptions, IsEmpty());
   advance_by(10ms);
   EXPECT_THAT(output_.subscriptions, ElementsAre(1, 2));
+}
+
+TEST_F(SenderTest, RegistersThroughAnotherReplicaAsSoonAsItsOwnIsSilentInARun) {
+  start_sender({}, kToken + 1);
+  advance_by(Timing().replica_timeout);
+  ASSERT_TRUE(sender_->receive_message(
+      1, encode(SenderMessage{DecisionBatch{1, position_, position_}}), now_));
+  sender_->advance_time(now_);
+  EXPECT_THAT(output_.registrations, ElementsAre(0, 1));
 }
 
 TEST_F(SenderTest, RepeatsUnassignedPiecesEvery50Milliseconds) { EXPECT_EQ(count_repeats(10), 20); }
