@@ -53,15 +53,16 @@ Alternating runs, on `2a35412`:
 | 3% loss, maximum latency in ms | 414, 341, 375 | 395, 457, 379 |
 | 3% loss, p99 in ms | 253, 276, 243 | 212, 246, 216 |
 | 14,000 packets/s, `--seed 617 --is-compound` | Not run | No violation |
-| 14,000 packets/s, `--seed 2 --is-lossy` | No avoidable drop; one outcome 19 ms late | **159 avoidable drops; 56 late outcomes** |
+| 14,000 packets/s, `--seed 2 --is-lossy` | One outcome 19 ms late; no violation | **159 avoidable drops and 56 late outcomes**; no violation in two later runs |
 
 Two earlier runs of the candidate at 8,000 saved all frames and 7,683; in the second, the queue was gone 7 s after the fault.
 
 ## Why it is not enabled
 
-The lossy run failed, and its cause is not known. While one replica was cut off, the connection between the other two
+The first lossy run failed, and its cause is not known. While one replica was cut off, the connection between the other two
 timed out, which cost an election, and the ledger has no record for at least 0.75 s. The queues of both sender hosts
-were empty at that time, so nothing points to the candidate, but one run of each version does not exclude it.
-The next step is to explain that timeout.
+were empty at that time, so nothing points to the candidate, but five runs do not exclude it.
+The next step is to explain that timeout, and why saves stopped from 9.0 s in that run and, for 1 s, in the first run
+without the candidate, although the next fault began at 10.0 s.
 
 The candidate also does not end the third stage, which a dial backoff might.
