@@ -25,7 +25,7 @@ class AttemptWindow {
   bool is_below_save_rate(TimePoint now) const;
   // The queue no longer drains under the load of a backlog, which therefore has to be dropped.
   bool is_collapsed(TimePoint now) const { return now < collapse_end_time_; }
-  // Zero before the first sample.
+  bool has_sample() const { return sample_count_ > 0; }
   Duration get_mean_duration() const { return mean_duration_; }
   // No recent attempt was faster. It is zero before the first few samples.
   Duration get_min_duration() const;

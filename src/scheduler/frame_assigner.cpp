@@ -159,14 +159,14 @@ Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const
   if (window.is_collapsed(now)) return timing_.get_drop_age() * 5 / 6;
   const Duration duration = std::max(attempts_.get_pending_age(now), window.get_min_duration());
   const Duration required_time = pacer_.get_required_time(duration, now);
-  const Duration mean_duration = window.get_mean_duration();
   // A new leader learns the duration from one attempt, and meanwhile assigns the younger frames.
-  if (mean_duration == 0ns && attempts_.count_pending_attempts(1) > 0) {
+  if (!window.has_sample() && attempts_.count_pending_attempts(1) > 0) {
     return std::max(required_time, kRecoveryTime);
   }
   const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));
   if (timing_.get_drop_age() - outage_time >= kRecoveryTime) return required_time;
-  return std::max(required_time, kRecoveryMarginFactor * std::max(duration, mean_duration));
+  return std::max(required_time,
+                  kRecoveryMarginFactor * std::max(duration, window.get_mean_duration()));
 }
 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
