@@ -41,6 +41,7 @@ OutgoingConnection::OutgoingConnection(SenderContext& context, FileDescriptor so
 OutgoingConnection::~OutgoingConnection() {
   if (is_job_pending_) context_.workers.withdraw_job(*this);
   context_.scheduler.mark_idle(greeting_.receiver_id);
+  context_.delay_detector.remove_socket(socket_.get());
   --context_.counters.connected_receiver_count;
 }
 
@@ -137,6 +138,13 @@ bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
 // Returns false if a new connection is the faster way.
 bool OutgoingConnection::answer_probe(const Feedback& probe) {
   if (get_unacknowledged_bytes(socket_.get()) == 0) return true;
+  // Behind a queue the piece is only late. A reply to every probe, with the tail loss probe and the
+  // acknowledgements that follow it, would keep the queue from draining.
+  const PathDelayDetector& detector = context_.delay_detector;
+  if (probe.bytes == 0 && detector.has_recent_sample(context_.loop.get_time()) &&
+      detector.is_path_delayed()) {
+    return !get_retransmission_state(socket_.get()).is_in_backoff;
+  }
   // An acknowledgement has overtaken the piece and the reply. TCP repeats a lost retransmission
   // only after a timeout.
   const bool is_stuck =
@@ -182,6 +190,7 @@ void OutgoingConnection::end_piece() {
   if (writer_.is_piece_written()) {
     ++context_.counters.sent_piece_count;
     context_.counters.sent_bytes += piece_->size_bytes;
+    context_.delay_detector.record_write(socket_.get(), context_.loop.get_time());
   }
   piece_->write_time = context_.loop.get_time();
   piece_->is_corked = is_job_corked_;
@@ -189,13 +198,16 @@ void OutgoingConnection::end_piece() {
   is_skipped_ = false;
 }
 
-// Tells the receiver if TCP had to retransmit part of the piece after it was written.
+// Tells the receiver if TCP had to retransmit part of the piece after it was written. Behind a
+// queue the retransmission is spurious, and the grants that a report leads to would add to that
+// queue.
 void OutgoingConnection::detect_loss(const OutgoingPiece& piece) {
   const RetransmissionState state = get_retransmission_state(socket_.get());
   const TimePoint transmission_time = context_.loop.get_time() - state.time_since_transmission;
   const bool has_new_loss =
       state.lost_segment_count > std::exchange(lost_segment_count_, state.lost_segment_count);
-  if (has_new_loss && transmission_time > piece.write_time + kKernelTick) {
+  if (has_new_loss && transmission_time > piece.write_time + kKernelTick &&
+      !context_.delay_detector.is_path_delayed()) {
     queue_notice(ChunkKind::kLossReport, piece.transfer.attempt);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "protocol/attempt.h"
 #include "transfer/chunk_writer.h"
+#include "transfer/path_delay_detector.h"
 #include "transfer/piece_sender.h"
 #include "transfer/send_scheduler.h"
 #include "transfer/worker_pool.h"
@@ -34,6 +35,7 @@ struct SenderContext {
   PieceSenderCounters counters;
   // Destroys the connection.
   std::function<void(ReceiverId receiver_id)> close_connection;
+  PathDelayDetector delay_detector;
 };
 
 // Any non-const method but add_piece may close the connection, and so destroy this object.
@@ -69,7 +71,7 @@ class OutgoingConnection final : private Job {
   Bytes feedback_prefix_;  // An incomplete record.
   bool is_blocked_ = false;
   std::uint32_t lost_segment_count_ = 0;
-  AttemptId replied_attempt_{};  // Of the latest probe that found unacknowledged data.
+  AttemptId replied_attempt_{};  // Of the latest probe that got a reply.
   bool is_piece_small_ = false;  // The latest one that was begun.
 
   boost::container::small_vector<OutgoingPiece*, 4> queue_;  // Oldest first.

@@ -52,7 +52,11 @@ std::size_t PathRepair::count_probes(const SlotAssembly& assembly) const {
   const bool has_closed =
       context_.counters.closed_connection_count > assembly.closed_connection_count;
   if (has_closed && round_number == 1) return sender_count_;
-  if (!assembly.is_path_fast) return round_number <= 2 || is_periodic ? 1 : 0;
+  if (!assembly.is_path_fast) {
+    // Round 2 replaces a lost probe. If many pieces are late too, a queue is the likelier cause.
+    const std::size_t initial_round_count = are_few_missing(assembly) ? 2 : 1;
+    return round_number <= initial_round_count || is_periodic ? 1 : 0;
+  }
   if (!std::has_single_bit(round_number) && !is_periodic) return 0;
   return has_closed || are_few_missing(assembly) ? sender_count_ : kSampleProbeCount;
 }
