@@ -38,16 +38,18 @@ void RecoverySurvey::remove_node(ConnectionId connection, TimePoint now) {
   if (const auto node = nodes_.extract(connection)) note_unreachable(node.mapped(), now);
 }
 
-void RecoverySurvey::probe_receivers(bool is_outage, TimePoint now) {
+void RecoverySurvey::probe_receivers(bool is_outage, TimePoint node_message_time, TimePoint now) {
   if (!is_outage) {
     outage_start_time_ = kNever;
   } else if (outage_start_time_ == kNever) {
     outage_start_time_ = now;
     probe_time_ = now + kFirstProbeDelay;
-  } else if (now >= probe_time_ && !is_active(now)) {
+  } else if (node_message_time >= probe_time_ && !is_active(now)) {
+    // Probes that wait in a partition cause a burst of answers at its end. So a replica that hears
+    // no node sends none, and no receiver gets a second one before it has answered.
     probe_time_ = now + std::max(kMinProbePeriod, (now - outage_start_time_) / 4);
     for (const auto& [connection, node] : nodes_) {
-      if (node.role != NodeRole::kReceiver) continue;
+      if (node.role != NodeRole::kReceiver || unreachable_receivers_.contains(node)) continue;
       note_unreachable(node, now);
       request_position(connection, node.role, kProbeId);
     }

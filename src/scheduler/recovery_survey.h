@@ -23,7 +23,7 @@ class RecoverySurvey {
   void remove_node(ConnectionId connection, TimePoint now);
   // Call regularly. In an outage, it probes the receivers, so that a survey finds the timeout of an
   // unreachable one expired. See journal/majority-recovery.md.
-  void probe_receivers(bool is_outage, TimePoint now);
+  void probe_receivers(bool is_outage, TimePoint node_message_time, TimePoint now);
   void receive_answer(ConnectionId connection, const KnownPosition& answer, TimePoint now);
   // `ledger_record_count` is this replica's.
   void receive_request(ReplicaIndex proposer, const SurveyRequest& request,

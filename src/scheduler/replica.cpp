@@ -37,6 +37,7 @@ Replica::Replica(ReplicaOptions options, StoredConsensusState stored, ReplicaOut
 
 bool Replica::receive_node_message(ConnectionId connection, ByteView message, TimePoint now) {
   set_time(now);
+  node_message_time_ = now;
   auto decoded = decode<NodeMessage>(message);
   if (!decoded) return false;
   return std::visit(Overloaded{
@@ -152,7 +153,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   const auto leader_index = consensus_.get_leader_index();
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
                      now);
-  survey_.probe_receivers(!leader_index && get_state().run.is_active(), now);
+  survey_.probe_receivers(!leader_index && get_state().run.is_active(), node_message_time_, now);
   serve_nodes();
 }
 

@@ -89,6 +89,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;
   TimePoint service_start_time_ = kLongAgo;
+  TimePoint node_message_time_ = kLongAgo;
   TimePoint service_time_ = kLongAgo;  // When is_serving_ had last been true for kMinServiceTime.
   TimePoint now_;
   std::uint64_t durable_record_count_ = 0;

@@ -83,7 +83,7 @@ class ReceiverProbeTest : public RecoverySurveyTest {
 
   void advance_by(Duration duration, bool is_outage = true) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
-      survey_.probe_receivers(is_outage, now_);
+      survey_.probe_receivers(is_outage, is_isolated_ ? kLongAgo : now_, now_);
       answer_requests();
     }
   }
@@ -102,6 +102,7 @@ class ReceiverProbeTest : public RecoverySurveyTest {
   const ClusterState farm_state_ = make_running_cluster(1, std::vector<double>(kReceiverCount, 1));
   RecoverySurvey survey_{options_, *this};
   TimePoint now_{1h};
+  bool is_isolated_ = false;
   std::uint32_t silent_count_ = 1;
   std::size_t request_count_ = 0;
   std::vector<std::pair<ConnectionId, std::uint64_t>> requests_;
@@ -143,7 +144,18 @@ TEST_F(ReceiverProbeTest, ManyUnreachableReceiversAreAwaited) {
   EXPECT_EQ(measure_survey(), 400ms);
 }
 
+TEST_F(ReceiverProbeTest, ProbesDoNotAccumulateInAPartition) {
+  silent_count_ = kReceiverCount;
+  is_isolated_ = true;
+  advance_by(2s);
+  EXPECT_EQ(request_count_, 0);
+  is_isolated_ = false;
+  advance_by(2s);
+  EXPECT_EQ(request_count_, kReceiverCount);
+}
+
 TEST_F(ReceiverProbeTest, ProbesNeedALastingOutageAndBecomeRarer) {
+  silent_count_ = 0;
   advance_by(140ms);
   advance_by(1s, false);
   advance_by(140ms);
