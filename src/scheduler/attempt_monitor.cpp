@@ -191,7 +191,8 @@ bool AttemptMonitor::is_sync_stalled(AttemptId id, const Attempt& attempt, TimeP
 bool AttemptMonitor::has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                                       TimePoint now) const {
   if (cause == RevocationCause::kReceiverDisconnected) return false;
-  if (cause != RevocationCause::kReceiverSilent && is_any_sender_absent(attempt, now)) return true;
+  if (cause != RevocationCause::kReceiverSilent && is_any_sender_absent(id, attempt, now))
+    return true;
   // Behind a queue, an attempt that needs a handshake takes three times as long as the others.
   if (cause != RevocationCause::kReceiverSilent && attempts_.size() >= kQueuedAttemptCount &&
       now - attempt.progress_time < 3 * get_recovered_stall(now)) {
@@ -204,14 +205,19 @@ bool AttemptMonitor::has_common_cause(AttemptId id, const Attempt& attempt, Revo
   return latest_saved_attempt_ < id && now - latest_start_time_ < 2 * timing_.stall_timeout;
 }
 
-bool AttemptMonitor::is_any_sender_absent(const Attempt& attempt, TimePoint now) const {
+bool AttemptMonitor::is_any_sender_absent(AttemptId id, const Attempt& attempt,
+                                          TimePoint now) const {
   // A revocation would discard the delivered piece of a silent sender, and the retry wait for it.
   for (const SenderId sender : state_.run.senders) {
     if (!farm_.is_sender_heard(sender, timing_.stall_timeout * 3 / 4, now)) return true;
   }
+  // A frame does not wait for a returned sender until its deadline if others pass without a queue.
+  const bool can_wait =
+      tracker_.get_age(attempt.key, now) + kSenderStartTime < timing_.get_drop_age() ||
+      latest_saved_attempt_ < id || attempts_.size() >= kCommonFaultAttemptCount;
   return std::ranges::any_of(attempt.missing_senders, [&](SenderId sender) {
     return !farm_.is_sender_heard(sender, timing_.stall_timeout / 2, now) ||
-           now - farm_.get_sender(sender).up_time < kSenderStartTime;
+           (can_wait && now - farm_.get_sender(sender).up_time < kSenderStartTime);
   });
 }
 

@@ -59,7 +59,7 @@ class AttemptMonitor {
                        TimePoint now) const;
   bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
                         TimePoint now) const;
-  bool is_any_sender_absent(const Attempt& attempt, TimePoint now) const;
+  bool is_any_sender_absent(AttemptId id, const Attempt& attempt, TimePoint now) const;
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
