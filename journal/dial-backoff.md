@@ -37,7 +37,7 @@ A second probe after 80 ms is too late for a lost packet, because the leader the
 
 ## The candidate
 
-Commit `3043b48` has it, with its tests; `5f8c577` removes it.
+Commit `3043b48` has it, with its tests; `5f8c577` removed it, and it was then restored.
 
 - A sender samples one written connection every 8 ms. While the last four all have unacknowledged data, it reports
   no loss, and answers only probes that follow a prompt acknowledgement.
@@ -57,7 +57,7 @@ Alternating runs, on `2a35412`:
 
 Two earlier runs of the candidate at 8,000 saved all frames and 7,683; in the second, the queue was gone 7 s after the fault.
 
-## Why it is not enabled
+## Why it was removed, and restored
 
 The first lossy run failed, and its cause is not known. While one replica was cut off, the connection between the other two
 timed out, which cost an election, and the ledger has no record for at least 0.75 s. The queues of both sender hosts

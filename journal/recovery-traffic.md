@@ -64,7 +64,7 @@ sender delayed for 8 s, one run each:
 The first version remembered an overload for 1 s, less than an attempt lives, and was worse than none. At 8,000/s
 the host stays saturated with almost no attempts, by 4,000 retransmissions a second. They are probably SYNs and their
 answers: the queue is unlimited, and each sender has its own address, so the limit of one dialer per host does not apply.
-**That is not fixed.** A next step is a dial backoff that grows with the timeouts, without `TCP_RTO_MAX_MS`.
+That guess was wrong: [probes start the collapse](dial-backoff.md).
 
 ## What it costs under packet loss
 
@@ -121,4 +121,4 @@ seed then saves it after 1.69 s, so more slow disks in a row still drop a frame.
   half a second after it. In the failing run, the first attempts took 120 to 290 ms instead of 75 to 150, and the window held
   about 43 of them. The second window grows more slowly than the first, and begins from zero instead of the first sample. That, and
   the deferred forwarding of reports, are the suspects. Neither was tested. The wait of 400 ms for receivers that have died
-  takes most of the margin.
+  takes most of the margin. [It was the window](majority-recovery.md).
