@@ -59,10 +59,13 @@ Two earlier runs of the candidate at 8,000 saved all frames and 7,683; in the se
 
 ## Why it was removed, and restored
 
-The first lossy run failed, and its cause is not known. While one replica was cut off, the connection between the other two
+The first lossy run failed, and its cause was not known. While one replica was cut off, the connection between the other two
 timed out, which cost an election, and the ledger has no record for at least 0.75 s. The queues of both sender hosts
 were empty at that time, so nothing points to the candidate, but five runs do not exclude it.
-The next step is to explain that timeout, and why saves stopped from 9.0 s in that run and, for 1 s, in the first run
-without the candidate, although the next fault began at 10.0 s.
+
+The stall began 0.9 s after two replicas had been isolated for 2 s, and an old run had it too. That points to the
+[survey's new probes](majority-recovery.md#the-probes-caused-a-storm), which both versions had. With the candidate
+restored, `--seed 617 --is-compound` saved every frame at 10,000 packets/s; at 8,000, one episode cost 1,769 frames and
+building resumed after 9 s (one run each). With the probes fixed, `--seed 2 --is-lossy` had no violation.
 
 The candidate also does not end the third stage, which a dial backoff might.
