@@ -105,7 +105,8 @@ def test_frame_that_crashes_reconstruction_is_recorded_as_failed(
                 crashed_indexes.append(index)
                 data_directory = f"data/receiver-{index}"
                 emulators[index] = cluster.start_emulator("reconstruction", index, data_directory)
-        return cluster.get_status()["frames"]["reconstructed"] == FRAME_COUNT - 1
+        reconstructed_count = cluster.get_status()["frames"]["reconstructed"]
+        return reconstructed_count == FRAME_COUNT - 1 and len(crashed_indexes) >= 3
 
     wait_until(restart_crashed_emulators)
     (failure,) = wait_until(lambda: cluster.select_records("frame_released", result="failed"))
