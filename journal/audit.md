@@ -423,3 +423,69 @@ A sixth model that wrote none of the code audited 2a35412, on 6 cores. It ended 
 exhausts the memory three times, which must be recorded as failed. The check now accepts a failed healthy frame
 only if three of its deliveries were each ended by a `kill_clients` fault of their own, no worker released it, and
 its file is byte-exact. Eleven planted defects test these conditions.
+
+### After the fixes: 1002e7d
+
+Finding 27 was fixed in ff62e09 by a file id. The author's run of the reproducer then had no wrong frame, and still had the
+documented second outcomes of a restore of the whole cluster. Finding 28 is a documented limit. The run of seed 904 above
+was short of CPU. These are the author's runs; [majority-recovery.md](majority-recovery.md) has their causes.
+
+| Shape | Commit | Result |
+|---|---|---|
+| 40 machines | 184ed91 | 2 L: **29** avoidable drops. 852 CL: **206**. |
+| 40 machines | 66dbfcf | 2 L: **23**. 852 CL: **31**, and **one outcome 29 ms late**. |
+| 12 x 1,400, 46 s, 14,000 and 30,000 packets/s | Before 9cd9678 | 617 C and 852 CL: no violation, nor for 617 C at 10,000. 855 L: **32** avoidable drops. 2 L: **one late outcome, and one drop that named an extra sender**. |
+| The same | 9cd9678 | 2 L, 855 L and 856 L: no violation |
+
+A seventh model that wrote none of the code then made these runs of 1002e7d, at 240 x 1,400 for 90 s, in this order on each
+setup. None was repeated. R is `--is-restoring`; both CL runs have `--episode-period-s 5`.
+
+| Machines | Run | Saved | Result |
+|---|---|---|---|
+| 1 | 963 CL | 30,832 | No violation; no healthy frame failed |
+| 1 | 964 RL | 30,952 | **24 avoidable drops** (finding 31) |
+| 40 | 2 L | 11,419 | **No frame saved after 38 s** (finding 29); no violation of the partial check until then |
+| 40 | 852 CL | 0 | **Invalid** (finding 30) |
+| 40 | 617 C | 24,106 | **Began 23 s late; then 12 avoidable drops and one second delivery** (finding 30) |
+| 40 | 961 L | 28,684 | No violation of the partial check |
+| 40 | 962 C | All | No violation of the partial check; no healthy frame failed on the 39 hosts |
+
+**The auditor lost host 0's five records**, by returning the machines without checking that the copy was complete. Only these had
+the ledger, so `check` cannot read the runs. A script outside the repository applied the unchanged checks of outcomes, deliveries,
+retention and avoidable drops to the other 39. It took each outcome from 234 readouts, computed the hashes of host 0's pieces from the
+seed, and took its senders' faults from the plan. P4 to P7, named senders and the exit of superseded processes need the ledger. The two
+other replicas' ledgers are equal in 617 C, 961 L and 962 C. In the last two, 1.9% of the saved frames have no recorded
+delivery, which is host 0's share of the capacity. The first run had 14 s for its launch instead of 22. The one machine's load average
+was 36 to 66, on 32 cores.
+
+29. **Seed 2 waited with `log_incomplete` from 38.8 s to its end. Not resolved.** Replica 1 replaced replica 0 as leader at 37.35 s,
+    with no planned fault, just when the hosts chose the targets of the next one. Replicas 1 and 2 then returned with disks from
+    about that time. Either replica 0 had fallen behind, or its host took it for the leader and restored it too. In both cases no replica had
+    the last decisions, and the wait is the documented behaviour; the audit never forces a recovery. Without replica 0's log, a
+    wrong wait is not excluded. The run does not test the faults after 38 s.
+30. **A stalled run spoils the next ones (a defect of the audit's use).** The runs had fixed start times and one secret. Hosts repeated
+    `drain` for 30 s at a time, and one kept the nodes of 2 L until 55 s into 852 CL, whose new replicas waited with
+    `log_incomplete`. The replicas of 617 C waited in the same way for 17 s, and host 0 started the run at 23 s.
+    - Second processes that started during that wait registered in any order, so the older one could stay current. One was superseded
+      only at 55 s, while its worker held a frame. Its successor delivered that frame again, with the mark: a documented limit of P2.
+    - **The 12 drops, of single frames between 49 and 82 s, are unexplained.** Ten are `transfer_timeout`. This seed saved every frame at
+      444a450, so a regression is possible, as is an effect of the late start.
+31. **The election after a restore can still take 0.5 s (P8).** In 964 RL, two replicas were down from 46.0 to 47.16 s, and 233
+    receivers from 45.98 s on. The leader came 0.46 s after the replicas' start, which fits the survey's receiver timeout; why the
+    timeout had not run during the outage was not examined. The 24 frames were then 1.45 to 1.52 s old, and were skipped.
+32. **The file id misses a copy that begins while the sender is stopped (P2). By reading.** The id is 0 then. If the sender starts
+    during the copy, later payloads can belong to other pieces, as in finding 27. It also takes a restore of the whole cluster.
+
+### Review of e16ef86 to 7fe18a6
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The P7 check of a5dc9c7 | Accepted | It is weaker by exactly the documented limit: each of three deliveries needs its own kill, and the file must be exact. Neither fully checked run used it. |
+| `attempt_window_test` | As strict | Against e16ef86, it has only additions. Two tests fail without the limit of 60 attempts. |
+| `attempt_monitor_test` | As strict | The fixture's attempts are now the leader's own; no assertion changed. A new test fails if an attempt is revoked although no retry could finish. |
+| The wide margin's test saves a frame first | As strict | The ages are the same. It fails with a margin of 1. |
+| The receiver's redelivery tests advance the time | As strict | The assertions are the same. Two of them and two new ones fail if the delay is ignored. |
+| Transfer tests | As strict | They are new. 5f8c577 removed them with their code, and b540813 restored them unchanged. |
+| `test_up_command.py` waits for the third crash | As strict, by reading | No assertion changed. |
+| The copy of a running sender's buffer | New | It fails if the file id is ignored. |
+| 1002e7d | No unit test | All 120 scheduler tests were run with `can_wait` ignored, and none failed for that. A simulator seed covers it; that was not mutated. |
