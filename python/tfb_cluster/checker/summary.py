@@ -1,10 +1,10 @@
 """Reduces one host's records to a summary. Only times of that host are compared here."""
 
-import multiprocessing
 import os
 from array import array
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from operator import lt, sub
@@ -158,8 +158,9 @@ def summarize_host(
         summary = summarize(readouts)
     else:
         chunks = [readouts[offset::chunk_count] for offset in range(chunk_count)]
-        with multiprocessing.Pool(min(chunk_count, len(os.sched_getaffinity(0)))) as pool:
-            summary = _merge_summaries(pool.map(summarize, chunks))
+        # multiprocessing.Pool can hang: it ends its workers with a SIGTERM that they may handle.
+        with ProcessPoolExecutor(min(chunk_count, len(os.sched_getaffinity(0)))) as pool:
+            summary = _merge_summaries(list(pool.map(summarize, chunks)))
     for client in processes:
         if client.role == Role.RECONSTRUCTION:
             try:
