@@ -93,6 +93,23 @@ TEST_F(AttemptMonitorTest, ASyncAfterASlowTransferLeavesTimeForARetry) {
   EXPECT_EQ(now_ - start_time, 1500ms);
 }
 
+TEST_F(AttemptMonitorTest, OnlyAFrameWithTimeLeftWaitsForASenderThatHasJustReturned) {
+  tracker_.begin_run(now_);
+  for (const auto& [age, expected] : {std::pair(0ms, 340ms), std::pair(1400ms, 80ms)}) {
+    const AttemptId attempt = begin_attempt(age == 0ms ? kSlowReceiver : kOtherReceiver, age);
+    const TimePoint start_time = now_;
+    attempts_.add_attempt(AttemptId{++position_}, {kRunId, 0}, kOtherReceiver, 100, now_);
+    attempts_.remove_attempt(AttemptId{position_}, true, now_);
+    for (; now_ - start_time < 1s; now_ += 10ms) {
+      farm_.record_status({SenderId{0}}, now_);
+      attempts_.record_progress({.attempt = attempt, .missing_senders = {SenderId{0}}}, now_);
+      if (!attempts_.find_failed_attempts(1, {}, now_).empty()) break;
+    }
+    EXPECT_EQ(now_ - start_time, expected);
+    attempts_.remove_attempt(attempt, false, now_);
+  }
+}
+
 TEST_F(AttemptMonitorTest, AttemptsOfEarlierLeadersHaveNoKnownDuration) {
   tracker_.begin_run(now_);
   position_ = state_.position - 1;
