@@ -458,7 +458,7 @@ other replicas' ledgers are equal in 617 C, 961 L and 962 C. In the last two, 1.
 delivery, which is host 0's share of the capacity. The first run had 14 s for its launch instead of 22. The one machine's load average
 was 36 to 66, on 32 cores.
 
-29. **Seed 2 waited with `log_incomplete` from 38.8 s to its end. Not resolved.** Replica 1 replaced replica 0 as leader at 37.35 s,
+29. **Seed 2 waited with `log_incomplete` from 38.8 s to its end. Explained below.** Replica 1 replaced replica 0 as leader at 37.35 s,
     with no planned fault, just when the hosts chose the targets of the next one. Replicas 1 and 2 then returned with disks from
     about that time. Either replica 0 had fallen behind, or its host took it for the leader and restored it too. In both cases no replica had
     the last decisions, and the wait is the documented behaviour; the audit never forces a recovery. Without replica 0's log, a
@@ -489,3 +489,47 @@ was 36 to 66, on 32 cores.
 | `test_up_command.py` waits for the third crash | As strict, by reading | No assertion changed. |
 | The copy of a running sender's buffer | New | It fails if the file id is ignored. |
 | 1002e7d | No unit test | All 120 scheduler tests were run with `can_wait` ignored, and none failed for that. A simulator seed covers it; that was not mutated. |
+
+### The repeats on 40 machines
+
+Host 0's records were lost because the author's instructions omitted that they need a separate copy. The author then started four
+seeds again on 40 new machines, once each, in this order. The budget did not allow 962 C. An eighth model that wrote none of the code
+ran `check` on the records. `tests/audit` is unchanged since a5dc9c7. The records do not identify the programs: that they were those of
+1002e7d is the author's statement.
+
+| Run | Faults, by node | Saved | Drops | Of these, fully published | Failed frames | Balance checks | Violations |
+|---|---|---|---|---|---|---|---|
+| 617 C | 1,936 | 32,142 | 0 | 0 | 90 | 122,061 | **Driver: `the first run started 0.0 s late`** |
+| 961 L | 1,148 | 28,870 | 3,272 | 758 | 1 | 120,198 | None |
+| 852 CL | 964 | 31,041 | 1,101 | 505 | 86 | 135,746 | None |
+| 2 L | 1,148 | 28,685 | 3,457 | 1,090 | 1 | 119,649 | None |
+
+Each has 40 records with the planned arguments, exactly the planned number of faults for each role, and three equal ledgers. Every failed
+frame is a crashing one, so the P7 check of three kills accepted none. No frame was refused. 617 C had under 10 s for its launch,
+and the ledger has its start at 0.017 s. Its first frame was saved too, but `check` exits with 1. The `log_incomplete` waits of 852 CL
+fall within its two planned rollbacks, at 37 and 57 s.
+
+- **Finding 29 was a race of the driver.** Replicas 1 and 2 started at 38.775 s, were both refused by replica 0 at 38.78 s, and reached it
+  at 38.795 s. So replica 0 restarted with them. Only a fault restarts a node, and the only one planned then was `old_disk`, for the
+  leader and its successor. The hosts asked for the leader from 37.15 s on, and it changed from replica 0 to replica 1 at 37.35 s. Thus all three
+  were restored, and the wait was correct. This is an inference from two logs, as host 0's is lost. In the repeat, that fault
+  restarted two replicas, and a leader followed in under 0.2 s.
+- **The 12 drops of finding 30 remain unexplained.** The run dropped 22 frames after 23 s; the check excuses ten. The repeat saved all of them.
+  - Each had its pieces on the 39 hosts within 30 ms, and got its outcome after 1.69 to 1.85 s. Nothing is known of host 0's six senders.
+  - The 39 hosts had written the previous run's record before this launch, so their old nodes had been killed. Only host 0 could have had some.
+  - For eight receiver names, the older of two processes outlived the late start. Seven exited between 29 and 88 s, each after the next
+    restart of its name. Without the ledger, no drop can be attributed to a receiver.
+  - The median host was as busy as in the repeat (48% and 46%), with the same steal time (1.8% and 2.0%).
+- **The 24 drops of finding 31 are avoidable only by the audit's rule.** The design excuses a drop if "there was no scheduler majority", and
+  counts a recovering replica as lost. The frames arrived from 46.165 to 46.232 s, while two replicas were down. These started at 47.21 and 47.22 s, and
+  had a leader at 47.68 s, so no majority existed in the frames' first 1.2 s. The audit ends the loss 0.2 s after the driver's restart, at
+  47.36 s, because it does not let a slow recovery excuse itself. The rule is unchanged, and the run stays failed.
+
+33. **The allowance for clocks hides 24 drops of 2 L (P8).** All replicas were down from 86.04 to 88.40 s. Their logs have a leader at
+    88.62 s, and `caught_up` from 88.98 s on. The frames from 87.402 to 87.466 s were dropped with `scheduler_unavailable`. With an allowance of
+    0.05 s instead of 0.25 s, seven are avoidable by the audit's rule; with the 2 ms of one machine, all 24. As in finding 31, the design excuses them.
+    The other three runs have no avoidable drop with either allowance.
+
+**f90f8cf changes no check.** It replaces the checker's `multiprocessing.Pool` with a `ProcessPoolExecutor`. The chunks, the function and the
+order of the results are the same, and a worker's exception still reaches the caller. `tests/checker` passes; one of its tests compares the
+reports with and without workers.
