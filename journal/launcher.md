@@ -37,3 +37,12 @@ an election, so a late host could otherwise kill the successor as well.
 | Stray piece with id 1,000,000 | `tfb run report` counted 999,700 pending frames. |
 | Hosts on loopback | Nodes whose host was repeated in a list all got the same port. |
 | Random faults, 3 of the first 4 seeds | A frame that became complete just before its deadline was dropped in the name of its receiver, not of the late sender. |
+
+## A run that never ended
+
+One `overload.toml` run finished its load and then waited for a worker of the checker's `multiprocessing.Pool`. The pool ends its
+workers with SIGTERM, and they inherit the launcher's handler for it; we infer that one thus survived, as it was blocked on a lock.
+`ProcessPoolExecutor` ends its workers by a message (`f90f8cf`). No test reproduces the race; the next 31 runs ended.
+
+Just before, a `data_loss.toml` run of the same source had passed, and a second had 1,283 avoidable drops and 698 late outcomes. By
+mistake, that one shared the machine with another full-shape cluster and the Python tests. The drops were in its first 20 s.
