@@ -5,13 +5,13 @@ include(cmake/Modules.cmake)
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   # As a dependency, only the client library is built: it does not need Raft.
-  foreach(module base checksum file recording shm client c_api)
+  foreach(module base recording shm client)
     add_subdirectory(src/${module})
   endforeach()
   return()
 endif()
 
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt harness/CMakeLists.txt)
 if(TFB_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

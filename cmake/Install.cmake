@@ -12,7 +12,7 @@ install(DIRECTORY examples monitoring scenarios DESTINATION share/tfb)
 install(DIRECTORY docs/ DESTINATION share/doc/tfb)
 
 set(package_parent_directory ../${python_directory})
-configure_file(src/launcher/tfb-cluster.in ${package_directory}/tfb-cluster @ONLY)
+configure_file(harness/launcher/tfb-cluster.in ${package_directory}/tfb-cluster @ONLY)
 install(PROGRAMS ${package_directory}/tfb-cluster TYPE BIN)
 
 add_dependencies(programs tfb_shared)

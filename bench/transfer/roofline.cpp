@@ -11,7 +11,7 @@
 #include <cstring>
 #include <thread>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "net/socket.h"
 #include "transfer/data_socket.h"
 

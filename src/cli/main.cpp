@@ -2,7 +2,7 @@
 
 #include "cli/command_line.h"
 #include "config/cluster_config.h"
-#include "log/log.h"
+#include "base/log.h"
 
 namespace tfb {
 namespace {

@@ -1,9 +1,9 @@
 // The commands that run a node.
 #include "cli/command_line.h"
-#include "log/log.h"
-#include "receiver_node/receiver_node.h"
-#include "scheduler_node/scheduler_node.h"
-#include "sender_node/sender_node.h"
+#include "base/log.h"
+#include "node/receiver/receiver_node.h"
+#include "node/scheduler/scheduler_node.h"
+#include "node/sender/sender_node.h"
 
 namespace tfb {
 namespace {

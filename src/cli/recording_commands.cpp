@@ -5,7 +5,7 @@
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
 #include "operator/selectors.h"
-#include "replay/replay.h"
+#include "recording/replay/replay.h"
 #include "tfb/frame_monitor.h"
 
 namespace tfb {

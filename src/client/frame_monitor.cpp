@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "shm/frame_layout.h"
 
 namespace tfb {

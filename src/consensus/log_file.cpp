@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "consensus/log_format.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 namespace {

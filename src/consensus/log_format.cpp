@@ -7,7 +7,7 @@
 #include <stdexcept>
 
 #include "base/codec.h"
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 
 namespace tfb {
 namespace {

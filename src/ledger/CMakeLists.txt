@@ -1,1 +1,1 @@
-tfb_add_library(ledger tfb_protocol tfb_checksum tfb_file tfb_log)
+tfb_add_library(ledger tfb_protocol tfb_base)

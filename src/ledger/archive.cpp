@@ -5,7 +5,7 @@
 
 #include <charconv>
 
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 #include "ledger/block_file.h"
 #include "ledger/reader.h"
 

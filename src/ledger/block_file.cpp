@@ -6,8 +6,8 @@
 #include <bit>
 #include <cstring>
 
-#include "checksum/checksum.h"
-#include "file/mapped_file.h"
+#include "base/checksum.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 namespace {

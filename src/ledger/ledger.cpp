@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "ledger/store.h"
-#include "log/log.h"
+#include "base/log.h"
 
 namespace tfb {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/codec.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 #include "ledger/block_file.h"
 
 namespace tfb {

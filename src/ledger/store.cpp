@@ -5,10 +5,10 @@
 #include <cstring>
 
 #include "base/codec.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 #include "ledger/archive.h"
 #include "ledger/block_file.h"
-#include "log/log.h"
+#include "base/log.h"
 
 namespace tfb {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <netinet/tcp.h>
 
-#include "log/log.h"
+#include "base/log.h"
 
 namespace tfb {
 namespace {

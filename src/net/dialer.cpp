@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "log/log.h"
+#include "base/log.h"
 #include "net/counters.h"
 #include "net/dial_attempt.h"
 #include "net/route.h"

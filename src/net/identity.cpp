@@ -5,7 +5,7 @@
 #include <sodium.h>
 
 #include "base/check.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

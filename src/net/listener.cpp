@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "log/log.h"
+#include "base/log.h"
 #include "net/acceptor.h"
 #include "net/counters.h"
 #include "net/fixed_message.h"

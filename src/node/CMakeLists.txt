@@ -1,1 +1,1 @@
-tfb_add_library(node tfb_config tfb_file tfb_metrics)
+tfb_add_library(node tfb_config tfb_base tfb_metrics)

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

@@ -1,7 +1,7 @@
 #include "node/replica_directory.h"
 
 #include "base/codec.h"
-#include "log/log.h"
+#include "base/log.h"
 #include "node/data_directory.h"
 
 namespace tfb {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/log.h"
+#include "base/log.h"
 #include "node/replica_dialing.h"
 #include "protocol/messages.h"
 

@@ -7,7 +7,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "log/log.h"
+#include "base/log.h"
 #include "net/message_connection.h"
 #include "operator/requests.h"
 

@@ -1,1 +1,1 @@
-tfb_add_library(recording tfb_file)
+tfb_add_library(recording tfb_base)

@@ -3,8 +3,8 @@
 
 #include <array>
 
-#include "file/frame_header.h"
-#include "file/mapped_file.h"
+#include "base/frame_header.h"
+#include "base/mapped_file.h"
 #include "protocol/ids.h"
 
 namespace tfb {

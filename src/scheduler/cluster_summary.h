@@ -1,7 +1,7 @@
 #pragma once
 
-#include "scheduler/farm_monitor.h"
-#include "scheduler/replica_interface.h"
+#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/distribution/replica_interface.h"
 
 namespace tfb {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "scheduler/leader.h"
-#include "scheduler/replica_interface.h"
+#include "scheduler/policy/leader.h"
+#include "scheduler/distribution/replica_interface.h"
 
 namespace tfb {
 

@@ -1,7 +1,7 @@
 #include "scheduler/recovery_survey.h"
 
 #include "base/codec.h"
-#include "scheduler/leader_link.h"
+#include "scheduler/distribution/leader_link.h"
 
 namespace tfb {
 namespace {

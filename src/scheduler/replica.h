@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "scheduler/committed_state.h"
-#include "scheduler/leader_link.h"
+#include "scheduler/distribution/committed_state.h"
+#include "scheduler/distribution/leader_link.h"
 #include "scheduler/leader_term.h"
 #include "scheduler/recovery_survey.h"
 

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

@@ -1,7 +1,7 @@
 // The layout of a frame buffer; see docs/buffer-format.md.
 #pragma once
 
-#include "file/frame_header.h"
+#include "base/frame_header.h"
 #include "protocol/ids.h"
 #include "shm/buffer_file.h"
 

@@ -7,7 +7,7 @@
 #include <array>
 #include <tuple>
 
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "shm/buffer_file.h"
 
 namespace tfb {

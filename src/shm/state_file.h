@@ -1,6 +1,6 @@
 #pragma once
 
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

@@ -1,1 +1,1 @@
-tfb_add_library(transfer tfb_base tfb_checksum tfb_log tfb_net)
+tfb_add_library(transfer tfb_base tfb_net)

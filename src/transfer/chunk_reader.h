@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "transfer/wire.h"
 
 namespace tfb {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "transfer/wire.h"
 
 namespace tfb {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "log/log.h"
+#include "base/log.h"
 #include "net/socket.h"
 #include "transfer/data_socket.h"
 

@@ -1,6 +1,6 @@
 #include "transfer/wire.h"
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 
 namespace tfb {
 

@@ -5,9 +5,9 @@
 #include <set>
 
 #include "base/check.h"
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "consensus/log_format.h"
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 #include "ledger/store.h"
 #include "shm/frame_store.h"
 #include "shm/piece_store.h"

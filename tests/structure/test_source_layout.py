@@ -9,38 +9,37 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
 # A directory may include itself, these, and whatever these may include. "tfb" is include/tfb.
 DIRECT_DEPENDENCIES = {
     "tfb": "",
-    "base": "",
-    "checksum": "base",
-    "log": "base",
-    "protocol": "base tfb",
-    "file": "checksum tfb",
+    "base": "tfb",
+    "protocol": "base",
     "sender": "protocol",
     "receiver": "protocol",
-    "consensus": "file protocol",
-    "scheduler": "consensus",
-    "ledger": "file log protocol",
-    "recording": "file protocol",
+    "consensus": "protocol",
+    "scheduler/state": "protocol",
+    "scheduler/policy": "scheduler/state",
+    "scheduler/distribution": "consensus scheduler/policy",
+    "scheduler": "scheduler/distribution",
+    "ledger": "protocol",
+    "recording": "protocol",
     "shm": "recording",
     "client": "shm",
-    "c_api": "client",
-    "replay": "client",
-    "emulator": "client",
-    "net": "file log",
+    "client/c_api": "client",
+    "recording/replay": "client",
+    "net": "base",
     "metrics": "net",
     "config": "net protocol",
     "transfer": "net protocol",
     "node": "config metrics",
     "preflight": "node",
     "operator": "config ledger scheduler",
-    "sender_node": "node sender shm transfer",
-    "receiver_node": "node receiver shm transfer",
-    "scheduler_node": "node operator",
-    "cli": "preflight receiver_node replay scheduler_node sender_node",
-    "path_emulator": "base",
-    "launcher": "",
+    "node/sender": "node sender shm transfer",
+    "node/receiver": "node receiver shm transfer",
+    "node/scheduler": "node operator",
+    "cli": "node/receiver node/scheduler node/sender preflight recording/replay",
 }
-ROLES = {"scheduler", "sender", "receiver"}
-DIRECTORIES = sorted({path.parent.name for path in SOURCE_DIRECTORY.glob("*/*")})
+ROLES = {"scheduler/state", "sender", "receiver"}
+DIRECTORIES = sorted(
+    {str(path.parent.relative_to(SOURCE_DIRECTORY)) for path in SOURCE_DIRECTORY.rglob("*.h")}
+)
 
 
 def find_allowed_directories(directory):
@@ -52,9 +51,9 @@ def test_directory_includes_only_its_dependencies(directory):
     allowed_directories = find_allowed_directories(directory)
     forbidden_includes = [
         f"{path.name} includes {header}"
-        for path in (SOURCE_DIRECTORY / directory).iterdir()
+        for path in (SOURCE_DIRECTORY / directory).glob("*.*")
         for header in re.findall(r'^#include "(.+/.+)"', path.read_text(), re.MULTILINE)
-        if header.partition("/")[0] not in allowed_directories
+        if header.rpartition("/")[0] not in allowed_directories
     ]
     assert forbidden_includes == []
 

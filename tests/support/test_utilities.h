@@ -8,7 +8,7 @@
 #include <csignal>
 #include <functional>
 
-#include "file/mapped_file.h"
+#include "base/mapped_file.h"
 
 namespace tfb {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "shm/frame_store.h"
 #include "support/temporary_directory.h"
 #include "support/test_utilities.h"

@@ -1,4 +1,4 @@
-#include "receiver_node/fault_injector.h"
+#include "node/receiver/fault_injector.h"
 
 #include <sys/mman.h>
 

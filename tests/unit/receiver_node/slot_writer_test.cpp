@@ -1,4 +1,4 @@
-#include "receiver_node/slot_writer.h"
+#include "node/receiver/slot_writer.h"
 
 #include <gtest/gtest.h>
 

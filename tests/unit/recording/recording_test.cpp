@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "support/temporary_directory.h"
 #include "support/test_utilities.h"
 

@@ -1,4 +1,4 @@
-#include "scheduler/attempt_monitor.h"
+#include "scheduler/policy/attempt_monitor.h"
 
 #include "cluster_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "scheduler/attempt_window.h"
+#include "scheduler/policy/attempt_window.h"
 
 #include <gtest/gtest.h>
 

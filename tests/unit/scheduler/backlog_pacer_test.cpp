@@ -1,4 +1,4 @@
-#include "scheduler/backlog_pacer.h"
+#include "scheduler/policy/backlog_pacer.h"
 
 #include <gtest/gtest.h>
 

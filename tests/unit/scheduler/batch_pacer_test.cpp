@@ -1,4 +1,4 @@
-#include "scheduler/batch_pacer.h"
+#include "scheduler/distribution/batch_pacer.h"
 
 #include <gtest/gtest.h>
 

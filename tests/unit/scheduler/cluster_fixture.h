@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "scheduler/cluster_state.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 

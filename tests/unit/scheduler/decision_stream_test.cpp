@@ -1,4 +1,4 @@
-#include "scheduler/decision_stream.h"
+#include "scheduler/distribution/decision_stream.h"
 
 #include "cluster_fixture.h"
 #include "recorded_output.h"

@@ -1,4 +1,4 @@
-#include "scheduler/leader_link.h"
+#include "scheduler/distribution/leader_link.h"
 
 #include <gtest/gtest.h>
 

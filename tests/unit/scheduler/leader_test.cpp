@@ -1,4 +1,4 @@
-#include "scheduler/leader.h"
+#include "scheduler/policy/leader.h"
 
 #include <gmock/gmock.h>
 

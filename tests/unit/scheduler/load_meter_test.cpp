@@ -1,4 +1,4 @@
-#include "scheduler/load_meter.h"
+#include "scheduler/policy/load_meter.h"
 
 #include "cluster_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "scheduler/loss_monitor.h"
+#include "scheduler/policy/loss_monitor.h"
 
 #include <gmock/gmock.h>
 

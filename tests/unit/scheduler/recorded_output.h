@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
-#include "scheduler/leader_link.h"
+#include "scheduler/distribution/leader_link.h"
 
 namespace tfb {
 

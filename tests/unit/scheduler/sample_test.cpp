@@ -6,8 +6,8 @@
 
 #include "base/codec.h"
 #include "consensus/log_format.h"
-#include "file/mapped_file.h"
-#include "scheduler/cluster_state.h"
+#include "base/mapped_file.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 namespace {

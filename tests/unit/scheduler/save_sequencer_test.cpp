@@ -1,4 +1,4 @@
-#include "scheduler/save_sequencer.h"
+#include "scheduler/policy/save_sequencer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "scheduler/turn_extender.h"
+#include "scheduler/policy/turn_extender.h"
 
 #include "cluster_fixture.h"
 

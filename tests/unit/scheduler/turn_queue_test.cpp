@@ -1,4 +1,4 @@
-#include "scheduler/turn_queue.h"
+#include "scheduler/policy/turn_queue.h"
 
 #include "cluster_fixture.h"
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "scheduler_node/moderated_loop.h"
-#include "scheduler_node/node_connections.h"
+#include "node/scheduler/moderated_loop.h"
+#include "node/scheduler/node_connections.h"
 #include "support/cluster_file.h"
 #include "support/loop_utilities.h"
 

@@ -1,4 +1,4 @@
-#include "scheduler_node/process_tuning.h"
+#include "node/scheduler/process_tuning.h"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "transfer_fixture.h"
 
 namespace tfb {

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/codec.h"
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 #include "net/dialer.h"
 #include "net/listener.h"
 #include "transfer/wire.h"

@@ -3,7 +3,7 @@
 #include <cstring>
 #include <random>
 
-#include "checksum/checksum.h"
+#include "base/checksum.h"
 
 namespace tfb {
 

@@ -1,0 +1,3 @@
+#include "base/checksum_kernel.h"
+
+const tfb::ChecksumKernel tfb::kAvx2Kernel = kCompiledKernel;

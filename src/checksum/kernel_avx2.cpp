@@ -1,3 +1,0 @@
-#include "checksum/kernel.h"
-
-const tfb::ChecksumKernel tfb::kAvx2Kernel = kCompiledKernel;

@@ -1,3 +1,0 @@
-#include "checksum/kernel.h"
-
-const tfb::ChecksumKernel tfb::kAvx512Kernel = kCompiledKernel;

@@ -1,1 +1,0 @@
-tfb_add_library(file tfb_base tfb_checksum)

@@ -1,1 +1,0 @@
-tfb_add_library(log tfb_base pthread)

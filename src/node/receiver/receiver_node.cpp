@@ -1,0 +1,221 @@
+#include "node/receiver/receiver_node.h"
+
+#include "base/log.h"
+#include "node/replica_links.h"
+#include "node/receiver/fault_injector.h"
+#include "node/receiver/receiver_metrics.h"
+#include "node/receiver/slot_writer.h"
+
+namespace tfb {
+namespace {
+
+constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
+// Without frames, only the schedulers' confirmation is missing, and they may have stopped already.
+constexpr Duration kEmptyDrainTimeout = 1s;
+// A faster receiver can get most of its slots filled in the first second of a run.
+constexpr double kMinPrefaultCapacityHz = 1;
+// The mean time between the dials that a sender gets from receivers without a frame.
+constexpr Duration kIdleRedialGap = 4ms;
+
+PieceReceiverOptions make_transport_options(const NodeContext& context) {
+  const NodeSettings& settings = context.node.settings;
+  PieceReceiverOptions options{
+      .source_address = context.node.data_source_address,
+      .idle_redial_delay = kIdleRedialGap * count_nodes(context.config, NodeRole::kReceiver),
+      .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
+      .link_queue_bytes = settings.link_queue_kib * 1024};
+  if (settings.io_thread_count != 0) options.max_thread_count = settings.io_thread_count;
+  const std::uint32_t sender_count = count_nodes(context.config, NodeRole::kSender);
+  for (std::uint32_t index = 0; index < sender_count; ++index) {
+    const NodeConfig sender = get_node(context.config, NodeRole::kSender, index);
+    options.senders.push_back({get_handshake_name(sender), sender.endpoint});
+  }
+  return options;
+}
+
+// The user's state directory of the XDG specification, or the system's for a process without one.
+std::filesystem::path get_state_directory() {
+  const auto read_path = [](const char* name) {
+    const char* value = std::getenv(name);
+    return std::filesystem::path(value != nullptr ? value : "");
+  };
+  if (auto path = read_path("XDG_STATE_HOME"); path.is_absolute()) return path;
+  if (const auto home = read_path("HOME"); home.is_absolute()) return home / ".local/state";
+  return "/var/lib";
+}
+
+// A failed frame's file becomes its only copy, so the default is never a data_directory on tmpfs.
+std::filesystem::path choose_quarantine_directory(const NodeContext& context,
+                                                  const ReceiverNodeOptions& options,
+                                                  const FrameStore& store) {
+  if (!options.quarantine_directory.empty()) return options.quarantine_directory;
+  if (store.is_sync_required()) return context.node.data_directory / "quarantine";
+  return get_state_directory() /
+         fmt::format("tfb/{}/{}/quarantine", context.config.cluster_id, context.node.name);
+}
+
+class ReceiverNode final : ReceiverOutput {
+ public:
+  ReceiverNode(NodeContext& context, const ReceiverNodeOptions& options)
+      : context_(context),
+        loop_(context.loop),
+        fault_injector_(options.fault_file, context.node.index),
+        store_(
+            {.data_directory = context.node.data_directory,
+             .slot_count = context.node.settings.slot_count,
+             .slot_bytes = context.node.settings.slot_bytes,
+             .sender_count = count_nodes(context.config, NodeRole::kSender),
+             .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz}),
+        store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
+                     [this](std::uint32_t) { poll_workers(); }),
+        slot_writer_(loop_, store_, context.node.settings.slot_count,
+                     choose_quarantine_directory(context, options, store_)),
+        transport_(loop_, context.credentials, make_transport_options(context),
+                   make_transport_callbacks()),
+        links_(context, make_link_callbacks()),
+        receiver_(make_receiver_options(), *this),
+        metrics_server_(context.start_metrics_server(loop_, [this](MetricsPage& page) {
+          links_.add_metrics(page);
+          add_receiver_metrics(context_.node.settings, receiver_, transport_, page);
+        })) {}
+
+  StopCause run_until_stopped(Duration drain_timeout) {
+    log_info("started", {{"stored_frame_count", store_.get_stored_slots().size()}});
+    while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_superseded()) {
+      run_iteration(kNever);
+    }
+    if (receiver_.is_superseded() && !receiver_.is_handed_over()) log_warning("handing_over");
+    while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_handed_over()) {
+      run_iteration(kNever);
+    }
+    // A process that never registered has been assigned no frame.
+    if (receiver_.is_registered() || receiver_.is_superseded()) drain_slots(drain_timeout);
+    return receiver_.is_superseded() ? StopCause::kSuperseded : StopCause::kSignal;
+  }
+
+ private:
+  void run_iteration(TimePoint deadline) {
+    loop_.run_once(std::min({deadline, receiver_.get_next_deadline(), worker_check_time_}));
+    // Half a period early, the check shares a wake-up that happens anyway.
+    if (loop_.get_time() >= worker_check_time_ - FrameStore::kWorkerCheckPeriod / 2) poll_workers();
+    receiver_.advance_time(loop_.get_time());
+  }
+
+  void drain_slots(Duration timeout) {
+    if (receiver_.is_handed_over()) return;
+    log_info("draining");
+    const TimePoint start_time = loop_.get_time();
+    receiver_.begin_shutdown();
+    receiver_.advance_time(start_time);
+    while (!receiver_.is_drained() && !receiver_.is_handed_over()) {
+      const std::uint32_t frame_count =
+          context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
+      const TimePoint deadline =
+          start_time + (frame_count == 0 ? std::min(timeout, kEmptyDrainTimeout) : timeout);
+      if (loop_.get_time() >= deadline || context_.stop_signal.get_signal_count() > 1) {
+        return log_warning("drain_incomplete", {{"frame_count", frame_count}});
+      }
+      run_iteration(deadline);
+    }
+  }
+
+  void poll_workers() {
+    worker_check_time_ = loop_.get_time() + FrameStore::kWorkerCheckPeriod;
+    for (const SlotEvent& event : store_.poll_events()) {
+      if (event.kind == SlotEvent::Kind::kReleased) {
+        receiver_.release_slot(event.slot_index);
+      } else {
+        log_warning("worker_lost", {{"slot_index", event.slot_index}});
+        receiver_.note_worker_lost(event.slot_index);
+      }
+    }
+    receiver_.set_worker_absent(store_.is_worker_absent());
+  }
+
+  PieceReceiverCallbacks make_transport_callbacks() {
+    return {[this](SenderId sender_id, ConnectionEvent event) {
+              if (event == ConnectionEvent::kClosed)
+                return receiver_.note_connection_closed(sender_id);
+              receiver_.set_sender_reachable(sender_id, event == ConnectionEvent::kConnected);
+            },
+            [this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
+              store_.seal_slot(assembly.slot_index, assembly.key, pieces);
+              slot_writer_.sync_slot(assembly.slot_index, [this, attempt = assembly.attempt] {
+                receiver_.complete_assembly(attempt);
+              });
+            },
+            [this](AttemptId) { fault_injector_.reach_point(FaultPoint::kBuilding); }};
+  }
+
+  ReplicaLinks::Callbacks make_link_callbacks() {
+    return {[this](ReplicaIndex replica, bool is_connected) {
+              receiver_.set_replica_connected(replica, is_connected);
+            },
+            [this](ReplicaIndex, ByteView message) {
+              return receiver_.receive_message(message, loop_.get_time());
+            }};
+  }
+
+  ReceiverOptions make_receiver_options() const {
+    return {.profile = make_receiver_profile(context_.node),
+            .sender_count = count_nodes(context_.config, NodeRole::kSender),
+            .replica_count = count_nodes(context_.config, NodeRole::kScheduler),
+            .process_token = create_process_token(),
+            .max_delivery_count = context_.config.max_delivery_count,
+            .timing = context_.config.timing,
+            .stored_slots = store_.get_stored_slots()};
+  }
+
+  void send_to_replica(ReplicaIndex replica, ByteView message) override {
+    links_.send_message(replica, message);
+  }
+  void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) override {
+    log_info("registered", {{"incarnation", to_integer(incarnation)}});
+    transport_.connect_to_senders(receiver_id, incarnation);
+  }
+  void begin_assembly(const Assembly& assembly) override {
+    transport_.begin_assembly(assembly, store_.get_slot_memory(assembly.slot_index));
+  }
+  void set_log_position(LogPosition position) override { transport_.set_log_position(position); }
+  AssemblyProgress get_progress(AttemptId attempt) override {
+    return transport_.get_progress(attempt);
+  }
+  void resume_assembly(AttemptId attempt) override { transport_.resume_assembly(attempt); }
+  void cancel_assembly(AttemptId attempt) override { transport_.cancel_assembly(attempt); }
+  void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override {
+    store_.offer_slot(slot_index, is_possible_redelivery);
+  }
+  bool withdraw_slot(SlotIndex slot_index) override { return store_.withdraw_slot(slot_index); }
+  void clear_slot(SlotIndex slot_index) override {
+    slot_writer_.cancel_quarantine(slot_index);
+    store_.clear_slot(slot_index);
+  }
+  void quarantine_slot(SlotIndex slot_index) override {
+    slot_writer_.quarantine_slot(slot_index,
+                                 [this, slot_index] { receiver_.complete_quarantine(slot_index); });
+  }
+  void reach_fault_point(FaultPoint point) override { fault_injector_.reach_point(point); }
+
+  NodeContext& context_;
+  EventLoop& loop_;
+  FaultInjector fault_injector_;
+  FrameStore store_;
+  Watch store_watch_;
+  TimePoint worker_check_time_;
+  SlotWriter slot_writer_;
+  PieceReceiver transport_;
+  ReplicaLinks links_;
+  Receiver receiver_;
+  std::unique_ptr<MetricsServer> metrics_server_;
+};
+
+}  // namespace
+
+StopCause run_receiver_node(ClusterConfig config, const std::string& name,
+                            const ReceiverNodeOptions& options) {
+  const std::chrono::seconds drain_timeout(options.drain_timeout_s);
+  NodeContext context(std::move(config), NodeRole::kReceiver, name, drain_timeout + kExitTimeout);
+  return ReceiverNode(context, options).run_until_stopped(drain_timeout);
+}
+
+}  // namespace tfb

@@ -1,0 +1,85 @@
+#include "node/scheduler/replica_mesh.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "node/replica_dialing.h"
+
+namespace tfb {
+namespace {
+
+// The largest message is a snapshot.
+constexpr MessageLimits kLimits{.max_input_bytes = 256 << 20, .max_queued_bytes = 64 << 20};
+
+}  // namespace
+
+ReplicaMesh::ReplicaMesh(NodeContext& context, Callbacks callbacks)
+    : context_(context),
+      callbacks_(std::move(callbacks)),
+      links_(count_nodes(context.config, NodeRole::kScheduler)) {
+  for (ReplicaIndex peer = 0; peer < links_.size(); ++peer) {
+    if (peer == context.node.index) continue;
+    Link& link = links_[peer];
+    const DialOptions options = make_replica_dial_options(context, peer);
+    link.name = options.peer_name;
+    link.dialer.emplace(context.loop, context.credentials, options,
+                        [this, peer](FileDescriptor socket) {
+                          adopt_socket(peer, links_[peer].dialed, std::move(socket));
+                        });
+    link.dialer->start_dialing();
+  }
+}
+
+void ReplicaMesh::adopt_accepted_socket(FileDescriptor socket, const std::string& name) {
+  const auto link = std::find_if(links_.begin(), links_.end(), [&](const Link& candidate) {
+    return candidate.dialer && candidate.name == name;
+  });
+  if (link == links_.end()) return log_warning("unknown_replica", {{"replica", name}});
+  adopt_socket(link - links_.begin(), link->accepted, std::move(socket));
+}
+
+void ReplicaMesh::queue_message(ReplicaIndex peer, ByteView message) {
+  Link& link = links_[peer];
+  const bool uses_dialed = link.dialed && (context_.node.index < peer || !link.accepted);
+  auto& connection = uses_dialed ? link.dialed : link.accepted;
+  if (connection) connection->queue_message(message);
+}
+
+void ReplicaMesh::flush_messages() {
+  for (Link& link : links_) {
+    if (link.dialed) link.dialed->flush_messages();
+    if (link.accepted) link.accepted->flush_messages();
+  }
+}
+
+void ReplicaMesh::update_addresses() {
+  for (ReplicaIndex peer = 0; peer < links_.size(); ++peer) {
+    Link& link = links_[peer];
+    if (link.dialer) link.dialer->set_endpoint(context_.replica_directory.get_endpoint(peer));
+    if (link.dialed) context_.replica_directory.send_addresses(*link.dialed);
+    if (link.accepted) context_.replica_directory.send_addresses(*link.accepted);
+  }
+}
+
+void ReplicaMesh::adopt_socket(ReplicaIndex peer, std::optional<MessageConnection>& connection,
+                               FileDescriptor socket) {
+  if (!links_[peer].is_connected()) log_info("replica_connected", {{"replica", links_[peer].name}});
+  set_replica_link_timeout(context_, socket.get());
+  connection.emplace(
+      context_.loop, std::move(socket), kLimits,
+      context_.replica_directory.intercept_addresses(std::bind_front(callbacks_.on_message, peer)),
+      std::bind_front(&ReplicaMesh::handle_close, this, peer, std::ref(connection)));
+  context_.replica_directory.send_addresses(*connection);
+}
+
+void ReplicaMesh::handle_close(ReplicaIndex peer, std::optional<MessageConnection>& connection,
+                               const std::string& cause) {
+  Link& link = links_[peer];
+  connection.reset();
+  if (!link.dialed) link.dialer->start_dialing();
+  if (link.is_connected()) return;
+  log_warning("replica_disconnected", {{"replica", link.name}, {"cause", cause}});
+  callbacks_.on_disconnected(peer);
+}
+
+}  // namespace tfb

@@ -1,0 +1,98 @@
+#include "node/scheduler/scheduler_metrics.h"
+
+#include <algorithm>
+
+namespace tfb {
+namespace {
+
+void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
+  page.add_gauge("run_id", "The latest run's number.", status.run.run_id);
+  page.add_gauge("run_active", "1 while a run is running or stopping.",
+                 status.run.state != RunState::kStopped);
+  for (std::size_t index = 0; index < status.counters.outcome_counts.size(); ++index) {
+    const auto outcome = static_cast<Outcome>(index);
+    if (outcome != Outcome::kSaved && !is_drop(outcome)) continue;
+    page.add_counter("frames_total", "Frames of the latest run, by outcome.",
+                     status.counters.outcome_counts[index],
+                     {{"outcome", std::string(get_name(outcome))}});
+  }
+  constexpr std::array kResultNames = {"reconstructed", "failed", "lost"};
+  static_assert(kResultNames.size() == to_integer(ReleaseResult::kCount));
+  for (std::size_t index = 0; index < kResultNames.size(); ++index) {
+    page.add_counter("released_frames_total", "Saved frames of the latest run, by result.",
+                     status.counters.release_counts[index], {{"result", kResultNames[index]}});
+  }
+  page.add_counter("saved_bytes_total", "Payload saved in the latest run.",
+                   status.counters.saved_bytes);
+  page.add_counter("revocations_total", "Attempts revoked in the latest run.",
+                   status.counters.revocation_count);
+}
+
+void add_farm_metrics(const ClusterStatus& status, MetricsPage& page) {
+  double ready_count = 0;
+  double down_count = 0;
+  double slot_count = 0;
+  double used_slot_count = 0;
+  double capacity_hz = 0;
+  for (const ReceiverSummary& receiver : status.receivers) {
+    down_count += !receiver.is_up && !receiver.is_draining && !receiver.is_retired;
+    if (!receiver.is_ready) continue;
+    ++ready_count;
+    slot_count += receiver.profile.slot_count;
+    used_slot_count +=
+        std::min(receiver.profile.slot_count, receiver.building_count + receiver.saved_count);
+    capacity_hz += receiver.profile.capacity_hz;
+  }
+  page.add_gauge("farm_ready_receivers", "Receivers that can take frames.", ready_count);
+  page.add_gauge("farm_down_receivers", "Receivers that are down without a drain.", down_count);
+  page.add_gauge("farm_slots", "Slots of the ready receivers.", slot_count);
+  page.add_gauge("farm_free_slots", "Free slots of the ready receivers.",
+                 slot_count - used_slot_count);
+  page.add_gauge("farm_capacity_hz", "Declared capacity of the ready receivers.", capacity_hz);
+}
+
+void add_leader_metrics(const Timing& timing, const ClusterStatus& status, MetricsPage& page) {
+  const auto is_available = [](const ReplicaSummary& replica) {
+    return replica.is_voter && replica.is_reachable;
+  };
+  const std::ptrdiff_t majority_count = std::ssize(status.replicas) / 2 + 1;
+  page.add_gauge(
+      "tolerated_replica_failures", "Replicas that can fail without loss of majority.",
+      std::count_if(status.replicas.begin(), status.replicas.end(), is_available) - majority_count);
+  const auto is_down = [&](SenderId sender_id) {
+    return !status.senders.at(to_integer(sender_id)).is_up;
+  };
+  page.add_gauge("run_down_senders", "Senders of the latest run that are down.",
+                 std::count_if(status.run.senders.begin(), status.run.senders.end(), is_down));
+  page.add_gauge("frame_rate_hz", "Frames in the last second.", status.frame_rate_hz);
+  page.add_gauge("release_rate_hz", "Releases in the last second.", status.release_rate_hz);
+  page.add_gauge("max_frame_age_seconds", "The slowest frame of the last second.",
+                 to_seconds(status.max_frame_age));
+  page.add_gauge("drop_age_seconds", "The age at which a frame is dropped.",
+                 to_seconds(timing.get_drop_age()));
+  add_farm_metrics(status, page);
+}
+
+}  // namespace
+
+void add_scheduler_metrics(const NodeContext& context, const ClusterStatus& status,
+                           const LedgerState& ledger, MetricsPage& page) {
+  const bool is_leader = status.is_caught_up && status.leader_index == status.replica_index;
+  page.add_gauge("scheduler_leader", "1 on the leader.", is_leader);
+  page.add_gauge("scheduler_caught_up", "1 once the replica has caught up.", status.is_caught_up);
+  page.add_gauge("scheduler_term", "The Raft term.", status.term);
+  page.add_gauge("scheduler_ledger_records", "Ledger records applied.", status.ledger_record_count);
+  page.add_gauge("scheduler_missing_ledger_records", "Ledger records that this replica lacks.",
+                 ledger.missing_record_count);
+  std::error_code error;
+  const auto space = std::filesystem::space(context.node.data_directory, error);
+  if (!error) {
+    page.add_gauge("scheduler_disk_available_bytes", "Free space for the log and the ledger.",
+                   space.available);
+  }
+  // The counters are replicated, so their series continue through a failover.
+  if (status.is_caught_up) add_run_metrics(status, page);
+  if (is_leader) add_leader_metrics(context.config.timing, status, page);
+}
+
+}  // namespace tfb

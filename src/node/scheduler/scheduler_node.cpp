@@ -1,0 +1,240 @@
+#include "node/scheduler/scheduler_node.h"
+
+#include <set>
+
+#include "consensus/disk_store.h"
+#include "base/log.h"
+#include "net/listener.h"
+#include "operator/ledger_peers.h"
+#include "operator/service.h"
+#include "node/scheduler/moderated_loop.h"
+#include "node/scheduler/node_connections.h"
+#include "node/scheduler/process_tuning.h"
+#include "node/scheduler/replica_mesh.h"
+#include "node/scheduler/scheduler_metrics.h"
+
+namespace tfb {
+namespace {
+
+constexpr std::chrono::seconds kExitTimeout = 5s;
+constexpr Duration kHandoverTimeout = 1s;
+
+// The statuses of a round must reach the leader in the first half of the batch period. See
+// journal/event-loop.md and journal/speed.md.
+Duration choose_node_poll_period(const ClusterConfig& config) {
+  const Duration batch_period =
+      BatchPacer(config.timing.batch_period).get_period(count_nodes(config, NodeRole::kSender));
+  return std::clamp<Duration>(batch_period * 3 / 20, 750us, 1500us);
+}
+
+ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger) {
+  ReplicaOptions options{
+      .consensus = {.replica_index = context.node.index,
+                    .replica_count = count_nodes(context.config, NodeRole::kScheduler),
+                    .random_seed = create_process_token(),
+                    .timing = context.config.timing},
+      .initial_record_count = ledger.get_contiguous_record_count()};
+  for (const NodeConfig& sender : list_nodes(context.config, NodeRole::kSender)) {
+    options.senders.push_back({sender.name, sender.settings.labels});
+  }
+  for (const NodeConfig& receiver : list_nodes(context.config, NodeRole::kReceiver)) {
+    options.receivers.push_back(make_receiver_profile(receiver));
+  }
+  return options;
+}
+
+std::set<std::string> list_sender_handshake_names(const ClusterConfig& config) {
+  std::set<std::string> names;
+  for (const NodeConfig& sender : list_nodes(config, NodeRole::kSender)) {
+    names.insert(get_handshake_name(sender));
+  }
+  return names;
+}
+
+LedgerOptions make_ledger_options(const NodeContext& context) {
+  return {.data_directory = context.node.data_directory,
+          .peers = make_ledger_peers(
+              context.config, context.node.index,
+              std::bind_front(&ReplicaDirectory::get_endpoint, &context.replica_directory))};
+}
+
+// Replica traffic, the disk and the timers are on the main loop. Senders, receivers, handshakes and
+// metrics are on the moderated loop, and their output is written in slices.
+class SchedulerNode final : ReplicaOutput {
+ public:
+  SchedulerNode(NodeContext& context, Ledger& ledger)
+      : context_(context),
+        ledger_(ledger),
+        store_(context.node.data_directory),
+        store_watch_(context.loop, store_.get_completion_descriptor(), EPOLLIN,
+                     [this](std::uint32_t) {
+                       replica_.complete_writes(store_.collect_durable_sequence(), get_time());
+                     }),
+        node_loop_(context.loop, choose_node_poll_period(context.config)),
+        mesh_(context, make_mesh_callbacks()),
+        nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
+        replica_(make_replica_options(context, ledger), store_.take_loaded_state(), *this,
+                 std::chrono::steady_clock::now()),
+        operator_service_(context.loop, replica_, ledger_),
+        listener_(node_loop_.get_loop(), context.credentials, {context.node.listen_endpoint},
+                  std::bind_front(&SchedulerNode::adopt_socket, this)),
+        metrics_server_(
+            context.start_metrics_server(node_loop_.get_loop(), [this](MetricsPage& page) {
+              add_scheduler_metrics(context_, replica_.get_status(get_time()), ledger_.get_state(),
+                                    page);
+            })) {
+    context.replica_directory.set_change_callback([this] {
+      mesh_.update_addresses();
+      nodes_.send_addresses();
+      check_own_address();
+    });
+    check_own_address();
+  }
+
+  ~SchedulerNode() override { context_.replica_directory.set_change_callback({}); }
+
+  StopCause run_until_stopped() {
+    if (!store_.get_load_warning().empty()) {
+      log_warning("log_damaged", {{"cause", store_.get_load_warning()}});
+    }
+    log_info("started", {{"address", format_endpoint(context_.node.listen_endpoint)}});
+    while (context_.stop_signal.get_signal_count() == 0 && !is_moved_) run_iteration(kNever);
+    hand_over_leadership();
+    return is_moved_ ? StopCause::kSuperseded : StopCause::kSignal;
+  }
+
+ private:
+  TimePoint get_time() const { return context_.loop.get_time(); }
+
+  // Messages carry ages, so the time of the wake-up would backdate those read late in a long step.
+  TimePoint update_time() {
+    context_.loop.update_time();
+    return get_time();
+  }
+
+  void run_iteration(TimePoint deadline) {
+    if (nodes_.has_unflushed_messages()) deadline = get_time();
+    context_.loop.run_once(
+        std::min({deadline, replica_.get_next_deadline(), node_loop_.get_next_deadline()}));
+    mesh_.flush_messages();
+    node_loop_.poll_if_due();
+    replica_.set_durable_record_count(ledger_.get_durable_record_count());
+    replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
+                                          std::chrono::system_clock::now().time_since_epoch()));
+    mesh_.flush_messages();
+    nodes_.flush_slice();
+    context_.replica_directory.merge_addresses(replica_.get_replica_addresses());
+    log_state_change();
+  }
+
+  // Waits for the successor too: it may need this replica's vote.
+  void hand_over_leadership() {
+    if (!replica_.is_leader() || count_nodes(context_.config, NodeRole::kScheduler) == 1) return;
+    const TimePoint deadline = get_time() + kHandoverTimeout;
+    while (get_time() < deadline &&
+           replica_.get_leader_index().value_or(context_.node.index) == context_.node.index) {
+      replica_.transfer_leadership(get_time());
+      mesh_.flush_messages();
+      run_iteration(deadline);
+    }
+  }
+
+  void log_state_change() {
+    if (!std::exchange(was_caught_up_, replica_.is_caught_up()) && was_caught_up_)
+      log_info("caught_up");
+    const RecoveryObstacle obstacle = replica_.get_recovery_obstacle();
+    if (std::exchange(logged_obstacle_, obstacle) != obstacle &&
+        obstacle > RecoveryObstacle::kSurveying) {
+      log_error("recovery_waiting", {{"cause", get_name(obstacle)}});
+    }
+    const std::optional<ReplicaIndex> leader = replica_.get_leader_index();
+    if (!leader || std::exchange(logged_term_, replica_.get_term()) == replica_.get_term()) return;
+    log_info("leader_changed",
+             {{"leader", get_node(context_.config, NodeRole::kScheduler, *leader).name},
+              {"term", logged_term_}});
+  }
+
+  void check_own_address() {
+    const Endpoint endpoint = context_.replica_directory.get_endpoint(context_.node.index);
+    is_moved_ = endpoint != context_.node.endpoint;
+    if (!is_moved_) return;
+    log_error("replica_replaced",
+              {{"new_address", format_endpoint(endpoint)},
+               {"cluster_file_address", format_endpoint(context_.node.endpoint)}});
+  }
+
+  void adopt_socket(FileDescriptor socket, const Peer& peer) {
+    if (peer.role != PeerRole::kReceiver) shorten_retransmission_timeout(socket.get());
+    if (peer.role == PeerRole::kScheduler) {
+      mesh_.adopt_accepted_socket(std::move(socket), peer.name);
+    } else if (peer.role == PeerRole::kSender && !sender_names_.contains(peer.name)) {
+      log_error("unknown_sender", {{"peer", peer.name}});
+    } else if (peer.role == PeerRole::kSender || peer.role == PeerRole::kReceiver) {
+      nodes_.adopt_socket(std::move(socket), peer.name);
+    } else {
+      operator_service_.adopt_connection(std::move(socket), peer);
+    }
+  }
+
+  ReplicaMesh::Callbacks make_mesh_callbacks() {
+    return {[this](ReplicaIndex peer, ByteView message) {
+              return replica_.receive_replica_message(peer, message, update_time());
+            },
+            [this](ReplicaIndex peer) { replica_.note_replica_disconnected(peer, get_time()); }};
+  }
+
+  NodeConnections::Callbacks make_node_callbacks() {
+    return {[this](ConnectionId connection, ByteView message) {
+              return replica_.receive_node_message(connection, message, update_time());
+            },
+            [this](ConnectionId connection) {
+              replica_.note_node_disconnected(connection, get_time());
+            }};
+  }
+
+  void send_to_node(ConnectionId connection, ByteView message) override {
+    nodes_.queue_message(connection, message);
+  }
+  void send_to_replica(ReplicaIndex peer, ByteView message) override {
+    mesh_.queue_message(peer, message);
+  }
+  void write_storage(std::uint64_t sequence, StorageWrite write) override {
+    store_.submit_write(sequence, std::move(write));
+  }
+  void append_to_ledger(std::uint64_t first_record_index,
+                        std::span<const LedgerRecord> records) override {
+    ledger_.append_records(first_record_index, records);
+  }
+  void complete_command(std::uint64_t request_id, const CommandResult& result) override {
+    operator_service_.complete_command(request_id, result);
+  }
+
+  NodeContext& context_;
+  Ledger& ledger_;
+  const std::set<std::string> sender_names_ = list_sender_handshake_names(context_.config);
+  DiskStore store_;
+  Watch store_watch_;
+  ModeratedLoop node_loop_;
+  ReplicaMesh mesh_;
+  NodeConnections nodes_;
+  Replica replica_;
+  OperatorService operator_service_;
+  Listener listener_;
+  std::unique_ptr<MetricsServer> metrics_server_;
+  bool was_caught_up_ = false;
+  std::uint64_t logged_term_ = 0;
+  RecoveryObstacle logged_obstacle_{};
+  bool is_moved_ = false;
+};
+
+}  // namespace
+
+StopCause run_scheduler_node(ClusterConfig config, const std::string& name) {
+  release_large_blocks_on_free();
+  NodeContext context(std::move(config), NodeRole::kScheduler, name, kExitTimeout);
+  Ledger ledger(make_ledger_options(context));
+  raise_priority();  // After the ledger's threads have started.
+  return SchedulerNode(context, ledger).run_until_stopped();
+}
+
+}  // namespace tfb

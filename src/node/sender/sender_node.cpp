@@ -1,0 +1,114 @@
+#include "node/sender/sender_node.h"
+
+#include "base/log.h"
+#include "node/replica_links.h"
+#include "node/sender/sender_metrics.h"
+
+namespace tfb {
+namespace {
+
+constexpr std::chrono::seconds kExitTimeout = 5s;
+
+class SenderNode final : SenderOutput {
+ public:
+  explicit SenderNode(NodeContext& context)
+      : context_(context),
+        loop_(context.loop),
+        store_({.data_directory = context.node.data_directory,
+                .region_bytes = context.node.settings.buffer_bytes,
+                .descriptor_count = context.node.settings.max_piece_count}),
+        transport_(loop_, context.credentials, make_transport_options()),
+        links_(context, make_link_callbacks()),
+        sender_(make_sender_options(), *this),
+        metrics_server_(context.start_metrics_server(loop_, [this](MetricsPage& page) {
+          links_.add_metrics(page);
+          add_sender_metrics(context_.node.settings, sender_, store_, transport_, page);
+        })) {}
+
+  StopCause run_until_stopped() {
+    log_info("started", {{"address", format_endpoint(context_.node.listen_endpoint)}});
+    loop_.update_time();  // Opening a large buffer takes seconds.
+    while (context_.stop_signal.get_signal_count() == 0) {
+      add_published_pieces();
+      sender_.advance_time(loop_.get_time());
+      if (sender_.is_superseded()) return StopCause::kSuperseded;
+      transport_.flush_transfers();
+      store_.notify_producer();
+      loop_.run_once(sender_.get_next_deadline());
+    }
+    return StopCause::kSignal;
+  }
+
+ private:
+  PieceSenderOptions make_transport_options() const {
+    PieceSenderOptions options{.endpoint = context_.node.listen_endpoint};
+    if (const auto count = context_.node.settings.io_thread_count) options.max_thread_count = count;
+    return options;
+  }
+
+  ReplicaLinks::Callbacks make_link_callbacks() {
+    return {[this](ReplicaIndex replica, bool is_connected) {
+              sender_.set_replica_connected(replica, is_connected);
+            },
+            [this](ReplicaIndex replica, ByteView message) {
+              return sender_.receive_message(replica, message, loop_.get_time());
+            }};
+  }
+
+  SenderOptions make_sender_options() const {
+    return {.sender_id = static_cast<SenderId>(context_.node.index),
+            .profile = {context_.node.name, context_.node.settings.labels},
+            .replica_count = count_nodes(context_.config, NodeRole::kScheduler),
+            .process_token = create_process_token(),
+            .release_on_saved = context_.config.release_on_saved,
+            .timing = context_.config.timing,
+            .stored_state = store_.load_state()};
+  }
+
+  // The limit covers a full buffer, and keeps a producer that never pauses from holding the loop.
+  void add_published_pieces() {
+    const TimePoint now = loop_.get_time();
+    for (std::uint32_t count = 0; count <= context_.node.settings.max_piece_count; ++count) {
+      if (const auto piece = store_.poll_piece(now)) {
+        sender_.add_piece(*piece, now);
+      } else if (const auto range = store_.poll_overflow_range()) {
+        sender_.add_overflow_range(range->run_id, range->frames);
+      } else {
+        return;
+      }
+    }
+  }
+
+  void send_to_replica(ReplicaIndex replica, ByteView message) override {
+    links_.send_message(replica, message);
+  }
+  void start_transfer(const Transfer& transfer) override {
+    transport_.start_transfer(transfer, store_.get_segments(transfer.piece));
+  }
+  void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
+  void report_outcome(PieceHandle piece, Outcome outcome) override {
+    store_.report_outcome(piece, outcome);
+  }
+  void release_piece(PieceHandle piece) override { store_.release_piece(piece); }
+  void announce_run(const RunInfo& run) override {
+    store_.announce_run(run, static_cast<SenderId>(context_.node.index));
+  }
+  void store_state(ByteView state) override { store_.store_state(state); }
+
+  NodeContext& context_;
+  EventLoop& loop_;
+  PieceStore store_;
+  PieceSender transport_;
+  ReplicaLinks links_;
+  Sender sender_;
+  std::unique_ptr<MetricsServer> metrics_server_;
+};
+
+}  // namespace
+
+StopCause run_sender_node(ClusterConfig config, const std::string& name) {
+  NodeContext context(std::move(config), NodeRole::kSender, name, kExitTimeout);
+  return SenderNode(context).run_until_stopped();
+}
+
+}  // namespace tfb

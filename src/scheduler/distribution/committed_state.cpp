@@ -1,0 +1,68 @@
+#include "scheduler/distribution/committed_state.h"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "base/codec.h"
+
+namespace tfb {
+
+namespace {
+
+template <typename Stored>
+Stored decode_stored(ByteView bytes, const char* description) {
+  auto stored = decode<Stored>(bytes);
+  if (!stored || stored->format_version != kStateFormatVersion) {
+    throw std::runtime_error(
+        fmt::format("{} is not in format_version={}", description, kStateFormatVersion));
+  }
+  return std::move(*stored);
+}
+
+}  // namespace
+
+CommittedState::CommittedState(FarmMonitor& farm, const Timing& timing, ReplicaOutput& output)
+    : farm_(farm), output_(output), stream_(state_, timing, output), views_(state_, output) {}
+
+void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now) {
+  const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
+  const std::uint64_t first_record_index = state_.record_count;
+  Effects effects;
+  for (const Command& command : entry.commands) {
+    apply_command(state_, command, effects);
+    if (const auto* probe = std::get_if<ProbeReceiver>(&command); probe != nullptr && is_serving) {
+      farm_.note_probe(probe->receiver_id, now);
+    }
+  }
+  stream_.append_events(effects.events);
+  for (const ReceiverId receiver_id : effects.changed_receivers) views_.note_change(receiver_id);
+  std::vector<LedgerRecord> records;
+  for (LedgerEvent& event : effects.events) {
+    meter_.record_event(event);
+    if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
+      farm_.note_sender_registered(registration->sender_id, now);
+    }
+    records.push_back({entry.unix_time, std::move(event)});
+  }
+  if (!records.empty()) output_.append_to_ledger(first_record_index, records);
+}
+
+void apply_without_effects(ClusterState& state, std::span<const ByteView> entries) {
+  for (const ByteView bytes : entries) {
+    const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
+    Effects effects;
+    for (const Command& command : entry.commands) apply_command(state, command, effects);
+  }
+}
+
+Bytes CommittedState::create_snapshot() const { return encode(state_); }
+
+void CommittedState::restore_snapshot(ByteView snapshot) {
+  state_ = decode_stored<ClusterState>(snapshot, "the snapshot");
+  stream_.clear_backlog();
+  views_.note_all_changed();
+  output_.append_to_ledger(state_.record_count, {});
+}
+
+}  // namespace tfb

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "scheduler/distribution/decision_stream.h"
+#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/distribution/rate_meter.h"
+#include "scheduler/distribution/view_publisher.h"
+
+namespace tfb {
+
+// Applies committed log entries to the ClusterState, and passes their effects to everything that
+// follows it: the senders' stream, the receivers' views, the rates and the ledger.
+class CommittedState {
+ public:
+  CommittedState(FarmMonitor& farm, const Timing& timing, ReplicaOutput& output);
+
+  // `is_serving` is whether the nodes learn of the entry from this replica now. This method and
+  // restore_snapshot throw std::runtime_error for another format version.
+  void apply_entry(ByteView bytes, bool is_serving, TimePoint now);
+  Bytes create_snapshot() const;
+  void restore_snapshot(ByteView snapshot);
+  // About twice the time measured on a busy machine; see journal/consensus-elections.md.
+  Duration estimate_copy_time() const {
+    return 3us * (state_.receivers.size() + state_.frames.size());
+  }
+  void advance_time(TimePoint now) { meter_.advance_time(now); }
+
+  const ClusterState& get_state() const { return state_; }
+  DecisionStream& get_stream() { return stream_; }
+  const DecisionStream& get_stream() const { return stream_; }
+  ViewPublisher& get_views() { return views_; }
+  const ViewPublisher& get_views() const { return views_; }
+  const RateMeter::Reading& get_rates() const { return meter_.get_reading(); }
+
+ private:
+  FarmMonitor& farm_;
+  ReplicaOutput& output_;
+  ClusterState state_;
+  DecisionStream stream_;
+  ViewPublisher views_;
+  RateMeter meter_;
+};
+
+// Advances a copy of the state by log entries that may be uncommitted.
+void apply_without_effects(ClusterState& state, std::span<const ByteView> entries);
+
+}  // namespace tfb

@@ -1,0 +1,174 @@
+#include "scheduler/distribution/decision_stream.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace tfb {
+
+namespace {
+
+// About 7 s of decisions at 357 Hz. A sender that is further behind gets a snapshot.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
+// Keeps one round short enough for the Raft timers.
+constexpr std::size_t kMaxCatchUpBytesPerRound = std::size_t{1} << 20;
+
+constexpr std::size_t kMaxTermGapCount = 16;
+// The part of each batch period that is left for the commit of its entry.
+constexpr Duration kMinCommitTime = 5ms;
+
+bool concerns_senders(const LedgerEvent& event) {
+  return std::visit(Overloaded{
+                        [](const LeaderElected&) { return false; },
+                        [](const ReceiverRegistered&) { return false; },
+                        [](const ReceiverChanged&) { return false; },
+                        [](const OperatorCommandLogged&) { return false; },
+                        [](const ConditionObserved&) { return false; },
+                        [](const auto&) { return true; },
+                    },
+                    event);
+}
+
+}  // namespace
+
+DecisionStream::DecisionStream(const ClusterState& state, const Timing& timing,
+                               ReplicaOutput& output)
+    : state_(state), timing_(timing), output_(output), pacer_(timing.batch_period) {}
+
+void DecisionStream::add_subscriber(ConnectionId connection, const SubscribeSender& subscription) {
+  subscribers_[connection] = {subscription.sender_id, subscription.position};
+  has_new_subscriber_ = true;
+}
+
+void DecisionStream::remove_subscriber(ConnectionId connection) { subscribers_.erase(connection); }
+
+void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
+  if (!events.empty() && std::holds_alternative<LeaderElected>(events.front())) {
+    term_gaps_.push_back({applied_position_, state_.position});
+    if (term_gaps_.size() > kMaxTermGapCount) term_gaps_.pop_front();
+  }
+  applied_position_ = state_.position;
+  Decisions decisions{state_.position};
+  std::copy_if(events.begin(), events.end(), std::back_inserter(decisions.events),
+               concerns_senders);
+  if (decisions.events.empty()) return;
+  has_new_decisions_ = true;
+  backlog_.push_back({state_.position, encode(decisions)});
+  backlog_bytes_ += backlog_.back().decisions.size();
+  while (backlog_bytes_ > kMaxBacklogBytes) {
+    backlog_position_ = backlog_.front().position;
+    backlog_bytes_ -= backlog_.front().decisions.size();
+    backlog_.pop_front();
+  }
+}
+
+void DecisionStream::clear_backlog() {
+  backlog_.clear();
+  backlog_bytes_ = 0;
+  backlog_position_ = applied_position_ = state_.position;
+}
+
+bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
+  const bool is_round_due = now >= get_batch_time();
+  if (!is_round_due && !has_new_subscriber_) return false;
+  if (is_round_due) {
+    batch_time_ = now;
+    has_new_decisions_ = false;
+  }
+  has_new_subscriber_ = false;
+  std::size_t catch_up_bytes = 0;
+  std::map<LogPosition, Bytes> batches;  // Most subscribers share one position.
+  for (auto& [connection, subscriber] : subscribers_) {
+    if ((!is_round_due && !subscriber.is_new) || subscriber.position > state_.position) continue;
+    const bool needs_snapshot = !try_resume_from(subscriber.position);
+    if ((subscriber.is_new || needs_snapshot) && catch_up_bytes > kMaxCatchUpBytesPerRound)
+      continue;
+    if (needs_snapshot) {
+      const Bytes snapshot = encode_snapshot(subscriber.sender_id);
+      catch_up_bytes += 4 * snapshot.size();  // Each is encoded separately.
+      output_.send_to_node(connection, snapshot);
+      subscriber.position = state_.position;
+    }
+    Bytes& batch = batches[subscriber.position];
+    if (batch.empty()) batch = encode_batch(term, subscriber.position, now);
+    if (subscriber.is_new) catch_up_bytes += batch.size();
+    output_.send_to_node(connection, batch);
+    subscriber.position = state_.position;
+    subscriber.is_new = false;
+  }
+  return is_round_due;
+}
+
+bool DecisionStream::try_resume_from(LogPosition position) {
+  for (TermGap& gap : term_gaps_) {
+    if (position <= gap.before || position >= gap.after) continue;
+    if (!std::exchange(gap.is_noticed, true)) has_unreported_loss_ = true;
+    return false;
+  }
+  return position != 0 && position >= backlog_position_;
+}
+
+TimePoint DecisionStream::get_next_deadline() const {
+  return subscribers_.empty() ? kNever : get_batch_time();
+}
+
+TimePoint DecisionStream::get_collection_end_time() const {
+  if (!state_.run.is_active()) return kLongAgo;
+  const Duration period = pacer_.get_period(state_.senders.size());
+  return batch_time_ + std::min(period / 2, period - kMinCommitTime);
+}
+
+TimePoint DecisionStream::get_batch_time() const {
+  if (!state_.run.is_active() && !has_new_decisions_) {
+    return batch_time_ + timing_.batch_period * kIdlePeriodFactor;
+  }
+  const Duration period = pacer_.get_period(state_.senders.size());
+  if (leader_round_time_ >= batch_time_ + period * 3 / 4) {
+    return std::min(leader_round_time_, batch_time_ + period * 9 / 8);
+  }
+  // With a longer period, the phase drifts until it meets the leader's.
+  return batch_time_ + (leader_round_time_ > batch_time_ - period ? period * 9 / 8 : period);
+}
+
+Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position,
+                                   TimePoint now) const {
+  const auto period_ms =
+      std::min<std::int64_t>(pacer_.get_period(state_.senders.size()) / 1ms, UINT8_MAX);
+  DecisionBatch batch{.term = term,
+                      .from_position = from_position,
+                      .to_position = state_.position,
+                      .timestamp = BatchPacer::create_timestamp(now),
+                      .period_ms = static_cast<std::uint8_t>(period_ms)};
+  auto chunk = std::partition_point(backlog_.begin(), backlog_.end(), [&](const Chunk& candidate) {
+    return candidate.position <= from_position;
+  });
+  for (; chunk != backlog_.end(); ++chunk) {
+    batch.decisions.insert(batch.decisions.end(), chunk->decisions.begin(), chunk->decisions.end());
+  }
+  return encode(SenderMessage{std::move(batch)});
+}
+
+Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
+  SenderSnapshot snapshot{
+      .position = state_.position, .run = state_.run, .history = state_.history};
+  if (to_integer(sender_id) < state_.senders.size()) {
+    snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
+    snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
+  }
+  for (const auto& [key, frame] : state_.frames) {
+    if (frame.is_saved) snapshot.unreleased_frames.push_back(key);
+    if (frame.attempt == AttemptId{}) continue;
+    snapshot.open_attempts.push_back(
+        {.key = key,
+         .attempt = frame.attempt,
+         .receiver_id = *frame.receiver_id,
+         .incarnation = state_.get_receiver(*frame.receiver_id).incarnation,
+         .frame_bytes = frame.frame_bytes,
+         .payload_bytes = frame.payload_bytes,
+         .is_saved = frame.is_saved});
+  }
+  return encode(SenderMessage{std::move(snapshot)});
+}
+
+}  // namespace tfb

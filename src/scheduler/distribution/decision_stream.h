@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "scheduler/distribution/batch_pacer.h"
+#include "scheduler/state/cluster_state.h"
+#include "scheduler/distribution/replica_interface.h"
+
+namespace tfb {
+
+// Serves the committed decisions to the senders that subscribe to this replica.
+class DecisionStream {
+ public:
+  DecisionStream(const ClusterState& state, const Timing& timing, ReplicaOutput& output);
+
+  void add_subscriber(ConnectionId connection, const SubscribeSender& subscription);
+  void remove_subscriber(ConnectionId connection);
+  // Call after each applied entry.
+  void append_events(const std::vector<LedgerEvent>& events);
+  // Call when a snapshot has replaced the state.
+  void clear_backlog();
+  // The next batches go out at once.
+  void expedite_batches() { batch_time_ = kLongAgo; }
+  // A follower sends its rounds with the leader's, so that their effects share wake-ups and
+  // entries.
+  void note_leader_round(TimePoint now) { leader_round_time_ = now; }
+  // Call for each status that a sender has sent to this replica.
+  void record_status(const SenderStatus& status, TimePoint now) {
+    pacer_.record_echo(status.batch_timestamp, now);
+  }
+
+  // Returns true once after a sender has shown that a recovery lost committed decisions.
+  bool take_decision_loss() { return std::exchange(has_unreported_loss_, false); }
+
+  // Returns true if a round was due.
+  bool send_batches(std::uint64_t term, TimePoint now);
+  TimePoint get_next_deadline() const;
+  // Until then, the answers to the latest round are arriving, and an entry that is submitted later
+  // still reaches the senders with the next round.
+  TimePoint get_collection_end_time() const;
+
+ private:
+  struct Chunk {
+    LogPosition position = 0;
+    Bytes decisions;
+  };
+  // The unused positions between two terms. A sender is inside only if a recovery has lost the
+  // decisions that it acted on.
+  struct TermGap {
+    LogPosition before = 0;
+    LogPosition after = 0;
+    bool is_noticed = false;
+  };
+  struct Subscriber {
+    SenderId sender_id{};
+    LogPosition position = 0;
+    bool is_new = true;
+  };
+
+  bool try_resume_from(LogPosition position);
+  Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
+  Bytes encode_snapshot(SenderId sender_id) const;
+  TimePoint get_batch_time() const;
+
+  const ClusterState& state_;
+  Timing timing_;
+  ReplicaOutput& output_;
+  BatchPacer pacer_;
+  std::map<ConnectionId, Subscriber> subscribers_;
+  std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
+  LogPosition backlog_position_ = 0;
+  LogPosition applied_position_ = 0;
+  std::deque<TermGap> term_gaps_;
+  std::size_t backlog_bytes_ = 0;
+  TimePoint batch_time_ = kLongAgo;  // Of the latest round.
+  TimePoint leader_round_time_ = kLongAgo;
+  bool has_unreported_loss_ = false;
+  bool has_new_decisions_ = false;
+  bool has_new_subscriber_ = false;
+};
+
+}  // namespace tfb

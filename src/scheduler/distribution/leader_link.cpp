@@ -1,0 +1,38 @@
+#include "scheduler/distribution/leader_link.h"
+
+#include <utility>
+
+#include "base/codec.h"
+
+namespace tfb {
+
+void LeaderLink::forward_report(NodeReport report) {
+  if (!leader_) return;
+  if (!std::holds_alternative<ReceiverReport>(report)) has_urgent_report_ = true;
+  reports_.push_back(std::move(report));
+}
+
+void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,
+                                 TimePoint now) {
+  if (applied_position < std::min(required_position_, receipt.position)) return;
+  required_position_ = receipt.position;
+  receipt_time_ = now;
+}
+
+void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now) {
+  if (std::exchange(leader_, leader) != leader) request_time_ = receipt_time_ = kLongAgo;
+  // Until the first receipt, the leader may still be committing its first entry.
+  const Duration period = is_working(now) ? timing_.replica_timeout / 4 : 1ms;
+  const bool needs_receipt = now - request_time_ >= period;
+  if (!std::exchange(has_urgent_report_, false) && !needs_receipt) return;
+  ForwardedReports message{std::exchange(reports_, {}), needs_receipt};
+  if (!leader_) return;
+  if (needs_receipt) request_time_ = now;
+  output_.send_to_replica(*leader_, encode(ReplicaMessage{std::move(message)}));
+}
+
+TimePoint LeaderLink::get_next_deadline() const {
+  return leader_ ? request_time_ + timing_.replica_timeout / 4 : kNever;
+}
+
+}  // namespace tfb

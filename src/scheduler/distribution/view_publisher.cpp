@@ -1,0 +1,105 @@
+#include "scheduler/distribution/view_publisher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+
+namespace tfb {
+
+namespace {
+
+// Keeps one round short enough for the Raft timers.
+constexpr std::size_t kMaxViewsPerRound = 256;
+
+}  // namespace
+
+ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
+    : state_(state), output_(output) {}
+
+void ViewPublisher::add_subscriber(ConnectionId connection, const std::string& name) {
+  remove_subscriber(connection);
+  subscribers_[connection] = {name};
+  index_subscriber(connection);
+}
+
+std::optional<ReceiverId> ViewPublisher::remove_subscriber(ConnectionId connection) {
+  const auto entry = subscribers_.find(connection);
+  if (entry == subscribers_.end()) return std::nullopt;
+  const std::optional<ReceiverId> receiver_id = entry->second.receiver_id;
+  unregistered_.erase({entry->second.name, connection});
+  if (entry->second.is_outdated) std::erase(outdated_, connection);
+  subscribers_.erase(entry);
+  if (!receiver_id) return std::nullopt;
+  Connections& connections = get_connections(*receiver_id);
+  connections.erase(std::find(connections.begin(), connections.end(), connection));
+  return connections.empty() ? receiver_id : std::nullopt;
+}
+
+void ViewPublisher::note_change(ReceiverId receiver_id) {
+  for (const ConnectionId connection : get_connections(receiver_id)) mark_outdated(connection);
+  if (unregistered_.empty()) return;
+  const std::string& name = state_.get_receiver(receiver_id).profile.name;
+  for (auto entry = unregistered_.lower_bound({name, ConnectionId{}});
+       entry != unregistered_.end() && entry->first == name; entry = unregistered_.erase(entry)) {
+    index_subscriber(entry->second);
+  }
+}
+
+void ViewPublisher::note_all_changed() {
+  registered_.clear();
+  unregistered_.clear();
+  for (const auto& entry : subscribers_) index_subscriber(entry.first);
+}
+
+void ViewPublisher::send_views() {
+  for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
+    Subscriber& subscriber = subscribers_.at(outdated_.front());
+    subscriber.is_outdated = false;
+    output_.send_to_node(outdated_.front(),
+                         encode(ReceiverMessage{create_view(subscriber.receiver_id)}));
+    outdated_.pop_front();
+  }
+}
+
+void ViewPublisher::index_subscriber(ConnectionId connection) {
+  Subscriber& subscriber = subscribers_.at(connection);
+  const auto entry = state_.receiver_ids.find(subscriber.name);
+  if (entry == state_.receiver_ids.end()) {
+    subscriber.receiver_id.reset();
+    unregistered_.emplace(subscriber.name, connection);
+  } else {
+    subscriber.receiver_id = entry->second;
+    get_connections(entry->second).push_back(connection);
+  }
+  mark_outdated(connection);
+}
+
+void ViewPublisher::mark_outdated(ConnectionId connection) {
+  if (!std::exchange(subscribers_.at(connection).is_outdated, true))
+    outdated_.push_back(connection);
+}
+
+ViewPublisher::Connections& ViewPublisher::get_connections(ReceiverId receiver_id) {
+  registered_.resize(state_.receivers.size());
+  return registered_.at(to_integer(receiver_id));
+}
+
+ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) const {
+  if (!receiver_id) return {.position = state_.position};
+  const ReceiverRecord& receiver = state_.get_receiver(*receiver_id);
+  ReceiverView view{state_.position,           *receiver_id,
+                    receiver.incarnation,      receiver.process_token,
+                    receiver.is_shutting_down, receiver.is_retired,
+                    receiver.assignment_count, receiver.probe_position};
+  for (const FrameKey key : receiver.frames) {
+    const FrameRecord& frame = state_.frames.at(key);
+    view.frames.push_back(
+        {key, frame.attempt, frame.is_saved, frame.frame_bytes, {}, frame.is_incomplete()});
+    if (frame.attempt != AttemptId{})
+      view.frames.back().senders = state_.run_senders.at(key.run_id);
+  }
+  return view;
+}
+
+}  // namespace tfb

@@ -1,0 +1,149 @@
+#include "scheduler/policy/farm_monitor.h"
+
+#include <algorithm>
+
+namespace tfb {
+
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 3 * kReceiverHeartbeatPeriod;
+// A receiver keeps its turns this long while it reconnects to a sender. Otherwise the first
+// receivers to reconnect after a sender restart would take the whole backlog.
+constexpr Duration kReconnectTime = 300ms;
+// The same after the sender was away, so that the receivers' dial backoff has grown.
+constexpr Duration kSenderReturnTime = 1200ms;
+
+template <typename Health, typename Id>
+Health& get_or_add(std::vector<Health>& nodes, Id id) {
+  if (to_integer(id) >= nodes.size()) nodes.resize(std::size_t{to_integer(id)} + 1);
+  return nodes[to_integer(id)];
+}
+
+template <typename Health, typename Id>
+const Health& get_or_default(const std::vector<Health>& nodes, Id id) {
+  static const Health unheard;
+  return to_integer(id) < nodes.size() ? nodes[to_integer(id)] : unheard;
+}
+
+}  // namespace
+
+bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, TimePoint now) {
+  ReceiverHealth& health = get_or_add(receivers_, report.receiver_id);
+  const ReceiverReport& previous = health.report;
+  if (is_direct) health.direct_report_time = now;
+  if (std::pair(report.incarnation, report.sequence) <=
+      std::pair(previous.incarnation, previous.sequence)) {
+    return false;
+  }
+  if (report.incarnation != previous.incarnation) {
+    health.disconnect_time = kLongAgo;
+  } else {
+    record_lost_paths(health, report, now);
+  }
+  health.report = report;
+  health.report_time = now;
+  health.probe_time = kNever;
+  health.is_disconnected = false;
+  return true;
+}
+
+void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
+  const bool was_up = is_sender_up(status.sender_id, now);
+  SenderHealth& health = get_or_add(senders_, status.sender_id);
+  if (!was_up) health.up_time = now;
+  health.status_time = now;
+  health.is_disconnected = false;
+  health.held_piece_count = status.held_piece_count;
+  health.held_bytes = status.held_bytes;
+}
+
+void FarmMonitor::record_lost_paths(ReceiverHealth& health, const ReceiverReport& report,
+                                    TimePoint now) {
+  for (const SenderId sender_id : report.lost_senders) {
+    health.disconnect_time = now;
+    SenderHealth& sender = get_or_add(senders_, sender_id);
+    if (now - sender.path_loss_time > kReconnectTime) sender.path_loss_count = 0;
+    ++sender.path_loss_count;
+    sender.path_loss_time = now;
+  }
+}
+
+void FarmMonitor::note_receiver_disconnected(ReceiverId receiver_id) {
+  get_or_add(receivers_, receiver_id).is_disconnected = true;
+}
+
+void FarmMonitor::note_sender_disconnected(SenderId sender_id) {
+  get_or_add(senders_, sender_id).is_disconnected = true;
+}
+
+void FarmMonitor::note_sender_registered(SenderId sender_id, TimePoint now) {
+  get_or_add(senders_, sender_id).up_time = now;
+}
+
+void FarmMonitor::note_probe(ReceiverId receiver_id, TimePoint now) {
+  ReceiverHealth& health = get_or_add(receivers_, receiver_id);
+  health.probe_time = std::min(health.probe_time, now);
+}
+
+void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
+  stall_start_time_ = stall_start_time;
+  restart_time_ = now;
+}
+
+const ReceiverHealth& FarmMonitor::get_receiver(ReceiverId receiver_id) const {
+  return get_or_default(receivers_, receiver_id);
+}
+
+const SenderHealth& FarmMonitor::get_sender(SenderId sender_id) const {
+  return get_or_default(senders_, sender_id);
+}
+
+const ReceiverReport* FarmMonitor::find_report(const ClusterState& state,
+                                               ReceiverId receiver_id) const {
+  const ReceiverReport& report = get_receiver(receiver_id).report;
+  return report.incarnation == state.get_receiver(receiver_id).incarnation ? &report : nullptr;
+}
+
+bool FarmMonitor::is_receiver_up(const ClusterState& state, ReceiverId receiver_id,
+                                 TimePoint now) const {
+  return find_report(state, receiver_id) != nullptr && !get_receiver(receiver_id).is_disconnected &&
+         !is_receiver_silent(receiver_id, now);
+}
+
+// A silence that was complete before the stall still counts.
+bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) const {
+  const ReceiverHealth& health = get_receiver(receiver_id);
+  const auto is_overdue = [&](TimePoint start_time, Duration timeout) {
+    return start_time != kNever && now - start_time > timeout &&
+           (now - restart_time_ > timing_.stall_timeout ||
+            stall_start_time_ - start_time > timeout);
+  };
+  return is_overdue(health.probe_time, timing_.stall_timeout * 3 / 4) ||
+         is_overdue(health.report_time, kHeartbeatTimeout);
+}
+
+bool FarmMonitor::is_sender_up(SenderId sender_id, TimePoint now) const {
+  const Duration timeout = 3 * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
+  return !get_sender(sender_id).is_disconnected &&
+         (now - restart_time_ <= timeout || is_sender_heard(sender_id, timeout, now));
+}
+
+bool FarmMonitor::is_sender_heard(SenderId sender_id, Duration duration, TimePoint now) const {
+  return now - get_sender(sender_id).status_time <= duration;
+}
+
+std::vector<SenderId> FarmMonitor::find_broken_paths(const ClusterState& state,
+                                                     ReceiverId receiver_id, TimePoint now) const {
+  const ReceiverHealth& health = get_receiver(receiver_id);
+  std::vector<SenderId> senders;
+  for (const SenderId sender_id : health.report.disconnected_senders) {
+    if (now - health.disconnect_time > kReconnectTime &&
+        now - get_sender(sender_id).up_time > kSenderReturnTime &&
+        state.run.contains_sender(sender_id) && is_sender_up(sender_id, now)) {
+      senders.push_back(sender_id);
+    }
+  }
+  return senders;
+}
+
+}  // namespace tfb

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "protocol/timing.h"
+#include "scheduler/state/cluster_state.h"
+
+namespace tfb {
+
+struct ReceiverHealth {
+  ReceiverReport report;
+  TimePoint report_time = kLongAgo;
+  TimePoint direct_report_time = kLongAgo;  // Without a follower in between.
+  TimePoint disconnect_time = kLongAgo;     // When report.disconnected_senders last gained one.
+  TimePoint probe_time = kNever;            // Of the oldest unanswered probe.
+  bool is_disconnected = false;             // The connection closed after the latest report.
+};
+
+struct SenderHealth {
+  TimePoint status_time = kLongAgo;
+  TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
+  bool is_disconnected = false;
+  std::uint64_t held_piece_count = 0;
+  std::uint64_t held_bytes = 0;
+  // Receivers that have reported a lost connection to it, in the burst that ended at
+  // path_loss_time.
+  std::size_t path_loss_count = 0;
+  TimePoint path_loss_time = kLongAgo;
+};
+
+// What one replica has heard from the nodes. Followers keep it too, so that a new leader knows
+// every receiver's credit at once. It only guides choices; no promise depends on its accuracy.
+class FarmMonitor {
+ public:
+  explicit FarmMonitor(const Timing& timing) : timing_(timing) {}
+
+  // Returns false for a report that is not newer than the stored one.
+  bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now);
+  void record_status(const SenderStatus& status, TimePoint now);
+  void note_receiver_disconnected(ReceiverId receiver_id);
+  void note_sender_disconnected(SenderId sender_id);
+  void note_sender_registered(SenderId sender_id, TimePoint now);
+  void note_probe(ReceiverId receiver_id, TimePoint now);
+  // After an election or a stall of this replica, silence since stall_start_time proves nothing.
+  void restart_timers(TimePoint stall_start_time, TimePoint now);
+  TimePoint get_stall_start_time() const { return stall_start_time_; }
+  TimePoint get_restart_time() const { return restart_time_; }
+
+  const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
+  const SenderHealth& get_sender(SenderId sender_id) const;
+  // Returns the latest report of the receiver's current incarnation, or nullptr.
+  const ReceiverReport* find_report(const ClusterState& state, ReceiverId receiver_id) const;
+
+  bool is_receiver_up(const ClusterState& state, ReceiverId receiver_id, TimePoint now) const;
+  bool is_receiver_silent(ReceiverId receiver_id, TimePoint now) const;
+  bool is_sender_up(SenderId sender_id, TimePoint now) const;
+  // True if the sender's status has arrived within `duration`.
+  bool is_sender_heard(SenderId sender_id, Duration duration, TimePoint now) const;
+  // Returns the run's senders that are up and to which the receiver has failed to reconnect.
+  std::vector<SenderId> find_broken_paths(const ClusterState& state, ReceiverId receiver_id,
+                                          TimePoint now) const;
+
+ private:
+  void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
+
+  Timing timing_;
+  std::vector<ReceiverHealth> receivers_;
+  std::vector<SenderHealth> senders_;
+  TimePoint stall_start_time_ = kLongAgo;
+  TimePoint restart_time_ = kLongAgo;
+};
+
+}  // namespace tfb

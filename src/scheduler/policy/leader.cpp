@@ -1,0 +1,304 @@
+#include "scheduler/policy/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.h"
+
+namespace tfb {
+
+namespace {
+
+constexpr Duration kCheckPeriod = 4ms;
+// Commands that no frame waits for share the entry of the next one that does, up to this delay.
+constexpr Duration kMaxSubmitDelay = 8ms;
+
+bool is_urgent(const Command& command) {
+  return !std::holds_alternative<ReleaseFrame>(command) &&
+         !std::holds_alternative<ProbeReceiver>(command) &&
+         !std::holds_alternative<ConditionObserved>(command);
+}
+
+template <typename Frame>
+std::uint64_t get_known_bytes(const Frame& frame) {
+  return frame.payload_bytes == kUnknownBytes ? kUnknownBytes : frame.frame_bytes;
+}
+
+}  // namespace
+
+Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMonitor& farm,
+               const Timing& timing, TimePoint outage_start_time, TimePoint now)
+    : state_(std::move(committed_state)),
+      farm_(farm),
+      timing_(timing),
+      tracker_(state_, timing),
+      turns_(state_, farm),
+      load_(state_),
+      attempts_(state_, farm, tracker_, timing),
+      prober_(state_, farm, turns_),
+      expiry_(state_, farm, tracker_, attempts_, timing, outage_start_time, now),
+      assigner_(state_, farm, tracker_, attempts_, expiry_, load_, turns_, prober_,
+                std::bind_front(&Leader::propose_command, this), timing, outage_start_time, now),
+      check_time_(now),
+      probe_time_(now) {
+  tracker_.begin_run(now);
+  assigner_.queue_unassigned_frames(now);
+  for (const auto& [key, frame] : state_.frames) {
+    if (frame.receiver_id && !frame.is_saved) {
+      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame), now);
+    }
+  }
+  propose_command(term, now);
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto receiver_id = static_cast<ReceiverId>(index);
+    handle_receiver_change(receiver_id, now);
+    // This replica may have been cut off from the receiver, which others can still reach.
+    // A probe also makes a receiver whose attempt has stalled report often again.
+    if (state_.has_unsaved_frame(receiver_id) || !farm_.is_receiver_up(state_, receiver_id, now)) {
+      propose_command(ProbeReceiver{receiver_id}, now);
+    }
+  }
+}
+
+bool Leader::propose_command(const Command& command, TimePoint now) {
+  Effects effects;
+  if (!apply_command(state_, command, effects)) return false;
+  commands_.push_back(command);
+  submit_time_ = std::min(submit_time_, is_urgent(command) ? now : now + kMaxSubmitDelay);
+  for (const LedgerEvent& event : effects.events) handle_event(event, now);
+  for (const ReceiverId id : effects.changed_receivers) turns_.update_receiver(id, now);
+  return true;
+}
+
+void Leader::note_commit(LogPosition position, TimePoint now) {
+  prober_.note_commit(position);
+  attempts_.note_commit(position, now);
+}
+
+std::vector<Command> Leader::take_commands(std::size_t max_count) {
+  const auto end =
+      commands_.begin() + static_cast<std::ptrdiff_t>(std::min(max_count, commands_.size()));
+  std::vector<Command> commands(std::move_iterator(commands_.begin()), std::move_iterator(end));
+  commands_.erase(commands_.begin(), end);
+  if (commands_.empty()) submit_time_ = kNever;
+  return commands;
+}
+
+void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
+  losses_.record_event(event);
+  const auto handle_assignment = [&](const FrameAssigned& assignment) {
+    assigner_.record_assignment(assignment, now);
+    if (assignment.is_saved) return;
+    attempts_.add_attempt(assignment.attempt, assignment.key, assignment.receiver_id,
+                          get_known_bytes(assignment), now);
+    if (assignment.payload_bytes != kUnknownBytes) return;
+    saves_.add_early_attempt(assignment.attempt,
+                             tracker_.get_frames().at(assignment.key.frame_id).first_piece_time);
+  };
+  const auto handle_revocation = [&](const AttemptRevoked& revocation) {
+    attempts_.remove_attempt(revocation.attempt, false, now);
+    saves_.remove_attempt(revocation.attempt);
+    const FrameRecord* frame = state_.find_frame(revocation.key);
+    if (frame != nullptr && !frame->receiver_id) assigner_.queue_revoked_frame(revocation.key, now);
+  };
+  const auto handle_save = [&](const FrameSaved& save) {
+    if (save.is_copy) return;
+    attempts_.remove_attempt(save.attempt, true, now);
+    saves_.remove_attempt(save.attempt);
+    tracker_.remove_frames({save.key.frame_id, save.key.frame_id});
+    turns_.end_backoff(save.receiver_id);
+  };
+  const auto handle_drop = [&](const FramesDropped& drop) {
+    tracker_.remove_frames(drop.range);
+    assigner_.remove_frames(drop.run_id, drop.range);
+  };
+  const auto handle_run_change = [&](const RunChanged& change) {
+    const RunInfo& run = change.run;
+    if (run.state == RunState::kRunning) {
+      tracker_.begin_run(now);
+      for (const auto& entry : state_.receiver_ids) turns_.update_receiver(entry.second, now);
+    } else if (run.state == RunState::kStopping) {
+      tracker_.note_stop(now);
+      tracker_.remove_frames({*run.end_frame_id, kMaxFrameId});
+      assigner_.remove_frames_outside(run);
+    }
+  };
+  const auto handle_retirement = [&](const ReceiverChanged& change) {
+    if (change.is_retired) assigner_.queue_unassigned_frames(now);
+  };
+  std::visit(Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop,
+                        handle_run_change, handle_retirement, [](const auto&) {}},
+             event);
+}
+
+void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
+  const RunInfo& run = state_.run;
+  if (status.run_id == run.run_id && run.is_active() && run.contains_sender(status.sender_id)) {
+    for (const auto& [first, span] : status.unavailable.spans) {
+      std::vector<SenderId> senders{status.sender_id};
+      propose_command(DropFrames{first.run_id, {first.frame_id, span.last}, span.outcome, senders},
+                      now);
+    }
+    for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
+      load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
+      complete_frame({run.run_id, frame_id}, now);
+    }
+  }
+  // These come last: an unavailable piece has a more exact reason than missing_piece.
+  for (const AttemptKey& unserved : status.unserved_attempts) {
+    handle_unserved_attempt(status.sender_id, unserved, now);
+  }
+}
+
+void Leader::complete_frame(FrameKey key, TimePoint now) {
+  const FrameRecord* record = state_.find_frame(key);
+  if (record != nullptr) {
+    const FrameTracker::Frame& frame = tracker_.get_frames().at(key.frame_id);
+    propose_command(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
+  }
+  if (record != nullptr && record->receiver_id) {
+    attempts_.complete_frame(record->attempt, record->frame_bytes, now);
+    handle_receiver_change(*record->receiver_id, now);  // It may have every piece already.
+  } else {
+    assigner_.queue_frame(key, now);
+  }
+}
+
+void Leader::handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved,
+                                     TimePoint now) {
+  const FrameKey key = unserved.key;
+  const FrameRecord* frame = state_.find_frame(key);
+  if (frame == nullptr || frame->attempt != unserved.attempt || frame->attempt == AttemptId{})
+    return;
+  const std::vector<SenderId>& senders = state_.run_senders.at(key.run_id);
+  if (!std::binary_search(senders.begin(), senders.end(), sender_id)) return;
+  if (frame->is_saved) {
+    if (!losses_.record_missing_piece(key, now)) return;
+    const Incarnation owner = state_.get_receiver(*frame->receiver_id).incarnation;
+    propose_command(ReleaseFrame{key, owner, ReleaseResult::kLost}, now);
+  } else if (!tracker_.get_frames().at(key.frame_id).has_piece[to_integer(sender_id)]) {
+    // The piece may still be published. Until then, the slot is free for complete frames.
+    propose_command(
+        RevokeAttempt{key, frame->attempt, RevocationCause::kAssignedEarly, {sender_id}}, now);
+  } else {
+    propose_command(
+        DropFrames{key.run_id, {key.frame_id, key.frame_id}, Outcome::kMissingPiece, {sender_id}},
+        now);
+  }
+}
+
+void Leader::handle_handover(const HandoverReport& report, TimePoint now) {
+  for (const ReleaseFrame& release : losses_.record_handover(report, state_)) {
+    propose_command(release, now);
+  }
+}
+
+void Leader::handle_receiver_change(ReceiverId receiver_id, TimePoint now) {
+  if (to_integer(receiver_id) >= state_.receivers.size()) return;
+  if (const ReceiverReport* report = farm_.find_report(state_, receiver_id)) {
+    for (const SlotReport& slot : report->slots) handle_slot_report(*report, slot, now);
+    if (report->is_shutting_down) {
+      propose_command(ShutDownReceiver{receiver_id, report->incarnation}, now);
+    }
+  }
+  turns_.update_receiver(receiver_id, now);
+}
+
+void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& slot,
+                                TimePoint now) {
+  switch (slot.status) {
+    case SlotStatus::kBuilding:
+      attempts_.record_progress(slot, now);
+      break;
+    case SlotStatus::kComplete:
+      finish_attempt(slot, now);
+      break;
+    case SlotStatus::kMissing:
+      propose_command(RefetchFrame{slot.key, report.incarnation}, now);
+      break;
+    case SlotStatus::kReleased:
+      propose_command(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kReconstructed},
+                      now);
+      break;
+    default:
+      propose_command(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kFailed}, now);
+  }
+}
+
+void Leader::finish_attempt(const SlotReport& slot, TimePoint now) {
+  const FrameRecord* record = state_.find_frame(slot.key);
+  if (saves_.has_early_attempts() && record != nullptr && record->attempt == slot.attempt &&
+      record->receiver_id && !record->is_saved && !record->is_incomplete()) {
+    attempts_.remove_attempt(slot.attempt, true, now);
+    saves_.add_finished_attempt(slot.attempt, slot.key, now - tracker_.get_age(slot.key, now));
+    save_due_attempts(now);
+  } else {
+    save_attempt(slot.key, slot.attempt, now);
+  }
+}
+
+void Leader::save_due_attempts(TimePoint now) {
+  for (const auto& [attempt, key] : saves_.take_due_attempts(load_.get_reorder_tolerance())) {
+    save_attempt(key, attempt, now);
+  }
+}
+
+void Leader::save_attempt(FrameKey key, AttemptId attempt, TimePoint now) {
+  propose_command(SaveFrame{key, attempt, tracker_.get_age(key, now)}, now);
+}
+
+void Leader::advance_time(TimePoint now) {
+  const bool is_check_due = now >= check_time_;
+  if (is_check_due) {
+    check_time_ = now + kCheckPeriod;
+    drop_expired_frames(now);
+    assigner_.queue_blocked_frames(now);
+    save_due_attempts(now);
+  }
+  // While credit is scarce, the frame of a failed attempt must get it before the newer frames do.
+  if (is_check_due || was_credit_exhausted_) revoke_failed_attempts(now);
+  if (now >= probe_time_) {
+    probe_time_ = now + LookaheadProber::kProbePeriod;
+    turns_.update_suspects(now);
+    for (const ReceiverId id : prober_.select_receivers(now))
+      propose_command(ProbeReceiver{id}, now);
+  }
+  assigner_.assign_frames(now);
+  was_credit_exhausted_ = turns_.get_trusted_count() == 0;
+}
+
+// An attempt is revoked only in favour of another receiver that can take the frame.
+void Leader::revoke_failed_attempts(TimePoint now) {
+  const std::size_t trusted_count = turns_.get_trusted_count();
+  const auto only_trusted =
+      trusted_count == 1 ? std::optional(turns_.list_next_receivers(1)[0]) : std::nullopt;
+  for (const RevokeAttempt& revocation :
+       attempts_.find_failed_attempts(trusted_count, only_trusted, now)) {
+    const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
+    turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, is_own_fault, now);
+    propose_command(revocation, now);
+  }
+}
+
+TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe_time_); }
+
+void Leader::drop_expired_frames(TimePoint now) {
+  const RunInfo& run = state_.run;
+  // A new leader first lets the senders' reports arrive.
+  if (!run.is_active() || now - farm_.get_restart_time() < timing_.replica_timeout) return;
+  for (const DropFrames& drop : expiry_.find_drops(now)) {
+    const FrameKey key{drop.run_id, drop.range.first};
+    assigner_.record_expiry(key, now);
+    if (const FrameRecord* frame = state_.find_frame(key))
+      attempts_.record_expiry(frame->attempt, now);
+    propose_command(drop, now);
+  }
+  for (const FrameRange gap : tracker_.take_expired_gaps(now)) {
+    propose_command(DropFrames{run.run_id, gap, Outcome::kMissingPiece, run.senders}, now);
+  }
+  if (run.state == RunState::kStopping && tracker_.get_frames().empty()) {
+    propose_command(RunChanged{{.run_id = run.run_id, .state = RunState::kStopped}}, now);
+  }
+}
+
+}  // namespace tfb

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "scheduler/policy/frame_assigner.h"
+#include "scheduler/policy/frame_expiry.h"
+#include "scheduler/policy/loss_monitor.h"
+#include "scheduler/policy/save_sequencer.h"
+
+namespace tfb {
+
+// Turns reports and time into commands, for one term. It applies each command at once to its own
+// copy of the state, which is what the committed state will be if the term lasts.
+class Leader {
+ public:
+  // `outage_start_time` is when this replica last had a lasting leader.
+  Leader(ClusterState committed_state, const BeginTerm& term, const FarmMonitor& farm,
+         const Timing& timing, TimePoint outage_start_time, TimePoint now);
+
+  // Returns false, and proposes nothing, if the state does not allow `command`.
+  bool propose_command(const Command& command, TimePoint now);
+  void handle_sender_status(const SenderStatus& status, TimePoint now);
+  // Acts on the FarmMonitor's latest knowledge of the receiver.
+  void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
+  void handle_handover(const HandoverReport& report, TimePoint now);
+  void note_commit(LogPosition position, TimePoint now);
+  void advance_time(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  // When the proposed commands should be submitted.
+  TimePoint get_submit_time() const { return submit_time_; }
+  std::vector<Command> take_commands(std::size_t max_count);
+
+  const ClusterState& get_state() const { return state_; }
+  const FrameTracker& get_tracker() const { return tracker_; }
+  const LossMonitor& get_loss_monitor() const { return losses_; }
+
+ private:
+  void handle_event(const LedgerEvent& event, TimePoint now);
+  void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
+  void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
+  void finish_attempt(const SlotReport& slot, TimePoint now);
+  void save_due_attempts(TimePoint now);
+  void save_attempt(FrameKey key, AttemptId attempt, TimePoint now);
+  void revoke_failed_attempts(TimePoint now);
+  void complete_frame(FrameKey key, TimePoint now);
+  void drop_expired_frames(TimePoint now);
+
+  ClusterState state_;
+  const FarmMonitor& farm_;
+  Timing timing_;
+  FrameTracker tracker_;
+  TurnQueue turns_;
+  LoadMeter load_;
+  AttemptMonitor attempts_;
+  LookaheadProber prober_;
+  FrameExpiry expiry_;
+  FrameAssigner assigner_;
+  SaveSequencer saves_;
+  LossMonitor losses_;
+  std::deque<Command> commands_;
+  TimePoint submit_time_ = kNever;
+  TimePoint check_time_;
+  TimePoint probe_time_;
+  bool was_credit_exhausted_ = false;
+};
+
+}  // namespace tfb

@@ -1,0 +1,76 @@
+#include "scheduler/policy/loss_monitor.h"
+
+#include <algorithm>
+
+namespace tfb {
+
+namespace {
+
+// A longer gap between two reports may be a pause or a partition of the leader itself.
+constexpr Duration kMaxCountedGap = 250ms;
+
+bool has_owner_copy(FrameKey key, const FrameRecord& frame, const ClusterState& state,
+                    const FarmMonitor& farm) {
+  if (!frame.receiver_id || frame.attempt != AttemptId{}) return false;
+  const ReceiverReport* report = farm.find_report(state, *frame.receiver_id);
+  return report != nullptr && std::ranges::none_of(report->slots, [&](const SlotReport& slot) {
+           return slot.key == key && slot.status == SlotStatus::kMissing;
+         });
+}
+
+}  // namespace
+
+bool LossMonitor::record_missing_piece(FrameKey key, TimePoint now) {
+  Frame& frame = frames_[key];
+  frame.unclaimed_time += std::min(now - std::min(frame.report_time, now), kMaxCountedGap);
+  frame.report_time = now;
+  return frame.unclaimed_time >= kHandoverTimeout;
+}
+
+std::vector<ReleaseFrame> LossMonitor::record_handover(const HandoverReport& report,
+                                                       const ClusterState& state) {
+  std::vector<ReleaseFrame> releases;
+  for (const SlotReport& slot : report.slots) {
+    if (const auto entry = frames_.find(slot.key); entry != frames_.end()) {
+      entry->second.unclaimed_time = {};
+    }
+    // Without an open attempt, the owner may be delivering a copy of its own.
+    const FrameRecord* frame = state.find_frame(slot.key);
+    if (frame == nullptr || !frame->is_saved || frame->attempt == AttemptId{}) continue;
+    const Incarnation owner = state.get_receiver(*frame->receiver_id).incarnation;
+    if (slot.status == SlotStatus::kReleased) {
+      releases.push_back({slot.key, owner, ReleaseResult::kReconstructed});
+    } else if (slot.status == SlotStatus::kFailed) {
+      releases.push_back({slot.key, owner, ReleaseResult::kFailed});
+    }
+  }
+  return releases;
+}
+
+void LossMonitor::record_event(const LedgerEvent& event) {
+  const auto* assignment = std::get_if<FrameAssigned>(&event);
+  const bool is_moved = assignment != nullptr && assignment->is_saved && assignment->number != 0;
+  if (is_moved) frames_.try_emplace(assignment->key, Frame{kNever, kHandoverTimeout});
+  if (const auto* save = std::get_if<FrameSaved>(&event)) frames_.erase(save->key);
+  if (const auto* release = std::get_if<FrameReleased>(&event)) frames_.erase(release->key);
+}
+
+bool LossMonitor::is_piece_missing(FrameKey key) const {
+  const auto entry = frames_.find(key);
+  return entry != frames_.end() && entry->second.report_time != kNever;
+}
+
+HandoverReply create_handover_reply(const HandoverReport& report, const ClusterState& state,
+                                    const FarmMonitor& farm, const LossMonitor* losses) {
+  HandoverReply reply{state.position};
+  for (const SlotReport& slot : report.slots) {
+    const FrameRecord* frame = state.find_frame(slot.key);
+    if (frame == nullptr || !frame->is_saved || has_owner_copy(slot.key, *frame, state, farm)) {
+      continue;
+    }
+    reply.frames.push_back({slot.key, losses != nullptr && losses->is_piece_missing(slot.key)});
+  }
+  return reply;
+}
+
+}  // namespace tfb

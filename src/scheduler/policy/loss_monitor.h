@@ -1,0 +1,37 @@
+// Decides when a saved frame is lost. A superseded receiver process may have its last copy.
+#pragma once
+
+#include "scheduler/policy/farm_monitor.h"
+
+namespace tfb {
+
+// The leader's record of the saved frames that their owners cannot fetch from the senders.
+class LossMonitor {
+ public:
+  // How long a paused or disconnected process has to report its copy.
+  static constexpr Duration kHandoverTimeout = 5s;
+
+  // Call for each report that a sender lacks its piece of a saved frame with an open attempt.
+  // Returns true if no process has reported a copy for kHandoverTimeout. The copy of a retired
+  // receiver is not awaited, because the frame would meanwhile block a healthy receiver's slot.
+  bool record_missing_piece(FrameKey key, TimePoint now);
+  // Returns the releases of the frames that the superseded process has finished for their owner.
+  std::vector<ReleaseFrame> record_handover(const HandoverReport& report,
+                                            const ClusterState& state);
+  void record_event(const LedgerEvent& event);
+  bool is_piece_missing(FrameKey key) const;
+
+ private:
+  struct Frame {
+    TimePoint report_time = kNever;  // Of the latest record_missing_piece.
+    Duration unclaimed_time{};       // Since a process last reported a copy.
+  };
+
+  std::map<FrameKey, Frame> frames_;
+};
+
+// `state` is committed. `losses` is null on a follower.
+HandoverReply create_handover_reply(const HandoverReport& report, const ClusterState& state,
+                                    const FarmMonitor& farm, const LossMonitor* losses);
+
+}  // namespace tfb

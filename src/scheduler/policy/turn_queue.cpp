@@ -1,0 +1,203 @@
+#include "scheduler/policy/turn_queue.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+namespace tfb {
+
+namespace {
+
+// By the number of failures in a row. A small share tolerates a delay of 0.6 to 4 s, so a receiver
+// gets several attempts within that time.
+constexpr std::array<Duration, 6> kBackoffs{150ms, 150ms, 400ms, 400ms, 1s, 2s};
+// The least backoff while it reconnects: longer than it needs to report a broken path as such.
+constexpr Duration kReconnectBackoff = 400ms;
+// A receiver that has been gone this long gets no frame even instead of a refusal.
+constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
+// Turns that were forfeited this soon after a failed attempt are repaid: 5% of the balance window.
+constexpr Duration kMaxRepaidTime = 3s;
+// A slower receiver keeps its turn through such a backoff, and one more frame could unbalance it.
+constexpr VirtualTime kMaxRepaidStride = 1'000'000'000;
+constexpr VirtualTime kMaxOwedTime = 4 * kMaxRepaidStride;
+// Each turn repays this part of a stride, so the receiver gets no burst.
+constexpr VirtualTime kRepaymentDivisor = 6;
+
+}  // namespace
+
+TurnQueue::TurnQueue(const ClusterState& state, const FarmMonitor& monitor)
+    : state_(state), monitor_(monitor) {}
+
+void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
+  Entry& entry = get_entry(receiver_id);
+  trusted_.erase({entry.turn, receiver_id});
+  suspects_.erase(receiver_id);
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  if (receiver.frames.size() >= receiver.profile.slot_count) {
+    entry.full_turn = receiver.next_turn;
+    entry.owed_time = 0;
+  }
+  if (!has_credit(receiver_id)) return;
+  entry.turn = get_next_turn(receiver_id);
+  // Receivers that a leader has not heard from because it is new or has stalled share no host.
+  const bool is_first_contact =
+      entry.failure_count == 0 && now - monitor_.get_restart_time() < kReceiverHeartbeatPeriod;
+  const bool is_paced = entry.is_suspect && entry.turn < state_.virtual_time && !is_first_contact;
+  entry.is_suspect = !is_trusted(receiver_id, now) ||
+                     (is_paced && !return_pacer_.try_admit_receiver(suspects_.size(), now));
+  if (!entry.is_suspect) {
+    trusted_.emplace(entry.turn, receiver_id);
+  } else if (now - monitor_.get_receiver(receiver_id).report_time < kAbsenceTime) {
+    suspects_.insert(receiver_id);
+  }
+}
+
+void TurnQueue::update_suspects(TimePoint now) {
+  std::vector suspects(suspects_.begin(), suspects_.end());
+  std::ranges::stable_sort(suspects, {}, [&](ReceiverId id) { return get_entry(id).turn; });
+  for (const ReceiverId id : suspects) update_receiver(id, now);
+}
+
+void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now) {
+  Entry& entry = get_entry(receiver_id);
+  // A receiver that was itself absent or slow gets nothing back.
+  if (is_own_fault) {
+    entry.first_failure_time = kLongAgo;
+  } else if (entry.failure_count == 0) {
+    entry.first_failure_time = now;
+  }
+  entry.failure_count = std::min(entry.failure_count + 1, kBackoffs.size());
+  entry.failure_time = now;
+}
+
+void TurnQueue::end_backoff(ReceiverId receiver_id) { get_entry(receiver_id).failure_count = 0; }
+
+std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_bytes,
+                                                            const Preference& preference,
+                                                            TimePoint now) {
+  std::size_t lookahead_count = preference.lookahead_count;
+  std::optional<Choice> earliest;
+  for (auto next = trusted_.begin(); next != trusted_.end();) {
+    const auto key = *next;
+    const auto [turn, receiver_id] = key;
+    if (!is_trusted(receiver_id, now) || turn != get_next_turn(receiver_id)) {
+      update_receiver(receiver_id, now);
+      next = trusted_.upper_bound(key);
+      continue;
+    }
+    ++next;
+    if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
+    if (!earliest) earliest = {receiver_id, turn, turn};
+    // A receiver takes at most one turn early, or it would get every frame of a failed group.
+    const bool is_turn_near =
+        turn <= earliest->turn + state_.get_receiver(receiver_id).get_stride();
+    const std::size_t failure_count = get_entry(receiver_id).failure_count;
+    const bool is_avoided = (preference.avoids_repeated_failures && failure_count >= 2) ||
+                            (preference.report_time != kLongAgo && failure_count >= 1);
+    if (is_turn_near && !is_avoided &&
+        monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
+      return repay_turns({receiver_id, turn, earliest->turn}, now);
+    }
+    if (lookahead_count-- == 0) break;
+  }
+  return earliest ? std::optional(repay_turns(*earliest, now)) : std::nullopt;
+}
+
+// The next turn is one stride after choice.turn, so an earlier value repays forfeited turns.
+TurnQueue::Choice TurnQueue::repay_turns(Choice choice, TimePoint now) {
+  const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
+  Entry& entry = get_entry(choice.receiver_id);
+  if (entry.failure_count > 0 && now - entry.first_failure_time <= kMaxRepaidTime &&
+      receiver.get_stride() <= kMaxRepaidStride) {
+    entry.owed_time = std::min(entry.owed_time + choice.turn - receiver.next_turn, kMaxOwedTime);
+  }
+  const VirtualTime repaid_time =
+      std::min({entry.owed_time, receiver.get_stride() / kRepaymentDivisor, choice.turn});
+  entry.owed_time -= repaid_time;
+  choice.turn -= repaid_time;
+  return choice;
+}
+
+std::optional<TurnQueue::Choice> TurnQueue::choose_least_loaded(std::uint64_t frame_bytes,
+                                                                TimePoint now) {
+  std::optional<Choice> best;
+  std::size_t min_frame_count = kMaxSlotCount;
+  for (const auto& [turn, receiver_id] : trusted_) {
+    const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+    // Of equals, the last has the most time before its turn.
+    if (receiver.frames.size() <= min_frame_count && receiver.profile.slot_bytes >= frame_bytes &&
+        is_trusted(receiver_id, now)) {
+      min_frame_count = receiver.frames.size();
+      best = {receiver_id, turn, state_.virtual_time};
+    }
+  }
+  return best;
+}
+
+std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_bytes,
+                                                           TimePoint now) const {
+  std::optional<std::tuple<bool, bool, bool, VirtualTime, ReceiverId>> best;
+  for (const ReceiverId id : suspects_) {
+    if (state_.get_receiver(id).profile.slot_bytes < frame_bytes) continue;
+    const std::tuple rank(
+        monitor_.get_receiver(id).is_disconnected, monitor_.is_receiver_silent(id, now),
+        !monitor_.find_broken_paths(state_, id, now).empty(), get_next_turn(id), id);
+    if (!best || rank < *best) best = rank;
+  }
+  if (!best) return std::nullopt;
+  const VirtualTime turn = std::get<VirtualTime>(*best);
+  return Choice{std::get<ReceiverId>(*best), turn, turn};
+}
+
+std::vector<ReceiverId> TurnQueue::list_next_receivers(std::size_t count) const {
+  std::vector<ReceiverId> receivers;
+  for (auto next = trusted_.begin(); next != trusted_.end() && receivers.size() < count; ++next) {
+    receivers.push_back(next->second);
+  }
+  return receivers;
+}
+
+TurnQueue::Entry& TurnQueue::get_entry(ReceiverId receiver_id) {
+  entries_.resize(state_.receivers.size());
+  return entries_.at(to_integer(receiver_id));
+}
+
+bool TurnQueue::has_credit(ReceiverId receiver_id) const {
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  const ReceiverReport* report = monitor_.find_report(state_, receiver_id);
+  return report != nullptr && report->credit_limit > receiver.assignment_count &&
+         receiver.frames.size() < receiver.profile.slot_count && receiver.is_selected &&
+         !receiver.is_draining && !receiver.is_shutting_down && !receiver.is_retired;
+}
+
+// After a failure, a receiver must report again, and then gets one attempt at a time.
+bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
+  const Entry& entry = get_entry(receiver_id);
+  if (entry.failure_count == 0) return false;
+  const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
+  const Duration backoff =
+      std::max(kBackoffs.at(entry.failure_count - 1),
+               health.report.disconnected_senders.empty() ? 0ns : kReconnectBackoff);
+  return now < entry.failure_time + backoff || health.report_time <= entry.failure_time ||
+         state_.has_unsaved_frame(receiver_id);
+}
+
+bool TurnQueue::is_trusted(ReceiverId receiver_id, TimePoint now) {
+  return !is_in_backoff(receiver_id, now) && monitor_.is_receiver_up(state_, receiver_id, now) &&
+         monitor_.find_broken_paths(state_, receiver_id, now).empty();
+}
+
+// A turn is still due while it is at most one stride late, so a short absence costs no frame.
+// After a longer one, or if the receiver was full, the turns that are over half a stride late are
+// forfeited in whole strides: the receiver gets no burst and keeps its phase.
+VirtualTime TurnQueue::get_next_turn(ReceiverId receiver_id) const {
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  const VirtualTime stride = receiver.get_stride();
+  const bool was_full = entries_.at(to_integer(receiver_id)).full_turn == receiver.next_turn;
+  const VirtualTime max_delay = was_full ? stride / 2 : stride;
+  if (state_.virtual_time <= receiver.next_turn + max_delay) return receiver.next_turn;
+  const VirtualTime last_due_time = receiver.next_turn + stride / 2;
+  return receiver.next_turn + (state_.virtual_time - last_due_time + stride - 1) / stride * stride;
+}
+
+}  // namespace tfb

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/policy/return_pacer.h"
+
+namespace tfb {
+
+// Stride scheduling: the leader's order of the receivers that have credit. Credit gates a turn but
+// does not order turns. Every operation on one receiver takes logarithmic time.
+class TurnQueue {
+ public:
+  struct Choice {
+    ReceiverId receiver_id{};
+    VirtualTime turn = 0;
+    VirtualTime virtual_time = 0;
+  };
+
+  struct Preference {
+    // For a retry: the receiver has reported since then, and its last attempt did not fail.
+    TimePoint report_time = kLongAgo;
+    bool avoids_repeated_failures = false;  // Its last two attempts did not both fail.
+    std::size_t lookahead_count = 0;        // How many receivers may be passed over.
+  };
+
+  TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
+
+  // Call after any change to the receiver's record or report.
+  void update_receiver(ReceiverId receiver_id, TimePoint now);
+  void update_suspects(TimePoint now);
+  // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
+  void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
+  void end_backoff(ReceiverId receiver_id);
+
+  // Returns the trusted receiver with the earliest turn, or a near one that meets `preference`.
+  // The caller must assign it a frame.
+  std::optional<Choice> choose_receiver(std::uint64_t frame_bytes, const Preference& preference,
+                                        TimePoint now);
+  // Returns the trusted receiver with the fewest frames, for a frame that uses no turn.
+  std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
+  // Returns the most promising suspect.
+  std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
+  std::vector<ReceiverId> list_next_receivers(std::size_t count) const;
+  std::size_t get_trusted_count() const { return trusted_.size(); }
+  std::size_t get_suspect_count() const { return suspects_.size(); }
+
+ private:
+  struct Entry {
+    VirtualTime turn = 0;           // The key in trusted_.
+    std::size_t failure_count = 0;  // In a row.
+    TimePoint failure_time = kLongAgo;
+    TimePoint first_failure_time = kLongAgo;
+    VirtualTime owed_time = 0;  // Of forfeited turns that are still to be repaid.
+    bool is_suspect = false;
+    std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
+  };
+
+  Entry& get_entry(ReceiverId receiver_id);
+  Choice repay_turns(Choice choice, TimePoint now);
+  bool has_credit(ReceiverId receiver_id) const;
+  bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
+  bool is_trusted(ReceiverId receiver_id, TimePoint now);
+  VirtualTime get_next_turn(ReceiverId receiver_id) const;
+
+  const ClusterState& state_;
+  const FarmMonitor& monitor_;
+  std::vector<Entry> entries_;
+  std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
+  std::set<ReceiverId> suspects_;
+  ReturnPacer return_pacer_;
+};
+
+}  // namespace tfb

@@ -1,0 +1,88 @@
+// The replicated state. Only apply_command changes it.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "protocol/operator_command.h"
+#include "protocol/replica_address.h"
+#include "scheduler/state/command.h"
+
+namespace tfb {
+
+struct SenderRecord {
+  SenderProfile profile;
+  Incarnation incarnation{};
+  std::uint64_t process_token = 0;
+  NodeCondition condition{};
+};
+
+struct ReceiverRecord {
+  VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
+
+  ReceiverProfile profile;
+  Incarnation incarnation{};
+  std::uint64_t process_token = 0;
+  double capacity_hz = 0;    // profile.capacity_hz, unless an operator has changed it.
+  bool is_selected = true;   // By the latest run.
+  bool is_draining = false;  // Until an operator undrains it.
+  bool is_shutting_down = false;
+  bool is_retired = false;
+  NodeCondition condition{};
+  std::uint64_t assignment_count = 0;  // Of this incarnation.
+  VirtualTime next_turn = 0;
+  LogPosition probe_position = 0;
+  std::vector<FrameKey> frames;  // Invariant: it grows only while below profile.slot_count.
+};
+
+// A frame from its first assignment to its release or drop.
+struct FrameRecord {
+  bool is_incomplete() const { return payload_bytes == kUnknownBytes; }
+
+  std::optional<ReceiverId> receiver_id;  // Empty while the frame waits for a reassignment.
+  AttemptId attempt{};                    // The open attempt, or 0.
+  bool is_saved = false;
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t payload_bytes = 0;
+  std::chrono::microseconds assignment_age{};
+};
+
+struct ClusterState {
+  const ReceiverRecord& get_receiver(ReceiverId id) const { return receivers.at(to_integer(id)); }
+  const FrameRecord* find_frame(FrameKey key) const {
+    const auto entry = frames.find(key);
+    return entry == frames.end() ? nullptr : &entry->second;
+  }
+  bool has_unsaved_frame(ReceiverId id) const {
+    return std::ranges::any_of(get_receiver(id).frames,
+                               [&](FrameKey key) { return !frames.at(key).is_saved; });
+  }
+
+  std::uint32_t format_version = kStateFormatVersion;
+  LogPosition position = 0;
+  std::uint64_t record_count = 0;  // In the ledger.
+  VirtualTime virtual_time = 0;
+  RunInfo run;
+  RunCounters counters;
+  FrameKey newest_frame;  // The latest to get its first assignment.
+  std::vector<SenderRecord> senders;
+  std::vector<ReceiverRecord> receivers;
+  std::map<std::string, ReceiverId> receiver_ids;
+  std::map<FrameKey, FrameRecord> frames;
+  std::map<RunId, std::vector<SenderId>> run_senders;  // Of each run that may have frames.
+  OutcomeHistory history;
+  ReplicaAddresses replica_addresses;
+};
+
+struct Effects {
+  std::vector<LedgerEvent> events;
+  std::vector<ReceiverId> changed_receivers;  // Those whose view has changed.
+};
+
+// Checks every rule against `state`, whatever the leader that proposed `command` believed. Returns
+// false, and changes nothing, if a rule forbids the command or if it would have no effect.
+bool apply_command(ClusterState& state, const Command& command, Effects& effects);
+
+bool is_valid_capacity(double capacity_hz);
+
+}  // namespace tfb

@@ -1,1 +1,0 @@
-tfb_add_test(checksum tfb_checksum)
