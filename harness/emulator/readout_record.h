@@ -3,8 +3,8 @@
 
 #include <array>
 
-#include "base/time.h"
 #include "base/mapped_file.h"
+#include "base/time.h"
 
 namespace tfb {
 

@@ -5,9 +5,9 @@
 #include <csignal>
 #include <thread>
 
+#include "base/mapped_file.h"
 #include "emulator/program.h"
 #include "emulator/workload.h"
-#include "base/mapped_file.h"
 #include "tfb/frame_consumer.h"
 
 namespace tfb {

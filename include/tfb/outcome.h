@@ -21,18 +21,20 @@ enum class Outcome : std::uint8_t {
   kOutsideRun,      // The run, the frame id or the sender is not part of an active run.
   // The frame has an outcome that is too old for the scheduler's memory; the ledger has it.
   kUnknown,
+  kNoBandwidth,  // The frame is dropped: a link or a CPU cannot carry the load.
   kCount
 };
 
 constexpr bool is_drop(Outcome outcome) {
-  return outcome >= Outcome::kNoCredit && outcome <= Outcome::kSchedulerUnavailable;
+  return (outcome >= Outcome::kNoCredit && outcome <= Outcome::kSchedulerUnavailable) ||
+         outcome == Outcome::kNoBandwidth;
 }
 
 constexpr std::string_view get_name(Outcome outcome) {
   constexpr std::string_view kNames[] = {
       "saved",           "no_credit",        "missing_piece",         "sender_overflow",
       "frame_too_large", "transfer_timeout", "scheduler_unavailable", "duplicate_piece",
-      "outside_run",     "unknown"};
+      "outside_run",     "unknown",          "no_bandwidth"};
   return kNames[static_cast<std::uint8_t>(outcome)];
 }
 

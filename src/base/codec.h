@@ -3,6 +3,9 @@
 // its index. Reordering or adding a field or an alternative changes the format.
 //
 // An enum with a member `kCount` is range-checked on decoding.
+//
+// A stored aggregate grows only at its end. It then declares `static constexpr std::size_t
+// kVersion1FieldCount`, and data of format version 1 leaves the later fields at their defaults.
 #pragma once
 
 #include <array>
@@ -86,7 +89,10 @@ Bytes encode(const T& value) {
 // so its memory use is proportional to the input size.
 class Decoder {
  public:
-  explicit Decoder(ByteView input) : input_(input) {}
+  static constexpr std::uint32_t kLatestVersion = UINT32_MAX;
+
+  explicit Decoder(ByteView input, std::uint32_t format_version = kLatestVersion)
+      : input_(input), format_version_(format_version) {}
 
   ByteView get_remaining_bytes() const { return input_; }
 
@@ -125,7 +131,10 @@ class Decoder {
       return read_container(value);
     } else {
       bool is_valid = true;
-      const auto read_part = [&](auto& part) { is_valid = is_valid && read_value(part); };
+      std::size_t part_index = 0;
+      const auto read_part = [&](auto& part) {
+        if (has_stored_field<T>(part_index++)) is_valid = is_valid && read_value(part);
+      };
       if constexpr (codec_detail::FixedArray<T>) {
         for (auto& element : value) read_part(element);
       } else {
@@ -136,6 +145,14 @@ class Decoder {
   }
 
  private:
+  template <typename T>
+  bool has_stored_field(std::size_t index) const {
+    if constexpr (requires { T::kVersion1FieldCount; }) {
+      return format_version_ > 1 || index < T::kVersion1FieldCount;
+    }
+    return true;
+  }
+
   template <typename Integer>
   bool read_integer(Integer& value) {
     std::uint64_t bits = 0;
@@ -179,12 +196,13 @@ class Decoder {
   }
 
   ByteView input_;
+  std::uint32_t format_version_;
 };
 
 // Returns nullopt unless `input` is exactly one well-formed T.
 template <typename T>
-std::optional<T> decode(ByteView input) {
-  Decoder decoder(input);
+std::optional<T> decode(ByteView input, std::uint32_t format_version = Decoder::kLatestVersion) {
+  Decoder decoder(input, format_version);
   T value{};
   if (!decoder.read_value(value) || !decoder.get_remaining_bytes().empty()) return std::nullopt;
   return value;

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
+#include "base/log.h"
 #include "cli/command_line.h"
 #include "config/cluster_config.h"
-#include "base/log.h"
 
 namespace tfb {
 namespace {

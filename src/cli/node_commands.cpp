@@ -1,6 +1,6 @@
 // The commands that run a node.
-#include "cli/command_line.h"
 #include "base/log.h"
+#include "cli/command_line.h"
 #include "node/receiver/receiver_node.h"
 #include "node/scheduler/scheduler_node.h"
 #include "node/sender/sender_node.h"

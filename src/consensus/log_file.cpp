@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "consensus/log_format.h"
 #include "base/mapped_file.h"
+#include "consensus/log_format.h"
 
 namespace tfb {
 namespace {

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <stdexcept>
 
-#include "base/codec.h"
 #include "base/checksum.h"
+#include "base/codec.h"
 
 namespace tfb {
 namespace {

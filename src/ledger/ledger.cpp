@@ -5,8 +5,8 @@
 #include <deque>
 #include <thread>
 
-#include "ledger/store.h"
 #include "base/log.h"
+#include "ledger/store.h"
 
 namespace tfb {
 namespace {

@@ -5,10 +5,10 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/mapped_file.h"
 #include "ledger/archive.h"
 #include "ledger/block_file.h"
-#include "base/log.h"
 
 namespace tfb {
 namespace {

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/codec.h"
-#include "base/overloaded.h"
 #include "base/log.h"
+#include "base/overloaded.h"
 #include "net/message_connection.h"
 #include "operator/requests.h"
 

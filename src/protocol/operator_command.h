@@ -96,8 +96,12 @@ struct ReplicaSummary {
 };
 
 // Totals of the latest run.
+struct OutcomeCounts : std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kCount)> {
+  static constexpr std::size_t kVersion1FieldCount = 10;
+};
+
 struct RunCounters {
-  std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kCount)> outcome_counts{};
+  OutcomeCounts outcome_counts{};
   std::array<std::uint64_t, static_cast<std::size_t>(ReleaseResult::kCount)> release_counts{};
   std::uint64_t saved_bytes = 0;
   std::uint64_t revocation_count = 0;

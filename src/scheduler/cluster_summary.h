@@ -1,7 +1,7 @@
 #pragma once
 
-#include "scheduler/policy/farm_monitor.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
 

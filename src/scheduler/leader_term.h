@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "scheduler/policy/condition_observer.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/policy/condition_observer.h"
 
 namespace tfb {
 

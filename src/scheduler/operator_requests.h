@@ -1,7 +1,7 @@
 #pragma once
 
-#include "scheduler/policy/leader.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/policy/leader.h"
 
 namespace tfb {
 

@@ -5,9 +5,9 @@
 #include <map>
 #include <set>
 
-#include "scheduler/state/cluster_state.h"
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/distribution/survey_messages.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 

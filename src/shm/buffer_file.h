@@ -6,8 +6,8 @@
 #include <functional>
 #include <optional>
 
-#include "base/time.h"
 #include "base/mapped_file.h"
+#include "base/time.h"
 
 namespace tfb {
 

@@ -6,8 +6,8 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "consensus/log_format.h"
 #include "base/mapped_file.h"
+#include "consensus/log_format.h"
 #include "ledger/store.h"
 #include "shm/frame_store.h"
 #include "shm/piece_store.h"

@@ -1,10 +1,10 @@
 #include "node/receiver/receiver_node.h"
 
 #include "base/log.h"
-#include "node/replica_links.h"
 #include "node/receiver/fault_injector.h"
 #include "node/receiver/receiver_metrics.h"
 #include "node/receiver/slot_writer.h"
+#include "node/replica_links.h"
 
 namespace tfb {
 namespace {

@@ -2,16 +2,16 @@
 
 #include <set>
 
-#include "consensus/disk_store.h"
 #include "base/log.h"
+#include "consensus/disk_store.h"
 #include "net/listener.h"
-#include "operator/ledger_peers.h"
-#include "operator/service.h"
 #include "node/scheduler/moderated_loop.h"
 #include "node/scheduler/node_connections.h"
 #include "node/scheduler/process_tuning.h"
 #include "node/scheduler/replica_mesh.h"
 #include "node/scheduler/scheduler_metrics.h"
+#include "operator/ledger_peers.h"
+#include "operator/service.h"
 
 namespace tfb {
 namespace {

@@ -12,11 +12,16 @@ namespace {
 
 template <typename Stored>
 Stored decode_stored(ByteView bytes, const char* description) {
-  auto stored = decode<Stored>(bytes);
-  if (!stored || stored->format_version != kStateFormatVersion) {
+  std::uint32_t version = 0;
+  const bool is_supported =
+      Decoder(bytes).read_value(version) && version >= 1 && version <= kStateFormatVersion;
+  auto stored = is_supported ? decode<Stored>(bytes, version) : std::nullopt;
+  if (!stored) {
     throw std::runtime_error(
-        fmt::format("{} is not in format_version={}", description, kStateFormatVersion));
+        fmt::format("cannot decode {} with format_version={}: expected version 1 to {}",
+                    description, version, kStateFormatVersion));
   }
+  stored->format_version = kStateFormatVersion;
   return std::move(*stored);
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "scheduler/distribution/decision_stream.h"
-#include "scheduler/policy/farm_monitor.h"
 #include "scheduler/distribution/rate_meter.h"
 #include "scheduler/distribution/view_publisher.h"
+#include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
 

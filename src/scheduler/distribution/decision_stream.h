@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "scheduler/distribution/batch_pacer.h"
-#include "scheduler/state/cluster_state.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 

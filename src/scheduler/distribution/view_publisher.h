@@ -5,8 +5,8 @@
 #include <deque>
 #include <set>
 
-#include "scheduler/state/cluster_state.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 

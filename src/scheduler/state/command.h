@@ -84,7 +84,7 @@ using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, Assign
                              ConditionObserved, MoveReplica, CompleteFrame>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
-inline constexpr std::uint32_t kStateFormatVersion = 1;
+inline constexpr std::uint32_t kStateFormatVersion = 2;
 
 struct CommandBatch {
   std::uint32_t format_version = kStateFormatVersion;

@@ -5,8 +5,8 @@
 #include <sys/mman.h>
 
 #include "base/codec.h"
-#include "consensus/log_format.h"
 #include "base/mapped_file.h"
+#include "consensus/log_format.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -19,7 +19,7 @@ class SchedulerSampleTest : public testing::Test {
  protected:
   const MappedFile file_{TFB_SAMPLE_DIRECTORY "/scheduler-v1.log", O_RDONLY, PROT_READ};
   const DecodedLog log_ = decode_log(file_.get_bytes());
-  ClusterState state_ = decode<ClusterState>(log_.state.snapshot.data).value();
+  ClusterState state_ = decode<ClusterState>(log_.state.snapshot.data, 1).value();
 };
 
 TEST_F(SchedulerSampleTest, SnapshotOfVersion1IsRead) {
@@ -43,7 +43,7 @@ TEST_F(SchedulerSampleTest, SnapshotOfVersion1IsRead) {
 }
 
 TEST_F(SchedulerSampleTest, CommandsOfVersion1ApplyToTheSnapshot) {
-  const CommandBatch batch = decode<CommandBatch>(log_.state.entries.at(0).data).value();
+  const CommandBatch batch = decode<CommandBatch>(log_.state.entries.at(0).data, 1).value();
   EXPECT_EQ(batch.format_version, 1U);
   EXPECT_EQ(batch.unix_time, 1'800'000'000s);
   ASSERT_EQ(batch.commands.size(), 16U);

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "base/codec.h"
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "net/dialer.h"
 #include "net/listener.h"
 #include "transfer/wire.h"

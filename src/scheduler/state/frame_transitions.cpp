@@ -1,0 +1,133 @@
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+bool Transition::operator()(const AssignFrame& command) {
+  if (!has_incarnation(command.receiver_id, command.incarnation)) return false;
+  const ReceiverRecord& current = get_receiver(command.receiver_id);
+  const FrameRecord* existing = state_.find_frame(command.key);
+  const bool is_assignable = existing != nullptr ? !existing->receiver_id
+                                                 : state_.run.is_active() &&
+                                                       state_.run.contains_frame(command.key) &&
+                                                       !state_.history.find_outcome(command.key);
+  const bool has_credit = command.number == current.assignment_count + 1 &&
+                          command.number <= command.credit_limit &&
+                          current.frames.size() < current.profile.slot_count;
+  if (!is_assignable || !has_credit || current.is_draining || current.is_shutting_down ||
+      current.is_retired || command.frame_bytes > current.profile.slot_bytes) {
+    return false;
+  }
+  ReceiverRecord& receiver = change_receiver(command.receiver_id);
+  receiver.assignment_count = command.number;
+  // A frame that moves from a retired receiver was saved there, so it uses no turn.
+  if (existing == nullptr || !existing->is_saved)
+    receiver.next_turn = command.turn + receiver.get_stride();
+  receiver.frames.push_back(command.key);
+  state_.virtual_time = std::max(state_.virtual_time, command.virtual_time);
+  if (existing == nullptr) state_.newest_frame = command.key;
+  FrameRecord& frame = state_.frames[command.key];
+  frame = {command.receiver_id, AttemptId{position_},  frame.is_saved,
+           command.frame_bytes, command.payload_bytes, command.age};
+  return emit_event(FrameAssigned{
+      command.key, frame.attempt, command.receiver_id, command.incarnation, command.number,
+      command.credit_limit, frame.frame_bytes, frame.payload_bytes, frame.is_saved, command.age});
+}
+
+bool Transition::operator()(const CompleteFrame& command) {
+  const auto entry = state_.frames.find(command.key);
+  if (entry == state_.frames.end() || !entry->second.is_incomplete()) return false;
+  FrameRecord& frame = entry->second;
+  if (frame.receiver_id) change_receiver(*frame.receiver_id);
+  if (command.frame_bytes > frame.frame_bytes) {
+    end_attempt(command.key, RevocationCause::kAssignedEarly, {});
+  }
+  frame.frame_bytes = command.frame_bytes;
+  frame.payload_bytes = command.payload_bytes;
+  return true;
+}
+
+// No timeout changes the owner of a saved frame.
+bool Transition::operator()(const RevokeAttempt& command) {
+  const FrameRecord* frame = find_attempt(command.key, command.attempt);
+  if (frame == nullptr || frame->is_saved) return false;
+  end_attempt(command.key, command.cause, command.missing_senders);
+  return true;
+}
+
+// The commit point of a frame.
+bool Transition::operator()(const SaveFrame& command) {
+  FrameRecord* frame = find_attempt(command.key, command.attempt);
+  if (frame == nullptr || frame->is_incomplete()) return false;
+  frame->attempt = {};
+  change_receiver(*frame->receiver_id);
+  const bool is_copy = std::exchange(frame->is_saved, true);
+  if (!is_copy) {
+    record_outcome({command.key.frame_id, command.key.frame_id}, Outcome::kSaved);
+    state_.counters.saved_bytes += frame->payload_bytes;
+  }
+  return emit_event(FrameSaved{command.key, command.attempt, *frame->receiver_id,
+                               frame->payload_bytes, is_copy, command.age});
+}
+
+bool Transition::operator()(const DropFrames& command) {
+  const RunInfo& run = state_.run;
+  const FrameId end = run.end_frame_id.value_or(kMaxFrameId + 1);
+  if (command.run_id != run.run_id || !run.is_active() || !is_drop(command.reason) || end == 0) {
+    return false;
+  }
+  const auto holes = state_.history.ranges.find_holes(
+      run.run_id,
+      {std::max(command.range.first, run.first_frame_id), std::min(command.range.last, end - 1)});
+  for (const FrameRange hole : holes) drop_range(hole, command.reason, command.senders);
+  return !holes.empty();
+}
+
+FrameRecord* Transition::find_attempt(FrameKey key, AttemptId attempt) {
+  const auto entry = state_.frames.find(key);
+  const bool is_open =
+      entry != state_.frames.end() && attempt != AttemptId{} && entry->second.attempt == attempt;
+  return is_open ? &entry->second : nullptr;
+}
+
+// An unsaved frame leaves its receiver, which gets its turn back.
+void Transition::end_attempt(FrameKey key, RevocationCause cause,
+                             const std::vector<SenderId>& senders) {
+  FrameRecord& frame = state_.frames.at(key);
+  if (frame.attempt == AttemptId{}) return;
+  emit_event(
+      AttemptRevoked{key, std::exchange(frame.attempt, {}), *frame.receiver_id, cause, senders});
+  ReceiverRecord& receiver = change_receiver(*frame.receiver_id);
+  if (frame.is_saved) return;
+  state_.counters.revocation_count += frame.is_incomplete() ? 0 : 1;
+  std::erase(receiver.frames, key);
+  receiver.next_turn -= std::min(receiver.next_turn, receiver.get_stride());
+  frame.receiver_id.reset();
+}
+
+void Transition::end_attempts(ReceiverId receiver_id, RevocationCause cause) {
+  for (const FrameKey key : std::vector(get_receiver(receiver_id).frames)) {
+    end_attempt(key, cause, {});
+  }
+}
+
+void Transition::record_outcome(FrameRange range, Outcome outcome) {
+  state_.history.record_outcome(state_.run.run_id, range, outcome);
+  state_.counters.outcome_counts.at(to_integer(outcome)) += range.last - range.first + 1;
+}
+
+// No frame in `range` has an outcome.
+void Transition::drop_range(FrameRange range, Outcome reason,
+                            const std::vector<SenderId>& senders) {
+  const RunId run_id = state_.run.run_id;
+  std::optional<ReceiverId> receiver_id;
+  auto entry = state_.frames.lower_bound({run_id, range.first});
+  while (entry != state_.frames.end() && entry->first <= FrameKey{run_id, range.last}) {
+    if (reason == Outcome::kTransferTimeout) receiver_id = entry->second.receiver_id;
+    end_attempt(entry->first, RevocationCause::kFrameDropped, senders);
+    entry = state_.frames.erase(entry);
+  }
+  record_outcome(range, reason);
+  emit_event(FramesDropped{run_id, range, reason, senders, receiver_id});
+}
+
+}  // namespace tfb

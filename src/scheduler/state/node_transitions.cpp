@@ -1,0 +1,128 @@
+#include <cmath>
+#include <numbers>
+
+#include "base/codec.h"
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+namespace {
+
+// A term starts above the positions of any earlier log, even one that a forced recovery cut short.
+constexpr unsigned kTermPositionShift = 36;
+constexpr std::size_t kMaxProfileBytes = 4096;
+
+template <typename Profile>
+bool is_valid_profile(const Profile& profile) {
+  return !profile.name.empty() && encode(profile).size() <= kMaxProfileBytes;
+}
+
+template <typename Registration, typename Record>
+bool is_successor(const Registration& registration, const Record& record) {
+  return registration.previous_incarnation == record.incarnation &&
+         registration.process_token != record.process_token;
+}
+
+}  // namespace
+
+bool Transition::operator()(const BeginTerm& command) {
+  state_.position = std::max(state_.position, command.term << kTermPositionShift);
+  return emit_event(LeaderElected{command.term, command.replica_index});
+}
+
+bool Transition::operator()(const RegisterSender& command) {
+  const std::size_t index = to_integer(command.sender_id);
+  if (index >= kMaxSenderCount || !is_valid_profile(command.profile)) return false;
+  const SenderRecord previous =
+      index < state_.senders.size() ? state_.senders[index] : SenderRecord{};
+  if (!is_successor(command, previous)) return false;
+  state_.senders.resize(std::max(state_.senders.size(), index + 1));
+  state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};
+  return emit_event(SenderRegistered{command.sender_id, Incarnation{position_}, command.profile});
+}
+
+bool Transition::operator()(const RegisterReceiver& command) {
+  const ReceiverProfile& profile = command.profile;
+  if (!is_valid_profile(profile) || !is_valid_capacity(profile.capacity_hz) ||
+      profile.slot_count == 0 || profile.slot_count > kMaxSlotCount) {
+    return false;
+  }
+  if (!state_.receiver_ids.contains(profile.name)) {
+    if (state_.receivers.size() == kMaxReceiverCount) return false;
+    add_receiver(profile);
+  } else if (!is_successor(command, get_receiver(state_.receiver_ids.at(profile.name)))) {
+    return false;
+  }
+  const ReceiverId receiver_id = state_.receiver_ids.at(profile.name);
+  end_attempts(receiver_id, RevocationCause::kReceiverRestarted);
+  ReceiverRecord& receiver = change_receiver(receiver_id);
+  if (receiver.profile.capacity_hz != profile.capacity_hz) {
+    receiver.capacity_hz = profile.capacity_hz;
+  }
+  receiver.profile = profile;
+  receiver.incarnation = Incarnation{position_};
+  receiver.process_token = command.process_token;
+  receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
+  receiver.is_shutting_down = receiver.is_retired = false;
+  receiver.assignment_count = 0;
+  return emit_event(ReceiverRegistered{receiver_id, receiver.incarnation, profile});
+}
+
+bool Transition::operator()(const ShutDownReceiver& command) {
+  if (!has_incarnation(command.receiver_id, command.incarnation) ||
+      get_receiver(command.receiver_id).is_shutting_down) {
+    return false;
+  }
+  ReceiverRecord& receiver = change_receiver(command.receiver_id);
+  receiver.is_shutting_down = true;
+  return emit_event(
+      ReceiverChanged{command.receiver_id, true, receiver.is_retired, receiver.capacity_hz});
+}
+
+bool Transition::operator()(const ProbeReceiver& command) {
+  if (!has_receiver(command.receiver_id)) return false;
+  change_receiver(command.receiver_id).probe_position = position_;
+  return true;
+}
+
+bool Transition::operator()(const ReceiverChanged& command) {
+  if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz)) return false;
+  ReceiverRecord& receiver = change_receiver(command.receiver_id);
+  receiver.is_draining = command.is_draining;
+  receiver.capacity_hz = command.capacity_hz;
+  receiver.next_turn = std::min(receiver.next_turn, state_.virtual_time + receiver.get_stride());
+  if (command.is_retired) {
+    receiver.is_retired = true;
+    end_attempts(command.receiver_id, RevocationCause::kReceiverRetired);
+    for (const FrameKey key : std::exchange(receiver.frames, {})) {
+      state_.frames.at(key).receiver_id.reset();
+    }
+  }
+  return emit_event(command);
+}
+
+bool Transition::operator()(const MoveReplica& command) {
+  state_.replica_addresses[command.replica_index] = {position_, command.address};
+  return true;
+}
+
+bool Transition::operator()(const ConditionObserved& command) {
+  if (command.role == NodeRole::kSender && command.node_index < state_.senders.size()) {
+    state_.senders[command.node_index].condition = command.condition;
+  }
+  if (command.role == NodeRole::kReceiver && command.node_index < state_.receivers.size()) {
+    state_.receivers[command.node_index].condition = command.condition;
+  }
+  return emit_event(command);
+}
+
+// Multiples of the golden ratio spread the first turns evenly, however many receivers follow.
+void Transition::add_receiver(const ReceiverProfile& profile) {
+  const std::size_t index = state_.receivers.size();
+  state_.receiver_ids[profile.name] = static_cast<ReceiverId>(index);
+  const double phase = std::fmod(static_cast<double>(index) * std::numbers::phi, 1.0);
+  state_.receivers.emplace_back().next_turn =
+      state_.virtual_time + static_cast<VirtualTime>(phase * 1e9 / profile.capacity_hz);
+}
+
+}  // namespace tfb

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <utility>
+
+#include "scheduler/state/cluster_state.h"
+
+namespace tfb {
+
+// One method per command. Each checks all its conditions before it changes anything.
+class Transition {
+ public:
+  Transition(ClusterState& state, Effects& effects)
+      : state_(state), effects_(effects), position_(state.position + 1) {}
+
+  bool operator()(const BeginTerm& command);
+  bool operator()(const RegisterSender& command);
+  bool operator()(const RegisterReceiver& command);
+  bool operator()(const AssignFrame& command);
+  bool operator()(const CompleteFrame& command);
+  bool operator()(const RefetchFrame& command);
+  bool operator()(const RevokeAttempt& command);
+  bool operator()(const SaveFrame& command);
+  bool operator()(const DropFrames& command);
+  bool operator()(const ReleaseFrame& command);
+  bool operator()(const ShutDownReceiver& command);
+  bool operator()(const ProbeReceiver& command);
+  bool operator()(const RunChanged& command);
+  bool operator()(const ReceiverChanged& command);
+  bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }
+  bool operator()(const MoveReplica& command);
+  bool operator()(const ConditionObserved& command);
+
+ private:
+  bool emit_event(LedgerEvent event) {
+    effects_.events.push_back(std::move(event));
+    ++state_.record_count;
+    return true;
+  }
+  bool has_receiver(ReceiverId id) const { return to_integer(id) < state_.receivers.size(); }
+  bool has_incarnation(ReceiverId id, Incarnation incarnation) const {
+    return has_receiver(id) && get_receiver(id).incarnation == incarnation;
+  }
+  const ReceiverRecord& get_receiver(ReceiverId id) const { return state_.get_receiver(id); }
+  ReceiverRecord& change_receiver(ReceiverId id) {
+    effects_.changed_receivers.push_back(id);
+    return state_.receivers.at(to_integer(id));
+  }
+  FrameRecord* find_attempt(FrameKey key, AttemptId attempt);
+  FrameRecord* find_saved_frame(FrameKey key, Incarnation incarnation);
+  void add_receiver(const ReceiverProfile& profile);
+  void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
+  void end_attempts(ReceiverId receiver_id, RevocationCause cause);
+  void record_outcome(FrameRange range, Outcome outcome);
+  void drop_range(FrameRange range, Outcome reason, const std::vector<SenderId>& senders);
+  void start_run(const RunInfo& run);
+  void stop_run(FrameId end_frame_id);
+  bool has_undecided_frames() const;
+
+  ClusterState& state_;
+  Effects& effects_;
+  LogPosition position_;  // Of the command.
+};
+
+}  // namespace tfb
