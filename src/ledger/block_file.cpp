@@ -93,10 +93,11 @@ BlockReader::BlockReader(const std::filesystem::path& path, LedgerFileType type)
       header.inverted_version != ~header.version) {
     return;
   }
-  if (header.version != kLedgerFormatVersion) {
-    throw std::runtime_error(fmt::format("{} has format version {}: expected {}", path.string(),
-                                         header.version, kLedgerFormatVersion));
+  if (header.version == 0 || header.version > kLedgerFormatVersion) {
+    throw std::runtime_error(fmt::format("{} has format version {}: expected 1 to {}",
+                                         path.string(), header.version, kLedgerFormatVersion));
   }
+  format_version_ = header.version;
   file_bytes_ = static_cast<std::uint64_t>(
       check_system_call(lseek(file_.get(), 0, SEEK_END), "seek in " + path.string()));
 }

@@ -10,7 +10,8 @@
 
 namespace tfb {
 
-inline constexpr std::uint32_t kLedgerFormatVersion = 1;
+// Version 2 has more record types and enum values. Files of version 1 are read, never extended.
+inline constexpr std::uint32_t kLedgerFormatVersion = 2;
 inline constexpr std::uint64_t kFileHeaderBytes = 16;
 
 enum class LedgerFileType { kSegment, kIndex };
@@ -39,7 +40,7 @@ void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
 class BlockReader {
  public:
   // A missing file, or one with a damaged header, has no blocks. Throws if the file cannot be
-  // opened, or if an intact header has another version.
+  // opened, or if an intact header has an unknown version.
   BlockReader(const std::filesystem::path& path, LedgerFileType type);
 
   // Moves to the next block. The header is verified only by read_payload.
@@ -48,11 +49,14 @@ class BlockReader {
   std::optional<ByteView> read_payload();
   // The file offset after the current block.
   std::uint64_t get_end_offset() const { return end_offset_; }
+  // 0 if the file is missing or its header is damaged.
+  std::uint32_t get_format_version() const { return format_version_; }
 
  private:
   bool read_bytes(std::uint64_t offset, void* destination, std::size_t size) const;
 
   FileDescriptor file_;
+  std::uint32_t format_version_ = 0;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t end_offset_ = kFileHeaderBytes;
   BlockHeader header_;

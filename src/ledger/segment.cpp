@@ -42,7 +42,7 @@ bool decode_records(const BlockHeader& header, std::optional<ByteView> payload,
 template <typename T>
 std::optional<T> read_next_value(BlockReader& reader) {
   const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
-  return payload ? decode<T>(*payload) : std::nullopt;
+  return payload ? decode<T>(*payload, reader.get_format_version()) : std::nullopt;
 }
 
 std::set<std::uint64_t> list_segments(const fs::path& directory) {

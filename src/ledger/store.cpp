@@ -86,8 +86,7 @@ std::size_t LedgerStore::append_to_segment(std::uint64_t first_index,
                                            std::span<const LedgerRecord> records) {
   SegmentSummary summary{.range = {first_index, first_index}};
   if (const auto previous = reader_.find_segment(first_index);
-      previous && previous->range.end == first_index && !previous->is_sealed &&
-      !is_full(*previous)) {
+      previous && previous->range.end == first_index && can_extend(*previous)) {
     summary = *previous;
   }
   const std::uint64_t offset = summary.file_bytes;
@@ -192,6 +191,14 @@ void LedgerStore::truncate_file(const SegmentSummary& summary) {
 bool LedgerStore::is_full(const SegmentSummary& summary) const {
   return summary.range.end - summary.range.first >= segment_record_count_ ||
          summary.file_bytes >= kMaxSegmentBytes;
+}
+
+// An earlier release would take the newer records in a file of its own version for damage.
+bool LedgerStore::can_extend(const SegmentSummary& summary) const {
+  if (summary.is_sealed || is_full(summary)) return false;
+  constexpr auto kType = LedgerFileType::kSegment;
+  const BlockReader file(get_ledger_file_path(directory_, summary.range.first, kType), kType);
+  return file.get_format_version() == kLedgerFormatVersion;
 }
 
 const FileDescriptor& LedgerStore::open_for_writing(std::uint64_t first_index,

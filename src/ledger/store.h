@@ -46,6 +46,7 @@ class LedgerStore {
   std::size_t append_to_segment(std::uint64_t first_index, std::span<const LedgerRecord> records);
   void truncate_file(const SegmentSummary& summary);
   bool is_full(const SegmentSummary& summary) const;
+  bool can_extend(const SegmentSummary& summary) const;
   const FileDescriptor& open_for_writing(std::uint64_t first_index, std::uint64_t synced_end_index);
 
   std::filesystem::path directory_;

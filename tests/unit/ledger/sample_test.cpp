@@ -39,5 +39,24 @@ TEST(LedgerSample, Version1IsReadable) {
             (FrameSet{{101, 103}}));
 }
 
+TEST(LedgerSample, Version1ContinuesInNewSegment) {
+  const TemporaryDirectory temporary;
+  const std::filesystem::path directory = temporary.get_path() / "ledger";
+  std::filesystem::copy(SAMPLE_DIRECTORY, directory);
+  std::vector<LedgerRecord> records = make_sample_records();
+  records.push_back({1'800'000'001s, LeaderElected{4, 2}});
+  LedgerStore(directory, 100).write_records(0, records);
+
+  const LedgerReader reader(directory);
+  EXPECT_THAT(verify_records(reader, records), testing::IsEmpty());
+  const auto read_version = [&](std::uint64_t first_index) {
+    constexpr auto kType = LedgerFileType::kSegment;
+    return BlockReader(get_ledger_file_path(directory, first_index, kType), kType)
+        .get_format_version();
+  };
+  EXPECT_EQ(read_version(10), 1);
+  EXPECT_EQ(read_version(12), 2);
+}
+
 }  // namespace
 }  // namespace tfb
