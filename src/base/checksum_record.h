@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tfb {
+
+// Holds the checksum that a piece had when it was first read.
+class ChecksumRecord {
+ public:
+  // Call it with the checksum of each complete read, before that leaves the process, and send the
+  // result instead: it is the checksum of the first read, so a receiver rejects bytes that have
+  // changed since. Any thread may call it, one at a time. It never blocks.
+  virtual std::uint64_t record_checksum(std::uint64_t computed_checksum) = 0;
+
+ protected:
+  ~ChecksumRecord() = default;
+};
+
+}  // namespace tfb
