@@ -48,7 +48,8 @@ SenderGroup parse_sender_group(const json& group) {
           read_number<double>(group, "piece_size_sigma", 0),
           read_number<double>(group, "empty_fraction", 0),
           read_number<double>(group, "delay_ms", 0),
-          read_number<double>(group, "jitter_ms", 0)};
+          read_number<double>(group, "jitter_ms", 0),
+          read_number<std::uint64_t>(group, "ring_bytes", 0)};
 }
 
 ReceiverGroup parse_receiver_group(const json& group) {

@@ -27,6 +27,7 @@ struct SenderGroup {
   double empty_fraction = 0;
   double delay_ms = 0;
   double jitter_ms = 0;
+  std::uint64_t ring_bytes = 0;  // 0: the region is not a ring.
 };
 
 struct ReceiverGroup {

@@ -12,13 +12,16 @@
 namespace tfb {
 
 struct Readout::Tag {
+  static constexpr std::uint32_t kNoAllocation = (1U << 31) - 1;  // A skip or an overflow.
+
   std::uint32_t row = 0;
-  std::uint32_t cell_index : 31 = kNoCell;
+  std::uint32_t allocation_id : 31 = kNoAllocation;
   std::uint32_t is_duplicate : 1 = 0;
 
+  bool has_allocation() const { return allocation_id != kNoAllocation; }
   PieceId make_id(const PlannedFrame& frame) const {
     return {frame.run->run_id, frame.frame_id,
-            std::uint64_t{row} << 32 | std::uint64_t{cell_index} << 1 | is_duplicate};
+            std::uint64_t{row} << 32 | std::uint64_t{allocation_id} << 1 | is_duplicate};
   }
   static Tag decode_word(std::uint64_t word) {
     const auto low_bits = static_cast<std::uint32_t>(word);
@@ -56,26 +59,14 @@ Readout::Readout(const EmulatorOptions& options)
     : plan_(options.plan),
       index_(options.index),
       stray_events_(select_stray_events(plan_, index_)),
-      producer_(open_producer(options.data_directory)),
+      producer_(options.data_directory, Duration::max()),
+      writer_(make_piece_writer(plan_, index_, producer_)),
       record_(options.record_file, index_, compute_due_times_s()),
       pending_rows_(record_.due_times.size()) {
   std::iota(pending_rows_.rbegin(), pending_rows_.rend(), 0);
   std::ranges::stable_sort(pending_rows_, std::greater(),
                            [&](std::uint32_t row) { return record_.due_times[row]; });
   inherit_pieces();
-}
-
-PieceProducer Readout::open_producer(const std::filesystem::path& data_directory) const {
-  const std::uint64_t pattern_bytes = get_pattern_bytes(plan_, index_);
-  PieceProducer producer(data_directory, Duration::max());
-  if (producer.get_region().size() < kPatternOffset + pattern_bytes) {
-    throw std::runtime_error(fmt::format("the plan needs a piece buffer of {} bytes, and it has {}",
-                                         kPatternOffset + pattern_bytes,
-                                         producer.get_region().size()));
-  }
-  // After a restart this writes the same bytes again, so held pieces do not change.
-  fill_pattern(plan_, index_, producer.get_region().subspan(kPatternOffset, pattern_bytes));
-  return producer;
 }
 
 std::vector<double> Readout::compute_due_times_s() const {
@@ -88,25 +79,20 @@ std::vector<double> Readout::compute_due_times_s() const {
 }
 
 void Readout::inherit_pieces() {
-  std::vector<bool> is_cell_held(kCellCount + 1);
   for (const HeldPiece& piece : producer_.get_held_pieces()) {
     const Tag tag = Tag::decode_word(piece.id.tag);
-    if (tag.row >= record_.kinds.size() || tag.cell_index > kNoCell) {
+    if (tag.row >= record_.kinds.size()) {
       throw std::runtime_error("the piece buffer holds pieces of another plan");
     }
     inherited_tags_.push_back(piece.id.tag);
-    if (tag.cell_index == kNoCell) continue;
-    is_cell_held[tag.cell_index] = true;
-    used_cell_count_ = std::max<std::uint32_t>(used_cell_count_, tag.cell_index + 1);
+    if (!tag.has_allocation()) continue;
+    writer_->inherit_piece(tag.allocation_id, piece.segments);
     // The last process may have ended between the publication and its record.
     RecordedKind& kind = record_.kinds[tag.row];
     kind =
         std::max(kind, tag.is_duplicate ? RecordedKind::kPublishedTwice : RecordedKind::kPublished);
   }
   std::ranges::sort(inherited_tags_);
-  for (std::uint32_t cell_index = 0; cell_index < used_cell_count_; ++cell_index) {
-    if (!is_cell_held[cell_index]) free_cells_.push_back(cell_index);
-  }
 }
 
 PlannedFrame Readout::get_frame(std::uint32_t row) const {
@@ -165,25 +151,17 @@ RecordedKind Readout::publish_row(std::uint32_t row, Duration now) {
 }
 
 bool Readout::publish_copy(const PlannedFrame& frame, const PieceContent& content, Tag tag) {
-  if (free_cells_.empty() && used_cell_count_ == kCellCount) {
+  const std::optional<WrittenPiece> piece = writer_->write_piece(content);
+  if (!piece) {
     std::ignore = producer_.report_overflow(tag.make_id(frame));
     return false;
   }
-  if (free_cells_.empty()) free_cells_.push_back(used_cell_count_++);
-  tag.cell_index = free_cells_.back();
-  write_cell(tag.cell_index, content.unique_word);
-  constexpr std::uint64_t kWordBytes = sizeof(content.unique_word);
-  const std::uint64_t cell_bytes = std::min(content.size_bytes, kWordBytes);
-  const std::array<Segment, 2> segments{{{tag.cell_index * kWordBytes, cell_bytes},
-                                         {kPatternOffset + content.pattern_word_index * kWordBytes,
-                                          content.size_bytes - cell_bytes}}};
-  if (producer_.publish_piece(tag.make_id(frame), segments) != PublishResult::kQueued) return false;
-  free_cells_.pop_back();
-  return true;
-}
-
-void Readout::write_cell(std::uint32_t cell_index, std::uint64_t word) {
-  std::memcpy(&producer_.get_region()[cell_index * sizeof(word)], &word, sizeof(word));
+  tag.allocation_id = piece->allocation_id;
+  const PublishResult result = producer_.publish_piece(tag.make_id(frame), piece->segments);
+  if (result != PublishResult::kQueued && tag.has_allocation()) {
+    writer_->free_piece(tag.allocation_id);
+  }
+  return result == PublishResult::kQueued;
 }
 
 // The clock is read after each poll: a preemption in between must not backdate an event.
@@ -213,10 +191,7 @@ void Readout::record_event(const PieceEvent& event, Duration now) {
 void Readout::record_release(Tag tag, Duration now) {
   std::uint32_t& release_time = record_.release_times[tag.row];
   if (!tag.is_duplicate) release_time = std::min(release_time, record_.convert_to_ticks(now));
-  if (tag.cell_index == kNoCell) return;
-  // A sender that still reads the piece now sends wrong bytes, which reconstruction detects.
-  write_cell(tag.cell_index, 0);
-  free_cells_.push_back(tag.cell_index);
+  if (tag.has_allocation()) writer_->free_piece(tag.allocation_id);
 }
 
 void run_readout(const EmulatorOptions& options) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "emulator/piece_writer.h"
 #include "emulator/program.h"
 #include "emulator/readout_record.h"
 #include "emulator/workload.h"
@@ -12,7 +13,7 @@ namespace tfb {
 // Publishes one sender's pieces and records their events. Times count from time 0.
 class Readout {
  public:
-  // Waits for the sender's buffer, writes the pattern, and opens the record.
+  // Waits for the sender's buffer, prepares its region, and opens the record.
   explicit Readout(const EmulatorOptions& options);
 
   // Gives up the pieces that were due before `time`.
@@ -24,20 +25,13 @@ class Readout {
   PieceProducer& get_producer() { return producer_; }
 
  private:
-  // The region starts with cells, each for the unique word of one held piece. The pattern follows.
-  static constexpr std::uint32_t kCellCount = (1 << 17) - 8;
-  static constexpr std::uint32_t kNoCell = kCellCount;
-  static constexpr std::uint64_t kPatternOffset = kCellCount * sizeof(std::uint64_t);
-
   struct Tag;
 
-  PieceProducer open_producer(const std::filesystem::path& data_directory) const;
   std::vector<double> compute_due_times_s() const;
   void inherit_pieces();
   PlannedFrame get_frame(std::uint32_t row) const;
   RecordedKind publish_row(std::uint32_t row, Duration now);
   bool publish_copy(const PlannedFrame& frame, const PieceContent& content, Tag tag);
-  void write_cell(std::uint32_t cell_index, std::uint64_t word);
   void record_event(const PieceEvent& event, Duration now);
   void record_release(Tag tag, Duration now);
 
@@ -45,10 +39,9 @@ class Readout {
   std::uint32_t index_;
   std::vector<PlannedEvent> stray_events_;
   PieceProducer producer_;
+  std::unique_ptr<PieceWriter> writer_;
   ReadoutRecord record_;
-  std::vector<std::uint32_t> pending_rows_;  // The row that is due first is last.
-  std::vector<std::uint32_t> free_cells_;
-  std::uint32_t used_cell_count_ = 0;
+  std::vector<std::uint32_t> pending_rows_;    // The row that is due first is last.
   std::vector<std::uint64_t> inherited_tags_;  // Sorted. Their outcomes may be recorded already.
 };
 

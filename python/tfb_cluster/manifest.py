@@ -71,13 +71,14 @@ class ResourceSample:
     launcher_cpu_s: float
     max_private_bytes: dict[str, int]  # Anonymous resident memory of the role's largest process.
     max_descriptor_count: dict[str, int] = field(default_factory=dict)  # Of a few per role.
+    tcp_segment_count: int = 0  # Sent in the network namespace, retransmissions included.
 
 
 @dataclass(frozen=True)
 class LinkCounters:
-    """The packets of one receiver's emulated ingress link, from time 0 to the end of the load."""
+    """The packets of one emulated ingress link, from time 0 to the end of the load."""
 
-    receiver_index: int
+    receiver_index: int  # The first one behind the link.
     sent_packet_count: int
     dropped_packet_count: int
 

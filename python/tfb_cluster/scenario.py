@@ -1,9 +1,11 @@
 """The model of a scenario file: hardware, load and faults. See docs/scenarios.md."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import KW_ONLY, dataclass
 from enum import StrEnum
 from functools import cached_property
+from typing import TypeVar
 
 
 class Role(StrEnum):
@@ -144,29 +146,67 @@ class Event:
 
 
 @dataclass(frozen=True)
-class SenderGroup:
+class NodeGroup:
+    """Like nodes. A sender's link limits the pieces that it sends, a receiver's its ingress."""
+
     count: int
+    _: KW_ONLY
+    link_mbit_s: float | None = None
+    nodes_per_link: int | None = None  # This many consecutive nodes share each link. Default: 1.
+    declared_link_mbit_s: float | None = None  # Default: link_mbit_s. 0 declares no link.
+
+    def get_declared_link_mbit_s(self) -> float | None:
+        """Returns the rate for the cluster file, if any."""
+        if self.declared_link_mbit_s is None:
+            return self.link_mbit_s
+        return self.declared_link_mbit_s or None
+
+
+@dataclass(frozen=True)
+class SenderGroup(NodeGroup):
     piece_bytes: int
     piece_size_sigma: float = 0.0
     empty_fraction: float = 0.0
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
+    ring_duration_s: float | None = None
+
+    @property
+    def mean_piece_bytes(self) -> float:
+        """Empty pieces included."""
+        return self.piece_bytes * (1 - self.empty_fraction)
 
 
 @dataclass(frozen=True)
-class ReceiverGroup:
-    count: int
+class ReceiverGroup(NodeGroup):
     slot_count: int = 6
     processing_time_s: float = 3.5
     processing_time_sigma: float = 0.0
     tail_fraction: float = 0.0
     tail_factor: float = 1.0
-    link_mbit_s: float | None = None
     link_queue_kib: int | None = None
 
     @property
     def capacity_hz(self) -> float:
         return 1 / self.processing_time_s
+
+
+_Group = TypeVar("_Group", bound=NodeGroup)
+
+
+def number_groups(groups: Sequence[_Group]) -> Iterator[tuple[range, _Group]]:
+    """Yields each group with the indexes of its nodes."""
+    first_index = 0
+    for group in groups:
+        yield range(first_index, first_index + group.count), group
+        first_index += group.count
+
+
+@dataclass(frozen=True)
+class Link:
+    nodes: list[ProcessId]
+    mbit_s: float
+    queue_kib: int | None
 
 
 @dataclass(frozen=True)
@@ -203,6 +243,23 @@ class Scenario:
         return [
             ProcessId(role, index) for role in roles for index in range(self.count_processes(role))
         ]
+
+    def list_links(self, role: Role) -> list[Link]:
+        """Returns the limited links of the senders, or of the receivers."""
+        groups: Sequence[NodeGroup] = (
+            self.sender_groups if role == Role.SENDER else self.receiver_groups
+        )
+        links = []
+        for indexes, group in number_groups(groups):
+            if group.link_mbit_s is not None:
+                nodes = [ProcessId(role, index) for index in indexes]
+                queue_kib = group.link_queue_kib if isinstance(group, ReceiverGroup) else None
+                step = group.nodes_per_link or 1
+                links += [
+                    Link(nodes[offset : offset + step], group.link_mbit_s, queue_kib)
+                    for offset in range(0, group.count, step)
+                ]
+        return links
 
     def list_emulator_targets(self, event: Event) -> list[ProcessId]:
         """Returns the emulators to which an event of EMULATOR_ROLE_BY_ACTION applies."""

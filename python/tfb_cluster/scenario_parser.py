@@ -44,6 +44,11 @@ _TOP_LEVEL_CONVERTERS: dict[str, Converter] = {
     "receiver_group": convert_tables,
     "event": convert_tables,
 }
+_LINK_CONVERTERS: dict[str, Converter] = {
+    "link_mbit_s": LINK_MBIT_S,
+    "nodes_per_link": Integer(1, MAX_RECEIVER_COUNT),
+    "declared_link_mbit_s": Number(0, LINK_MBIT_S.maximum),
+}
 _SENDER_CONVERTERS: dict[str, Converter] = {
     "count": Integer(1, MAX_SENDER_COUNT),
     "piece_bytes": Integer(0, 2**40),
@@ -51,6 +56,8 @@ _SENDER_CONVERTERS: dict[str, Converter] = {
     "empty_fraction": FRACTION,
     "delay_ms": DELAY_MS,
     "jitter_ms": DELAY_MS,
+    "ring_duration_s": DURATION_S,
+    **_LINK_CONVERTERS,
 }
 _RECEIVER_CONVERTERS: dict[str, Converter] = {
     "count": Integer(1, MAX_RECEIVER_COUNT),
@@ -59,7 +66,7 @@ _RECEIVER_CONVERTERS: dict[str, Converter] = {
     "processing_time_sigma": _SIGMA,
     "tail_fraction": FRACTION,
     "tail_factor": Number(0.001, 1000),
-    "link_mbit_s": LINK_MBIT_S,
+    **_LINK_CONVERTERS,
     "link_queue_kib": Integer(2, 2**21),
 }
 
@@ -70,11 +77,12 @@ def load_scenario(path: Path) -> Scenario:
     required_keys = ("seed", "duration_s", "sender_group", "receiver_group")
     values = convert_table(location, load_document(path), _TOP_LEVEL_CONVERTERS, required_keys)
     sender_groups = tuple(
-        SenderGroup(**convert_table(*table, _SENDER_CONVERTERS, ("count", "piece_bytes")))
+        SenderGroup(**_convert_group(*table, _SENDER_CONVERTERS, "piece_bytes"))
         for table in _pop_tables(location, values, "sender_group")
     )
     receiver_groups = tuple(
-        _parse_receiver_group(*table) for table in _pop_tables(location, values, "receiver_group")
+        ReceiverGroup(**_convert_group(*table, _RECEIVER_CONVERTERS))
+        for table in _pop_tables(location, values, "receiver_group")
     )
     event_tables = list(_pop_tables(location, values, "event"))
     scenario = Scenario(sender_groups=sender_groups, receiver_groups=receiver_groups, **values)
@@ -94,9 +102,15 @@ def _pop_tables(
         yield f"{location}: [[{key}]] number {number}", table
 
 
-def _parse_receiver_group(location: str, table: Mapping[str, object]) -> ReceiverGroup:
-    required_keys = ["count", *(["link_mbit_s"] if "link_queue_kib" in table else [])]
-    return ReceiverGroup(**convert_table(location, table, _RECEIVER_CONVERTERS, required_keys))
+def _convert_group(
+    location: str,
+    table: Mapping[str, object],
+    converters: dict[str, Converter],
+    *required_keys: str,
+) -> dict[str, Any]:
+    if table.keys() & {"link_queue_kib", "nodes_per_link"}:
+        required_keys += ("link_mbit_s",)
+    return convert_table(location, table, converters, ("count", *required_keys))
 
 
 def _check_totals(location: str, scenario: Scenario) -> None:

@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
 from functools import wraps
 
 from cluster_harness import PROGRAM_DIRECTORY
@@ -18,7 +19,7 @@ from tfb_cluster.launch.placement import Placement, get_loopback_address
 from tfb_cluster.launch.timeline import Timeline
 from tfb_cluster.manifest import Fault, Manifest, OutputDirectory
 from tfb_cluster.network.devices import run_batch
-from tfb_cluster.network.ingress_links import IngressLinks
+from tfb_cluster.network.links import Links
 from tfb_cluster.network.packet_faults import PacketFaults
 from tfb_cluster.network.resets import reset_connections
 from tfb_cluster.progress import Progress
@@ -214,7 +215,7 @@ async def test_reset_connections_hits_only_the_given_peer():
 
 @run_in_namespaces
 async def test_ingress_link_limits_the_rate_with_mtu_1500():
-    links = IngressLinks(make_scenario(link_mbit_s=16))
+    links = Links(make_scenario(link_mbit_s=16))
     links.reset_counters()
     assert await measure_transfer_s(PEER, TARGET, 2_000_000) >= 1
     assert await measure_transfer_s(PEER, BYSTANDER, 2_000_000) < 1
@@ -226,7 +227,7 @@ async def test_ingress_link_limits_the_rate_with_mtu_1500():
 
 @run_in_namespaces
 async def test_ingress_link_drops_and_counts_a_burst_beyond_its_queue():
-    links = IngressLinks(make_scenario(link_mbit_s=0.5, link_queue_kib=16))
+    links = Links(make_scenario(link_mbit_s=0.5, link_queue_kib=16))
     links.reset_counters()
     arrival_count = len(send_datagrams(PEER, TARGET, 100, 1400, timeout_s=1))
     counters = links.read_counters()[0]
@@ -236,6 +237,29 @@ async def test_ingress_link_drops_and_counts_a_burst_beyond_its_queue():
 
 @run_in_namespaces
 async def test_delay_applies_behind_an_ingress_link():
-    IngressLinks(make_scenario(link_mbit_s=100))
+    Links(make_scenario(link_mbit_s=100))
     async with apply_events(Event(0, Action.DELAY, delay_ms=100)):
         assert send_datagrams(PEER, TARGET, timeout_s=5)[0] >= 0.1
+
+
+@run_in_namespaces
+async def test_sender_link_is_shared_by_its_nodes_and_limits_only_pieces():
+    senders = (SenderGroup(2, 0, link_mbit_s=16, nodes_per_link=2), SenderGroup(1, 0))
+    Links(replace(make_scenario(link_mbit_s=1000), sender_groups=senders))
+    start_time = time.monotonic()
+    await asyncio.gather(
+        measure_transfer_s(PEER, TARGET, 1_000_000),
+        measure_transfer_s(ProcessId(Role.SENDER, 1), BYSTANDER, 1_000_000),
+    )
+    assert time.monotonic() - start_time >= 1
+    assert await measure_transfer_s(ProcessId(Role.SENDER, 2), TARGET, 2_000_000) < 1
+    assert await measure_transfer_s(PEER, ProcessId(Role.SCHEDULER, 0), 2_000_000) < 1
+    assert await measure_transfer_s(BYSTANDER, PEER, 2_000_000) < 1
+
+
+@run_in_namespaces
+async def test_receivers_share_one_ingress_link():
+    links = Links(make_scenario(link_mbit_s=16, nodes_per_link=2))
+    links.reset_counters()
+    assert count_arrivals(PEER, TARGET) == count_arrivals(PEER, SECOND_TARGET) == 20
+    assert [counters.sent_packet_count for counters in links.read_counters()] == [40]

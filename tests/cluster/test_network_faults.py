@@ -1,5 +1,7 @@
 """Every promise holds under faults that close no connection, and on slow links."""
 
+import tomllib
+
 import pytest
 from cluster_harness import RECEIVERS, SENDERS, make_event
 
@@ -74,3 +76,16 @@ def test_sender_isolated_just_past_a_retransmission_drops_no_frame(run_scenario)
     # With TCP's own backoff, the retransmission after the one at about 1.1 s would be too late.
     receivers = [RECEIVERS | {"slot_count": 16}]  # The backlog of 115 frames needs slots.
     run_scenario(make_event(0.5, "isolate", "senders:1", 1.15), duration_s=4, receivers=receivers)
+
+
+def test_links_are_declared_as_the_scenario_says(run_scenario):
+    receivers = {**RECEIVERS, "count": 4, "link_mbit_s": 50, "link_queue_kib": 64}
+    output = run_scenario(
+        senders=[{**SENDERS, "link_mbit_s": 20}],
+        receivers=[{**receivers, "declared_link_mbit_s": rate} for rate in (None, 0, 200)],
+    )
+    cluster = tomllib.loads(output.directory.cluster_file.read_text())
+    groups = cluster["sender_group"] + cluster["receiver_group"]
+    declarations = [(group.get("link_mbit_s"), group.get("link_queue_kib")) for group in groups]
+    assert declarations == [(20, None), (50, 64), (None, None), (200, 64)]
+    assert output.report["tcp_segments_per_piece"] > 4096 / 1500

@@ -95,7 +95,7 @@ def measure_links(history: History) -> dict[str, Any]:
 
 def measure_resources(history: History) -> dict[str, Any]:
     """CPU figures are means over the load, summed over the hosts."""
-    machine_cores = 0.0
+    machine_cores = segments_per_s = 0.0
     cores_by_role: dict[str, float] = dict.fromkeys(_ROLES_BY_CPU_KEY, 0.0)
     scheduler_cores = [0.0]
     max_private_bytes: Counter[str] = Counter()
@@ -105,6 +105,7 @@ def measure_resources(history: History) -> dict[str, Any]:
         first, last = manifest.samples[0], manifest.samples[-1]
         elapsed_s = last.time_s - first.time_s
         machine_cores += (last.machine_cpu_s - first.machine_cpu_s) / elapsed_s
+        segments_per_s += (last.tcp_segment_count - first.tcp_segment_count) / elapsed_s
         for key, roles in _ROLES_BY_CPU_KEY.items():
             cpu_s = sum(last.cpu_s.get(role, 0) - first.cpu_s.get(role, 0) for role in roles)
             cores_by_role[key] += cpu_s / elapsed_s
@@ -121,6 +122,7 @@ def measure_resources(history: History) -> dict[str, Any]:
         "startup_s": round(max(manifest.startup_s for manifest in history.manifests), 3),
         "payload_gb_per_s": round(payload_bytes / duration_s / 1e9, 6),
         "cpu_us_per_piece": round(machine_cores / pieces_per_s * 1e6, 2),
+        "tcp_segments_per_piece": round(segments_per_s / pieces_per_s, 2),
         "cpu_cores": {key: round(cores, 3) for key, cores in cores_by_role.items()},
         "busiest_scheduler_cores": round(max(scheduler_cores), 3),
         "max_private_bytes": dict(max_private_bytes),

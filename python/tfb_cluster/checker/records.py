@@ -27,10 +27,15 @@ class Outcome(IntEnum):
     DUPLICATE_PIECE = 7
     OUTSIDE_RUN = 8
     UNKNOWN = 9
+    NO_BANDWIDTH = 10
     NONE = 255
 
 
-DROP_REASONS = tuple(Outcome(value) for value in range(Outcome.NO_CREDIT, Outcome.DUPLICATE_PIECE))
+# These concern one piece, and are no outcome of its frame.
+REJECTIONS = (Outcome.DUPLICATE_PIECE, Outcome.OUTSIDE_RUN, Outcome.UNKNOWN)
+DROP_REASONS = tuple(
+    outcome for outcome in Outcome if outcome not in (Outcome.SAVED, Outcome.NONE, *REJECTIONS)
+)
 
 
 class PieceKind(IntEnum):

@@ -15,6 +15,7 @@ from tfb_cluster.checker.limits import DEADLINE_S, SEND_LIMIT_S
 from tfb_cluster.checker.records import (
     NEVER,
     PUBLISHED_KINDS,
+    REJECTIONS,
     EvidenceError,
     Outcome,
     ReadoutRecord,
@@ -114,7 +115,7 @@ def _summarize_readout(index: int, record: ReadoutRecord, send_limits: list[int]
         late_outcomes=_find_late_outcomes(record, published),
     )
     # The rejection of a piece is no outcome of its frame.
-    for rows in find_ranges(select_values(record.outcomes, range(Outcome.DUPLICATE_PIECE, 255))):
+    for rows in find_ranges(select_values(record.outcomes, REJECTIONS)):
         for column in (record.outcome_times, record.release_times):
             column[rows.start : rows.stop] = array("I", [NEVER] * len(rows))
     return HostSummary(

@@ -2,6 +2,7 @@
 
 Run it on every host with the same options but --host-index, and again on a host that has failed.
 The hosts do not coordinate: they follow --start-time. Give all output directories to `check`.
+The scenario's links are declared to the system, but not emulated: limit them from outside.
 """
 
 import argparse
@@ -104,7 +105,6 @@ def execute_command(arguments: argparse.Namespace) -> int:
 
 def _check_scenario(path: Path, scenario: Scenario) -> None:
     keys = [f'action = "{e.action}"' for e in scenario.events if e.action in NETWORK_ACTIONS]
-    keys += [f"link_mbit_s = {g.link_mbit_s:g}" for g in scenario.receiver_groups if g.link_mbit_s]
     if keys:
         raise InputError(
             f"{path}: {keys[0]} needs `tfb-cluster run`: `host` does not change the network; "

@@ -7,6 +7,7 @@ from tfb_cluster.scenario import Action, Scenario, SenderGroup
 # The emulators clamp the normal variate of a log-normal factor to this many standard deviations.
 _MAX_VARIATE = 4
 _PIECE_ALIGNMENT_BYTES = 64
+_MIN_BUFFER_BYTES = 4096
 # A piece without a slot is held until its deadline of 2 s. The rest is slack for readout stalls.
 _UNASSIGNED_HOLD_S = 10
 
@@ -34,9 +35,19 @@ def compute_slot_bytes(scenario: Scenario) -> int:
 
 def compute_sender_buffer_bytes(scenario: Scenario, group: SenderGroup) -> int:
     """Returns the size that the readout emulator needs, as given in docs/emulators.md."""
+    if ring_bytes := compute_ring_bytes(scenario, group):
+        return ring_bytes
     max_piece_bytes = _compute_max_piece_bytes(group) * _compute_max_shared_factor(scenario)
     window_bytes = min(64 * group.piece_bytes, 2**30 / len(scenario.senders))
     return math.ceil(max_piece_bytes + window_bytes) + 2**20
+
+
+def compute_ring_bytes(scenario: Scenario, group: SenderGroup) -> int:
+    """Returns the size of `ring_duration_s` of data at the mean rate, or 0 without a ring."""
+    if group.ring_duration_s is None:
+        return 0
+    ring_bytes = group.mean_piece_bytes * scenario.count_frames(group.ring_duration_s)
+    return max(math.ceil(ring_bytes), _MIN_BUFFER_BYTES)
 
 
 def compute_max_piece_count(scenario: Scenario) -> int:

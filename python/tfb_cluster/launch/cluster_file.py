@@ -1,18 +1,15 @@
 """Generates the cluster file of a scenario. It sets hardware and sizes, and no tuning."""
 
 import hmac
-from collections.abc import Iterator, Sequence
 from itertools import groupby
-from typing import TypeVar
 
 from tfb_cluster.launch import buffer_sizes
 from tfb_cluster.launch.layout import Layout
 from tfb_cluster.launch.placement import Placement, get_loopback_address
-from tfb_cluster.scenario import ProcessId, ReceiverGroup, Role, SenderGroup
+from tfb_cluster.scenario import ProcessId, Role, number_groups
 from tfb_cluster.toml_table import format_table
 
 _FIRST_SENDER_PORT = 7500
-_Group = TypeVar("_Group", SenderGroup, ReceiverGroup)
 
 
 def write_key_files(layout: Layout, secret: bytes) -> None:
@@ -41,7 +38,7 @@ def format_cluster_file(placement: Placement, layout: Layout) -> str:
         tables.append(format_table(f"[[{role}_group]]", {**common_keys, **keys}))
 
     add_group(Role.SCHEDULER, range(scenario.scheduler_count))
-    for indexes, senders in _number_groups(scenario.sender_groups):
+    for indexes, senders in number_groups(scenario.sender_groups):
         add_group(
             Role.SENDER,
             indexes,
@@ -49,24 +46,20 @@ def format_cluster_file(placement: Placement, layout: Layout) -> str:
             piece_bytes=senders.piece_bytes or None,
             buffer_bytes=buffer_sizes.compute_sender_buffer_bytes(scenario, senders),
             max_piece_count=buffer_sizes.compute_max_piece_count(scenario),
+            link_mbit_s=senders.get_declared_link_mbit_s(),
         )
-    for indexes, receivers in _number_groups(scenario.receiver_groups):
+    for indexes, receivers in number_groups(scenario.receiver_groups):
+        link_mbit_s = receivers.get_declared_link_mbit_s()
         add_group(
             Role.RECEIVER,
             indexes,
             slot_count=receivers.slot_count,
             slot_bytes=buffer_sizes.compute_slot_bytes(scenario),
             capacity_hz=receivers.capacity_hz,
-            link_mbit_s=receivers.link_mbit_s,
+            link_mbit_s=link_mbit_s,
+            link_queue_kib=receivers.link_queue_kib if link_mbit_s else None,
         )
     return "\n".join(tables)
-
-
-def _number_groups(groups: Sequence[_Group]) -> Iterator[tuple[range, _Group]]:
-    first_index = 0
-    for group in groups:
-        yield range(first_index, first_index + group.count), group
-        first_index += group.count
 
 
 def _describe_location(placement: Placement, nodes: list[ProcessId]) -> dict[str, object]:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import asdict
 
 from tfb_cluster.index_ranges import merge_indexes
+from tfb_cluster.launch.buffer_sizes import compute_ring_bytes
 from tfb_cluster.manifest import plan_runs
 from tfb_cluster.scenario import EMULATOR_ROLE_BY_ACTION, Action, Event, Scenario
 
@@ -43,7 +44,10 @@ def format_emulator_plan(scenario: Scenario) -> str:
             "frame_period_ms": scenario.frame_period_ms,
             "frame_size_sigma": scenario.frame_size_sigma,
             "runs": [asdict(run) for run in plan_runs(scenario)],
-            "sender_groups": [asdict(group) for group in scenario.sender_groups],
+            "sender_groups": [
+                {**asdict(group), "ring_bytes": compute_ring_bytes(scenario, group)}
+                for group in scenario.sender_groups
+            ],
             "receiver_groups": [asdict(group) for group in scenario.receiver_groups],
             "events": [*events, final_speedup],
         }

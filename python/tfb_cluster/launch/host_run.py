@@ -16,7 +16,7 @@ from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.resource_sampler import sample_resources
 from tfb_cluster.launch.run_control import RunControl
 from tfb_cluster.launch.timeline import Timeline
-from tfb_cluster.network.ingress_links import IngressLinks
+from tfb_cluster.network.links import Links
 from tfb_cluster.scenario import Role
 
 _STARTUP_TIMEOUT_S = 120
@@ -44,7 +44,7 @@ class HostRun:
         self._manifest = cluster.timeline.manifest
         self._schedule = schedule
         self._launch_time = time.monotonic()
-        self._links = IngressLinks(cluster.scenario)
+        self._links: Links | None = None  # Between hosts, links are real and not emulated.
         self._injector = Injector(cluster)
         self._control = RunControl(cluster) if cluster.list_processes(Role.SCHEDULER) else None
         self._background_tasks: list[asyncio.Task[None]] = []
@@ -67,6 +67,7 @@ class HostRun:
 
     async def _start_alone(self) -> None:
         """Time 0 is as soon as all processes are ready."""
+        self._links = Links(self._cluster.scenario)
         await self._complete_startup(self._start_until_ready(), _STARTUP_TIMEOUT_S)
         self._links.reset_counters()
         self._timeline.set_time_zero(_START_FILE_LEAD_S)
@@ -142,7 +143,8 @@ class HostRun:
         run_stop = self._start_task(self._control_runs())
         await self._timeline.sleep_until(duration_s)
         await asyncio.wait([sampling])
-        self._manifest.links = self._links.read_counters()
+        if self._links is not None:
+            self._manifest.links = self._links.read_counters()
         if self._schedule is None:
             await asyncio.wait([run_stop], timeout=_OUTCOME_TIMEOUT_S)
             deadline_s = duration_s + _RELEASE_TIMEOUT_S

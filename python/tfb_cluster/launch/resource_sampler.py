@@ -38,6 +38,7 @@ async def _take_sample(cluster: Cluster) -> ResourceSample:
     sample = ResourceSample(
         cluster.timeline.get_time(), _read_machine_cpu_s(), {}, {}, time.process_time(), {}
     )
+    sample.tcp_segment_count = _read_tcp_segment_count()
     for count, (process_id, process) in enumerate(cluster.processes.items(), start=1):
         cpu_s = _read_cpu_s(process)
         sample.cpu_s[process_id.role] = sample.cpu_s.get(process_id.role, 0.0) + cpu_s
@@ -58,6 +59,12 @@ def _read_machine_cpu_s() -> float:
     with Path("/proc/stat").open() as statistics:
         user, nice, system, _, _, irq, softirq = map(int, statistics.readline().split()[1:8])
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def _read_tcp_segment_count() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return sum(int(values[names.index(name)]) for name in ("OutSegs", "RetransSegs"))
 
 
 def _read_cpu_s(process: ManagedProcess) -> float:

@@ -18,6 +18,8 @@ struct ReadoutTest : testing::Test {
                {"run_id": 2, "first_frame_id": 5, "frame_count": 2, "start_s": 0.1}],
       "sender_groups": [{"count": 1, "piece_bytes": 300, "piece_size_sigma": 0.3}],
       "events": [)" + events + "]}");
+    options.plan.sender_groups[0].ring_bytes = ring_bytes;
+    if (ring_bytes > 0) options.plan.sender_groups[0].piece_size_sigma = 0;
     readout.emplace(options);
   }
 
@@ -43,6 +45,12 @@ struct ReadoutTest : testing::Test {
     return count_invalid_pieces(options.plan, {key.run_id, key.frame_id, views});
   }
 
+  void release_piece(std::size_t index) {
+    store.report_outcome(pieces[index].handle, Outcome::kSaved);
+    store.release_piece(pieces[index].handle);
+    readout->record_events([] { return 0ms; });
+  }
+
   ReadoutRecord open_record(std::size_t row_count) const {
     return {options.record_file, 0, std::vector<double>(row_count)};
   }
@@ -51,6 +59,7 @@ struct ReadoutTest : testing::Test {
   PieceStore store{{directory.get_path(), 2 << 20, 16}};
   EmulatorOptions options{.data_directory = directory.get_path(),
                           .record_file = directory.get_path() / "record"};
+  std::uint64_t ring_bytes = 0;  // With a ring, every piece has 300 bytes.
   std::optional<Readout> readout;
   std::vector<PublishedPiece> pieces;
 };
@@ -120,6 +129,26 @@ TEST_F(ReadoutTest, RestartKeepsHeldPiecesAndTheRecord) {
   EXPECT_EQ(record.kinds[2], kNotPublished);
   EXPECT_EQ(record.header->error_count, 0);
   EXPECT_THAT([&] { open_record(8); }, throws_message("not a record of this readout and plan"));
+}
+
+TEST_F(ReadoutTest, OldestHeldPieceBlocksTheRingAcrossARestart) {
+  ring_bytes = 904;  // The fourth piece wraps within its unique word.
+  start_readout();
+  publish_until(20ms);
+  release_piece(1);
+  start_readout();
+  readout->skip_to_time(25ms);
+  publish_until(30ms);
+  release_piece(0);
+  publish_until(1s);
+
+  const ReadoutRecord record = open_record(7);
+  EXPECT_THAT(std::vector(record.kinds.begin(), record.kinds.end()),
+              ElementsAre(kPublished, kPublished, kPublished, kOverflow, kPublished, kPublished,
+                          kOverflow));
+  for (const std::size_t index : {2, 4, 5}) {
+    EXPECT_EQ(count_invalid(pieces[index].key, {{0, read_payload(pieces[index])}}), 0);
+  }
 }
 
 TEST_F(ReadoutTest, SmallBufferIsAnErrorWithBothNumbers) {
