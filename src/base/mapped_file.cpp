@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -22,6 +23,35 @@ struct stat get_status(int descriptor) {
   struct stat status {};
   check_system_call(fstat(descriptor, &status), "fstat");
   return status;
+}
+
+// The kernel maps a huge page with one entry only at an address that is aligned like its offset.
+void* map_aligned(int descriptor, std::size_t size_bytes, int protection) {
+  const std::size_t mapped_bytes = round_up(size_bytes, static_cast<std::size_t>(getpagesize()));
+  void* const reservation =
+      mmap(nullptr, mapped_bytes + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reservation == MAP_FAILED) return MAP_FAILED;
+  const std::size_t gap_bytes = -reinterpret_cast<std::uintptr_t>(reservation) % kHugePageBytes;
+  std::uint8_t* const address = static_cast<std::uint8_t*>(reservation) + gap_bytes;
+  if (gap_bytes > 0) munmap(reservation, gap_bytes);
+  munmap(address + mapped_bytes, kHugePageBytes - gap_bytes);
+  void* const result = mmap(address, size_bytes, protection, MAP_SHARED | MAP_FIXED, descriptor, 0);
+  if (result == MAP_FAILED) munmap(address, mapped_bytes);
+  return result;
+}
+
+// Divides a large range among threads, at multiples of kHugePageBytes.
+void process_in_parallel(ByteView range, const std::function<void(ByteView)>& process_part) {
+  constexpr std::uint64_t kMaxThreadCount = 8;
+  constexpr std::uint64_t kMinThreadBytes = 256 << 20;
+  const std::uint64_t part_bytes =
+      round_up(std::max(range.size() / kMaxThreadCount, kMinThreadBytes), kHugePageBytes);
+  std::vector<std::future<void>> results;
+  for (; range.size() > part_bytes; range = range.subspan(part_bytes)) {
+    results.push_back(std::async(std::launch::async, process_part, range.first(part_bytes)));
+  }
+  process_part(range);
+  for (auto& result : results) result.get();
 }
 
 }  // namespace
@@ -60,12 +90,20 @@ void sync_file_and_directory(int descriptor, const std::filesystem::path& path) 
   sync_directory(absolute(path).parent_path());
 }
 
-MappedFile::MappedFile(std::filesystem::path path, int flags, int protection)
-    : path_(std::move(path)), descriptor_(open_file(path_, flags)) {
+bool is_file_deleted(int descriptor, const std::filesystem::path& path) {
+  const struct stat opened = get_status(descriptor);
+  if (opened.st_nlink == 0) return true;
+  struct stat named {};
+  if (stat(path.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
+  return named.st_ino != opened.st_ino || named.st_dev != opened.st_dev;
+}
+
+MappedFile::MappedFile(const std::filesystem::path& path, int flags, int protection)
+    : path_(absolute(path)), descriptor_(open_file(path_, flags)) {
   const auto size_bytes = static_cast<std::size_t>(get_status(get_descriptor()).st_size);
   if (size_bytes == 0) return;
   const std::string operation = "cannot map " + path_.string();
-  void* address = mmap(nullptr, size_bytes, protection, MAP_SHARED, get_descriptor(), 0);
+  void* address = map_aligned(get_descriptor(), size_bytes, protection);
   check_system_call(address == MAP_FAILED ? -1 : 0, operation);
   bytes_ = {static_cast<std::uint8_t*>(address), size_bytes};
 }
@@ -92,21 +130,25 @@ void MappedFile::allow_writes_from(std::uint64_t offset_bytes) const {
 
 // On tmpfs, a read fault also maps the page for writing; see journal/buffer-page-faults.md.
 void MappedFile::prefault_range(ByteView range) {
-  constexpr std::uint64_t kMaxThreadCount = 4;
-  constexpr std::uint64_t kMinThreadBytes = 1 << 30;
-  const auto prefault_part = [](ByteView part) {
+  process_in_parallel(range, [](ByteView part) {
     check_system_call(
         madvise(const_cast<std::uint8_t*>(part.data()), part.size(), MADV_POPULATE_READ),
         "cannot prefault the buffer");
-  };
-  const std::uint64_t part_bytes =
-      round_up(std::max(range.size() / kMaxThreadCount, kMinThreadBytes), kPageBytes);
-  std::vector<std::future<void>> results;
-  for (; range.size() > part_bytes; range = range.subspan(part_bytes)) {
-    results.push_back(std::async(std::launch::async, prefault_part, range.first(part_bytes)));
-  }
-  prefault_part(range);
-  for (auto& result : results) result.get();
+  });
+}
+
+// MADV_COLLAPSE needs no mount option or kernel setting, but skips a range without any page.
+void MappedFile::allocate_huge_pages() const {
+  process_in_parallel(bytes_, [this](ByteView part) {
+    for (; part.size() >= kHugePageBytes; part = part.subspan(kHugePageBytes)) {
+      if (fallocate(get_descriptor(), 0, static_cast<off_t>(get_offset(part.data())), 1) != 0) {
+        return;
+      }
+      auto* const address = const_cast<std::uint8_t*>(part.data());
+      madvise(address, 1, MADV_POPULATE_READ);
+      madvise(address, kHugePageBytes, MADV_COLLAPSE);
+    }
+  });
 }
 
 void MappedFile::sync_range(ByteView range) const {
@@ -143,8 +185,6 @@ std::uint64_t MappedFile::get_file_id() const {
       status.stx_btime.tv_nsec;
   return (status.stx_ino + birth_time_ns) << 1 | 1;
 }
-
-bool MappedFile::is_deleted() const { return get_status(get_descriptor()).st_nlink == 0; }
 
 bool MappedFile::is_on_tmpfs() const {
   struct statfs status {};

@@ -11,6 +11,7 @@ namespace tfb {
 
 // A multiple of the page size of every supported machine.
 inline constexpr std::uint64_t kPageBytes = 65536;
+inline constexpr std::uint64_t kHugePageBytes = 2 << 20;
 
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t alignment) {
   return (value + alignment - 1) / alignment * alignment;
@@ -34,12 +35,14 @@ void sync_directory(const std::filesystem::path& path);
 void create_synced_directories(const std::filesystem::path& path);
 // Makes a file's data and its directory entry durable.
 void sync_file_and_directory(int descriptor, const std::filesystem::path& path);
+// True if `path` no longer names the open file: it was deleted, renamed or replaced.
+bool is_file_deleted(int descriptor, const std::filesystem::path& path);
 
 // A shared mapping of a whole file. Every method throws std::system_error.
 class MappedFile {
  public:
   // `flags` are for open, and `protection` is for mmap.
-  MappedFile(std::filesystem::path path, int flags, int protection);
+  MappedFile(const std::filesystem::path& path, int flags, int protection);
   MappedFile(MappedFile&& other) noexcept;
   MappedFile& operator=(MappedFile&& other) = delete;
   ~MappedFile();
@@ -60,6 +63,8 @@ class MappedFile {
   void allow_writes_from(std::uint64_t offset_bytes) const;
   static void prefault_range(ByteView range);
   void sync_range(ByteView range) const;
+  // For an empty file on tmpfs. Ranges for which the kernel has no huge page stay as they are.
+  void allocate_huge_pages() const;
 
   // Locks belong to this object, and name a byte offset that may be beyond the end of the file. The
   // kernel drops them when the object is destroyed or its process exits. None blocks.
@@ -69,7 +74,7 @@ class MappedFile {
 
   // Differs in a copy of the file, also if that reuses the inode number. Never 0.
   std::uint64_t get_file_id() const;
-  bool is_deleted() const;
+  bool is_deleted() const { return is_file_deleted(get_descriptor(), path_); }
   bool is_on_tmpfs() const;
 
  private:

@@ -42,7 +42,7 @@ class PieceProducer::Implementation {
   Implementation(const std::filesystem::path& data_directory, Duration timeout)
       : file(open_as_only_producer(data_directory, timeout)),
         layout(file),
-        notifier(data_directory / kProducerNotifierName),
+        notifier(Notifier::open_pipe(data_directory / kProducerNotifierName, timeout)),
         table(layout),
         allocator(layout.region.size()) {
     for (const auto& [piece, kind, index] : table.get_entries()) {

@@ -6,12 +6,14 @@
 
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/mapped_file.h"
 
 namespace tfb {
 
-FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConfig& node) {
+FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConfig& node,
+                                   Duration timeout) {
   const std::string subject = "data_directory " + node.data_directory.string();
   try {
     create_synced_directories(node.data_directory);
@@ -20,9 +22,13 @@ FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConf
   }
   FileDescriptor lock(check_system_call(open(node.data_directory.c_str(), O_DIRECTORY | O_CLOEXEC),
                                         "cannot open " + subject));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno == EWOULDBLOCK) throw std::runtime_error(subject + " is locked by another process");
-    check_system_call(-1, "cannot lock " + subject);
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) check_system_call(-1, "cannot lock " + subject);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(subject + " is locked by another process");
+    }
+    std::this_thread::sleep_for(2ms);
   }
 
   constexpr std::string_view kMagic = "tfb-node 1 ";

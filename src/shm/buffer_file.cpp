@@ -11,6 +11,10 @@ namespace tfb {
 
 namespace {
 
+// A smaller file is mapped and unmapped within milliseconds anyway, and huge pages are zeroed at
+// once, also if they are never used. See journal/sender-restart.md.
+constexpr std::uint64_t kMinHugePageFileBytes = 256 << 20;
+
 void check_format(const MappedFile& file, const BufferFormat& expected) {
   const std::string path = file.get_path().string();
   if (file.get_bytes().size() < sizeof(BufferHeader) ||
@@ -19,11 +23,14 @@ void check_format(const MappedFile& file, const BufferFormat& expected) {
                                          path, std::string_view(expected.magic.data(), 8)));
   }
   const BufferHeader& header = get_buffer_header(file);
-  if (header.format.version != expected.version) {
+  if (header.format.version == 0 || header.format.version > expected.version) {
     throw std::runtime_error(fmt::format("{} has format version {}: expected {}", path,
                                          header.format.version, expected.version));
   }
-  if (header.file_bytes != file.get_bytes().size()) {
+  // An interrupted upgrade may have extended the file.
+  const bool may_be_longer = header.format.version < expected.version;
+  if (header.file_bytes > file.get_bytes().size() ||
+      (header.file_bytes < file.get_bytes().size() && !may_be_longer)) {
     throw std::runtime_error(fmt::format("{} has {} bytes: expected {}", path,
                                          file.get_bytes().size(), header.file_bytes));
   }
@@ -46,12 +53,26 @@ void reserve_space(int descriptor, const std::filesystem::path& path, std::uint6
   }
 }
 
-void create_buffer(const std::filesystem::path& path, const BufferHeader& header) {
+// Must precede the reservation, whose small pages would have to be copied.
+void request_huge_pages(int descriptor, const std::filesystem::path& path,
+                        std::uint64_t size_bytes) {
+  if (size_bytes < kMinHugePageFileBytes || space(path).available < size_bytes) return;
+  check_system_call(ftruncate(descriptor, static_cast<off_t>(size_bytes)), "ftruncate");
+  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
+  if (file.is_on_tmpfs()) file.allocate_huge_pages();
+}
+
+}  // namespace
+
+void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
+                   const std::function<void(int)>& write_content) {
   const std::filesystem::path temporary_path = path.string() + ".new";
   const auto descriptor = open_file(temporary_path, O_RDWR | O_CREAT | O_TRUNC);
   try {
+    request_huge_pages(descriptor.get(), temporary_path, header.file_bytes);
     reserve_space(descriptor.get(), temporary_path, header.file_bytes);
     write_at_offset(descriptor.get(), 0, get_object_bytes(header));
+    if (write_content) write_content(descriptor.get());
     check_system_call(fdatasync(descriptor.get()), "fdatasync");
   } catch (...) {
     remove(temporary_path);
@@ -60,8 +81,6 @@ void create_buffer(const std::filesystem::path& path, const BufferHeader& header
   rename(temporary_path, path);
   sync_file_and_directory(descriptor.get(), path);
 }
-
-}  // namespace
 
 BootId read_boot_id() {
   BootId boot_id{};
@@ -84,15 +103,12 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
                                  const std::function<bool(const MappedFile&)>& can_keep) {
   if (exists(path)) {
-    MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
+    const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
     check_format(file, header.format);
     if (can_keep(file)) {
-      reserve_space(file.get_descriptor(), path, file.get_bytes().size());
-      return file;
-    }
-    if (!file.try_lock(kClientLockOffset)) {
-      throw std::runtime_error(
-          fmt::format("cannot resize {} while a client has it open", path.string()));
+      MappedFile kept_file(path, O_RDWR, PROT_READ | PROT_WRITE);  // An upgrade changes the size.
+      reserve_space(kept_file.get_descriptor(), path, kept_file.get_bytes().size());
+      return kept_file;
     }
     remove(path);
   }
@@ -101,18 +117,10 @@ MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader
   return {path, O_RDWR, PROT_READ | PROT_WRITE};
 }
 
-MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
-                           Duration timeout, bool (*is_usable)(const MappedFile&)) {
+void wait_for_node_file(const std::filesystem::path& path, Duration timeout,
+                        const std::function<bool()>& is_ready) {
   const TimePoint deadline = get_deadline_after(timeout);
-  for (Duration delay = 2ms;; delay = std::min<Duration>(2 * delay, 100ms)) {
-    if (exists(path)) {
-      MappedFile file(path, flags, PROT_READ);
-      check_format(file, format);
-      if ((is_usable == nullptr || is_usable(file)) &&
-          file.try_lock(kClientLockOffset, /*is_shared=*/true) && !file.is_deleted()) {
-        return file;
-      }
-    }
+  for (Duration delay = 2ms; !is_ready(); delay = std::min<Duration>(2 * delay, 100ms)) {
     const Duration remaining = deadline - std::chrono::steady_clock::now();
     if (remaining <= 0s) {
       throw std::system_error(
@@ -123,6 +131,20 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
     }
     std::this_thread::sleep_for(std::min(delay, remaining));
   }
+}
+
+MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
+                           Duration timeout, bool (*is_usable)(const MappedFile&)) {
+  std::optional<MappedFile> file;
+  wait_for_node_file(path, timeout, [&] {
+    file.reset();  // A replaced file occupies its space while it is open.
+    if (!exists(path)) return false;
+    check_format(file.emplace(path, flags, PROT_READ), format);
+    return get_buffer_header(*file).format.version == format.version &&
+           (is_usable == nullptr || is_usable(*file)) &&
+           file->try_lock(kClientLockOffset, /*is_shared=*/true) && !file->is_deleted();
+  });
+  return std::move(file).value();
 }
 
 void check_buffer_is_current(const MappedFile& file) {

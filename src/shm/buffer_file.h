@@ -41,7 +41,7 @@ struct BufferHeader {
   BootId boot_id{};                           // Of the machine, when the file was created.
 };
 
-// Every attached client holds this lock, so that a node does not replace the file.
+// Every attached client holds this lock.
 inline constexpr std::int64_t kClientLockOffset = 0;
 
 const BufferHeader& get_buffer_header(const MappedFile& file);
@@ -51,13 +51,22 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
                            std::uint64_t maximum);
 
 // For a node: opens the file for writing, with all of its space reserved. An existing file is kept
-// if `can_keep` says so, and is replaced otherwise; `can_keep` may throw instead. A new file
+// if `can_keep` says so, and is replaced otherwise, also under its clients; `can_keep` may throw
+// instead. It is also given a file of an earlier version, which it may upgrade in place. A new file
 // appears atomically, and is zero after `header`. A file of another format is an error.
 MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
                                  const std::function<bool(const MappedFile&)>& can_keep);
 
-// For a client: waits until the file exists and `is_usable`, and maps it read-only. `flags` are for
-// open.
+// Creates or replaces the file atomically. `write_content` gets its descriptor before it appears.
+void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
+                   const std::function<void(int)>& write_content = {});
+
+// For a client: polls `is_ready`. Throws std::system_error that names `path` after `timeout`.
+void wait_for_node_file(const std::filesystem::path& path, Duration timeout,
+                        const std::function<bool()>& is_ready);
+
+// For a client: waits until the file exists, has no earlier version and `is_usable`, and maps it
+// read-only. `flags` are for open.
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
                            Duration timeout, bool (*is_usable)(const MappedFile&) = nullptr);
 

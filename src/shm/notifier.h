@@ -7,12 +7,18 @@
 
 namespace tfb {
 
-// A wake-up signal between processes, through a named pipe that either side may create. It carries
-// no data: after a wake-up, clear it and then read the shared state.
+// A wake-up signal between processes, through a named pipe. It carries no data: after a wake-up,
+// clear it and then read the shared state.
 class Notifier {
  public:
-  explicit Notifier(const std::filesystem::path& path);
+  explicit Notifier(const std::filesystem::path& path) : Notifier(create_pipe(path)) {}
+  // For a node. Only it creates the pipe, so no client's owner or umask can lock it out. An
+  // existing pipe is kept if the node has access to it.
+  static Notifier create_pipe(const std::filesystem::path& path);
+  // For a client: waits up to `timeout` for the node to create the pipe.
+  static Notifier open_pipe(const std::filesystem::path& path, Duration timeout);
 
+  bool is_deleted() const;
   int get_descriptor() const { return descriptor_.get(); }
   void send_signal() const noexcept;
   void clear_signal() const noexcept;
@@ -20,6 +26,9 @@ class Notifier {
   bool wait_for_signal(Duration timeout) const;
 
  private:
+  Notifier(const std::filesystem::path& path, int flags);
+
+  std::filesystem::path path_;
   FileDescriptor descriptor_;
 };
 

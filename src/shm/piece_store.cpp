@@ -63,7 +63,7 @@ class PieceStore::Implementation {
       : state_file(options.data_directory / "sender.state"),
         file_(open_piece_buffer(options)),
         layout_(file_),
-        notifier_(options.data_directory / kProducerNotifierName),
+        notifier_(Notifier::create_pipe(options.data_directory / kProducerNotifierName)),
         event_count_(layout_.sender->event_count.load()) {
     if (!file_.try_lock(kSenderLockOffset)) {
       throw std::runtime_error("another sender process uses " + file_.get_path().string());

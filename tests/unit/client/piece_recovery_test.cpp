@@ -121,16 +121,15 @@ TEST_F(PieceBufferTest, TornStateYieldsThePreviousState) {
   EXPECT_EQ(convert_to_text(store->load_state()), "first");
 }
 
-TEST_F(PieceBufferTest, ResizeIsRefusedUntilTheBufferIsUnused) {
+TEST_F(PieceBufferTest, ResizeWaitsForTheReleasesButNotForTheProducer) {
   publish_text(0, "a");
   const PieceStoreOptions larger{directory.get_path(), 2 * kRegionBytes, kDescriptorCount};
   EXPECT_THAT([&] { store.emplace(larger); },
               throws_message("holds 1 pieces with region_bytes=4096"));
   store.emplace(options);
   finish_piece(poll_pieces().at(0));
-  EXPECT_THAT([&] { store.emplace(larger); }, throws_message("while a client has it open"));
-  producer.reset();
   store.emplace(larger);
+  EXPECT_THAT([&] { producer->is_sender_running(); }, throws_message("deleted or replaced"));
   EXPECT_EQ(producer.emplace(directory.get_path()).get_region().size(), 2 * kRegionBytes);
   remove(buffer_path);
   EXPECT_THAT([&] { producer->is_sender_running(); }, throws_message("deleted or replaced"));

@@ -1,5 +1,7 @@
 #include "node/data_directory.h"
 
+#include <thread>
+
 #include "node/stop_signal.h"
 #include "support/cluster_file.h"
 #include "support/test_utilities.h"
@@ -10,7 +12,7 @@ namespace {
 class DataDirectoryTest : public testing::Test {
  protected:
   FileDescriptor lock_directory(const std::string& cluster_id = "test") const {
-    return lock_data_directory(cluster_id, node_);
+    return lock_data_directory(cluster_id, node_, 0s);
   }
 
   ClusterFile file_;
@@ -22,6 +24,14 @@ TEST_F(DataDirectoryTest, HasOneOwnerAtATime) {
   EXPECT_THAT([&] { lock_directory(); }, throws_message("is locked by another process"));
   lock = {};
   EXPECT_TRUE(lock_directory().is_open());
+}
+
+TEST_F(DataDirectoryTest, WaitsForTheExitOfAPredecessor) {
+  const std::jthread predecessor([lock = lock_directory()]() mutable {
+    std::this_thread::sleep_for(50ms);
+    lock = {};
+  });
+  EXPECT_TRUE(lock_data_directory("test", node_, 60s).is_open());
 }
 
 TEST_F(DataDirectoryTest, RefusesTheDataOfAnotherClusterOrNode) {
