@@ -112,3 +112,44 @@ def test_piece_published_after_a_wipe_is_not_lost(run):
 def test_release_of_second_copy_before_reconstruction_is_violation(run):
     run.frames[FRAME_ID].pieces[1].release_s = 5.1
     assert get_failures(run.check_promises()) == {"durability": 1}
+
+
+def lose_frame(run):
+    run.frames[FRAME_ID].acquisitions = []
+    run.frames[FRAME_ID].get_record("frame_released")["result"] = "lost"
+
+
+def add_backups(run, *receivers):
+    frame = run.frames[FRAME_ID]
+    for receiver in receivers:
+        frame.add_record(5.1, "backup_saved", receiver=receiver)
+    frame.add_record(5.1, "pieces_released")
+    frame.pieces[1].release_s = 5.1
+
+
+@pytest.mark.parametrize(("sender_wipe_s", "expected"), [(15.0, {}), (15.2, {"durability": 1})])
+def test_frame_must_survive_a_sender_that_outlives_its_owner_by_10_s(run, sender_wipe_s, expected):
+    run.add_fault("wipe", ["receiver-2"], 5.1, None)
+    run.add_fault("wipe", ["sender-0"], sender_wipe_s, sender_wipe_s + 0.01)
+    lose_frame(run)
+    assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(
+    ("holders", "expected"),
+    [(["receiver-1"], {}), (["receiver-2"], {"durability": 1}), ([], {"durability": 1})],
+)
+def test_senders_may_release_early_only_with_a_backup_elsewhere(run, holders, expected):
+    add_backups(run, *holders)
+    assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(
+    ("second_node", "expected"), [("receiver-3", {}), ("sender-0", {"durability": 1})]
+)
+def test_frame_with_backups_may_be_lost_only_with_all_of_them(run, second_node, expected):
+    run.add_fault("wipe", ["receiver-2"], 5.05, None)
+    run.add_fault("wipe", ["receiver-1", second_node], 12, 12.01)
+    add_backups(run, "receiver-1", "receiver-3")
+    lose_frame(run)
+    assert get_failures(run.check_promises()) == expected

@@ -5,9 +5,9 @@ from itertools import pairwise
 
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
-from tfb_cluster.checker.limits import DEADLINE_S, INJECTION_DELAY_S, RECOVERY_S
+from tfb_cluster.checker.limits import BACKUP_DEADLINE_S, DEADLINE_S, INJECTION_DELAY_S, RECOVERY_S
 from tfb_cluster.checker.records import Delivery, Outcome
-from tfb_cluster.checker.timeline import EXIT_ACTIONS, STOP_ACTIONS, TimedFault
+from tfb_cluster.checker.timeline import DISK_LOSS_ACTIONS, EXIT_ACTIONS, STOP_ACTIONS, TimedFault
 from tfb_cluster.scenario import Action, ProcessId, Role
 
 _COMMIT_BLOCKING_ACTIONS = STOP_ACTIONS | {Action.ISOLATE, Action.PARTITION, Action.LOSS}
@@ -61,31 +61,40 @@ def _check_exactly_once(history: History, row: int, findings: Findings) -> None:
             )
 
 
-def _are_both_copies_lost(history: History, row: int) -> bool:
-    """The buffers of the receiver and of a sender were lost, each before the other was restored."""
-    timeline = history.timeline
-    due_s = history.due_times_s[row]
-    receiver = ProcessId(Role.RECEIVER, history.ledger.frames[row].owners[-1])
-
-    def is_due_before_loss(fault: TimedFault) -> bool:
+def _list_losses(history: History, row: int, node: ProcessId) -> list[TimedFault]:
+    """Returns the faults that destroyed the node's buffer after the frame was due."""
+    return [
+        fault
+        for fault in history.timeline.list_buffer_losses(node)
         # The time at which a machine lost its buffers is known only within its fault.
-        return due_s <= (fault.end_s if fault.is_external else fault.start_s + INJECTION_DELAY_S)
+        if history.due_times_s[row]
+        <= (fault.end_s if fault.is_external else fault.start_s + INJECTION_DELAY_S)
+    ]
 
-    return any(
-        is_due_before_loss(sender_fault)
-        and sender_fault.start_s <= receiver_fault.end_s + DEADLINE_S
-        for receiver_fault in timeline.list_buffer_losses(receiver)
-        if is_due_before_loss(receiver_fault)
+
+def _find_loss_defect(history: History, row: int) -> str | None:
+    """A loss needs the end of the owner's copy, and of the senders' or of every backup."""
+    frame = history.ledger.frames[row]
+    owner_losses = _list_losses(history, row, ProcessId(Role.RECEIVER, frame.owners[-1]))
+    if not owner_losses:
+        return "lost, though its owner's copy survived"
+    if frame.are_pieces_released:
+        for index in sorted(frame.backup_holders):
+            losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
+            if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
+                return f"lost, though its backup on receiver-{index} survived"
+        return None
+    # By then the owner has fetched the frame again, or another receiver has a backup.
+    copy_deadline_s = max(
+        min(fault.end_s + DEADLINE_S, fault.start_s + BACKUP_DEADLINE_S) for fault in owner_losses
+    )
+    if any(
+        fault.start_s <= copy_deadline_s
         for sender in history.scenario.list_processes(Role.SENDER)
-        for sender_fault in timeline.list_buffer_losses(sender)
-    )
-
-
-def _is_never_restored(history: History, client: ProcessId) -> bool:
-    return any(
-        fault.end_s == math.inf and fault.is_external
-        for fault in history.timeline.get_faults(client.get_node(), _COMMIT_BLOCKING_ACTIONS)
-    )
+        for fault in _list_losses(history, row, sender)
+    ):
+        return None
+    return f"lost, though the senders' copy survived until {copy_deadline_s:.3f} s"
 
 
 def _find_durability_defect(history: History, row: int) -> str | None:
@@ -94,12 +103,10 @@ def _find_durability_defect(history: History, row: int) -> str | None:
     client = ProcessId(Role.RECONSTRUCTION, frame.owners[-1])
     done_times_s = [delivery.done_s for delivery in deliveries if delivery.done_s is not None]
     if frame.release_result == "lost":
-        return None if _are_both_copies_lost(history, row) else "lost, though one copy survived"
+        return _find_loss_defect(history, row)
     if frame.release_result == "failed":
         are_all_interrupted = len(deliveries) > 1 and not done_times_s
         return None if are_all_interrupted else "failed, though it did not crash reconstruction"
-    if frame.release_result is None and _is_never_restored(history, client):
-        return None
     if not done_times_s:
         is_record_lost = history.due_times_s[row] <= history.timeline.get_record_loss_s(client)
         if is_record_lost and frame.release_result is not None and not frame.has_owner_restarted:
@@ -107,8 +114,11 @@ def _find_durability_defect(history: History, row: int) -> str | None:
         return f"saved, but never {'completed' if deliveries else 'acquired'} by reconstruction"
     if frame.release_result is None:
         return "reconstructed, but the ledger has no release"
-    if history.release_times_s and history.release_times_s[row] < done_times_s[0] - 0.001:
-        return "a sender released its copy before reconstruction was done"
+    is_released_early = (
+        history.release_times_s and history.release_times_s[row] < done_times_s[0] - 0.001
+    )
+    if is_released_early and not frame.are_pieces_released:
+        return "a sender released its copy before reconstruction was done or a backup saved"
     return None
 
 

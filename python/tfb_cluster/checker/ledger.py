@@ -28,11 +28,14 @@ class Attempt:
 class LedgerFrame:
     outcome: Outcome = Outcome.NONE
     attempts: list[Attempt] = field(default_factory=list)  # Up to the outcome.
-    # The receiver that saved the frame, then those that took it over from a retired one.
+    # The receiver that saved the frame, then those to which it moved.
     owners: list[int] = field(default_factory=list)
     responsible_nodes: list[str] = field(default_factory=list)
     release_result: str | None = None
     has_owner_restarted: bool = False  # Between the save and the release.
+    is_returned: bool = False  # Its owner has given it back.
+    backup_holders: set[int] = field(default_factory=set)  # Every receiver that saved a backup.
+    are_pieces_released: bool = False  # Before the frame was, because it had a backup.
 
 
 @dataclass
@@ -69,6 +72,7 @@ class Ledger:
             "receiver_changed": self._apply_receiver_change,
             "run_changed": self._apply_run_change,
             "frames_dropped": self._apply_drop,
+            "pieces_released": self._apply_piece_release,
             "records_missing": self._report_gap,
         }
         frame_handlers = {
@@ -76,6 +80,8 @@ class Ledger:
             "attempt_revoked": self._apply_revocation,
             "frame_saved": self._apply_save,
             "frame_released": self._apply_release,
+            "frame_returned": self._apply_return,
+            "backup_saved": self._apply_backup,
         }
         for line_number, line in enumerate(lines, 1):
             try:
@@ -122,7 +128,7 @@ class Ledger:
         receiver.assignment_number = 0
         for row in list(receiver.held_rows):
             frame = self.frames[row]
-            if receiver_index in frame.owners:
+            if frame.owners[-1:] == [receiver_index]:
                 frame.has_owner_restarted = True
             else:
                 self._revoke_attempt(row, receiver_index, "receiver_restarted")
@@ -137,7 +143,9 @@ class Ledger:
                 Attempt(record["attempt"], receiver_index, record["age_us"] / 1000)
             )
         elif not frame.owners or not (
-            frame.owners[-1] == receiver_index or self._receivers[frame.owners[-1]].is_retired
+            frame.is_returned
+            or frame.owners[-1] == receiver_index
+            or self._receivers[frame.owners[-1]].is_retired
         ):
             self._add_violation(Promise.EXACTLY_ONCE, "assigned after its outcome", record, row)
         is_refetch = record["number"] == 0 and frame.owners[-1:] == [receiver_index]
@@ -164,7 +172,7 @@ class Ledger:
 
     def _revoke_attempt(self, row: int, receiver_index: int, cause: str) -> None:
         frame = self.frames[row]
-        if receiver_index in frame.owners:
+        if frame.owners[-1:] == [receiver_index]:
             return  # The frame was being fetched again; its slot stays reserved.
         self._receivers[receiver_index].held_rows.discard(row)
         if not frame.owners and frame.attempts:
@@ -182,6 +190,7 @@ class Ledger:
                 self._receivers[frame.owners[-1]].held_rows.discard(row)
                 frame.owners.append(receiver_index)
                 frame.has_owner_restarted = True
+                frame.is_returned = False
             return
         if frame.outcome != Outcome.NONE:
             promise = Promise.EXACTLY_ONCE if frame.owners else Promise.OUTCOME
@@ -221,6 +230,25 @@ class Ledger:
             self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
         frame.release_result = record["result"]
         self._receivers[receiver_index].held_rows.discard(row)
+
+    def _apply_return(self, record: Record, row: int, receiver_index: int) -> None:
+        frame = self.frames[row]
+        if frame.owners[-1:] != [receiver_index]:
+            message = "returned by a receiver that does not own it"
+            self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
+        frame.is_returned = True
+
+    def _apply_backup(self, _: Record, row: int, receiver_index: int) -> None:
+        self.frames[row].backup_holders.add(receiver_index)
+
+    def _apply_piece_release(self, record: Record) -> None:
+        if (row := self._find_offered_row(record)) is None:
+            return
+        frame = self.frames[row]
+        if not frame.backup_holders - set(frame.owners[-1:]):
+            message = "pieces released without a backup on another receiver"
+            self._add_violation(Promise.DURABILITY, message, record, row)
+        frame.are_pieces_released = True
 
     def _check_run_ranges(self) -> None:
         for run in self._index.runs:

@@ -48,7 +48,8 @@ class Occupancy:
         done_times_s = [delivery.done_s for delivery in deliveries if delivery.done_s is not None]
         # Without a recorded end, a released frame was lost to a fault, which excludes the receiver.
         end_s = max(done_times_s, default=decision_s if frame.release_result else math.inf)
-        self.possible_uses[frame.owners[-1]].append((due_s, end_s))
+        for owner in set(frame.owners):
+            self.possible_uses[owner].append((due_s, end_s))
         if done_times_s and len(frame.owners) == 1:
             start_s = min(
                 history.outcome_times_s[row] + history.clock_tolerance_s, deliveries[0].acquire_s

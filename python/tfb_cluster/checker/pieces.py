@@ -6,12 +6,16 @@ from tfb_cluster.checker.columns import find_rows, intersect_masks, select_value
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
 from tfb_cluster.checker.limits import DEADLINE_S, INJECTION_DELAY_S, SEND_LIMIT_S
-from tfb_cluster.checker.records import DROP_REASONS, PUBLISHED_KINDS, Outcome, PieceKind
+from tfb_cluster.checker.records import (
+    DROP_REASONS,
+    PUBLISHED_KINDS,
+    REJECTIONS,
+    Outcome,
+    PieceKind,
+)
 from tfb_cluster.checker.summary import ReadoutSummary
 from tfb_cluster.checker.timeline import EXIT_ACTIONS, STOP_ACTIONS
 from tfb_cluster.scenario import ProcessId, Role
-
-_REJECTIONS = (Outcome.DUPLICATE_PIECE, Outcome.OUTSIDE_RUN, Outcome.UNKNOWN)
 
 
 class _ReadoutChecker:
@@ -62,7 +66,7 @@ class _ReadoutChecker:
         """Every published piece has an outcome of its frame, unless the client exited first."""
         readout = self._readout
         published = select_values(readout.kinds, PUBLISHED_KINDS)
-        unanswered = select_values(readout.outcomes, (*_REJECTIONS, Outcome.NONE))
+        unanswered = select_values(readout.outcomes, (*REJECTIONS, Outcome.NONE))
         for row in find_rows(intersect_masks(published, unanswered)):
             due_s = self._history.due_times_s[row]
             deadline_s = self._get_deadline_s(row, due_s)

@@ -60,6 +60,8 @@ def build_report(analysis: Analysis) -> Report:
             any(delivery.done_s is not None for delivery in deliveries)
             for deliveries in history.deliveries
         ),
+        "frames_lost": sum(frame.release_result == "lost" for frame in frames),
+        "frames_backed_up": sum(bool(frame.backup_holders) for frame in frames),
         "redelivery_count": sum(len(deliveries[1:]) for deliveries in history.deliveries),
         "avoidable_drop_count": len(avoidable_rows),
         "forced_drop_counts": dict(analysis.drops.forced_count_by_cause),

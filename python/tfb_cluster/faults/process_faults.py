@@ -8,7 +8,8 @@ from pathlib import Path
 from tfb_cluster.errors import SetupError
 from tfb_cluster.faults.active_fault import ActiveFault
 from tfb_cluster.launch.cluster import Cluster
-from tfb_cluster.scenario import Action, ProcessId, RangeTarget, Role
+from tfb_cluster.manifest import Fault
+from tfb_cluster.scenario import Action, Event, ProcessId, RangeTarget, Role
 
 SIGNAL_BY_ACTION = {
     Action.KILL: signal.SIGKILL,
@@ -33,8 +34,32 @@ async def pause_processes(fault: ActiveFault) -> None:
     for process in fault.list_processes():
         process.hold_paused()
     await fault.wait_for_undo()
+    hung_workers = _list_permanent_targets(fault, Role.RECONSTRUCTION)
     for process in fault.list_processes():
+        if process.process_id not in hung_workers:
+            process.release_paused()
+    if hung_workers:
+        await _restart_hung_workers(fault.cluster, hung_workers)
+
+
+def _list_permanent_targets(fault: ActiveFault, role: Role) -> list[ProcessId]:
+    """After the load, the launcher deals with these as an operator would."""
+    is_permanent = fault.record.event.duration_s is None
+    return [target for target in fault.record.targets if is_permanent and target.role == role]
+
+
+async def _restart_hung_workers(cluster: Cluster, workers: list[ProcessId]) -> None:
+    """Kills paused workers instead of resuming them, so their frames must be delivered again."""
+    record = Fault(
+        Event(cluster.scenario.duration_s, Action.KILL), workers, [], cluster.timeline.get_time()
+    )
+    cluster.timeline.manifest.faults.append(record)
+    processes = [cluster.processes[worker] for worker in workers]
+    for process in processes:
+        process.hold_down(signal.SIGKILL)
         process.release_paused()
+    await asyncio.gather(*(process.release_down() for process in processes))
+    record.end_s = cluster.timeline.get_time()
 
 
 async def replace_data_directories(fault: ActiveFault) -> None:
@@ -49,11 +74,16 @@ async def replace_data_directories(fault: ActiveFault) -> None:
     for node in nodes:
         directory = cluster.layout.get_data_directory(node)
         copy = _get_copy_directory(cluster, node, fault.event_index)
-        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+        for path in (directory, cluster.layout.get_backup_directory(node)):
+            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
         if copy.exists():
             copy.rename(directory)
     await fault.wait_for_undo()
-    await asyncio.gather(*(process.release_down() for process in processes))
+    dead_receivers = _list_permanent_targets(fault, Role.RECEIVER)
+    await asyncio.gather(
+        *(p.release_down() for p in processes if p.process_id.get_node() not in dead_receivers)
+    )
+    await cluster.operator.retire_receivers({receiver.name for receiver in dead_receivers})
 
 
 async def copy_data_directories(cluster: Cluster, event_index: int) -> None:

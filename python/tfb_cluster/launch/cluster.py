@@ -46,6 +46,7 @@ class Cluster:
         for directory in (layout.output.log_directory, layout.start_file.parent):
             directory.mkdir(exist_ok=True)
         write_key_files(layout, secret)
+        os.environ["TFB_BACKUP_DIRECTORY"] = str(layout.backup_directory)
         layout.output.cluster_file.write_text(format_cluster_file(self.placement, layout))
         layout.plan_file.write_text(format_emulator_plan(self.scenario))
         for role in {process_id.role for process_id in self.processes}:

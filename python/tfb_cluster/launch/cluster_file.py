@@ -4,7 +4,7 @@ import hmac
 from itertools import groupby
 
 from tfb_cluster.launch import buffer_sizes
-from tfb_cluster.launch.layout import Layout
+from tfb_cluster.launch.layout import CLUSTER_ID, Layout
 from tfb_cluster.launch.placement import Placement, get_loopback_address
 from tfb_cluster.scenario import ProcessId, Role, number_groups
 from tfb_cluster.toml_table import format_table
@@ -22,7 +22,7 @@ def write_key_files(layout: Layout, secret: bytes) -> None:
 def format_cluster_file(placement: Placement, layout: Layout) -> str:
     scenario = placement.scenario
     top_level = {
-        "cluster_id": "tfb-cluster",
+        "cluster_id": CLUSTER_ID,
         "cluster_key_file": layout.cluster_key_file,
         "operator_key_file": layout.operator_key_file,
         "frame_period_ms": scenario.frame_period_ms,

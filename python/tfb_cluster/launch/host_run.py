@@ -151,6 +151,9 @@ class HostRun:
         else:
             await self._timeline.sleep_until(duration_s + _OUTCOME_TIMEOUT_S)
             deadline_s = duration_s + self._schedule.settle_s * 0.75
+            if self._control is not None:
+                halfway_s = (self._timeline.get_time() + deadline_s) / 2
+                self._start_task(self._control.retire_down_receivers(halfway_s))
         self._injector.begin_cleanup()
         completion = self._start_task(self._wait_for_completion(events, run_stop))
         await asyncio.wait([completion], timeout=deadline_s - self._timeline.get_time())

@@ -6,6 +6,8 @@ from pathlib import Path
 from tfb_cluster.manifest import OutputDirectory
 from tfb_cluster.scenario import ProcessId, Role
 
+CLUSTER_ID = "tfb-cluster"
+
 
 @dataclass(frozen=True)
 class Layout:
@@ -38,6 +40,14 @@ class Layout:
     @property
     def trigger_file(self) -> Path:
         return self.memory_directory / "triggers"
+
+    @property
+    def backup_directory(self) -> Path:
+        return self.disk_directory / "backups"
+
+    def get_backup_directory(self, node: ProcessId) -> Path:
+        """Returns the subdirectory of `backup_directory` that a receiver uses."""
+        return self.backup_directory / CLUSTER_ID / node.name
 
     def get_storage_directory(self, node_role: Role) -> Path:
         is_on_disk = node_role == Role.SCHEDULER or self.storage == "disk"

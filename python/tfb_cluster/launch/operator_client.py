@@ -11,6 +11,8 @@ from tfb_cluster.launch.children import Children
 from tfb_cluster.manifest import RunPlan
 
 _STATUS_TIMEOUT_S = 1
+_RETIRE_TIMEOUT_S = 30
+_POLL_PERIOD_S = 0.2
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,19 @@ class OperatorClient:
         )
         result = await self.children.run_command(*arguments)
         return json.loads(result.stdout) if result.exit_code == 0 else None
+
+    async def list_down_receivers(self) -> set[str]:
+        """Waits until a leader answers."""
+        while (status := await self.get_status("--nodes")) is None:
+            await asyncio.sleep(_POLL_PERIOD_S)
+        return {node["name"] for node in status["receiver_nodes"] if not node["is_up"]}
+
+    async def retire_receivers(self, names: set[str]) -> None:
+        """Waits until the leader considers them down, since it refuses the command before."""
+        if names:
+            while not names <= await self.list_down_receivers():
+                await asyncio.sleep(_POLL_PERIOD_S)
+            await self.run_command("retire", "--timeout", _RETIRE_TIMEOUT_S, *sorted(names))
 
     async def start_run(self, run: RunPlan, timeout_s: float, requires_all_nodes: bool) -> None:
         await self.run_command(

@@ -42,12 +42,14 @@ class RunControl:
     async def stop_last_run(self) -> None:
         await self._stop_run(self._runs[-1])
 
+    async def retire_down_receivers(self, time_s: float) -> None:
+        """Retires the receivers whose host has not returned by `time_s`."""
+        await self._timeline.sleep_until(time_s)
+        await self._operator.retire_receivers(await self._operator.list_down_receivers())
+
     async def wait_for_releases(self) -> None:
-        """Returns when no saved frame is pending, and no sender holds a piece."""
-        while True:
-            status = await self._operator.get_status()
-            if status and status["frames"]["pending"] == status["senders"]["held_piece_count"] == 0:
-                return
+        """Returns when no receiver holds a frame, and no sender a piece."""
+        while (status := await self._operator.get_status("--nodes")) is None or _has_data(status):
             await asyncio.sleep(_RELEASE_POLL_PERIOD_S)
 
     async def show_progress(self) -> None:
@@ -106,6 +108,11 @@ class RunControl:
         period_s = self._cluster.scenario.frame_period_ns / 1e9
         await self._timeline.sleep_until(run.start_s + (run.frame_count - 1) * period_s)
         await self._operator.stop_run(run, _COMMAND_TIMEOUT_S)
+
+
+def _has_data(status: dict[str, Any]) -> bool:
+    counts = [node["saved_count"] for node in status["receiver_nodes"]]
+    return any([*counts, status["frames"]["pending"], status["senders"]["held_piece_count"]])
 
 
 def _describe_status(status: dict[str, Any]) -> str:
