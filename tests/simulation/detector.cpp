@@ -120,10 +120,12 @@ void Detector::publish_piece(std::size_t sender_index, FrameKey key) {
   }
 }
 
-// A repeated piece has the size of the first. One piece in ten is empty.
+// A repeated piece has the size of the first.
 std::uint64_t Detector::get_piece_bytes(std::size_t sender_index, FrameKey key) const {
   Random random(key.frame_id * kMaxSenderCount + sender_index + (key.run_id << 48));
-  return random.draw_bool(0.1) ? 0 : random.draw_integer(1, context_.scenario.max_piece_bytes);
+  const Scenario& scenario = context_.scenario;
+  if (random.draw_bool(scenario.empty_piece_probability)) return 0;
+  return random.draw_integer(scenario.min_piece_bytes, scenario.max_piece_bytes);
 }
 
 }  // namespace tfb::simulation

@@ -103,6 +103,7 @@ class FaultPlanner {
  private:
   // The balance check needs receivers that are never full, and constant shares.
   bool is_allowed(FaultKind kind) const {
+    if (scenario_.links && kind == FaultKind::kOverload) return false;  // See Bottleneck.
     return !scenario_.has_balance_check() ||
            (kind != FaultKind::kOverload && kind != FaultKind::kSetCapacity);
   }

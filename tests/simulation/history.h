@@ -11,8 +11,14 @@
 
 namespace tfb::simulation {
 
+struct AssignmentHistory {
+  Duration time{};
+  std::size_t receiver_index = 0;
+};
+
 struct FrameHistory {
   // From the ledger.
+  std::vector<AssignmentHistory> assignments;
   AttemptId current_attempt{};             // Assigned, and neither revoked nor saved.
   std::optional<std::size_t> owner_index;  // The receiver that saved the frame.
   Duration save_time{};
@@ -24,6 +30,8 @@ struct FrameHistory {
   std::vector<bool> publishing_senders;
   std::optional<Duration> publish_time;  // Of the first piece.
   std::optional<Duration> report_time;   // Of the first outcome at any readout.
+  Duration last_publish_time{};
+  std::uint64_t payload_bytes = 0;
   bool is_dropped_at_readout = false;
 
   // From reconstruction.
@@ -76,6 +84,7 @@ struct History {
   std::vector<ReceiverHistory> receivers;  // In the order of Scenario::receivers.
   std::map<ReceiverId, std::size_t> receiver_indexes;
   std::vector<TimeInterval> sender_outages;
+  Duration load_start_time{};  // The start times of the faults count from it.
   std::map<std::string, std::uint64_t> event_counts;  // What the simulation has exercised.
 
   // True if the ledger has dropped any frame of `range`.

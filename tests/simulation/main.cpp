@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "farm_command.h"
 #include "simulation.h"
 
 namespace tfb::simulation {
@@ -19,7 +20,9 @@ struct Options {
   std::uint32_t job_count = 1;
   std::uint64_t max_failure_count = 20;
   std::optional<Profile> profile;
+  std::optional<FarmOptions> farm;  // Replaces the profile.
   bool is_high_rate = false;
+  bool prints_measurements = false;
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -57,7 +60,9 @@ class SeedRunner {
       if (index >= options_.seed_count) return;
       const std::uint64_t seed = options_.first_seed + index;
       *fmt::format_to(abort_message.data(), "seed {} failed: fatal signal\n", seed) = '\0';
-      const Scenario scenario = draw_scenario(seed, options_.profile, options_.is_high_rate);
+      const Scenario scenario = options_.farm
+                                    ? make_farm_scenario(*options_.farm)
+                                    : draw_scenario(seed, options_.profile, options_.is_high_rate);
       add_result(seed, run_simulation(scenario, seed, options_.trace_level));
     }
   }
@@ -68,6 +73,11 @@ class SeedRunner {
     simulated_time_ += result.simulated_time;
     max_latency_ = std::max(max_latency_, {result.max_latency, seed});
     for (const auto& [event, count] : result.event_counts) event_counts_[event] += count;
+    if (!result.measurements.empty() && (options_.farm || options_.prints_measurements)) {
+      fmt::print("seed {} measured:", seed);
+      for (const auto& [name, value] : result.measurements) fmt::print(" {}={:.6g}", name, value);
+      fmt::print("\n");
+    }
     if (!result.violation) return;
     ++failure_count_;
     fmt::print("seed {} failed: {}\n", seed, *result.violation);
@@ -91,11 +101,10 @@ class SeedRunner {
 int main(int argc, char** argv) {
   using tfb::simulation::Profile;
   using tfb::simulation::TraceLevel;
-  const std::map<std::string, Profile> profiles{{"tolerated", Profile::kTolerated},
-                                                {"severe", Profile::kSevere},
-                                                {"balance", Profile::kBalance},
-                                                {"full-shape", Profile::kFullShape},
-                                                {"slow-hosts", Profile::kSlowHosts}};
+  std::map<std::string, Profile> profiles;
+  for (std::uint8_t index = 0; index < tfb::to_integer(Profile::kCustom); ++index) {
+    profiles.emplace(tfb::simulation::kProfileNames[index], Profile{index});
+  }
   const std::map<std::string, TraceLevel> trace_levels{{"faults", TraceLevel::kFaults},
                                                        {"frames", TraceLevel::kFrames},
                                                        {"pieces", TraceLevel::kPieces},
@@ -115,6 +124,9 @@ int main(int argc, char** argv) {
   app.add_flag("--high-rate", options.is_high_rate, "Over 1 kHz, on 200 to 400 receivers");
   app.add_option("--trace", trace_level, "Print the events up to this level of detail")
       ->check(CLI::IsMember(trace_levels));
+  app.add_flag("--measure", options.prints_measurements,
+               "Print the figures of each seed of a profile with links");
+  tfb::simulation::add_farm_command(app, options.farm);
   app.footer("Example: tfb-simulate --seed 4711 --trace frames");
   CLI11_PARSE(app, argc, argv);
   if (!profile.empty()) options.profile = profiles.at(profile);

@@ -10,17 +10,86 @@ constexpr Duration kMaxRedialDelay = 60ms;
 constexpr Duration kMaxRetransmissionTimeout = 400ms;
 // In a one-way partition, TCP sends new data for this long without an acknowledgement.
 constexpr Duration kMaxUnacknowledgedTime = 200ms;
+// Of a packet at a full queue. TCP's congestion control keeps it this low.
+constexpr double kOverflowLossProbability = 0.02;
 
 }  // namespace
 
 void Socket::send_message(ByteView message) {
-  if (is_open_) queue_segment(Bytes(message.begin(), message.end()));
+  if (!is_open_) return;
+  queue_segment(
+      Bytes(message.begin(), message.end()),
+      network_.transmit_message(process_.get_host(), peer_->process_.get_host(), message.size()));
+}
+
+void Socket::send_payload(AttemptId attempt, std::uint64_t size_bytes, Bytes message) {
+  if (!is_open_ || is_aborted_) return;
+  const HostLinks& source = process_.get_host().links;
+  const HostLinks& destination = get_remote_host().links;
+  if (source.egress.empty() && destination.ingress.empty()) {
+    return queue_segment(std::move(message));
+  }
+  payloads_.push_back(
+      {attempt, size_bytes, std::move(message),
+       std::make_unique<Flow>(source, destination, size_bytes, [this] { finish_payload(); })});
+  update_flow();
+}
+
+void Socket::cancel_payloads(AttemptId attempt) {
+  std::erase_if(payloads_, [&](const Payload& payload) { return payload.attempt == attempt; });
+  update_flow();
+}
+
+std::uint64_t Socket::get_received_bytes(AttemptId attempt) const {
+  const std::uint64_t bytes = peer_->sent_attempt_ == attempt ? peer_->sent_bytes_ : 0;
+  if (peer_->payloads_.empty() || peer_->payloads_.front().attempt != attempt) return bytes;
+  const Payload& payload = peer_->payloads_.front();
+  return bytes + static_cast<std::uint64_t>(payload.flow->get_transferred_fraction() *
+                                            static_cast<double>(payload.size_bytes));
+}
+
+void Socket::update_flows() {
+  update_flow();
+  peer_->update_flow();
+}
+
+void Socket::update_flow() {
+  if (payloads_.empty() || is_flow_retry_scheduled_) return;
+  Flow& flow = *payloads_.front().flow;
+  if (!network_.is_reachable(process_.get_host(), get_remote_host())) {
+    flow.suspend_transfer();
+    is_flow_retry_scheduled_ = true;
+    schedule_retransmission([this] {
+      is_flow_retry_scheduled_ = false;
+      update_flow();
+    });
+  } else if (peer_->is_aborted_ || !peer_->is_open_) {
+    abort_connection();
+  } else if (process_.is_paused() || peer_->process_.is_paused()) {
+    flow.suspend_transfer();
+  } else {
+    flow.resume_transfer();
+  }
+}
+
+void Socket::finish_payload() {
+  Payload payload = std::move(payloads_.front());
+  payloads_.erase(payloads_.begin());
+  if (std::exchange(sent_attempt_, payload.attempt) != payload.attempt) sent_bytes_ = 0;
+  sent_bytes_ += payload.size_bytes;
+  const bool is_retransmitted =
+      network_.environment_.get_random().draw_bool(payload.flow->get_loss_probability());
+  queue_segment(std::move(payload.message),
+                is_retransmitted ? network_.options_.min_retransmission_timeout : 0s);
+  update_flow();
 }
 
 void Socket::close_connection() {
   if (!std::exchange(is_open_, false)) return;
   if (process_.get_host().is_powered()) {
+    payloads_.clear();
     queue_segment(std::nullopt);
+    peer_->update_flow();
   } else {
     abort_connection();
   }
@@ -35,16 +104,18 @@ void Socket::reset_connection() {
 void Socket::abort_connection() {
   if (std::exchange(is_aborted_, true)) return;
   segments_.clear();
+  payloads_.clear();
+  peer_->update_flow();
   receive_segment({});
   network_.environment_.schedule_after(network_.options_.connection_timeout,
                                        [this] { peer_->abort_connection(); });
 }
 
-void Socket::queue_segment(std::optional<Bytes> message) {
+void Socket::queue_segment(std::optional<Bytes> message, Duration link_delay) {
   if (is_aborted_) return;
   Environment& environment = network_.environment_;
-  const Duration latency =
-      network_.draw_latency(network_.get_condition(process_.get_host(), get_remote_host()));
+  const Duration latency = link_delay + network_.draw_latency(network_.get_condition(
+                                            process_.get_host(), get_remote_host()));
   segments_.push_back({environment.get_time() + latency, std::move(message)});
   if (!std::exchange(is_delivery_scheduled_, true)) {
     environment.schedule_after(latency, [this] { deliver_segments(); });
@@ -79,12 +150,16 @@ void Socket::deliver_segments() {
 }
 
 void Socket::retransmit_segments() {
+  schedule_retransmission([this] { deliver_segments(); });
+}
+
+void Socket::schedule_retransmission(Callback retransmit) {
   const NetworkOptions& options = network_.options_;
   if (blocked_duration_ >= options.connection_timeout) return abort_connection();
   const Duration backoff =
       std::min(blocked_duration_ + options.min_retransmission_timeout, kMaxRetransmissionTimeout);
   blocked_duration_ += backoff;
-  network_.environment_.schedule_after(backoff, [this] { deliver_segments(); });
+  network_.environment_.schedule_after(backoff, std::move(retransmit));
 }
 
 void Socket::receive_segment(Segment segment) {
@@ -100,6 +175,12 @@ void Socket::receive_segment(Segment segment) {
       process_.accept_connection(*this, *message);
     }
   });
+}
+
+Network::RuleHandle Network::add_rule(PathRule rule) {
+  const auto handle = rules_.insert(rules_.end(), std::move(rule));
+  for (Socket& socket : sockets_) socket.update_flow();
+  return handle;
 }
 
 bool Network::is_reachable(const Host& first, const Host& second) const {
@@ -138,6 +219,22 @@ Duration Network::draw_latency(const PathCondition& condition) {
     latency += timeout;
   }
   return latency;
+}
+
+Duration Network::transmit_message(Host& source, Host& destination, std::size_t size_bytes) {
+  ++source.message_count;
+  ++destination.message_count;
+  Duration delay{};
+  for (const auto* links : {&source.links.egress, &destination.links.ingress}) {
+    for (Link* link : *links) {
+      delay += link->transmit_message(size_bytes);
+      if (link->get_overflow_fraction() > 0 &&
+          environment_.get_random().draw_bool(kOverflowLossProbability)) {
+        delay += options_.min_retransmission_timeout;
+      }
+    }
+  }
+  return delay;
 }
 
 Dialer::Dialer(Network& network, Process& process, const Host& server, Bytes hello,

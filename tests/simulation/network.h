@@ -34,6 +34,14 @@ class Socket {
   bool is_open() const { return is_open_; }
   const Host& get_remote_host() const { return peer_->process_.get_host(); }
   void send_message(ByteView message);
+  // Delivers `message` after `size_bytes` have crossed the links, which they do only while both
+  // processes run. Payloads keep their order, but send_message may overtake them.
+  void send_payload(AttemptId attempt, std::uint64_t size_bytes, Bytes message);
+  void cancel_payloads(AttemptId attempt);
+  // The payload bytes of `attempt` that have crossed the links towards this end.
+  std::uint64_t get_received_bytes(AttemptId attempt) const;
+  // Suspends or resumes the payloads of both ends, after a change of the path or of a process.
+  void update_flows();
   // Does not call handle_close of this end.
   void close_connection();
   // Both ends discard their unsent messages and call handle_close.
@@ -50,10 +58,20 @@ class Socket {
     std::optional<Bytes> message;  // Absent for the FIN.
   };
 
+  struct Payload {
+    AttemptId attempt{};
+    std::uint64_t size_bytes = 0;
+    Bytes message;
+    std::unique_ptr<Flow> flow;
+  };
+
+  void update_flow();
+  void finish_payload();
   void abort_connection();
-  void queue_segment(std::optional<Bytes> message);
+  void queue_segment(std::optional<Bytes> message, Duration link_delay = {});
   void deliver_segments();
   void retransmit_segments();
+  void schedule_retransmission(Callback retransmit);
   void receive_segment(Segment segment);
 
   Network& network_;
@@ -62,9 +80,13 @@ class Socket {
   bool is_open_ = true;
   bool is_aborted_ = false;
   bool is_delivery_scheduled_ = false;
+  bool is_flow_retry_scheduled_ = false;
   Duration blocked_duration_{};
   Duration unacknowledged_time_ = Duration::max();
   std::vector<Segment> segments_;
+  std::vector<Payload> payloads_;  // Only the first is in transfer.
+  AttemptId sent_attempt_{};       // Of the latest payload that has crossed the links.
+  std::uint64_t sent_bytes_ = 0;   // Of all such payloads of sent_attempt_.
 };
 
 struct NetworkOptions {
@@ -82,7 +104,7 @@ class Network {
   Network(Environment& environment, const NetworkOptions& options)
       : environment_(environment), options_(options) {}
 
-  RuleHandle add_rule(PathRule rule) { return rules_.insert(rules_.end(), std::move(rule)); }
+  RuleHandle add_rule(PathRule rule);
   void remove_rule(RuleHandle rule) { rules_.erase(rule); }
   // True if packets pass in both directions.
   bool is_reachable(const Host& first, const Host& second) const;
@@ -94,6 +116,8 @@ class Network {
 
   PathCondition get_condition(const Host& source, const Host& destination) const;
   Duration draw_latency(const PathCondition& condition);
+  // Returns the delay of a control message on the links.
+  Duration transmit_message(Host& source, Host& destination, std::size_t size_bytes);
 
   Environment& environment_;
   NetworkOptions options_;
@@ -115,6 +139,9 @@ class Dialer {
   // Discards the message unless connected.
   void send_message(ByteView message);
   void replace_connection();
+  std::uint64_t get_received_bytes(AttemptId attempt) const {
+    return is_connected_ ? socket_->get_received_bytes(attempt) : 0;
+  }
 
  private:
   void dial_server();

@@ -116,7 +116,7 @@ FaultInjector::Undo FaultInjector::begin_receiver_fault(const Fault& fault,
   };
   switch (fault.kind) {
     case FaultKind::kLimitLink:
-      return add_temporarily(receiver.ingress_time_per_kib, random.draw_log_duration(100us, 200ms));
+      return add_temporarily(receiver.ingress_delay, random.draw_log_duration(100us, 200ms));
     case FaultKind::kKillWorkers:
       receiver.stop_workers();
       return [&receiver] { receiver.restart_workers(); };

@@ -59,7 +59,10 @@ AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) const {
     const auto arrival = entry->second.arrivals.find(sender_id);
     const bool has_arrived = arrival != entry->second.arrivals.end();
     if (!has_arrived || !arrival->second.is_complete) progress.missing_senders.push_back(sender_id);
-    if (!has_arrived) continue;
+    if (!has_arrived) {
+      progress.received_bytes += dialers_.at(to_integer(sender_id)).get_received_bytes(attempt);
+      continue;
+    }
     const auto [begin, end] = arrival->second.interval;
     const double fraction =
         time >= end ? 1 : std::max(0.0, to_seconds(time - begin)) / to_seconds(end - begin + 1ns);
@@ -71,7 +74,8 @@ AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) const {
 
 void PieceAssembler::cancel_assembly(AttemptId attempt) {
   for (const SenderId sender_id : get_progress(attempt).missing_senders) {
-    dialers_.at(to_integer(sender_id)).replace_connection();
+    Dialer& dialer = dialers_.at(to_integer(sender_id));
+    if (dialer.get_received_bytes(attempt) == 0) dialer.replace_connection();
     link_idle_time_ = {};
   }
   assemblies_.erase(attempt);
@@ -90,8 +94,9 @@ void PieceAssembler::receive_piece(SenderId sender_id, const PieceMessage& piece
   if (entry->second.arrivals.contains(sender_id)) return;
   const Duration time = context_.environment.get_time();
   const Duration begin = std::max(time, link_idle_time_);
-  link_idle_time_ = begin + process_.get_host().ingress_time_per_kib *
-                                static_cast<Duration::rep>(piece.size_bytes) / 1024;
+  link_idle_time_ = begin + scale_duration(process_.get_host().ingress_delay,
+                                           8.0 * static_cast<double>(piece.size_bytes) /
+                                               context_.scenario.max_piece_bytes);
   entry->second.arrivals.emplace(sender_id, Arrival{{begin, link_idle_time_}, piece.size_bytes});
   if (link_idle_time_ == time) return complete_piece(piece.attempt, sender_id);
   process_.post_input_after(link_idle_time_ - time, [this, attempt = piece.attempt, sender_id] {

@@ -33,8 +33,14 @@ void Process::post_input_after(Duration delay, Callback input) {
       delay, [this, input = std::move(input)]() mutable { post_input(std::move(input)); });
 }
 
+void Process::pause_execution() {
+  ++pause_count_;
+  for (Socket* socket : sockets_) socket->update_flows();
+}
+
 void Process::resume_execution() {
   if (--pause_count_ == 0) request_step(get_environment().get_time());
+  for (Socket* socket : sockets_) socket->update_flows();
 }
 
 void Process::exit_process() {

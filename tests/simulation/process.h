@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "environment.h"
+#include "link.h"
 
 namespace tfb::simulation {
 
@@ -34,7 +34,7 @@ class Process {
   // Runs `input` in the next step, unless the process has exited by then.
   void post_input(Callback input);
   void post_input_after(Duration delay, Callback input);
-  void pause_execution() { ++pause_count_; }
+  void pause_execution();
   void resume_execution();
   void exit_process();
   // The process exits within a step, instead of its output number `output_count` from now.
@@ -104,9 +104,11 @@ class Host {
 
   // How much longer than normal a disk sync takes.
   Duration disk_delay{};
-  // The time that the ingress link needs for 1 KiB of pieces.
-  Duration ingress_time_per_kib{};
+  // The time that the ingress link needs for an eighth of the largest piece.
+  Duration ingress_delay{};
   Duration wall_clock_offset{};
+  HostLinks links;
+  std::uint64_t message_count = 0;  // Sent and received, without payloads.
   // If present, the real CPU time of each step is added to it, and delays the next step.
   std::optional<std::vector<CpuUse>> cpu_seconds;
 

@@ -1,5 +1,7 @@
 #include "scenario.h"
 
+#include "farm_scenario.h"
+
 namespace tfb::simulation {
 
 namespace {
@@ -93,6 +95,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
   Random random(~seed);
   const Profile selected_profile = profile.value_or(draw_profile(random));
   if (selected_profile == Profile::kSlowHosts) return draw_slow_hosts(random);
+  if (selected_profile >= Profile::kRealSize) return draw_farm_scenario(selected_profile, random);
   Scenario scenario = selected_profile == Profile::kFullShape
                           ? make_full_shape()
                           : draw_small_shape(selected_profile, is_high_rate, random);
@@ -101,15 +104,13 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
 }
 
 std::string describe_scenario(const Scenario& scenario) {
-  constexpr std::string_view kProfileNames[] = {"tolerated", "severe", "balance", "full-shape",
-                                                "slow-hosts"};
   return fmt::format(
       "{}: {} replicas, {} senders, {} receivers, frame period {:.4f} s, {} faults in {:.2f} s, "
-      "snapshot every {} entries, release_on_saved={}",
+      "snapshot every {} entries, release_on_saved={}{}",
       kProfileNames[to_integer(scenario.profile)], scenario.replica_count, scenario.sender_count,
       scenario.receivers.size(), to_seconds(scenario.frame_period), scenario.faults.size(),
       to_seconds(scenario.fault_period), scenario.snapshot_interval_entries,
-      scenario.release_on_saved);
+      scenario.release_on_saved, scenario.links ? ", " + describe_links(scenario) : "");
 }
 
 }  // namespace tfb::simulation

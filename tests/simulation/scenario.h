@@ -1,6 +1,7 @@
 // The shape, load and faults of one simulation, all drawn from its seed.
 #pragma once
 
+#include "link_plan.h"
 #include "network.h"
 
 namespace tfb::simulation {
@@ -11,7 +12,17 @@ enum class Profile : std::uint8_t {
   kBalance,    // As kTolerated, for longer than one balance window.
   kFullShape,  // As kBalance, with 240 senders and 1,400 receivers at 357 Hz.
   kSlowHosts,  // No faults, but slow hosts and stalls, whose receivers count as healthy.
+  // With finite links.
+  kRealSize,    // As kTolerated, with frames or pieces of the real size.
+  kRealFarm,    // As kFullShape, at 6 Tb/s.
+  kOverloaded,  // One link or host cannot carry its load for 10 s.
+  kCustom,      // From FarmOptions.
 };
+
+// Indexed by Profile.
+inline constexpr std::string_view kProfileNames[] = {"tolerated",  "severe",     "balance",
+                                                     "full-shape", "slow-hosts", "real-size",
+                                                     "real-farm",  "overloaded", "custom"};
 
 enum class FaultKind : std::uint8_t {
   // Processes and machines.
@@ -106,9 +117,12 @@ struct Scenario {
   FrameId first_frame_id = 0;
   Duration frame_period{};
   Duration publish_jitter{};
+  std::uint32_t min_piece_bytes = 1;
   std::uint32_t max_piece_bytes = 8192;
+  double empty_piece_probability = 0.1;
 
   NetworkOptions network;
+  std::optional<LinkPlan> links;  // Without it, bandwidth is unlimited.
   Duration max_wake_latency = 50us;
   Duration max_sync_time = 500us;
 
@@ -123,9 +137,13 @@ struct Scenario {
   // A replica's real CPU time also passes as simulated time, so the result is not deterministic.
   bool measures_replica_cpu = false;
 
-  bool has_balance_check() const { return profile >= Profile::kBalance; }
+  bool has_balance_check() const { return fault_period > 60s; }
   bool is_tolerated() const { return profile != Profile::kSevere; }
 
+  double get_mean_piece_bytes() const {
+    return (1 - empty_piece_probability) * (min_piece_bytes / 2.0 + max_piece_bytes / 2.0);
+  }
+  double get_mean_frame_bytes() const { return sender_count * get_mean_piece_bytes(); }
   std::uint64_t get_slot_bytes() const { return sender_count * get_aligned_size(max_piece_bytes); }
 };
 

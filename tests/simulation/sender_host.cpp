@@ -30,6 +30,10 @@ void SenderHost::publish_piece(FrameKey key, PieceKind kind, std::uint64_t size_
   if (!frame.publish_time && context_.history.is_run_sender(key.run_id, sender_id_)) {
     frame.publish_time = context_.environment.get_time();
   }
+  if (!is_duplicate) {
+    frame.last_publish_time = context_.environment.get_time();
+    frame.payload_bytes += size_bytes;
+  }
   const PublishedPiece piece{allocate_handle(), key, kind, size_bytes, get_local_time()};
   disk_.pieces.emplace(piece.handle, BufferedPiece{piece, ++published_count_, is_duplicate});
   unread_handles_.push_back(piece.handle);

@@ -63,7 +63,8 @@ void SenderProcess::send_piece(const Transfer& transfer) {
   const ReceiverConnection& connection = receivers_[transfer.receiver_id];
   if (connection.incarnation != transfer.receiver_incarnation) return;
   const PublishedPiece& piece = host_.disk_.pieces.at(transfer.piece).piece;
-  connection.socket->send_message(
+  connection.socket->send_payload(
+      transfer.attempt, piece.size_bytes,
       encode(PieceMessage{transfer.attempt, piece.key, piece.size_bytes}));
 }
 
@@ -99,7 +100,11 @@ void SenderProcess::start_transfer(const Transfer& transfer) {
 void SenderProcess::end_transfer(AttemptId attempt) {
   if (!begin_output()) return;
   const auto transfer = transfers_.extract(attempt);
-  if (transfer) --get_piece_use(transfer.mapped().piece).transfer_count;
+  if (!transfer) return;
+  --get_piece_use(transfer.mapped().piece).transfer_count;
+  if (Socket* socket = receivers_[transfer.mapped().receiver_id].socket) {
+    socket->cancel_payloads(attempt);
+  }
 }
 
 void SenderProcess::report_outcome(PieceHandle piece, Outcome outcome) {

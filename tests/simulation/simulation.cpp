@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "bandwidth_checker.h"
 #include "fault_injector.h"
 #include "replica_host.h"
 #include "service_checker.h"
+#include "topology.h"
 
 namespace tfb::simulation {
 
@@ -17,6 +19,7 @@ class Simulation {
   Simulation(const Scenario& scenario, std::uint64_t seed, TraceLevel trace_level)
       : scenario_(scenario),
         environment_(seed, trace_level),
+        topology_(environment_, scenario),
         network_(environment_, scenario.network),
         history_{.receivers = std::vector<ReceiverHistory>(scenario.receivers.size())},
         ledger_checker_(environment_, scenario, history_),
@@ -32,11 +35,15 @@ class Simulation {
     for (std::size_t index = 0; index < scenario.receivers.size(); ++index) {
       add_host(context_.receivers, index);
     }
+    if (scenario.links) topology_.connect_hosts(context_);
     ledger_checker_.on_assignment = [this](std::size_t index, const FrameAssigned& assignment) {
       context_.receivers[index]->check_assignment(assignment);
+      history_.frames[assignment.key].assignments.push_back({environment_.get_time(), index});
     };
     ledger_checker_.on_drop = [this](const FramesDropped& drop) {
-      if (scenario_.is_tolerated()) {
+      if (scenario_.links) {
+        check_drop_and_continue(drop);
+      } else if (scenario_.is_tolerated()) {
         check_drop_is_unavoidable(history_, drop, environment_.get_time());
       }
     };
@@ -47,19 +54,26 @@ class Simulation {
     try {
       environment_.write_trace(TraceLevel::kFaults, "{}", describe_scenario(scenario_));
       start_cluster();
-      const Duration start_time = environment_.get_time();
+      history_.load_start_time = environment_.get_time();
+      for (Host* replica : context_.replicas) replica->message_count = 0;
       run_faults();
       check_building_resumes();
-      const TimeInterval load_period{start_time, environment_.get_time()};
+      const TimeInterval load_period{history_.load_start_time, environment_.get_time()};
+      const std::uint64_t message_count =
+          std::ranges::max(context_.replicas, {}, &Host::message_count)->message_count;
       stop_cluster();
+      if (scenario_.links) {
+        result.measurements = measure_service(history_, scenario_, message_count);
+        check_goodput(history_, scenario_);
+      }
       if (scenario_.is_tolerated()) result.max_latency = check_frame_deadlines(history_);
       if (scenario_.has_balance_check()) {
         history_.event_counts["balance_share"] += check_balance(history_, scenario_, load_period);
       }
     } catch (const std::runtime_error& violation) {  // A Violation, or a fatal error of a node.
-      result.violation =
-          fmt::format("{} (at {:.6f} s)", violation.what(), to_seconds(environment_.get_time()));
+      record_violation(violation);
     }
+    result.violation = first_violation_;
     result.ledger_digest = ledger_checker_.get_digest();
     result.simulated_time = environment_.get_time();
     result.event_counts = std::move(history_.event_counts);
@@ -75,6 +89,22 @@ class Simulation {
     auto host = std::make_unique<HostType>(context_, index);
     hosts.push_back(host.get());
     hosts_.push_back(std::move(host));
+  }
+
+  void record_violation(const std::runtime_error& violation) {
+    if (first_violation_) return;
+    first_violation_ =
+        fmt::format("{} (at {:.6f} s)", violation.what(), to_seconds(environment_.get_time()));
+  }
+
+  // The run continues after a wrong drop, so that its measurements are complete.
+  void check_drop_and_continue(const FramesDropped& drop) {
+    if (first_violation_) return;
+    try {
+      check_drop_on_links(history_, scenario_, drop, environment_.get_time());
+    } catch (const Violation& violation) {
+      record_violation(violation);
+    }
   }
 
   // `find_obstacle` returns what has not happened yet, or an empty string.
@@ -105,6 +135,7 @@ class Simulation {
 
   void run_faults() {
     injector_.schedule_faults();
+    topology_.schedule_bottleneck();
     environment_.run_for(scenario_.fault_period);
     wait_until_resolved([this] {
       return injector_.has_pending_faults() ? "an operator command has no effect" : "";
@@ -174,6 +205,7 @@ class Simulation {
 
   const Scenario& scenario_;
   Environment environment_;
+  Topology topology_;
   Network network_;
   History history_;
   LedgerChecker ledger_checker_;
@@ -181,6 +213,7 @@ class Simulation {
   std::vector<std::unique_ptr<Host>> hosts_;
   Detector detector_;
   FaultInjector injector_;
+  std::optional<std::string> first_violation_;
 };
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "scenario.h"
+#include "measurements.h"
 
 namespace tfb::simulation {
 
@@ -12,6 +12,7 @@ struct SimulationResult {
   Duration simulated_time{};
   Duration max_latency{};  // Only for a scenario that forbids drops.
   std::map<std::string, std::uint64_t> event_counts;
+  Measurements measurements;                     // Only with Scenario::links.
   std::vector<std::vector<CpuUse>> replica_cpu;  // See Scenario::measures_replica_cpu.
 };
 
