@@ -3,6 +3,7 @@
 
 #include "ledger/run_progress.h"
 #include "protocol/ledger_record.h"
+#include "protocol/run_catalog.h"
 
 namespace tfb {
 
@@ -34,11 +35,6 @@ RecordTypeMask get_type_mask(const LedgerRecord& record);
 inline RecordTypeMask get_routine_type_mask() {
   return get_type_mask<FrameAssigned, FrameSaved, FrameReleased>();
 }
-
-struct RunFrames {
-  RunId run_id = 0;
-  FrameRange range{0, kMaxFrameId};
-};
 
 // A record matches if it meets every condition.
 struct RecordFilter {

@@ -43,7 +43,8 @@ std::string get_type_name(const LedgerEvent& event) {
   static constexpr const char* kNames[] = {
       "leader_elected", "sender_registered", "receiver_registered", "run_changed",
       "frame_assigned", "attempt_revoked",   "frame_saved",         "frames_dropped",
-      "frame_released", "receiver_changed",  "operator_command",    "condition_observed"};
+      "frame_released", "receiver_changed",  "operator_command",    "condition_observed",
+      "senders_listed", "run_continued"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

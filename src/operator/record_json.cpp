@@ -43,6 +43,19 @@ struct FieldWriter {
     json["senders"] = nodes.get_names(event.run.senders);
   }
 
+  void operator()(const RunContinued& event) {
+    json["previous_run_id"] = event.previous_run_id;
+    json["run_id"] = event.run.run_id;
+    json["first_frame_id"] = event.run.first_frame_id;
+    json["excluded_senders"] = nodes.get_names(event.excluded_senders);
+    json["included_senders"] = nodes.get_names(event.included_senders);
+    json["is_automatic"] = event.is_automatic;
+  }
+
+  void operator()(const SendersListed& event) {
+    for (const ListedSender& sender : event.senders) json["senders"].push_back(sender.name);
+  }
+
   void operator()(const FrameAssigned& event) {
     add_frame_fields(event);
     json["incarnation"] = to_integer(event.incarnation);

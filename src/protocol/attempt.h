@@ -30,6 +30,8 @@ struct Assembly {
   std::uint64_t frame_bytes = 0;  // Sum of the aligned sizes of the frame's pieces.
   std::vector<SenderId> senders;  // Ascending.
   bool is_incomplete = false;     // A sender is down: no piece is overdue until resume_assembly.
+  // The id that each of `senders` had in the frame's run. Empty if those are the present ids.
+  std::vector<SenderId> piece_ids;
 };
 
 struct AssemblyProgress {

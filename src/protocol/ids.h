@@ -7,7 +7,7 @@
 
 namespace tfb {
 
-using RunId = std::uint64_t;    // The run number: positive, and higher for each new run.
+using RunId = std::uint64_t;    // The run number: positive and unique, in any order.
 using FrameId = std::uint64_t;  // Unique within a run, and at most kMaxFrameId.
 // Position of a command in the decision log. It increases with each command, with gaps.
 using LogPosition = std::uint64_t;

@@ -142,10 +142,30 @@ struct ConditionObserved {
   std::vector<SenderId> senders;
 };
 
+struct ListedSender {
+  SenderId sender_id{};
+  std::string name;
+};
+
+// The meaning of each SenderId from here on. It also follows the start of every run.
+struct SendersListed {
+  std::vector<ListedSender> senders;
+};
+
+// `run` takes over the frame ids of the previous run from its first_frame_id on. A RunChanged
+// follows for each of the two.
+struct RunContinued {
+  RunId previous_run_id = 0;
+  RunInfo run;
+  std::vector<SenderId> excluded_senders;
+  std::vector<SenderId> included_senders;
+  bool is_automatic = false;  // Because of auto_exclude_after_s.
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
-                 OperatorCommandLogged, ConditionObserved>;
+                 OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "protocol/ledger_record.h"
 #include "protocol/outcome_ranges.h"
+#include "protocol/run_catalog.h"
 
 namespace tfb {
 
@@ -40,12 +41,13 @@ struct SenderStatus {
   SenderId sender_id{};
   Incarnation incarnation{};
   RunId run_id = 0;
-  std::vector<PieceReport> pieces;  // Of run_id, without an outcome.
+  std::vector<PieceReport> pieces;  // Of the series of run_id, without an outcome.
   OutcomeRanges unavailable;        // Frames that this sender will never send, with the reason.
   std::vector<AttemptKey> unserved_attempts;  // Open attempts whose piece it does not have.
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
-  std::uint16_t batch_timestamp = 0;  // Echoes the latest DecisionBatch.
+  std::uint16_t batch_timestamp = 0;        // Echoes the latest DecisionBatch.
+  std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -143,6 +145,7 @@ struct SenderSnapshot {
   OutcomeHistory history;
   std::vector<FrameKey> unreleased_frames;  // Saved; ascending.
   std::vector<FrameAssigned> open_attempts;
+  RunCatalog run_catalog;
 };
 
 using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest>;
@@ -152,8 +155,9 @@ struct ListedFrame {
   AttemptId attempt{};  // The open attempt, or 0.
   bool is_saved = false;
   std::uint64_t frame_bytes = 0;
-  std::vector<SenderId> senders;  // Only with an open attempt.
-  bool is_incomplete = false;     // The attempt waits for a sender that is down.
+  std::vector<SenderId> senders;    // Only with an open attempt.
+  bool is_incomplete = false;       // The attempt waits for a sender that is down.
+  std::vector<SenderId> piece_ids;  // See Assembly.
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.

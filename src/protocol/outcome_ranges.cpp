@@ -1,5 +1,7 @@
 #include "protocol/outcome_ranges.h"
 
+#include <algorithm>
+
 namespace tfb {
 
 namespace {
@@ -55,8 +57,14 @@ void OutcomeRanges::fill_range(RunId run_id, FrameRange range, Outcome outcome) 
 
 std::optional<Outcome> OutcomeHistory::find_outcome(FrameKey key) const {
   const auto outcome = ranges.find_outcome(key);
-  if (!outcome && key.run_id != 0 && key.run_id <= forgotten_run_id) return Outcome::kUnknown;
-  return outcome;
+  const bool may_be_forgotten = key.run_id != 0 && key.run_id <= forgotten_run_id &&
+                                std::ranges::count(active_run_ids, key.run_id) == 0;
+  return !outcome && may_be_forgotten ? Outcome::kUnknown : outcome;
+}
+
+void OutcomeHistory::record_run(RunId run_id, bool is_active) {
+  std::erase(active_run_ids, run_id);
+  if (is_active) active_run_ids.push_back(run_id);
 }
 
 void OutcomeHistory::record_outcome(RunId run_id, FrameRange range, Outcome outcome) {
@@ -64,9 +72,15 @@ void OutcomeHistory::record_outcome(RunId run_id, FrameRange range, Outcome outc
   while (ranges.spans.size() > kMaxSpanCount) {
     const auto oldest = ranges.spans.begin();
     const auto next = std::next(oldest);
-    if (oldest->first.run_id < run_id) {
-      forgotten_run_id = oldest->first.run_id;
-      ranges.spans.erase(oldest);
+    auto stopped = oldest;
+    while (stopped != ranges.spans.end() &&
+           (stopped->first.run_id == run_id ||
+            std::ranges::count(active_run_ids, stopped->first.run_id) > 0)) {
+      stopped = ranges.spans.upper_bound({stopped->first.run_id, kMaxFrameId});
+    }
+    if (stopped != ranges.spans.end()) {
+      forgotten_run_id = std::max(forgotten_run_id, stopped->first.run_id);
+      ranges.spans.erase(stopped);
     } else if (is_followed_by(oldest, next->first)) {
       oldest->second = {next->second.last, Outcome::kUnknown};
       ranges.spans.erase(next);

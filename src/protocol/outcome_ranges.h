@@ -26,15 +26,19 @@ struct OutcomeRanges {
 };
 
 // The outcomes that the scheduler and the senders remember. Beyond kMaxSpanCount, the oldest turn
-// into kUnknown; a frame of the latest run never loses the fact that it has an outcome.
+// into kUnknown; a frame of an active run never loses the fact that it has an outcome.
 struct OutcomeHistory {
   static constexpr std::size_t kMaxSpanCount = 16384;
+  static constexpr std::size_t kVersion1FieldCount = 2;
 
   std::optional<Outcome> find_outcome(FrameKey key) const;
   void record_outcome(RunId run_id, FrameRange range, Outcome outcome);
+  // Call with each new state of a run.
+  void record_run(RunId run_id, bool is_active);
 
   OutcomeRanges ranges;
-  RunId forgotten_run_id = 0;  // Runs up to this one have lost spans.
+  RunId forgotten_run_id = 0;  // The stopped runs up to this one may have lost spans.
+  std::vector<RunId> active_run_ids;
 };
 
 }  // namespace tfb

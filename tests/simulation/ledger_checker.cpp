@@ -92,6 +92,20 @@ void LedgerChecker::check_event(const RunChanged& event) {
                    outcome_count, info.first_frame_id, end_frame_id);
 }
 
+void LedgerChecker::check_event(const RunContinued& event) {
+  ++history_.event_counts[event.is_automatic ? "run_continued.automatic" : "run_continued.manual"];
+  require_property(history_.runs.at(event.previous_run_id).info.state == RunState::kRunning &&
+                       !history_.runs.contains(event.run.run_id),
+                   "ledger: run {} cannot continue run {}", event.run.run_id,
+                   event.previous_run_id);
+}
+
+void LedgerChecker::check_event(const SendersListed& event) {
+  require_property(event.senders.size() == scenario_.sender_count,
+                   "ledger: {} senders are listed, expected {}", event.senders.size(),
+                   scenario_.sender_count);
+}
+
 void LedgerChecker::check_event(const FrameAssigned& event) {
   const std::size_t index = get_receiver_index(event.receiver_id);
   environment_.write_trace(TraceLevel::kFrames,

@@ -27,6 +27,8 @@ class LedgerChecker {
   void check_event(const SenderRegistered& event);
   void check_event(const ReceiverRegistered& event);
   void check_event(const RunChanged& event);
+  void check_event(const RunContinued& event);
+  void check_event(const SendersListed& event);
   void check_event(const FrameAssigned& event);
   void check_event(const AttemptRevoked& event);
   void check_event(const FrameSaved& event);

@@ -48,7 +48,16 @@ struct FrameRecord {
 };
 
 struct ClusterState {
+  static constexpr std::size_t kVersion1FieldCount = 14;
+
   const ReceiverRecord& get_receiver(ReceiverId id) const { return receivers.at(to_integer(id)); }
+  // The active run that has `frame_id`: the latest, or one that it continues.
+  const RunInfo& get_run(FrameId frame_id) const { return run_catalog.get_run(run, frame_id); }
+  FrameKey get_frame_key(FrameId frame_id) const { return {get_run(frame_id).run_id, frame_id}; }
+  // For Assembly::piece_ids.
+  std::vector<SenderId> get_piece_ids(RunId run_id) const {
+    return run_piece_ids.contains(run_id) ? run_piece_ids.at(run_id) : std::vector<SenderId>{};
+  }
   const FrameRecord* find_frame(FrameKey key) const {
     const auto entry = frames.find(key);
     return entry == frames.end() ? nullptr : &entry->second;
@@ -72,6 +81,12 @@ struct ClusterState {
   std::map<RunId, std::vector<SenderId>> run_senders;  // Of each run that may have frames.
   OutcomeHistory history;
   ReplicaAddresses replica_addresses;
+  RunCatalog run_catalog;
+  bool is_run_start_open = false;  // run.first_frame_id is only a lower bound.
+  // The senders of the cluster file. After them, `senders` has the removed ones of `run_senders`.
+  std::size_t listed_sender_count = 0;
+  // The id that each of `run_senders` had in its run, if a change of the list has moved any.
+  std::map<RunId, std::vector<SenderId>> run_piece_ids;
 };
 
 struct Effects {
@@ -84,5 +99,6 @@ struct Effects {
 bool apply_command(ClusterState& state, const Command& command, Effects& effects);
 
 bool is_valid_capacity(double capacity_hz);
+bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names);
 
 }  // namespace tfb

@@ -78,10 +78,29 @@ struct CompleteFrame {
   std::uint64_t payload_bytes = 0;
 };
 
+// The senders of the leader's cluster file. It applies unless it moves a sender of an active run.
+struct ListSenders {
+  std::vector<std::string> names;  // Indexed by SenderId.
+};
+
+// Ends the running run at `run.first_frame_id`, and starts `run` there.
+struct ContinueRun {
+  RunId previous_run_id = 0;
+  RunInfo run;
+  bool is_automatic = false;
+};
+
+// Without a value: SetRunStart will follow, once the readouts' frame ids are known.
+struct SetRunStart {
+  RunId run_id = 0;
+  std::optional<FrameId> first_frame_id;
+};
+
 using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
                              RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
                              ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                             ConditionObserved, MoveReplica, CompleteFrame>;
+                             ConditionObserved, MoveReplica, CompleteFrame, ListSenders,
+                             ContinueRun, SetRunStart>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 2;

@@ -6,10 +6,11 @@ bool Transition::operator()(const AssignFrame& command) {
   if (!has_incarnation(command.receiver_id, command.incarnation)) return false;
   const ReceiverRecord& current = get_receiver(command.receiver_id);
   const FrameRecord* existing = state_.find_frame(command.key);
-  const bool is_assignable = existing != nullptr ? !existing->receiver_id
-                                                 : state_.run.is_active() &&
-                                                       state_.run.contains_frame(command.key) &&
-                                                       !state_.history.find_outcome(command.key);
+  const RunInfo* run = find_active_run(command.key.run_id);
+  const bool is_assignable = existing != nullptr
+                                 ? !existing->receiver_id
+                                 : run != nullptr && run->contains_frame(command.key) &&
+                                       !state_.history.find_outcome(command.key);
   const bool has_credit = command.number == current.assignment_count + 1 &&
                           command.number <= command.credit_limit &&
                           current.frames.size() < current.profile.slot_count;
@@ -62,24 +63,34 @@ bool Transition::operator()(const SaveFrame& command) {
   change_receiver(*frame->receiver_id);
   const bool is_copy = std::exchange(frame->is_saved, true);
   if (!is_copy) {
-    record_outcome({command.key.frame_id, command.key.frame_id}, Outcome::kSaved);
-    state_.counters.saved_bytes += frame->payload_bytes;
+    record_outcome({command.key.run_id, {command.key.frame_id, command.key.frame_id}},
+                   Outcome::kSaved);
+    if (command.key.run_id == state_.run.run_id)
+      state_.counters.saved_bytes += frame->payload_bytes;
   }
   return emit_event(FrameSaved{command.key, command.attempt, *frame->receiver_id,
                                frame->payload_bytes, is_copy, command.age});
 }
 
+// The range may span a series of runs. A sender causes no drop in a run that excludes it.
 bool Transition::operator()(const DropFrames& command) {
-  const RunInfo& run = state_.run;
-  const FrameId end = run.end_frame_id.value_or(kMaxFrameId + 1);
-  if (command.run_id != run.run_id || !run.is_active() || !is_drop(command.reason) || end == 0) {
-    return false;
+  if (!is_drop(command.reason)) return false;
+  bool has_effect = false;
+  for (const auto& [run_id, range] :
+       state_.run_catalog.resolve_range(command.run_id, command.range)) {
+    const RunInfo* run = find_active_run(run_id);
+    if (run == nullptr || run->end_frame_id == 0) continue;
+    std::vector<SenderId> senders = command.senders;
+    std::erase_if(senders, [&](SenderId id) { return !run->contains_sender(id); });
+    if (senders.empty() && !command.senders.empty()) continue;
+    const FrameRange in_run{std::max(range.first, run->first_frame_id),
+                            std::min(range.last, run->end_frame_id.value_or(kMaxFrameId + 1) - 1)};
+    for (const FrameRange hole : state_.history.ranges.find_holes(run_id, in_run)) {
+      drop_range({run_id, hole}, command.reason, senders);
+      has_effect = true;
+    }
   }
-  const auto holes = state_.history.ranges.find_holes(
-      run.run_id,
-      {std::max(command.range.first, run.first_frame_id), std::min(command.range.last, end - 1)});
-  for (const FrameRange hole : holes) drop_range(hole, command.reason, command.senders);
-  return !holes.empty();
+  return has_effect;
 }
 
 FrameRecord* Transition::find_attempt(FrameKey key, AttemptId attempt) {
@@ -110,15 +121,17 @@ void Transition::end_attempts(ReceiverId receiver_id, RevocationCause cause) {
   }
 }
 
-void Transition::record_outcome(FrameRange range, Outcome outcome) {
-  state_.history.record_outcome(state_.run.run_id, range, outcome);
+void Transition::record_outcome(RunFrames frames, Outcome outcome) {
+  const auto [run_id, range] = frames;
+  state_.history.record_outcome(run_id, range, outcome);
+  if (run_id != state_.run.run_id) return;
   state_.counters.outcome_counts.at(to_integer(outcome)) += range.last - range.first + 1;
 }
 
-// No frame in `range` has an outcome.
-void Transition::drop_range(FrameRange range, Outcome reason,
+// None of `frames` has an outcome.
+void Transition::drop_range(RunFrames frames, Outcome reason,
                             const std::vector<SenderId>& senders) {
-  const RunId run_id = state_.run.run_id;
+  const auto [run_id, range] = frames;
   std::optional<ReceiverId> receiver_id;
   auto entry = state_.frames.lower_bound({run_id, range.first});
   while (entry != state_.frames.end() && entry->first <= FrameKey{run_id, range.last}) {
@@ -126,7 +139,7 @@ void Transition::drop_range(FrameRange range, Outcome reason,
     end_attempt(entry->first, RevocationCause::kFrameDropped, senders);
     entry = state_.frames.erase(entry);
   }
-  record_outcome(range, reason);
+  record_outcome(frames, reason);
   emit_event(FramesDropped{run_id, range, reason, senders, receiver_id});
 }
 

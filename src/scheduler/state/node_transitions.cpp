@@ -35,6 +35,9 @@ bool Transition::operator()(const RegisterSender& command) {
   if (index >= kMaxSenderCount || !is_valid_profile(command.profile)) return false;
   const SenderRecord previous =
       index < state_.senders.size() ? state_.senders[index] : SenderRecord{};
+  const bool is_listed =
+      index < state_.listed_sender_count && previous.profile.name == command.profile.name;
+  if (state_.listed_sender_count > 0 && !is_listed) return false;
   if (!is_successor(command, previous)) return false;
   state_.senders.resize(std::max(state_.senders.size(), index + 1));
   state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};

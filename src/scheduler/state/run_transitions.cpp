@@ -4,51 +4,130 @@ namespace tfb {
 
 bool Transition::operator()(const RunChanged& command) {
   const RunInfo& next = command.run;
-  RunInfo& run = state_.run;
   if (next.state == RunState::kRunning) {
-    if (run.is_active() || next.run_id <= run.run_id || next.senders.empty()) return false;
-    start_run(next);
-  } else if (next.run_id != run.run_id || !run.is_active()) {
-    return false;
-  } else if (next.state == RunState::kStopping) {
-    if (run.state != RunState::kRunning || !next.end_frame_id) return false;
-    stop_run(std::max(*next.end_frame_id, run.first_frame_id));
-  } else {
-    if (run.state != RunState::kStopping || has_undecided_frames()) return false;
-    run.state = RunState::kStopped;
+    return !state_.run.is_active() && !state_.run_catalog.has_started(next.run_id) &&
+           !next.senders.empty() && start_run(next);
   }
-  return emit_event(RunChanged{run});
+  const RunInfo* active_run = find_active_run(next.run_id);
+  if (active_run == nullptr) return false;
+  RunInfo run = *active_run;
+  const bool is_latest = run.run_id == state_.run.run_id;
+  if (next.state == RunState::kStopping) {
+    if (!next.end_frame_id) return false;
+    const FrameId end_frame_id = std::max(*next.end_frame_id, run.first_frame_id);
+    // A series can be stopped before the readouts have reached its latest boundary.
+    const bool can_stop =
+        is_latest ? run.state == RunState::kRunning : end_frame_id < run.end_frame_id;
+    return can_stop && stop_run(std::move(run), end_frame_id);
+  }
+  if (run.state != RunState::kStopping || has_undecided_frames(run) ||
+      (is_latest && !state_.run_catalog.stopping_runs.empty())) {
+    return false;
+  }
+  run.state = RunState::kStopped;
+  if (is_latest) state_.is_run_start_open = false;
+  return change_run(std::move(run));
 }
 
-void Transition::start_run(const RunInfo& run) {
+bool Transition::operator()(const ContinueRun& command) {
+  const RunInfo previous = state_.run;
+  const RunInfo& next = command.run;
+  RunCatalog& catalog = state_.run_catalog;
+  if (previous.run_id != command.previous_run_id || previous.state != RunState::kRunning ||
+      state_.is_run_start_open || next.state != RunState::kRunning || next.senders.empty() ||
+      catalog.has_started(next.run_id) || next.first_frame_id < previous.first_frame_id ||
+      catalog.list_series(previous.run_id).size() == RunCatalog::kMaxRunCount) {
+    return false;
+  }
+  // These frames get no outcome here: the senders pass their pieces on to the next run.
+  for (const FrameKey key : list_unsaved_frames(previous.run_id, next.first_frame_id)) {
+    end_attempt(key, RevocationCause::kAssignedEarly, {});
+    state_.frames.erase(key);
+  }
+  RunContinued event{
+      .previous_run_id = previous.run_id, .run = next, .is_automatic = command.is_automatic};
+  std::ranges::set_difference(previous.senders, next.senders,
+                              std::back_inserter(event.excluded_senders));
+  std::ranges::set_difference(next.senders, previous.senders,
+                              std::back_inserter(event.included_senders));
+  emit_event(std::move(event));
+  catalog.record_continuation(previous, next);
+  change_run(catalog.stopping_runs.back());
+  return start_run(next);
+}
+
+bool Transition::operator()(const SetRunStart& command) {
+  RunInfo run = state_.run;
+  const FrameId first_frame_id = command.first_frame_id.value_or(run.first_frame_id);
+  if (command.run_id != run.run_id || !run.is_active() ||
+      state_.is_run_start_open != command.first_frame_id.has_value() ||
+      first_frame_id < run.first_frame_id ||
+      first_frame_id > run.end_frame_id.value_or(kMaxFrameId)) {
+    return false;
+  }
+  state_.is_run_start_open = !command.first_frame_id;
+  if (first_frame_id == run.first_frame_id) return true;
+  for (const FrameKey key : list_unsaved_frames(run.run_id, run.first_frame_id)) {
+    if (key.frame_id >= first_frame_id) break;
+    end_attempt(key, RevocationCause::kAssignedEarly, {});
+    state_.frames.erase(key);
+  }
+  run.first_frame_id = first_frame_id;
+  return change_run(std::move(run));
+}
+
+RunInfo* Transition::find_active_run(RunId run_id) {
+  if (run_id == state_.run.run_id) return state_.run.is_active() ? &state_.run : nullptr;
+  std::vector<RunInfo>& runs = state_.run_catalog.stopping_runs;
+  const auto run = std::ranges::find(runs, run_id, &RunInfo::run_id);
+  return run == runs.end() ? nullptr : &*run;
+}
+
+bool Transition::start_run(const RunInfo& run) {
   state_.run = run;
   state_.run.end_frame_id.reset();
   state_.counters = {};
-  std::erase_if(state_.run_senders, [&](const auto& entry) {
+  const auto has_no_frames = [&](const auto& entry) {
     const auto frame = state_.frames.lower_bound({entry.first, 0});
     return frame == state_.frames.end() || frame->first.run_id != entry.first;
-  });
+  };
+  std::erase_if(state_.run_senders, has_no_frames);
+  std::erase_if(state_.run_piece_ids, has_no_frames);
   state_.run_senders[run.run_id] = run.senders;
   for (ReceiverRecord& receiver : state_.receivers) {
     receiver.is_selected =
         matches_selector(run.receivers, receiver.profile.name, receiver.profile.labels);
   }
+  return change_run(state_.run) && emit_sender_list();
 }
 
 // Frames beyond the end get their outcome first: the senders then discard such pieces.
-void Transition::stop_run(FrameId end_frame_id) {
-  std::vector<FrameId> excess_frames;
-  for (auto entry = state_.frames.lower_bound({state_.run.run_id, end_frame_id});
-       entry != state_.frames.end(); ++entry) {
-    if (!entry->second.is_saved) excess_frames.push_back(entry->first.frame_id);
+bool Transition::stop_run(RunInfo run, FrameId end_frame_id) {
+  for (const FrameKey key : list_unsaved_frames(run.run_id, end_frame_id)) {
+    drop_range({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kMissingPiece, {});
   }
-  for (const FrameId id : excess_frames) drop_range({id, id}, Outcome::kMissingPiece, {});
-  state_.run.state = RunState::kStopping;
-  state_.run.end_frame_id = end_frame_id;
+  run.state = RunState::kStopping;
+  run.end_frame_id = end_frame_id;
+  return change_run(std::move(run));
 }
 
-bool Transition::has_undecided_frames() const {
-  const RunInfo& run = state_.run;
+bool Transition::change_run(RunInfo run) {
+  if (run.run_id == state_.run.run_id) state_.run = run;
+  state_.run_catalog.record_change(run);
+  state_.history.record_run(run.run_id, run.is_active());
+  return emit_event(RunChanged{std::move(run)});
+}
+
+std::vector<FrameKey> Transition::list_unsaved_frames(RunId run_id, FrameId first_frame_id) const {
+  std::vector<FrameKey> keys;
+  for (auto entry = state_.frames.lower_bound({run_id, first_frame_id});
+       entry != state_.frames.end() && entry->first.run_id == run_id; ++entry) {
+    if (!entry->second.is_saved) keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+bool Transition::has_undecided_frames(const RunInfo& run) const {
   return *run.end_frame_id > run.first_frame_id &&
          !state_.history.ranges.find_holes(run.run_id, {run.first_frame_id, *run.end_frame_id - 1})
               .empty();

@@ -25,6 +25,9 @@ class Transition {
   bool operator()(const ShutDownReceiver& command);
   bool operator()(const ProbeReceiver& command);
   bool operator()(const RunChanged& command);
+  bool operator()(const ContinueRun& command);
+  bool operator()(const SetRunStart& command);
+  bool operator()(const ListSenders& command);
   bool operator()(const ReceiverChanged& command);
   bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }
   bool operator()(const MoveReplica& command);
@@ -50,11 +53,15 @@ class Transition {
   void add_receiver(const ReceiverProfile& profile);
   void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
   void end_attempts(ReceiverId receiver_id, RevocationCause cause);
-  void record_outcome(FrameRange range, Outcome outcome);
-  void drop_range(FrameRange range, Outcome reason, const std::vector<SenderId>& senders);
-  void start_run(const RunInfo& run);
-  void stop_run(FrameId end_frame_id);
-  bool has_undecided_frames() const;
+  void record_outcome(RunFrames frames, Outcome outcome);
+  void drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders);
+  RunInfo* find_active_run(RunId run_id);
+  bool start_run(const RunInfo& run);
+  bool stop_run(RunInfo run, FrameId end_frame_id);
+  bool change_run(RunInfo run);
+  std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id) const;
+  bool has_undecided_frames(const RunInfo& run) const;
+  bool emit_sender_list();
 
   ClusterState& state_;
   Effects& effects_;

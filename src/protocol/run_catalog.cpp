@@ -1,0 +1,77 @@
+#include "protocol/run_catalog.h"
+
+#include <algorithm>
+
+namespace tfb {
+
+void RunCatalog::record_change(const RunInfo& run) {
+  const auto stopping = std::ranges::find(stopping_runs, run.run_id, &RunInfo::run_id);
+  if (stopping != stopping_runs.end()) {
+    *stopping = run;
+    if (!run.is_active()) stopping_runs.erase(stopping);
+  }
+  if (run.state != RunState::kRunning) return;
+  entries.try_emplace(run.run_id);
+  // The lowest id goes first, so that one which was typed too high never locks out the others.
+  while (entries.size() > kMaxRunCount &&
+         find_last_of_series(entries.begin()->first) != run.run_id) {
+    forgotten_run_id = entries.begin()->first;
+    const Entry removed = entries.begin()->second;
+    if (removed.previous_run_id != 0) entries.at(removed.previous_run_id).next_run_id = 0;
+    if (removed.next_run_id != 0) entries.at(removed.next_run_id).previous_run_id = 0;
+    entries.erase(entries.begin());
+  }
+}
+
+void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& next) {
+  entries[previous.run_id].next_run_id = next.run_id;
+  entries[next.run_id] = {.previous_run_id = previous.run_id, .boundary = next.first_frame_id};
+  RunInfo& stopping = stopping_runs.emplace_back(previous);
+  stopping.state = RunState::kStopping;
+  stopping.end_frame_id = next.first_frame_id;
+}
+
+std::vector<RunId> RunCatalog::list_series(RunId run_id) const {
+  std::vector<RunId> series{find_last_of_series(run_id)};
+  while (entries.contains(series.back()) && entries.at(series.back()).previous_run_id != 0) {
+    series.push_back(entries.at(series.back()).previous_run_id);
+  }
+  std::ranges::reverse(series);
+  return series;
+}
+
+RunId RunCatalog::find_last_of_series(RunId run_id) const {
+  return resolve_key({run_id, UINT64_MAX}).run_id;
+}
+
+FrameKey RunCatalog::resolve_key(FrameKey stamped) const {
+  auto entry = entries.find(stamped.run_id);
+  if (entry == entries.end()) return stamped;
+  while (entry->second.next_run_id != 0) entry = entries.find(entry->second.next_run_id);
+  while (entry->second.previous_run_id != 0 && stamped.frame_id < entry->second.boundary) {
+    entry = entries.find(entry->second.previous_run_id);
+  }
+  return {entry->first, stamped.frame_id};
+}
+
+std::vector<RunFrames> RunCatalog::resolve_range(RunId stamped_run_id, FrameRange range) const {
+  std::vector<RunFrames> parts;
+  const RunId last_run_id = resolve_key({stamped_run_id, range.last}).run_id;
+  while (range.first <= range.last) {
+    RunFrames& part =
+        parts.emplace_back(RunFrames{resolve_key({stamped_run_id, range.first}).run_id, range});
+    if (part.run_id == last_run_id) break;
+    range.first = entries.at(entries.at(part.run_id).next_run_id).boundary;
+    part.range.last = range.first - 1;
+  }
+  return parts;
+}
+
+const RunInfo& RunCatalog::get_run(const RunInfo& latest, FrameId frame_id) const {
+  const auto run = std::ranges::find_if(stopping_runs, [&](const RunInfo& stopping) {
+    return stopping.contains_frame({stopping.run_id, frame_id});
+  });
+  return run == stopping_runs.end() ? latest : *run;
+}
+
+}  // namespace tfb

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/registration.h"
+
+namespace tfb {
+
+struct RunFrames {
+  RunId run_id = 0;
+  FrameRange range{0, kMaxFrameId};
+};
+
+// The run ids in use, and which runs continue which. A run that continues another takes over its
+// frame ids from a boundary on; such runs form a series. A readout may stamp a piece with any run
+// id of the series, because the frame id alone selects the run.
+struct RunCatalog {
+  // Bounds a sender's snapshot. It also limits the length of a series.
+  static constexpr std::size_t kMaxRunCount = 1024;
+
+  struct Entry {
+    RunId previous_run_id = 0;  // The run that this one continues, or 0.
+    RunId next_run_id = 0;
+    FrameId boundary = 0;  // The lower frame ids belong to previous_run_id.
+  };
+
+  // Call with each new state of a run.
+  void record_change(const RunInfo& run);
+  // `previous` is the latest run. It is stopping from now on, at `next.first_frame_id`.
+  void record_continuation(const RunInfo& previous, const RunInfo& next);
+
+  bool has_started(RunId run_id) const {
+    return run_id <= forgotten_run_id || entries.contains(run_id);
+  }
+  // Oldest first. A run that has not started is its own series.
+  std::vector<RunId> list_series(RunId run_id) const;
+  RunId find_last_of_series(RunId run_id) const;
+  // Returns the frame that a piece with the `stamped` key belongs to.
+  FrameKey resolve_key(FrameKey stamped) const;
+  std::vector<RunFrames> resolve_range(RunId stamped_run_id, FrameRange range) const;
+  // Returns the one of stopping_runs that contains `frame_id`, or else `latest`.
+  const RunInfo& get_run(const RunInfo& latest, FrameId frame_id) const;
+
+  std::map<RunId, Entry> entries;
+  RunId forgotten_run_id = 0;  // The highest id that was removed from `entries`.
+  // The continued runs that still have frames without an outcome, oldest first.
+  std::vector<RunInfo> stopping_runs;
+};
+
+}  // namespace tfb

@@ -1,0 +1,107 @@
+#include <set>
+
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+namespace {
+
+// Builds the new list of senders, and maps the former ids to it by name.
+class SenderRenumbering {
+ public:
+  SenderRenumbering(const std::vector<SenderRecord>& former, const std::vector<std::string>& names)
+      : former_(former) {
+    for (const std::string& name : names) add_sender({.profile = {name}});
+    // A version 1 state can have a name at several ids. The latest registration counts.
+    for (const SenderRecord& record : former) {
+      const auto entry = ids_.find(record.profile.name);
+      if (entry == ids_.end()) continue;
+      SenderRecord& listed = senders[to_integer(entry->second)];
+      if (record.incarnation > listed.incarnation) listed = record;
+    }
+  }
+
+  // A sender that is no longer listed is appended, so that frames can still refer to it.
+  SenderId map_id(SenderId former_id) {
+    const SenderRecord& record = former_.at(to_integer(former_id));
+    if (!ids_.contains(record.profile.name)) add_sender({.profile = record.profile});
+    return ids_.at(record.profile.name);
+  }
+
+  std::vector<SenderRecord> senders;
+
+ private:
+  void add_sender(SenderRecord record) {
+    ids_[record.profile.name] = static_cast<SenderId>(senders.size());
+    senders.push_back(std::move(record));
+  }
+
+  const std::vector<SenderRecord>& former_;
+  std::map<std::string, SenderId> ids_;
+};
+
+// Version 1 stored no catalog. This result is the same whichever snapshot a replica started from.
+RunCatalog rebuild_run_catalog(const ClusterState& state) {
+  RunCatalog catalog{.forgotten_run_id = state.history.forgotten_run_id};
+  for (const auto& [first, span] : state.history.ranges.spans) {
+    catalog.record_change({.run_id = first.run_id, .state = RunState::kRunning});
+  }
+  if (state.run.run_id != 0) {
+    catalog.record_change({.run_id = state.run.run_id, .state = RunState::kRunning});
+  }
+  return catalog;
+}
+
+}  // namespace
+
+bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names) {
+  const auto get_name = [](const SenderRecord& record) { return record.profile.name; };
+  return std::ranges::equal(std::span(state.senders).first(state.listed_sender_count), names, {},
+                            get_name);
+}
+
+bool Transition::operator()(const ListSenders& command) {
+  const std::vector<std::string>& names = command.names;
+  const auto keeps_id = [&](SenderId id) {
+    const std::size_t index = to_integer(id);
+    return index < names.size() && names[index] == state_.senders.at(index).profile.name;
+  };
+  const auto is_unaffected = [&](const RunInfo& run) {
+    return !run.is_active() || std::ranges::all_of(run.senders, keeps_id);
+  };
+  if (names.empty() || names.size() > kMaxSenderCount || has_sender_list(state_, names) ||
+      std::set(names.begin(), names.end()).size() != names.size() || !is_unaffected(state_.run) ||
+      !std::ranges::all_of(state_.run_catalog.stopping_runs, is_unaffected)) {
+    return false;
+  }
+  if (state_.listed_sender_count == 0) state_.run_catalog = rebuild_run_catalog(state_);
+  SenderRenumbering renumbering(state_.senders, names);
+  for (auto& [run_id, senders] : state_.run_senders) {
+    const auto stored = state_.run_piece_ids.extract(run_id);
+    std::vector<SenderId> piece_ids = stored ? stored.mapped() : senders;
+    std::multimap<SenderId, SenderId> piece_ids_by_sender;
+    for (std::size_t index = 0; index < senders.size(); ++index) {
+      piece_ids_by_sender.emplace(renumbering.map_id(senders[index]), piece_ids[index]);
+    }
+    for (std::size_t index = 0; const auto& [sender_id, piece_id] : piece_ids_by_sender) {
+      senders[index] = sender_id;
+      piece_ids[index++] = piece_id;
+    }
+    if (piece_ids != senders) state_.run_piece_ids[run_id] = std::move(piece_ids);
+    if (run_id == state_.run.run_id) state_.run.senders = senders;
+  }
+  state_.senders = std::move(renumbering.senders);
+  state_.listed_sender_count = names.size();
+  return emit_sender_list();
+}
+
+bool Transition::emit_sender_list() {
+  if (state_.listed_sender_count == 0) return true;  // A version 1 log is being replayed.
+  SendersListed event;
+  for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+    event.senders.push_back({static_cast<SenderId>(index), state_.senders[index].profile.name});
+  }
+  return emit_event(std::move(event));
+}
+
+}  // namespace tfb
