@@ -59,6 +59,15 @@ enum class SlotStatus : std::uint8_t {
   kCount
 };
 
+// What a receiver expects of an attempt, from the time of the report.
+struct ProgressForecast {
+  bool operator==(const ProgressForecast&) const = default;
+
+  bool is_stalled = false;                      // Nothing has arrived since the last milestone.
+  std::chrono::microseconds milestone_delay{};  // Until the next report, unless it is stalled.
+  std::chrono::microseconds end_delay{};
+};
+
 // A frame that is building or waits for a decision. Frames in reconstruction are not listed.
 struct SlotReport {
   bool operator==(const SlotReport&) const = default;
@@ -68,6 +77,7 @@ struct SlotReport {
   SlotStatus status{};
   std::uint64_t received_bytes = 0;
   std::vector<SenderId> missing_senders;
+  std::optional<ProgressForecast> forecast;  // With kBuilding, once the frame is complete.
 };
 
 struct ReceiverReport {
@@ -83,6 +93,7 @@ struct ReceiverReport {
   // Senders whose connection closed since the previous report, whether it is back or not.
   std::vector<SenderId> lost_senders;
   bool is_worker_absent = false;
+  std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -132,9 +143,10 @@ struct DecisionBatch {
   std::uint64_t term = 0;
   LogPosition from_position = 0;
   LogPosition to_position = 0;
-  Bytes decisions;              // Consecutive encoded Decisions.
-  std::uint16_t timestamp = 0;  // Opaque to the sender. Its echo gives the round-trip time.
-  std::uint8_t period_ms = 0;   // The current batch period during a run.
+  Bytes decisions;                     // Consecutive encoded Decisions.
+  std::uint16_t timestamp = 0;         // Opaque to the sender. Its echo gives the round-trip time.
+  std::uint8_t period_ms = 0;          // The current batch period during a run.
+  std::uint64_t report_gap_count = 0;  // A change means that the leader may have missed a status.
 };
 
 struct SenderSnapshot {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 #include "base/time.h"
 
 namespace tfb {
@@ -14,9 +17,9 @@ struct Timing {
   Duration expiry_margin = 150ms;
   // How long a complete frame waits for credit before it is refused.
   Duration credit_wait = 200ms;
-  // An attempt without progress for this long is revoked.
+  // An attempt is revoked no sooner than this after its last progress.
   Duration stall_timeout = 80ms;
-  // Period of a building receiver's progress reports.
+  // Shortest time between the milestones of an attempt.
   Duration progress_period = 20ms;
   // Longest period of the decision stream to the senders, which answer with their status.
   Duration batch_period = 10ms;
@@ -28,6 +31,21 @@ struct Timing {
 
   Duration get_drop_age() const { return frame_deadline - drop_margin; }
   Duration get_expiry_age() const { return frame_deadline - expiry_margin; }
+  // How long an expected message may be overdue.
+  Duration get_lag_timeout() const {
+    return std::max(stall_timeout - progress_period, progress_period);
+  }
+  // From the start of an attempt. The time doubles twice until the end.
+  Duration get_first_milestone(Duration wire_time) const {
+    return std::max(progress_period, wire_time / 4);
+  }
 };
+
+// Returns 0 if `link_bytes_per_s` is 0, which means that no link is declared.
+constexpr Duration compute_wire_time(std::uint64_t bytes, std::uint64_t link_bytes_per_s) {
+  if (link_bytes_per_s == 0) return {};
+  return convert_seconds(
+      std::min(static_cast<double>(bytes) / static_cast<double>(link_bytes_per_s), to_seconds(1h)));
+}
 
 }  // namespace tfb

@@ -8,10 +8,6 @@
 
 namespace tfb::simulation {
 
-inline Duration scale_duration(Duration duration, double factor) {
-  return std::chrono::duration_cast<Duration>(duration * factor);
-}
-
 // SplitMix64. The standard distributions are not used: their results differ between libraries,
 // and a seed must replay everywhere.
 class Random {
