@@ -41,7 +41,7 @@ class SlotHolder {
     if (frame.holder_.get() != this) {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
-    write_field(layout_.slots[frame.holder_.get_deleter().slot_index].is_released, 1);
+    write_field(layout_.slots[frame.holder_.get_deleter().slot_index], SlotField::kIsReleased, 1);
     frame.holder_.reset();
   }
 
@@ -85,7 +85,8 @@ class SlotHolder {
     held_slot_mask_ |= std::uint64_t{1} << index;
     // From here on, the receiver cannot withdraw the offer without seeing the lock.
     if (!has_live_offer(slot)) return std::nullopt;
-    write_field(slot.delivery_count, slot.offered_delivery_count.load());
+    write_integer(slot.worker_process_id, process_id_);
+    write_field(slot, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
 
     const FrameHeader header = slot.load_frame_header();
     auto pieces = layout_.read_pieces(index, header);
@@ -101,8 +102,13 @@ class SlotHolder {
   }
 
   // The mapping is read-only, so that a stray pointer in the worker cannot change any frame.
-  void write_field(const Shared<std::uint8_t>& field, std::uint8_t value) const {
-    write_at_offset(file_.get_descriptor(), file_.get_offset(&field), get_object_bytes(value));
+  template <typename Integer>
+  void write_integer(const Shared<Integer>& target, Integer value) const {
+    write_at_offset(file_.get_descriptor(), file_.get_offset(&target), get_object_bytes(value));
+  }
+
+  void write_field(const SlotHeader& slot, SlotField field, std::uint8_t value) const {
+    write_integer(slot.fields[to_integer(field)], slot.encode_field(field, value));
   }
 
   MappedFile file_;
@@ -110,6 +116,7 @@ class SlotHolder {
   Notifier worker_notifier_;
   Notifier receiver_notifier_;
   std::uint64_t held_slot_mask_ = 0;
+  std::uint32_t process_id_ = static_cast<std::uint32_t>(getpid());
 };
 
 void AcquiredFrame::Deleter::operator()(SlotHolder* holder) const {

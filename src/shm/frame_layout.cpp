@@ -1,5 +1,9 @@
 #include "shm/frame_layout.h"
 
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+
 namespace tfb {
 
 namespace {
@@ -20,6 +24,17 @@ std::uint64_t get_slot_stride(FrameDimensions dimensions) {
 }
 
 }  // namespace
+
+std::uint64_t SlotHeader::encode_field(SlotField field, std::uint8_t value) const {
+  const std::array<std::uint64_t, 3> covered{table_checksum.load(), to_integer(field), value};
+  return compute_checksum(get_object_bytes(covered)) << 8 | value;
+}
+
+std::optional<std::uint8_t> SlotHeader::decode_field(SlotField field) const {
+  const std::uint64_t word = fields[to_integer(field)].load();
+  const auto value = static_cast<std::uint8_t>(word);
+  return word == encode_field(field, value) ? std::optional(value) : std::nullopt;
+}
 
 BufferHeader make_frame_buffer_header(FrameDimensions dimensions) {
   check_parameter_range("slot_count", dimensions.slot_count, 1, kMaxSlotCount);
@@ -53,6 +68,29 @@ std::span<std::uint8_t> FrameLayout::get_payload(SlotIndex slot_index) const {
 std::optional<std::vector<PieceView>> FrameLayout::read_pieces(SlotIndex slot_index,
                                                                const FrameHeader& header) const {
   return read_piece_table(header, get_table(slot_index), get_payload(slot_index));
+}
+
+void upgrade_frame_buffer(const MappedFile& file) {
+  if (!file.try_lock(kClientLockOffset)) {
+    throw std::runtime_error(fmt::format(
+        "cannot upgrade {} from format version 1 while a client of the previous release has it "
+        "open: restart the workers and monitors with this release's library",
+        file.get_path().string()));
+  }
+  for (SlotHeader& slot : FrameLayout(file).slots) {
+    const auto& stored = slot.version_1_fields;
+    const std::uint8_t delivery_count = stored[3];
+    slot.store_field(SlotField::kIsSealed, stored[0]);
+    slot.store_field(SlotField::kDeliveryCount, delivery_count);
+    // A release without a delivery is damage.
+    slot.store_field(SlotField::kIsReleased, delivery_count > 0 && stored[4] == 1 ? 1 : 0);
+    slot.store_field(SlotField::kLostWorkerCount, std::min(stored[5], delivery_count));
+  }
+  const ByteView first_page = file.get_bytes().first(kPageBytes);
+  file.sync_range(first_page);
+  file.get_array<BufferHeader>(0, 1)[0].format = kFrameBufferFormat;
+  file.sync_range(first_page);
+  file.unlock(kClientLockOffset);
 }
 
 }  // namespace tfb

@@ -7,7 +7,7 @@
 
 namespace tfb {
 
-inline constexpr BufferFormat kFrameBufferFormat{{'T', 'F', 'B', 'S', 'L', 'O', 'T', 'S'}, 1};
+inline constexpr BufferFormat kFrameBufferFormat{{'T', 'F', 'B', 'S', 'L', 'O', 'T', 'S'}, 2};
 inline constexpr const char* kFrameBufferName = "frames.buffer";
 inline constexpr const char* kWorkerNotifierName = "workers.fifo";
 inline constexpr const char* kReceiverNotifierName = "receiver.fifo";
@@ -22,6 +22,15 @@ constexpr std::int64_t get_slot_lock_offset(SlotIndex slot_index) {
 inline constexpr std::int64_t kMinProcessToken = 1024;
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
 
+// The state of a slot that a restarted receiver trusts. Sealing resets it.
+enum class SlotField : std::uint8_t {
+  kIsSealed,
+  kDeliveryCount,    // Raised by the worker that holds the slot's lock.
+  kIsReleased,       // Set by that worker.
+  kLostWorkerCount,  // The deliveries that a running receiver has seen end without a release.
+  kCount
+};
+
 // It lies in one disk sector, so that a power loss cannot combine the fields of two frames.
 struct alignas(128) SlotHeader {
   // The FrameHeader of the last sealed frame. It stays after the slot is cleared, for monitors.
@@ -30,19 +39,32 @@ struct alignas(128) SlotHeader {
   Shared<std::int64_t> offer_token;
   // Increases with every offer of any slot; 0 until the sealed frame is first offered.
   Shared<std::uint64_t> offer_sequence;
-  Shared<std::uint8_t> is_sealed, is_possible_redelivery;
-  // The offer is open while delivery_count is below this number.
+  std::array<std::uint8_t, 8> version_1_fields;
+  // Indexed by SlotField. Each has its value in the low byte, and a checksum in the others.
+  std::array<Shared<std::uint64_t>, to_integer(SlotField::kCount)> fields;
+  Shared<std::uint32_t> worker_process_id;  // Of the latest delivery.
+  Shared<std::uint8_t> is_possible_redelivery;
+  // The offer is open while kDeliveryCount is below this number.
   Shared<std::uint8_t> offered_delivery_count;
-  // Written by the worker that holds the slot's lock, with pwrite. Sealing resets them.
-  Shared<std::uint8_t> delivery_count, is_released;
-  // The deliveries that a running receiver has seen end without a release. Sealing resets it.
-  Shared<std::uint8_t> lost_worker_count;
+
+  // The checksum covers table_checksum too, so a field is valid for one frame only.
+  std::uint64_t encode_field(SlotField field, std::uint8_t value) const;
+  // Returns nullopt if the field is damaged, or while a worker writes it.
+  std::optional<std::uint8_t> decode_field(SlotField field) const;
+  std::uint8_t load_field(SlotField field) const { return decode_field(field).value_or(0); }
+  void store_field(SlotField field, std::uint8_t value) {
+    fields[to_integer(field)].store(encode_field(field, value));
+  }
 
   FrameHeader load_frame_header() const {
     return {run_id.load(), frame_id.load(), piece_count.load(), table_checksum.load()};
   }
+  FrameKey load_key() const { return {run_id.load(), frame_id.load()}; }
+  std::uint8_t load_delivery_count() const { return load_field(SlotField::kDeliveryCount); }
+  bool is_sealed() const { return load_field(SlotField::kIsSealed) != 0; }
+  bool is_released() const { return load_field(SlotField::kIsReleased) != 0; }
   bool has_open_offer() const {
-    return offer_token.load() != 0 && delivery_count.load() < offered_delivery_count.load();
+    return offer_token.load() != 0 && load_delivery_count() < offered_delivery_count.load();
   }
 };
 
@@ -70,5 +92,9 @@ struct FrameLayout {
   std::span<PieceEntry> tables;
   std::span<std::uint8_t> region;
 };
+
+// Converts a writable file of version 1 in place; a crash leaves a valid file of either version.
+// Throws std::runtime_error while a client of version 1 has it open.
+void upgrade_frame_buffer(const MappedFile& file);
 
 }  // namespace tfb

@@ -23,10 +23,11 @@ MappedFile open_frame_buffer(const FrameStoreOptions& options) {
   const auto header =
       make_frame_buffer_header({options.slot_count, options.slot_bytes, options.sender_count});
   const auto can_keep = [&](const MappedFile& file) {
+    if (get_buffer_header(file).format.version == 1) upgrade_frame_buffer(file);
     const auto stored = get_buffer_header(file).dimensions;
     if (stored == header.dimensions) return true;
     const auto count = std::ranges::count_if(FrameLayout(file).slots, [](const SlotHeader& slot) {
-      return slot.is_sealed.load() != 0 && slot.is_released.load() == 0;
+      return slot.is_sealed() && !slot.is_released();
     });
     if (count == 0) return false;
     throw std::runtime_error(fmt::format(
@@ -67,17 +68,11 @@ class FrameStore::Implementation {
     }
     for (SlotIndex index = 0; index < options.slot_count; ++index) {
       offer_sequence_ = std::max(offer_sequence_, get_slot(index).offer_sequence.load());
-      const auto state = recover_slot(index);
-      if (!state) {
+      if (const auto stored = recover_slot(index)) {
+        stored_slots.push_back(*stored);
+      } else {
         clear_slot(index);
-        continue;
       }
-      const SlotHeader& slot = get_slot(index);
-      stored_slots.push_back({index,
-                              {slot.run_id.load(), slot.frame_id.load()},
-                              *state,
-                              slot.delivery_count.load(),
-                              slot.lost_worker_count.load()});
     }
   }
 
@@ -85,9 +80,6 @@ class FrameStore::Implementation {
     clear_slot(index);
     SlotHeader& slot = get_slot(index);
     slot.offer_sequence.store(0);
-    slot.delivery_count.store(0);
-    slot.is_released.store(0);
-    slot.lost_worker_count.store(0);
     check_invariant(pieces.size() <= layout.dimensions.sender_count, "the pieces fit the table");
     const auto table = layout.get_table(index).first(pieces.size());
     std::ranges::transform(pieces, table.begin(), [](const PieceLocation& piece) {
@@ -100,7 +92,10 @@ class FrameStore::Implementation {
     slot.frame_id.store(header.frame_id);
     slot.piece_count.store(header.piece_count);
     slot.table_checksum.store(header.checksum);
-    slot.is_sealed.store(1);
+    slot.store_field(SlotField::kDeliveryCount, 0);
+    slot.store_field(SlotField::kIsReleased, 0);
+    slot.store_field(SlotField::kLostWorkerCount, 0);
+    slot.store_field(SlotField::kIsSealed, 1);
   }
 
   void sync_slot(SlotIndex index) const {
@@ -112,8 +107,8 @@ class FrameStore::Implementation {
   void offer_slot(SlotIndex index, bool is_possible_redelivery) {
     SlotHeader& slot = get_slot(index);
     check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
-    const std::uint8_t delivery_count = std::min<std::uint8_t>(slot.delivery_count.load(), 254);
-    slot.delivery_count.store(delivery_count);
+    const std::uint8_t delivery_count = std::min<std::uint8_t>(slot.load_delivery_count(), 254);
+    slot.store_field(SlotField::kDeliveryCount, delivery_count);
     slot.offered_delivery_count.store(delivery_count + 1);
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
     slot.offer_sequence.store(++offer_sequence_);
@@ -126,7 +121,7 @@ class FrameStore::Implementation {
     const bool is_locked = close_offer(index);
     auto& awaited = awaited_deliveries_[index];
     if (!awaited) return true;
-    if (!is_locked && get_slot(index).delivery_count.load() < *awaited) {
+    if (!is_locked && get_slot(index).load_delivery_count() < *awaited) {
       awaited.reset();
       return true;
     }
@@ -137,7 +132,7 @@ class FrameStore::Implementation {
   void clear_slot(SlotIndex index) {
     SlotHeader& slot = get_slot(index);
     check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
-    slot.is_sealed.store(0);
+    slot.store_field(SlotField::kIsSealed, 0);
   }
 
   std::filesystem::path quarantine_slot(SlotIndex index,
@@ -170,9 +165,10 @@ class FrameStore::Implementation {
       SlotHeader& slot = get_slot(index);
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
-      const bool is_released = slot.is_released.load() != 0;
-      if (!is_released && slot.lost_worker_count.load() < slot.delivery_count.load()) {
-        slot.lost_worker_count.store(slot.lost_worker_count.load() + 1);
+      const bool is_released = slot.is_released();
+      const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
+      if (!is_released && lost_count < slot.load_delivery_count()) {
+        slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
       }
       events.push_back(
           {is_released ? SlotEvent::Kind::kReleased : SlotEvent::Kind::kWorkerLost, index});
@@ -182,6 +178,24 @@ class FrameStore::Implementation {
       worker_notifier_.send_signal();
     }
     return events;
+  }
+
+  WorkerStatus get_worker_status() const {
+    WorkerStatus status{.has_unread_signal = worker_notifier_.wait_for_signal(0s)};
+    bool has_lost_worker = false;
+    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+      const SlotHeader& slot = get_slot(index);
+      if (slot.has_open_offer()) {
+        status.has_open_offer = true;
+      } else if (awaited_deliveries_[index]) {
+        status.held_slots.push_back({index, slot.worker_process_id.load()});
+      } else if (slot.is_sealed() && !slot.is_released()) {
+        has_lost_worker |= slot.load_field(SlotField::kLostWorkerCount) > 0;
+      }
+    }
+    status.is_absent =
+        (status.has_open_offer || has_lost_worker) && !file.is_locked_elsewhere(kClientLockOffset);
+    return status;
   }
 
   SlotHeader& get_slot(SlotIndex index) const {
@@ -194,6 +208,7 @@ class FrameStore::Implementation {
   const bool is_sync_required;
   const Notifier receiver_notifier;
   std::vector<StoredSlot> stored_slots;
+  std::vector<SlotIndex> damaged_slots;
 
  private:
   bool is_locked_by_worker(SlotIndex index) const {
@@ -207,26 +222,49 @@ class FrameStore::Implementation {
     return is_locked_by_worker(index);
   }
 
-  std::optional<StoredSlotState> recover_slot(SlotIndex index) {
-    const bool is_locked = close_offer(index);
-    const SlotHeader& slot = get_slot(index);
-    if (slot.is_sealed.load() == 0) return std::nullopt;
-    const auto pieces = layout.read_pieces(index, slot.load_frame_header());
-    if (!pieces) return std::nullopt;
-    if (slot.is_released.load() != 0) return StoredSlotState::kReleased;
-    if (is_locked) {
-      awaited_deliveries_[index] = 0;
-      return StoredSlotState::kHeld;
+  // Replaces each damaged field by the value that can neither lose the frame nor hide a delivery.
+  static bool repair_fields(SlotHeader& slot) {
+    bool is_damaged = false;
+    for (const auto& [field, safe_value] : {std::pair(SlotField::kIsSealed, 1),
+                                            {SlotField::kDeliveryCount, 1},
+                                            {SlotField::kIsReleased, 0},
+                                            {SlotField::kLostWorkerCount, 0}}) {
+      if (slot.decode_field(field)) continue;
+      slot.store_field(field, safe_value);
+      is_damaged = true;
     }
-    if (find_corrupt_piece(*pieces) != nullptr) return std::nullopt;
-    return StoredSlotState::kSealed;
+    return is_damaged;
+  }
+
+  std::optional<StoredSlot> recover_slot(SlotIndex index) {
+    const bool is_locked = close_offer(index);
+    SlotHeader& slot = get_slot(index);
+    const bool is_unused = slot.table_checksum.load() == 0 && slot.run_id.load() == 0;
+    if (!is_locked && (is_unused || slot.decode_field(SlotField::kIsSealed) == 0)) {
+      return std::nullopt;
+    }
+    const auto pieces = layout.read_pieces(index, slot.load_frame_header());
+    const bool has_damaged_field = repair_fields(slot);
+    const bool is_intact =
+        pieces && (is_locked || slot.is_released() || find_corrupt_piece(*pieces) == nullptr);
+    if (has_damaged_field || !is_intact) damaged_slots.push_back(index);
+    // A worker keeps its slot even if the key is lost: no view lists the key of run 0.
+    StoredSlot stored{index, pieces ? slot.load_key() : FrameKey{}, StoredSlotState::kSealed,
+                      slot.load_delivery_count(), slot.load_field(SlotField::kLostWorkerCount)};
+    if (is_intact && slot.is_released()) {
+      stored.state = StoredSlotState::kReleased;
+    } else if (is_locked) {
+      stored.state = StoredSlotState::kHeld;
+      awaited_deliveries_[index] = 0;
+    }
+    return is_intact || is_locked ? std::optional(stored) : std::nullopt;
   }
 
   bool has_delivery_ended(SlotIndex index) const {
     const SlotHeader& slot = get_slot(index);
     const auto awaited = awaited_deliveries_[index];
-    if (!awaited || slot.delivery_count.load() < *awaited) return false;
-    return slot.is_released.load() != 0 || !is_locked_by_worker(index);
+    return awaited && (slot.is_released() ||
+                       (slot.load_delivery_count() >= *awaited && !is_locked_by_worker(index)));
   }
 
   const Notifier worker_notifier_;
@@ -242,6 +280,9 @@ FrameStore::~FrameStore() = default;
 
 const std::vector<StoredSlot>& FrameStore::get_stored_slots() const {
   return implementation_->stored_slots;
+}
+const std::vector<SlotIndex>& FrameStore::get_damaged_slots() const {
+  return implementation_->damaged_slots;
 }
 std::span<std::uint8_t> FrameStore::get_slot_memory(SlotIndex slot_index) const {
   return implementation_->layout.get_payload(slot_index);
@@ -263,14 +304,17 @@ std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index,
                                                   const std::filesystem::path& directory) const {
   return implementation_->quarantine_slot(slot_index, directory);
 }
-bool FrameStore::is_worker_absent() const {
-  const auto needs_worker = [](const SlotHeader& slot) {
-    return slot.has_open_offer() || (slot.lost_worker_count.load() > 0 &&
-                                     slot.is_sealed.load() != 0 && slot.is_released.load() == 0);
-  };
-  return std::ranges::any_of(implementation_->layout.slots, needs_worker) &&
-         !implementation_->file.is_locked_elsewhere(kClientLockOffset);
+std::optional<std::vector<PieceView>> FrameStore::find_frame(FrameKey key) const {
+  const FrameLayout& layout = implementation_->layout;
+  for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+    const SlotHeader& slot = layout.slots[index];
+    if (slot.load_key() == key && slot.is_sealed()) {
+      return layout.read_pieces(index, slot.load_frame_header());
+    }
+  }
+  return std::nullopt;
 }
+WorkerStatus FrameStore::get_worker_status() const { return implementation_->get_worker_status(); }
 int FrameStore::get_event_descriptor() const {
   return implementation_->receiver_notifier.get_descriptor();
 }

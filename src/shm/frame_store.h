@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "protocol/buffer_content.h"
+#include "protocol/worker_report.h"
+#include "tfb/frame_view.h"
 
 namespace tfb {
 
@@ -42,6 +44,10 @@ class FrameStore {
 
   // The slots as the constructor found them, for ReceiverOptions::stored_slots.
   const std::vector<StoredSlot>& get_stored_slots() const;
+  // Those with a wrong checksum. An intact payload is kept, and counts as delivered and unreleased.
+  const std::vector<SlotIndex>& get_damaged_slots() const;
+  // Returns the pieces of the sealed slot that holds `key`, valid until that slot is cleared.
+  std::optional<std::vector<PieceView>> find_frame(FrameKey key) const;
   // Page-aligned, slot_bytes long, and valid for the life of the store.
   std::span<std::uint8_t> get_slot_memory(SlotIndex slot_index) const;
 
@@ -65,8 +71,7 @@ class FrameStore {
   // Readable when poll_events has work to do.
   int get_event_descriptor() const;
   std::vector<SlotEvent> poll_events();
-  // True if a slot is offered, or has lost its worker, while no client has the buffer open.
-  bool is_worker_absent() const;
+  WorkerStatus get_worker_status() const;
 
  private:
   class Implementation;

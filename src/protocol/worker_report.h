@@ -1,0 +1,67 @@
+// What a receiver observes of its reconstruction workers, and what the scheduler concludes.
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/ids.h"
+
+namespace tfb {
+
+struct HeldSlot {
+  SlotIndex slot_index = 0;
+  std::uint32_t process_id = 0;  // As the worker sees it. For diagnosis only.
+};
+
+// The workers of one frame buffer at one moment.
+struct WorkerStatus {
+  // A slot is offered, or has lost its worker, while no client has the buffer open.
+  bool is_absent = false;
+  bool has_open_offer = false;
+  bool has_unread_signal = false;  // No worker has asked for a frame since the latest offer.
+  std::vector<HeldSlot> held_slots;
+};
+
+// A worker that has held a frame for longer than WorkerReport::timeout.
+struct HungWorker {
+  std::uint32_t process_id = 0;
+  FrameKey key;
+  std::chrono::milliseconds hold_duration{};
+};
+
+struct WorkerReport {
+  std::chrono::milliseconds timeout{};  // A multiple of the declared processing time.
+  // How long the workers have had frames without acquiring, releasing or asking for one.
+  std::chrono::milliseconds stall_duration{};
+  bool is_blocked = false;     // An offer has waited for `timeout` of that time.
+  bool has_last_delivery_failed = false;  // It ended with the worker's exit.
+  std::vector<HungWorker> hung_workers;
+  std::vector<FrameKey> queued_frames;     // Offered and not acquired. Only with a WorkerFault.
+  std::vector<FrameKey> exhausted_frames;  // They have ended max_delivery_count workers here.
+  // The moves whose frame this process neither has with a worker, nor offers while they are open.
+  std::vector<AttemptId> confirmed_moves;
+};
+
+// Why a receiver that is up gets no frames, and gives back those that no worker holds.
+enum class WorkerFault : std::uint8_t {
+  kNone,
+  kBlocked,  // Its workers take no frames. It ends when one does.
+  kFailing,  // They exit on frames that others reconstruct. It ends with an undrain or a restart.
+  kCount
+};
+
+enum class ReturnCause : std::uint8_t {
+  kQueued,     // The receiver has a WorkerFault.
+  kExhausted,  // The frame has ended max_delivery_count of its workers.
+  kCount
+};
+
+// The next record assigns a saved frame to another receiver, which fetches it from `receiver_id`.
+// That stays the owner until the attempt is saved, and also if it is revoked.
+struct FrameReturned {
+  FrameKey key;
+  ReceiverId receiver_id{};
+  ReturnCause cause{};
+};
+
+}  // namespace tfb
