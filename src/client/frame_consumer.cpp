@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "shm/frame_layout.h"
+#include "client/frame_buffer_mapping.h"
 #include "shm/notifier.h"
 
 namespace tfb {
@@ -12,51 +12,64 @@ namespace tfb {
 class SlotHolder {
  public:
   SlotHolder(const std::filesystem::path& data_directory, Duration timeout)
-      : file_(wait_for_buffer(data_directory / kFrameBufferName, kFrameBufferFormat, O_RDWR,
-                              timeout)),
-        layout_(file_),
-        worker_notifier_(data_directory / kWorkerNotifierName),
-        receiver_notifier_(data_directory / kReceiverNotifierName) {
+      : buffer_(data_directory, O_RDWR, timeout),
+        worker_notifier_(Notifier::open_pipe(data_directory / kWorkerNotifierName, timeout)),
+        receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
+        open_timeout_(timeout) {
     // This worker may replace one that exited with a frame.
     receiver_notifier_.send_signal();
   }
 
-  ByteView get_region() const { return layout_.region; }
+  // The caller of get_region relies on its address, so the mapping must then stay.
+  ByteView open_region(bool is_address_kept) {
+    buffer_.open_buffer(open_timeout_);
+    is_region_address_kept_ |= is_address_kept;
+    return buffer_.get_layout().region;
+  }
+
   int get_event_descriptor() const { return worker_notifier_.get_descriptor(); }
 
   std::optional<AcquiredFrame> acquire_frame(Duration timeout) {
     constexpr Duration kBufferCheckPeriod = 5s;
     const TimePoint deadline = get_deadline_after(timeout);
-    while (true) {
+    while (buffer_.try_open(deadline)) {
       worker_notifier_.clear_signal();
       if (auto frame = try_acquire_oldest_frame()) return frame;
-      check_buffer_is_current(file_);
+      if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) continue;
+      if (worker_notifier_.is_deleted() || receiver_notifier_.is_deleted()) {
+        throw std::runtime_error(
+            fmt::format("a named pipe beside {} was deleted or replaced: open the buffer again",
+                        buffer_.get_file().get_path().string()));
+      }
       const Duration remaining = deadline - std::chrono::steady_clock::now();
-      if (remaining <= 0s) return std::nullopt;
+      if (remaining <= 0s) break;
       worker_notifier_.wait_for_signal(std::min(remaining, kBufferCheckPeriod));
     }
+    return std::nullopt;
   }
 
   void release_frame(AcquiredFrame frame) {
     if (frame.holder_.get() != this) {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
-    write_field(layout_.slots[frame.holder_.get_deleter().slot_index], SlotField::kIsReleased, 1);
+    write_field(buffer_.get_layout().slots[frame.holder_.get_deleter().slot_index],
+                SlotField::kIsReleased, 1);
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
-    file_.unlock(get_slot_lock_offset(index));
+    buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
   std::optional<AcquiredFrame> try_acquire_oldest_frame() {
     std::vector<std::pair<std::uint64_t, SlotIndex>> offers;
-    for (SlotIndex index = 0; index < layout_.slots.size(); ++index) {
-      if ((held_slot_mask_ >> index & 1) == 0 && layout_.slots[index].has_open_offer()) {
-        offers.emplace_back(layout_.slots[index].offer_sequence.load(), index);
+    for (SlotIndex index = 0; index < buffer_.get_layout().slots.size(); ++index) {
+      if ((held_slot_mask_ >> index & 1) == 0 &&
+          buffer_.get_layout().slots[index].has_open_offer()) {
+        offers.emplace_back(buffer_.get_layout().slots[index].offer_sequence.load(), index);
       }
     }
     std::ranges::sort(offers);
@@ -74,12 +87,13 @@ class SlotHolder {
   bool has_live_offer(const SlotHeader& slot) const {
     const std::int64_t token = slot.offer_token.load();
     return token >= kMinProcessToken && token <= kMaxProcessToken &&
-           file_.is_locked_elsewhere(token) && slot.has_open_offer();
+           buffer_.get_file().is_locked_elsewhere(token) && slot.has_open_offer();
   }
 
   std::optional<AcquiredFrame> try_acquire_slot(SlotIndex index) {
-    const SlotHeader& slot = layout_.slots[index];
-    if (!has_live_offer(slot) || !file_.try_lock(get_slot_lock_offset(index))) return std::nullopt;
+    const SlotHeader& slot = buffer_.get_layout().slots[index];
+    if (!has_live_offer(slot) || !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
+      return std::nullopt;
     AcquiredFrame frame;
     frame.holder_ = {this, {index}};
     held_slot_mask_ |= std::uint64_t{1} << index;
@@ -89,10 +103,10 @@ class SlotHolder {
     write_field(slot, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
 
     const FrameHeader header = slot.load_frame_header();
-    auto pieces = layout_.read_pieces(index, header);
+    auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
-      throw std::runtime_error(
-          fmt::format("{}: slot {} has a corrupt piece table", file_.get_path().string(), index));
+      throw std::runtime_error(fmt::format("{}: slot {} has a corrupt piece table",
+                                           buffer_.get_file().get_path().string(), index));
     }
     frame.run_id_ = header.run_id;
     frame.frame_id_ = header.frame_id;
@@ -104,17 +118,19 @@ class SlotHolder {
   // The mapping is read-only, so that a stray pointer in the worker cannot change any frame.
   template <typename Integer>
   void write_integer(const Shared<Integer>& target, Integer value) const {
-    write_at_offset(file_.get_descriptor(), file_.get_offset(&target), get_object_bytes(value));
+    write_at_offset(buffer_.get_file().get_descriptor(), buffer_.get_file().get_offset(&target),
+                    get_object_bytes(value));
   }
 
   void write_field(const SlotHeader& slot, SlotField field, std::uint8_t value) const {
     write_integer(slot.fields[to_integer(field)], slot.encode_field(field, value));
   }
 
-  MappedFile file_;
-  FrameLayout layout_;
+  FrameBufferMapping buffer_;
   Notifier worker_notifier_;
   Notifier receiver_notifier_;
+  Duration open_timeout_;
+  bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
   std::uint32_t process_id_ = static_cast<std::uint32_t>(getpid());
 };
@@ -129,8 +145,8 @@ FrameConsumer::FrameConsumer(FrameConsumer&&) noexcept = default;
 FrameConsumer& FrameConsumer::operator=(FrameConsumer&&) noexcept = default;
 FrameConsumer::~FrameConsumer() = default;
 
-ByteView FrameConsumer::get_region() const { return holder_->get_region(); }
-void FrameConsumer::prefault_region() { MappedFile::prefault_range(holder_->get_region()); }
+ByteView FrameConsumer::get_region() const { return holder_->open_region(true); }
+void FrameConsumer::prefault_region() { MappedFile::prefault_range(holder_->open_region(false)); }
 std::optional<AcquiredFrame> FrameConsumer::acquire_frame(Duration timeout) {
   return holder_->acquire_frame(timeout);
 }

@@ -6,35 +6,32 @@
 #include <thread>
 
 #include "base/checksum.h"
-#include "shm/frame_layout.h"
+#include "client/frame_buffer_mapping.h"
 
 namespace tfb {
 
 class FrameMonitor::Implementation {
  public:
   Implementation(const std::filesystem::path& data_directory, double fraction, Duration timeout)
-      : fraction_(fraction),
-        file_(wait_for_buffer(data_directory / kFrameBufferName, kFrameBufferFormat, O_RDONLY,
-                              timeout)),
-        layout_(file_),
-        visited_checksums_(layout_.slots.size()) {}
+      : fraction_(fraction), buffer_(data_directory, O_RDONLY, timeout) {}
 
   std::optional<FrameView> sample_frame(Duration timeout) {
     // The receiver does not know of monitors, so it sends them no signal.
     constexpr Duration kPollPeriod = 2ms;
     const TimePoint deadline = get_deadline_after(timeout);
-    while (true) {
+    while (buffer_.try_open(deadline)) {
       for (const Candidate& candidate : find_candidates()) {
         visited_checksums_[candidate.slot_index] = candidate.header.checksum;
         if (is_selected(candidate.header) && copy_frame(candidate)) {
           return FrameView{candidate.header.run_id, candidate.header.frame_id, pieces_};
         }
       }
-      check_buffer_is_current(file_);
+      if (buffer_.close_if_resized(true)) continue;
       const Duration remaining = deadline - std::chrono::steady_clock::now();
-      if (remaining <= 0s) return std::nullopt;
+      if (remaining <= 0s) break;
       std::this_thread::sleep_for(std::min(remaining, kPollPeriod));
     }
+    return std::nullopt;
   }
 
  private:
@@ -50,8 +47,8 @@ class FrameMonitor::Implementation {
   // A frame that was ever offered is saved; one that is only sealed may still be dropped.
   std::vector<Candidate> find_candidates() const {
     std::vector<Candidate> candidates;
-    for (SlotIndex index = 0; index < layout_.slots.size(); ++index) {
-      const SlotHeader& slot = layout_.slots[index];
+    for (SlotIndex index = 0; index < buffer_.get_layout().slots.size(); ++index) {
+      const SlotHeader& slot = buffer_.get_layout().slots[index];
       const Candidate candidate{slot.offer_sequence.load(), index, slot.load_frame_header()};
       if (candidate.offer_sequence != 0 && candidate.offer_sequence == slot.offer_sequence.load() &&
           candidate.header.checksum != visited_checksums_[index]) {
@@ -69,7 +66,7 @@ class FrameMonitor::Implementation {
 
   // Returns false if the receiver has overwritten part of the frame.
   bool copy_frame(const Candidate& candidate) {
-    auto pieces = layout_.read_pieces(candidate.slot_index, candidate.header);
+    auto pieces = buffer_.get_layout().read_pieces(candidate.slot_index, candidate.header);
     if (!pieces) return false;
     pieces_ = std::move(*pieces);
     std::uint64_t frame_bytes = 0;
@@ -85,9 +82,9 @@ class FrameMonitor::Implementation {
   }
 
   double fraction_;
-  MappedFile file_;
-  FrameLayout layout_;
-  std::vector<std::uint64_t> visited_checksums_;  // The table checksum last seen in each slot.
+  FrameBufferMapping buffer_;
+  // The table checksum last seen in each slot.
+  std::array<std::uint64_t, kMaxSlotCount> visited_checksums_{};
   std::vector<PieceView> pieces_;
   std::vector<Block> blocks_;
 };

@@ -33,7 +33,7 @@ struct WorkerReport {
   std::chrono::milliseconds timeout{};  // A multiple of the declared processing time.
   // How long the workers have had frames without acquiring, releasing or asking for one.
   std::chrono::milliseconds stall_duration{};
-  bool is_blocked = false;     // An offer has waited for `timeout` of that time.
+  bool is_blocked = false;                // An offer has waited for `timeout` of that time.
   bool has_last_delivery_failed = false;  // It ended with the worker's exit.
   std::vector<HungWorker> hung_workers;
   std::vector<FrameKey> queued_frames;     // Offered and not acquired. Only with a WorkerFault.

@@ -8,7 +8,7 @@ namespace tfb {
 
 namespace {
 
-constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader), sizeof(SlotHeader));
+constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader) + 1, sizeof(SlotHeader));
 
 std::uint64_t get_tables_offset(FrameDimensions dimensions) {
   return kSlotsOffset + dimensions.slot_count * sizeof(SlotHeader);
@@ -51,6 +51,7 @@ FrameLayout::FrameLayout(const MappedFile& file) {
   if (make_frame_buffer_header(dimensions).file_bytes != file.get_bytes().size()) {
     throw std::runtime_error(file.get_path().string() + " has a corrupt header");
   }
+  is_resized = file.get_array<Shared<std::uint8_t>>(sizeof(BufferHeader), 1).data();
   slots = file.get_array<SlotHeader>(kSlotsOffset, dimensions.slot_count);
   tables = file.get_array<PieceEntry>(get_tables_offset(dimensions),
                                       dimensions.slot_count * dimensions.sender_count);

@@ -88,6 +88,8 @@ struct FrameLayout {
                                                     const FrameHeader& header) const;
 
   FrameDimensions dimensions;
+  // Set before the receiver replaces the file by one of other dimensions.
+  Shared<std::uint8_t>* is_resized = nullptr;
   std::span<SlotHeader> slots;
   std::span<PieceEntry> tables;
   std::span<std::uint8_t> region;

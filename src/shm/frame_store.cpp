@@ -26,10 +26,14 @@ MappedFile open_frame_buffer(const FrameStoreOptions& options) {
     if (get_buffer_header(file).format.version == 1) upgrade_frame_buffer(file);
     const auto stored = get_buffer_header(file).dimensions;
     if (stored == header.dimensions) return true;
-    const auto count = std::ranges::count_if(FrameLayout(file).slots, [](const SlotHeader& slot) {
+    const FrameLayout layout(file);
+    const auto count = std::ranges::count_if(layout.slots, [](const SlotHeader& slot) {
       return slot.is_sealed() && !slot.is_released();
     });
-    if (count == 0) return false;
+    if (count == 0) {
+      layout.is_resized->store(1);
+      return false;
+    }
     throw std::runtime_error(fmt::format(
         "{} holds {} frames with slot_count={}, slot_bytes={} and sender_count={}: keep these "
         "sizes until the receiver is drained",
@@ -58,8 +62,8 @@ class FrameStore::Implementation {
       : file(open_frame_buffer(options)),
         layout(file),
         is_sync_required(!file.is_on_tmpfs()),
-        receiver_notifier(options.data_directory / kReceiverNotifierName),
-        worker_notifier_(options.data_directory / kWorkerNotifierName),
+        receiver_notifier(Notifier::create_pipe(options.data_directory / kReceiverNotifierName)),
+        worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)),
         awaited_deliveries_(options.slot_count) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
     if ((options.slot_bytes >= kMinPrefaultSlotBytes || options.prefaults_small_slots) &&
@@ -198,6 +202,10 @@ class FrameStore::Implementation {
     return status;
   }
 
+  bool has_deleted_file() const {
+    return file.is_deleted() || receiver_notifier.is_deleted() || worker_notifier_.is_deleted();
+  }
+
   SlotHeader& get_slot(SlotIndex index) const {
     check_invariant(index < layout.slots.size(), "slot_index is below slot_count");
     return layout.slots[index];
@@ -315,6 +323,7 @@ std::optional<std::vector<PieceView>> FrameStore::find_frame(FrameKey key) const
   return std::nullopt;
 }
 WorkerStatus FrameStore::get_worker_status() const { return implementation_->get_worker_status(); }
+bool FrameStore::has_deleted_file() const { return implementation_->has_deleted_file(); }
 int FrameStore::get_event_descriptor() const {
   return implementation_->receiver_notifier.get_descriptor();
 }

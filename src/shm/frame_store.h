@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -72,6 +73,8 @@ class FrameStore {
   int get_event_descriptor() const;
   std::vector<SlotEvent> poll_events();
   WorkerStatus get_worker_status() const;
+  // True if the buffer or a pipe is no longer in the data directory, so that no worker can attach.
+  bool has_deleted_file() const;
 
  private:
   class Implementation;

@@ -81,7 +81,11 @@ class ReceiverNode final : ReceiverOutput {
 
   StopCause run_until_stopped(Duration drain_timeout) {
     log_info("started", {{"stored_frame_count", store_.get_stored_slots().size()}});
+    for (const SlotIndex slot_index : store_.get_damaged_slots()) {
+      log_error("slot_damaged", {{"slot_index", slot_index}});
+    }
     while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_superseded()) {
+      if (has_deleted_file_) exit_without_buffer(drain_timeout);
       run_iteration(kNever);
     }
     if (receiver_.is_superseded() && !receiver_.is_handed_over()) log_warning("handing_over");
@@ -101,6 +105,15 @@ class ReceiverNode final : ReceiverOutput {
     receiver_.advance_time(loop_.get_time());
   }
 
+  // The attached workers first finish their frames, which a restart would deliver again.
+  [[noreturn]] void exit_without_buffer(Duration drain_timeout) {
+    log_error("buffer_deleted", {{"data_directory", context_.node.data_directory.string()}});
+    if (receiver_.is_registered()) drain_slots(drain_timeout);
+    throw std::runtime_error(
+        fmt::format("the buffer files in {} were deleted: restart the receiver",
+                    context_.node.data_directory.string()));
+  }
+
   void drain_slots(Duration timeout) {
     if (receiver_.is_handed_over()) return;
     log_info("draining");
@@ -110,8 +123,10 @@ class ReceiverNode final : ReceiverOutput {
     while (!receiver_.is_drained() && !receiver_.is_handed_over()) {
       const std::uint32_t frame_count =
           context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
+      const bool is_idle =
+          frame_count == 0 || (has_deleted_file_ && store_.get_worker_status().is_absent);
       const TimePoint deadline =
-          start_time + (frame_count == 0 ? std::min(timeout, kEmptyDrainTimeout) : timeout);
+          start_time + (is_idle ? std::min(timeout, kEmptyDrainTimeout) : timeout);
       if (loop_.get_time() >= deadline || context_.stop_signal.get_signal_count() > 1) {
         return log_warning("drain_incomplete", {{"frame_count", frame_count}});
       }
@@ -121,6 +136,10 @@ class ReceiverNode final : ReceiverOutput {
 
   void poll_workers() {
     worker_check_time_ = loop_.get_time() + FrameStore::kWorkerCheckPeriod;
+    if (loop_.get_time() >= file_check_time_) {
+      file_check_time_ = loop_.get_time() + FrameStore::kWorkerCheckPeriod / 2;
+      has_deleted_file_ = store_.has_deleted_file();
+    }
     for (const SlotEvent& event : store_.poll_events()) {
       if (event.kind == SlotEvent::Kind::kReleased) {
         receiver_.release_slot(event.slot_index);
@@ -129,7 +148,7 @@ class ReceiverNode final : ReceiverOutput {
         receiver_.note_worker_lost(event.slot_index);
       }
     }
-    receiver_.set_worker_absent(store_.is_worker_absent());
+    receiver_.set_worker_absent(store_.get_worker_status().is_absent);
   }
 
   PieceReceiverCallbacks make_transport_callbacks() {
@@ -202,6 +221,8 @@ class ReceiverNode final : ReceiverOutput {
   FrameStore store_;
   Watch store_watch_;
   TimePoint worker_check_time_;
+  TimePoint file_check_time_;
+  bool has_deleted_file_ = false;
   SlotWriter slot_writer_;
   PieceReceiver transport_;
   ReplicaLinks links_;

@@ -3,6 +3,8 @@
 #include <thread>
 
 #include "frame_fixture.h"
+#include "shm/notifier.h"
+#include "tfb/frame_monitor.h"
 #include "tfb/recording.h"
 
 namespace tfb {
@@ -79,11 +81,11 @@ TEST_F(FrameBufferTest, WorkerIsAbsentWhileAFrameAwaitsItsRedelivery) {
   offer_frame(0, 10);
   ASSERT_TRUE(consumer->acquire_frame(0s));
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
-  EXPECT_FALSE(store->is_worker_absent());
+  EXPECT_FALSE(store->get_worker_status().is_absent);
   consumer.reset();
-  EXPECT_TRUE(store->is_worker_absent());
+  EXPECT_TRUE(store->get_worker_status().is_absent);
   store->clear_slot(0);
-  EXPECT_FALSE(store->is_worker_absent());
+  EXPECT_FALSE(store->get_worker_status().is_absent);
 }
 
 TEST_F(FrameBufferTest, WorkerThatExitsWhileTheReceiverIsDownIsNotCounted) {
@@ -168,6 +170,9 @@ TEST_F(FrameBufferTest, CopyOfTheFileDeliversNothing) {
   offer_frame(0, 10);
   const TemporaryDirectory other;
   copy_file(directory.get_path() / "frames.buffer", other.get_path() / "frames.buffer");
+  for (const char* name : {"workers.fifo", "receiver.fifo"}) {
+    Notifier::create_pipe(other.get_path() / name);
+  }
   EXPECT_FALSE(FrameConsumer(other.get_path()).acquire_frame(0s));
 }
 
@@ -216,6 +221,43 @@ TEST_F(FrameBufferTest, ResizeIsRefusedWhileAFrameIsStored) {
   EXPECT_THAT([&] { store.emplace(larger); }, throws_message("holds 1 frames with slot_count=3"));
   store.emplace(options).clear_slot(0);
   EXPECT_EQ(store.emplace(larger).get_slot_memory(3).size(), 1000);
+}
+
+TEST_F(FrameBufferTest, ClientsFollowAResizeUnlessTheyKnowTheRegionAddress) {
+  FrameMonitor monitor(directory.get_path());
+  FrameConsumer pinning_consumer(directory.get_path());
+  ASSERT_FALSE(pinning_consumer.get_region().empty());
+  store.emplace(FrameStoreOptions{directory.get_path(), 4, 100'000, 9});
+  offer_frame(3, 10);
+  EXPECT_EQ(read_text(monitor.sample_frame(0s).value()), "frame 10");
+  EXPECT_THAT([&] { return pinning_consumer.acquire_frame(0s); }, throws_message("open it again"));
+  EXPECT_EQ(read_text(consumer->acquire_frame(0s).value().get_view()), "frame 10");
+}
+
+TEST_F(FrameBufferTest, BothSidesNoticeEachDeletedFileAndNoClientCreatesIt) {
+  for (const char* name : {"frames.buffer", "workers.fifo", "receiver.fifo"}) {
+    EXPECT_FALSE(store.emplace(options).has_deleted_file());
+    consumer.emplace(directory.get_path());
+    remove(directory.get_path() / name);
+    EXPECT_TRUE(store->has_deleted_file());
+    EXPECT_THAT([&] { return consumer->acquire_frame(0s); }, throws_message("deleted or replaced"));
+    EXPECT_THAT([&] { consumer.emplace(directory.get_path(), 0s); }, throws_message(name));
+    EXPECT_FALSE(exists(directory.get_path() / name));
+  }
+}
+
+TEST_F(FrameBufferTest, StatusNamesTheHolderAndShowsWhetherWorkersAskForFrames) {
+  offer_frame(1, 10);
+  const auto frame = consumer->acquire_frame(0s);
+  offer_frame(0, 11);
+  EXPECT_TRUE(store->get_worker_status().has_open_offer);
+  ASSERT_TRUE(store->withdraw_slot(0));
+  const WorkerStatus status = store->get_worker_status();
+  EXPECT_THAT(status.held_slots, ElementsAre(testing::FieldsAre(1, getpid())));
+  EXPECT_FALSE(status.has_open_offer);
+  EXPECT_TRUE(status.has_unread_signal);
+  EXPECT_FALSE(consumer->acquire_frame(0s));
+  EXPECT_FALSE(store->get_worker_status().has_unread_signal);
 }
 
 TEST_F(FrameBufferTest, DeletedBufferIsAnError) {
