@@ -11,6 +11,7 @@ readonly BUILD_PACKAGES=(
 )
 readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy python3-numpy)
 readonly TEST_PACKAGES=(python3-pytest python3-pytest-xdist spin)
+readonly SWEEP_PACKAGES=(python3-matplotlib)
 readonly FUZZ_PACKAGES=(clang libclang-rt-dev)
 
 run_as_root() {
