@@ -24,9 +24,14 @@ std::string get_name(RunState state) {
 }
 
 std::string get_name(RevocationCause cause) {
-  return select_name(
-      cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
-              "missing_senders", "slow_transfer", "frame_dropped", "assigned_early"});
+  return select_name(cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted",
+                             "receiver_retired", "missing_senders", "slow_transfer",
+                             "frame_dropped", "assigned_early", "source_changed"});
+}
+
+std::string get_name(BackupDiscardCause cause) {
+  return select_name(cause, {"stalled", "piece_missing", "write_failed", "file_lost",
+                             "holder_restarted", "holder_retired", "replaced"});
 }
 
 std::string get_name(ReleaseResult result) {
@@ -41,10 +46,11 @@ std::string get_name(NodeCondition condition) {
 
 std::string get_type_name(const LedgerEvent& event) {
   static constexpr const char* kNames[] = {
-      "leader_elected", "sender_registered", "receiver_registered", "run_changed",
-      "frame_assigned", "attempt_revoked",   "frame_saved",         "frames_dropped",
-      "frame_released", "receiver_changed",  "operator_command",    "condition_observed",
-      "senders_listed", "run_continued"};
+      "leader_elected",   "sender_registered", "receiver_registered", "run_changed",
+      "frame_assigned",   "attempt_revoked",   "frame_saved",         "frames_dropped",
+      "frame_released",   "receiver_changed",  "operator_command",    "condition_observed",
+      "senders_listed",   "run_continued",     "backup_assigned",     "backup_saved",
+      "backup_discarded", "pieces_released"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

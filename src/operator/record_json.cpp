@@ -15,7 +15,9 @@ struct FieldWriter {
     json["run_id"] = event.key.run_id;
     json["frame_id"] = event.key.frame_id;
     if constexpr (requires { event.attempt; }) json["attempt"] = to_integer(event.attempt);
-    json["receiver"] = nodes.get_name(event.receiver_id);
+    if constexpr (requires { event.receiver_id; }) {
+      json["receiver"] = nodes.get_name(event.receiver_id);
+    }
   }
 
   void operator()(const LeaderElected& event) {
@@ -95,6 +97,22 @@ struct FieldWriter {
     json["result"] = get_name(event.result);
     json["payload_bytes"] = event.payload_bytes;
   }
+
+  void operator()(const BackupAssigned& event) {
+    add_frame_fields(event);
+    json["incarnation"] = to_integer(event.incarnation);
+    json["frame_bytes"] = event.frame_bytes;
+    json["source"] = event.source_id ? Json(nodes.get_name(*event.source_id)) : Json();
+  }
+
+  void operator()(const BackupSaved& event) { add_frame_fields(event); }
+
+  void operator()(const BackupDiscarded& event) {
+    add_frame_fields(event);
+    json["cause"] = get_name(event.cause);
+  }
+
+  void operator()(const PiecesReleased& event) { add_frame_fields(event); }
 
   void operator()(const ReceiverChanged& event) {
     json["receiver"] = nodes.get_name(event.receiver_id);

@@ -1,6 +1,8 @@
 // What the sender and receiver state machines exchange with the piece transport.
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -22,6 +24,12 @@ struct Transfer {
   TimePoint publish_time;         // Of this piece. Older pieces are sent first.
 };
 
+// A receiver that serves its copy of a saved frame.
+struct CopySource {
+  std::string name;
+  std::string address;  // HOST:PORT.
+};
+
 // One frame to build in one slot.
 struct Assembly {
   AttemptId attempt{};
@@ -32,6 +40,7 @@ struct Assembly {
   bool is_incomplete = false;     // A sender is down: no piece is overdue until resume_assembly.
   // The id that each of `senders` had in the frame's run. Empty if those are the present ids.
   std::vector<SenderId> piece_ids;
+  std::optional<CopySource> source;  // Empty: the senders push their pieces.
 };
 
 struct AssemblyProgress {

@@ -43,6 +43,8 @@ inline constexpr FrameId kMaxFrameId = UINT64_MAX - 1;
 inline constexpr std::size_t kMaxSenderCount = 4096;
 inline constexpr std::size_t kMaxReceiverCount = 65536;
 inline constexpr std::size_t kMaxSlotCount = 64;
+inline constexpr std::size_t kMaxBackupCount = 256;   // On one receiver.
+inline constexpr std::size_t kMaxAddressBytes = 262;  // HOST:PORT with the longest DNS name.
 inline constexpr std::uint64_t kMaxPieceBytes = std::uint64_t{1} << 48;
 
 // Each piece starts at a multiple of this offset in its slot.

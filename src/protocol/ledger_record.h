@@ -59,6 +59,7 @@ enum class RevocationCause : std::uint8_t {
   kSlowTransfer,
   kFrameDropped,
   kAssignedEarly,  // The frame was incomplete. A piece then did not come, or did not fit the slot.
+  kSourceChanged,  // The frame is saved, and a new attempt copies it from elsewhere.
   kCount
 };
 
@@ -162,10 +163,51 @@ struct RunContinued {
   bool is_automatic = false;  // Because of auto_exclude_after_s.
 };
 
+// `receiver_id` copies a saved frame to its disk. The frame's release deletes its backups.
+struct BackupAssigned {
+  FrameKey key;
+  AttemptId attempt{};
+  ReceiverId receiver_id{};
+  Incarnation incarnation{};
+  std::uint64_t frame_bytes = 0;
+  std::optional<ReceiverId> source_id;  // Empty: the senders.
+};
+
+struct BackupSaved {
+  FrameKey key;
+  AttemptId attempt{};
+  ReceiverId receiver_id{};
+};
+
+enum class BackupDiscardCause : std::uint8_t {
+  kStalled,
+  kPieceMissing,  // A sender lacks its piece.
+  kWriteFailed,   // For example, the disk is full.
+  kFileLost,      // The file is missing or corrupt.
+  kHolderRestarted,
+  kHolderRetired,
+  kReplaced,  // Enough other backups are on receivers in service.
+  kCount
+};
+
+struct BackupDiscarded {
+  FrameKey key;
+  AttemptId attempt{};
+  ReceiverId receiver_id{};
+  BackupDiscardCause cause{};
+};
+
+// The senders release a saved frame before reconstruction does: it has a backup, or one of them
+// lacks its piece.
+struct PiecesReleased {
+  FrameKey key;
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
-                 OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued>;
+                 OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
+                 BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "protocol/attempt.h"
 #include "protocol/ledger_record.h"
 #include "protocol/outcome_ranges.h"
 #include "protocol/run_catalog.h"
@@ -21,9 +22,11 @@ struct RegisterSender {
 };
 
 struct RegisterReceiver {
+  static constexpr std::size_t kVersion1FieldCount = 3;
   ReceiverProfile profile;
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
+  std::string copy_address;  // HOST:PORT, where other receivers fetch saved frames.
 };
 
 struct PieceReport {
@@ -56,6 +59,7 @@ enum class SlotStatus : std::uint8_t {
   kMissing,   // A saved frame that this incarnation must fetch again.
   kReleased,
   kFailed,
+  kWriting,  // Only for a backup: it has every piece, and its file is not synced yet.
   kCount
 };
 
@@ -94,6 +98,9 @@ struct ReceiverReport {
   std::vector<SenderId> lost_senders;
   bool is_worker_absent = false;
   std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
+  LogPosition view_position = 0;       // Of the view that the report reflects.
+  // Backups that wait for a decision: kMissing is a lost file, and kFailed a write error.
+  std::vector<SlotReport> backups;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -155,9 +162,10 @@ struct SenderSnapshot {
   std::uint64_t process_token = 0;
   RunInfo run;
   OutcomeHistory history;
-  std::vector<FrameKey> unreleased_frames;  // Saved; ascending.
+  std::vector<FrameKey> unreleased_frames;  // Saved, and held by the senders; ascending.
   std::vector<FrameAssigned> open_attempts;
   RunCatalog run_catalog;
+  std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
 };
 
 using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest>;
@@ -167,9 +175,10 @@ struct ListedFrame {
   AttemptId attempt{};  // The open attempt, or 0.
   bool is_saved = false;
   std::uint64_t frame_bytes = 0;
-  std::vector<SenderId> senders;    // Only with an open attempt.
-  bool is_incomplete = false;       // The attempt waits for a sender that is down.
-  std::vector<SenderId> piece_ids;  // See Assembly.
+  std::vector<SenderId> senders;     // Only with an open attempt.
+  bool is_incomplete = false;        // The attempt waits for a sender that is down.
+  std::vector<SenderId> piece_ids;   // See Assembly.
+  std::optional<CopySource> source;  // Of the open attempt. Empty: the senders.
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.
@@ -183,6 +192,7 @@ struct ReceiverView {
   std::uint64_t assignment_count = 0;
   LogPosition probe_position = 0;  // The receiver answers an increase with a report.
   std::vector<ListedFrame> frames;
+  std::vector<ListedFrame> backups;  // Each keeps its attempt; is_saved refers to the backup.
 };
 
 struct RequiredFrame {

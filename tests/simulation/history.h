@@ -16,6 +16,12 @@ struct AssignmentHistory {
   std::size_t receiver_index = 0;
 };
 
+struct BackupHistory {
+  std::size_t holder_index = 0;
+  Incarnation incarnation{};
+  bool is_saved = false;
+};
+
 struct FrameHistory {
   // From the ledger.
   std::vector<AssignmentHistory> assignments;
@@ -24,6 +30,8 @@ struct FrameHistory {
   Duration save_time{};
   bool is_owner_retired = false;
   bool is_released = false;
+  bool are_pieces_released = false;
+  std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
 
   // From the readouts.
   bool is_generated = false;
@@ -79,6 +87,7 @@ struct History {
   std::map<FrameKey, FrameHistory> frames;
   std::unordered_map<AttemptId, FrameAssigned> attempts;
   std::unordered_set<AttemptId> completed_attempts;  // Complete and synced on their receiver.
+  std::unordered_set<AttemptId> destroyed_backups;   // By a fault.
   std::unordered_map<Incarnation, std::uint64_t> credit_limits;  // The highest that was sent.
   std::map<RunId, RunHistory> runs;
   std::vector<ReceiverHistory> receivers;  // In the order of Scenario::receivers.

@@ -37,6 +37,10 @@ class LedgerChecker {
   void check_event(const ReceiverChanged& event);
   void check_event(const OperatorCommandLogged& event);
   void check_event(const ConditionObserved& event);
+  void check_event(const BackupAssigned& event);
+  void check_event(const BackupSaved& event);
+  void check_event(const BackupDiscarded& event);
+  void check_event(const PiecesReleased& event);
 
   void check_first_outcome(RunId run_id, FrameRange range) const;
   void set_slot_used(std::size_t receiver_index, FrameKey key, bool is_used);

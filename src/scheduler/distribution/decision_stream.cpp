@@ -157,7 +157,14 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
     snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
   }
   for (const auto& [key, frame] : state_.frames) {
-    if (frame.is_saved) snapshot.unreleased_frames.push_back(key);
+    if (frame.is_saved && !frame.copies.are_pieces_released)
+      snapshot.unreleased_frames.push_back(key);
+    for (const BackupRecord& backup : frame.copies.backups) {
+      if (backup.is_saved || backup.source_id) continue;
+      snapshot.open_backups.push_back({key, backup.attempt, backup.holder_id,
+                                       state_.get_receiver(backup.holder_id).incarnation,
+                                       frame.frame_bytes});
+    }
     if (frame.attempt == AttemptId{}) continue;
     snapshot.open_attempts.push_back(
         {.key = key,

@@ -12,6 +12,13 @@ namespace {
 // Keeps one round short enough for the Raft timers.
 constexpr std::size_t kMaxViewsPerRound = 256;
 
+void describe_attempt(const ClusterState& state, std::optional<ReceiverId> source_id,
+                      ListedFrame& frame) {
+  frame.senders = state.run_senders.at(frame.key.run_id);
+  frame.piece_ids = state.get_piece_ids(frame.key.run_id);
+  if (source_id) frame.source = state.get_copy_source(*source_id);
+}
+
 }  // namespace
 
 ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
@@ -97,7 +104,13 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
     view.frames.push_back(
         {key, frame.attempt, frame.is_saved, frame.frame_bytes, {}, frame.is_incomplete()});
     if (frame.attempt != AttemptId{})
-      view.frames.back().senders = state_.run_senders.at(key.run_id);
+      describe_attempt(state_, frame.copies.source_id, view.frames.back());
+  }
+  for (const FrameKey key : receiver.backups) {
+    const FrameRecord& frame = state_.frames.at(key);
+    const BackupRecord& backup = *frame.copies.find_backup(*receiver_id);
+    view.backups.push_back({key, backup.attempt, backup.is_saved, frame.frame_bytes});
+    if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
   }
   return view;
 }

@@ -7,6 +7,7 @@
 #include "protocol/operator_command.h"
 #include "protocol/replica_address.h"
 #include "scheduler/state/command.h"
+#include "scheduler/state/frame_copies.h"
 
 namespace tfb {
 
@@ -18,6 +19,7 @@ struct SenderRecord {
 };
 
 struct ReceiverRecord {
+  static constexpr std::size_t kVersion1FieldCount = 13;
   VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
 
   ReceiverProfile profile;
@@ -33,10 +35,13 @@ struct ReceiverRecord {
   VirtualTime next_turn = 0;
   LogPosition probe_position = 0;
   std::vector<FrameKey> frames;  // Invariant: it grows only while below profile.slot_count.
+  std::string copy_address;
+  std::vector<FrameKey> backups;  // The frames that have a BackupRecord with this holder.
 };
 
 // A frame from its first assignment to its release or drop.
 struct FrameRecord {
+  static constexpr std::size_t kVersion1FieldCount = 6;
   bool is_incomplete() const { return payload_bytes == kUnknownBytes; }
 
   std::optional<ReceiverId> receiver_id;  // Empty while the frame waits for a reassignment.
@@ -45,6 +50,7 @@ struct FrameRecord {
   std::uint64_t frame_bytes = 0;
   std::uint64_t payload_bytes = 0;
   std::chrono::microseconds assignment_age{};
+  FrameCopies copies;
 };
 
 struct ClusterState {
@@ -61,6 +67,9 @@ struct ClusterState {
   const FrameRecord* find_frame(FrameKey key) const {
     const auto entry = frames.find(key);
     return entry == frames.end() ? nullptr : &entry->second;
+  }
+  CopySource get_copy_source(ReceiverId id) const {
+    return {get_receiver(id).profile.name, get_receiver(id).copy_address};
   }
   bool has_unsaved_frame(ReceiverId id) const {
     return std::ranges::any_of(get_receiver(id).frames,

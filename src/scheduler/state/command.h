@@ -3,6 +3,7 @@
 
 #include "protocol/messages.h"
 #include "protocol/operator_command.h"
+#include "scheduler/state/backup_commands.h"
 
 namespace tfb {
 
@@ -29,8 +30,11 @@ struct AssignFrame {
 
 // Opens an attempt that copies a saved frame into the slot that its receiver has reserved.
 struct RefetchFrame {
+  static constexpr std::size_t kVersion1FieldCount = 2;
   FrameKey key;
   Incarnation incarnation{};
+  // Of the report that lists the frame as missing. A save after it makes the report obsolete.
+  LogPosition view_position = UINT64_MAX;
 };
 
 struct RevokeAttempt {
@@ -100,7 +104,8 @@ using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, Assign
                              RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
                              ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
                              ConditionObserved, MoveReplica, CompleteFrame, ListSenders,
-                             ContinueRun, SetRunStart>;
+                             ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup,
+                             ReleasePieces, ChangeSource, AbandonFrame>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 2;

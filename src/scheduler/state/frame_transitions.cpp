@@ -27,8 +27,12 @@ bool Transition::operator()(const AssignFrame& command) {
   state_.virtual_time = std::max(state_.virtual_time, command.virtual_time);
   if (existing == nullptr) state_.newest_frame = command.key;
   FrameRecord& frame = state_.frames[command.key];
-  frame = {command.receiver_id, AttemptId{position_},  frame.is_saved,
-           command.frame_bytes, command.payload_bytes, command.age};
+  frame.receiver_id = command.receiver_id;
+  frame.attempt = AttemptId{position_};
+  frame.frame_bytes = command.frame_bytes;
+  frame.payload_bytes = command.payload_bytes;
+  frame.assignment_age = command.age;
+  frame.copies.source_id = choose_source(frame);
   return emit_event(FrameAssigned{
       command.key, frame.attempt, command.receiver_id, command.incarnation, command.number,
       command.credit_limit, frame.frame_bytes, frame.payload_bytes, frame.is_saved, command.age});
@@ -61,8 +65,10 @@ bool Transition::operator()(const SaveFrame& command) {
   if (frame == nullptr || frame->is_incomplete()) return false;
   frame->attempt = {};
   change_receiver(*frame->receiver_id);
+  frame->copies.slot_position = position_;
   const bool is_copy = std::exchange(frame->is_saved, true);
   if (!is_copy) {
+    frame->copies.save_position = position_;
     record_outcome({command.key.run_id, {command.key.frame_id, command.key.frame_id}},
                    Outcome::kSaved);
     if (command.key.run_id == state_.run.run_id)

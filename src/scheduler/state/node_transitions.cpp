@@ -47,7 +47,8 @@ bool Transition::operator()(const RegisterSender& command) {
 bool Transition::operator()(const RegisterReceiver& command) {
   const ReceiverProfile& profile = command.profile;
   if (!is_valid_profile(profile) || !is_valid_capacity(profile.capacity_hz) ||
-      profile.slot_count == 0 || profile.slot_count > kMaxSlotCount) {
+      profile.slot_count == 0 || profile.slot_count > kMaxSlotCount ||
+      command.copy_address.size() > kMaxAddressBytes) {
     return false;
   }
   if (!state_.receiver_ids.contains(profile.name)) {
@@ -58,6 +59,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
   }
   const ReceiverId receiver_id = state_.receiver_ids.at(profile.name);
   end_attempts(receiver_id, RevocationCause::kReceiverRestarted);
+  discard_backups(receiver_id, BackupDiscardCause::kHolderRestarted);
   ReceiverRecord& receiver = change_receiver(receiver_id);
   if (receiver.profile.capacity_hz != profile.capacity_hz) {
     receiver.capacity_hz = profile.capacity_hz;
@@ -65,6 +67,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.profile = profile;
   receiver.incarnation = Incarnation{position_};
   receiver.process_token = command.process_token;
+  receiver.copy_address = command.copy_address;
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
   receiver.is_shutting_down = receiver.is_retired = false;
   receiver.assignment_count = 0;
@@ -97,8 +100,10 @@ bool Transition::operator()(const ReceiverChanged& command) {
   if (command.is_retired) {
     receiver.is_retired = true;
     end_attempts(command.receiver_id, RevocationCause::kReceiverRetired);
+    discard_backups(command.receiver_id, BackupDiscardCause::kHolderRetired);
     for (const FrameKey key : std::exchange(receiver.frames, {})) {
       state_.frames.at(key).receiver_id.reset();
+      state_.frames.at(key).copies.retired_owner_id = command.receiver_id;
     }
   }
   return emit_event(command);

@@ -4,36 +4,55 @@ namespace tfb {
 
 bool Transition::operator()(const RefetchFrame& command) {
   FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
-  if (frame == nullptr || frame->attempt != AttemptId{}) return false;
-  frame->attempt = AttemptId{position_};
-  change_receiver(*frame->receiver_id);
-  return emit_event(FrameAssigned{.key = command.key,
-                                  .attempt = frame->attempt,
-                                  .receiver_id = *frame->receiver_id,
-                                  .incarnation = command.incarnation,
-                                  .frame_bytes = frame->frame_bytes,
-                                  .payload_bytes = frame->payload_bytes,
+  if (frame == nullptr || frame->attempt != AttemptId{} ||
+      command.view_position < frame->copies.slot_position) {
+    return false;
+  }
+  return begin_refetch(command.key, *frame, choose_source(*frame));
+}
+
+bool Transition::begin_refetch(FrameKey key, FrameRecord& frame,
+                               std::optional<ReceiverId> source_id) {
+  frame.attempt = AttemptId{position_};
+  frame.copies.source_id = source_id;
+  return emit_event(FrameAssigned{.key = key,
+                                  .attempt = frame.attempt,
+                                  .receiver_id = *frame.receiver_id,
+                                  .incarnation = change_receiver(*frame.receiver_id).incarnation,
+                                  .frame_bytes = frame.frame_bytes,
+                                  .payload_bytes = frame.payload_bytes,
                                   .is_saved = true});
 }
 
 bool Transition::operator()(const ReleaseFrame& command) {
   const FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
   if (frame == nullptr) return false;
-  emit_event(FrameReleased{command.key, *frame->receiver_id, command.result, frame->payload_bytes});
-  if (command.key.run_id == state_.run.run_id) {
-    ++state_.counters.release_counts.at(to_integer(command.result));
-  }
-  std::erase(change_receiver(*frame->receiver_id).frames, command.key);
-  state_.frames.erase(command.key);
+  if (command.result == ReleaseResult::kLost && !frame->copies.backups.empty()) return false;
+  release_frame(command.key, *frame->receiver_id, command.result);
   return true;
 }
 
-FrameRecord* Transition::find_saved_frame(FrameKey key, Incarnation incarnation) {
+void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
+  const FrameRecord& frame = state_.frames.at(key);
+  emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
+  if (key.run_id == state_.run.run_id) ++state_.counters.release_counts.at(to_integer(result));
+  if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);
+  for (const BackupRecord& backup : frame.copies.backups) {
+    std::erase(change_receiver(backup.holder_id).backups, key);
+  }
+  state_.frames.erase(key);
+}
+
+FrameRecord* Transition::find_saved_frame(FrameKey key) {
   const auto entry = state_.frames.find(key);
-  if (entry == state_.frames.end()) return nullptr;
-  FrameRecord& frame = entry->second;
-  const bool is_owner = frame.receiver_id && has_incarnation(*frame.receiver_id, incarnation);
-  return frame.is_saved && is_owner ? &frame : nullptr;
+  return entry != state_.frames.end() && entry->second.is_saved ? &entry->second : nullptr;
+}
+
+FrameRecord* Transition::find_saved_frame(FrameKey key, Incarnation incarnation) {
+  FrameRecord* frame = find_saved_frame(key);
+  const bool is_owner =
+      frame != nullptr && frame->receiver_id && has_incarnation(*frame->receiver_id, incarnation);
+  return is_owner ? frame : nullptr;
 }
 
 }  // namespace tfb

@@ -32,6 +32,12 @@ class Transition {
   bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }
   bool operator()(const MoveReplica& command);
   bool operator()(const ConditionObserved& command);
+  bool operator()(const AssignBackup& command);
+  bool operator()(const SaveBackup& command);
+  bool operator()(const DiscardBackup& command);
+  bool operator()(const ReleasePieces& command);
+  bool operator()(const ChangeSource& command);
+  bool operator()(const AbandonFrame& command);
 
  private:
   bool emit_event(LedgerEvent event) {
@@ -50,6 +56,11 @@ class Transition {
   }
   FrameRecord* find_attempt(FrameKey key, AttemptId attempt);
   FrameRecord* find_saved_frame(FrameKey key, Incarnation incarnation);
+  FrameRecord* find_saved_frame(FrameKey key);
+  bool begin_refetch(FrameKey key, FrameRecord& frame, std::optional<ReceiverId> source_id);
+  void release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result);
+  static std::optional<ReceiverId> choose_source(const FrameRecord& frame);
+  void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void add_receiver(const ReceiverProfile& profile);
   void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
   void end_attempts(ReceiverId receiver_id, RevocationCause cause);

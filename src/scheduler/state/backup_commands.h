@@ -1,0 +1,44 @@
+// The commands that change the copies of a saved frame. An empty source_id means the senders.
+#pragma once
+
+#include "protocol/ledger_record.h"
+
+namespace tfb {
+
+// Opens an attempt that copies the frame into a file. It uses no slot, credit or turn.
+struct AssignBackup {
+  FrameKey key;
+  ReceiverId holder_id{};
+  std::optional<ReceiverId> source_id;
+};
+
+struct SaveBackup {
+  FrameKey key;
+  AttemptId attempt{};
+};
+
+struct DiscardBackup {
+  FrameKey key;
+  AttemptId attempt{};
+  BackupDiscardCause cause{};
+};
+
+// The senders release the frame's pieces. From then on, receivers are the only sources.
+struct ReleasePieces {
+  FrameKey key;
+};
+
+// Replaces the owner's open attempt.
+struct ChangeSource {
+  FrameKey key;
+  AttemptId attempt{};
+  std::optional<ReceiverId> source_id;
+};
+
+// An operator records a frame as lost. No owner may have it in a slot.
+struct AbandonFrame {
+  FrameKey key;
+  ReceiverId owner_id{};  // For the ledger: its owner, or else the retired one.
+};
+
+}  // namespace tfb

@@ -1,0 +1,99 @@
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+bool Transition::operator()(const AssignBackup& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || !has_receiver(command.holder_id) ||
+      (command.source_id ? !has_receiver(*command.source_id) : frame->copies.are_pieces_released) ||
+      frame->receiver_id == command.holder_id ||
+      frame->copies.find_backup(command.holder_id) != nullptr ||
+      get_receiver(command.holder_id).is_retired ||
+      get_receiver(command.holder_id).backups.size() >= kMaxBackupCount) {
+    return false;
+  }
+  const AttemptId attempt{position_};
+  ReceiverRecord& holder = change_receiver(command.holder_id);
+  holder.backups.push_back(command.key);
+  frame->copies.backups.push_back({command.holder_id, attempt, false, command.source_id});
+  return emit_event(BackupAssigned{command.key, attempt, command.holder_id, holder.incarnation,
+                                   frame->frame_bytes, command.source_id});
+}
+
+bool Transition::operator()(const SaveBackup& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr) return false;
+  auto& backups = frame->copies.backups;
+  const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
+  if (backup == backups.end() || backup->is_saved) return false;
+  backup->is_saved = true;
+  change_receiver(backup->holder_id);
+  return emit_event(BackupSaved{command.key, command.attempt, backup->holder_id});
+}
+
+bool Transition::operator()(const DiscardBackup& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr) return false;
+  auto& backups = frame->copies.backups;
+  const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
+  if (backup == backups.end()) return false;
+  emit_event(BackupDiscarded{command.key, command.attempt, backup->holder_id, command.cause});
+  std::erase(change_receiver(backup->holder_id).backups, command.key);
+  backups.erase(backup);
+  return true;
+}
+
+bool Transition::operator()(const ReleasePieces& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || std::exchange(frame->copies.are_pieces_released, true)) return false;
+  for (const BackupRecord& backup : std::vector(frame->copies.backups)) {
+    if (backup.is_saved || backup.source_id) continue;
+    (*this)(DiscardBackup{command.key, backup.attempt, BackupDiscardCause::kPieceMissing});
+  }
+  emit_event(PiecesReleased{command.key});
+  if (const auto source_id = choose_source(*frame)) {
+    (*this)(ChangeSource{command.key, frame->attempt, source_id});
+  }
+  return true;
+}
+
+bool Transition::operator()(const ChangeSource& command) {
+  FrameRecord* frame = find_attempt(command.key, command.attempt);
+  if (frame == nullptr || !frame->is_saved ||
+      (command.source_id && !has_receiver(*command.source_id))) {
+    return false;
+  }
+  end_attempt(command.key, RevocationCause::kSourceChanged, {});
+  return begin_refetch(command.key, *frame, command.source_id);
+}
+
+bool Transition::operator()(const AbandonFrame& command) {
+  const FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || (frame->receiver_id && frame->attempt == AttemptId{})) return false;
+  release_frame(command.key, command.owner_id, ReleaseResult::kLost);
+  return true;
+}
+
+// The owner's own backup needs no network. Of the others, the newest has the holder that was up
+// most recently.
+std::optional<ReceiverId> Transition::choose_source(const FrameRecord& frame) {
+  if (!frame.copies.are_pieces_released) return std::nullopt;
+  std::optional<ReceiverId> source_id;
+  for (const BackupRecord& backup : frame.copies.backups) {
+    if (!backup.is_saved) continue;
+    source_id = backup.holder_id;
+    if (source_id == frame.receiver_id) break;
+  }
+  return source_id;
+}
+
+// A saved backup is a file, which outlives the holder's process.
+void Transition::discard_backups(ReceiverId holder_id, BackupDiscardCause cause) {
+  for (const FrameKey key : std::vector(get_receiver(holder_id).backups)) {
+    const BackupRecord& backup = *state_.frames.at(key).copies.find_backup(holder_id);
+    if (backup.is_saved && cause == BackupDiscardCause::kHolderRestarted) continue;
+    (*this)(DiscardBackup{key, backup.attempt, cause});
+  }
+}
+
+}  // namespace tfb

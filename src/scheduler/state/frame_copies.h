@@ -1,0 +1,37 @@
+// Where the copies of a saved frame are, beside its owner's slot.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace tfb {
+
+struct BackupRecord {
+  ReceiverId holder_id{};
+  AttemptId attempt{};  // It identifies the backup, also once that is saved.
+  bool is_saved = false;
+  std::optional<ReceiverId> source_id;  // Empty: the senders.
+};
+
+struct FrameCopies {
+  const BackupRecord* find_backup(ReceiverId holder_id) const {
+    const auto backup = std::ranges::find(backups, holder_id, &BackupRecord::holder_id);
+    return backup == backups.end() ? nullptr : &*backup;
+  }
+  const BackupRecord* find_backup(AttemptId attempt) const {
+    const auto backup = std::ranges::find(backups, attempt, &BackupRecord::attempt);
+    return backup == backups.end() ? nullptr : &*backup;
+  }
+
+  LogPosition save_position = 0;  // Of the frame's outcome.
+  LogPosition slot_position = 0;  // Of the latest save into an owner's slot.
+  ReceiverId retired_owner_id{};  // While the frame has no owner.
+  bool are_pieces_released = false;
+  std::optional<ReceiverId> source_id;  // Of the owner's open attempt. Empty: the senders.
+  std::vector<BackupRecord> backups;    // Oldest first; at most one for each holder.
+};
+
+}  // namespace tfb
