@@ -102,6 +102,10 @@ BlockReader::BlockReader(const std::filesystem::path& path, LedgerFileType type)
       check_system_call(lseek(file_.get(), 0, SEEK_END), "seek in " + path.string()));
 }
 
+void BlockReader::evict_cached_pages() const {
+  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 std::optional<BlockHeader> BlockReader::read_next_header() {
   const std::uint64_t payload_offset = end_offset_ + sizeof header_;
   if (payload_offset > file_bytes_ || !read_bytes(end_offset_, &header_, sizeof header_) ||

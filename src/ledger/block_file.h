@@ -43,6 +43,8 @@ class BlockReader {
   // opened, or if an intact header has an unknown version.
   BlockReader(const std::filesystem::path& path, LedgerFileType type);
 
+  // Later reads then come from the disk, except those of pages that are not synced.
+  void evict_cached_pages() const;
   // Moves to the next block. The header is verified only by read_payload.
   std::optional<BlockHeader> read_next_header();
   // The view is valid until the next call.

@@ -33,7 +33,10 @@ class Ledger::Implementation {
       : options_(std::move(options)),
         store_(get_ledger_directory(options_.data_directory), options_.segment_record_count),
         writer_([this](const std::stop_token& stop) { run_writer(stop); }),
-        copier_([this](const std::stop_token& stop) { run_copier(stop); }) {}
+        copier_([this](const std::stop_token& stop) { run_copier(stop); }),
+        scrubber_(get_ledger_directory(options_.data_directory), store_.get_reader(),
+                  options_.scrub,
+                  [this](std::uint64_t first_index) { request_repair(first_index); }) {}
 
   void append_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
     const std::lock_guard lock(mutex_);
@@ -66,6 +69,10 @@ class Ledger::Implementation {
     return state;
   }
 
+  ScrubCounters get_scrub_counters() const {
+    return {scrubber_.get_pass_count(), store_.get_damaged_segment_count()};
+  }
+
   LedgerPage read_page(const LedgerQuery& query) {
     const std::uint64_t written_end = written_end_;
     LedgerPage page = read_stored_page(query);
@@ -76,10 +83,13 @@ class Ledger::Implementation {
 
  private:
   LedgerPage read_stored_page(const LedgerQuery& query) {
-    return store_.get_reader().read_page(query, [this](std::uint64_t first_index) {
-      const std::lock_guard lock(mutex_);
-      damaged_segments_.insert(first_index);
-    });
+    return store_.get_reader().read_page(
+        query, [this](std::uint64_t first_index) { request_repair(first_index); });
+  }
+
+  void request_repair(std::uint64_t first_index) {
+    const std::lock_guard lock(mutex_);
+    damaged_segments_.insert(first_index);
   }
 
   void wait_until_written(std::uint64_t end_index) {
@@ -237,6 +247,7 @@ class Ledger::Implementation {
 
   std::jthread writer_;
   std::jthread copier_;
+  LedgerScrubber scrubber_;
 };
 
 Ledger::Ledger(LedgerOptions options)
@@ -258,6 +269,8 @@ std::uint64_t Ledger::get_contiguous_record_count() const {
 }
 
 LedgerState Ledger::get_state() const { return implementation_->get_state(); }
+
+ScrubCounters Ledger::get_scrub_counters() const { return implementation_->get_scrub_counters(); }
 
 LedgerPage Ledger::read_page(const LedgerQuery& query) { return implementation_->read_page(query); }
 

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "ledger/query.h"
+#include "ledger/scrubber.h"
 
 namespace tfb {
 
@@ -27,9 +28,16 @@ struct LedgerOptions {
   // timeout applies if every peer answered. The gap is still reported, and copying goes on.
   Duration absent_gap_timeout = 1s;
   Duration unreachable_gap_timeout = 10s;
+  ScrubOptions scrub;
 };
 
-// Writes, syncs and copies on its own threads. All methods are thread-safe, and only the
+// Since the start of the process.
+struct ScrubCounters {
+  std::uint64_t pass_count = 0;
+  std::uint64_t damaged_segment_count = 0;  // Also those that a query or a write found.
+};
+
+// Writes, syncs, scrubs and copies on its own threads. All methods are thread-safe, and only the
 // constructor, the destructor and read_page wait for the disk.
 class Ledger {
  public:
@@ -45,6 +53,7 @@ class Ledger {
   // The records that are stored without a gap. Those after a gap can be of an abandoned history.
   std::uint64_t get_contiguous_record_count() const;
   LedgerState get_state() const;
+  ScrubCounters get_scrub_counters() const;
   LedgerPage read_page(const LedgerQuery& query);
 
  private:

@@ -153,7 +153,14 @@ void LedgerStore::raise_start_index(std::uint64_t start_index) {
 void LedgerStore::repair_segment(std::uint64_t first_index) {
   const auto segment = reader_.find_segment(first_index);
   if (!segment || segment->range.first != first_index) return;
-  remove_damage(summarize_segment(directory_, first_index, segment->range.end));
+  const SegmentSummary intact_part = summarize_segment(directory_, first_index, segment->range.end);
+  if (intact_part.range == segment->range &&
+      (!segment->is_sealed || read_segment_index(directory_, first_index))) {
+    return;
+  }
+  log_warning("ledger_segment_damaged", {{"first_index", first_index}});
+  remove_damage(intact_part);
+  ++damaged_segment_count_;
 }
 
 void LedgerStore::remove_damage(const SegmentSummary& intact_part) {

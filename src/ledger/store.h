@@ -10,13 +10,14 @@
 namespace tfb {
 
 // One thread at a time calls the methods, which block and throw std::system_error. Any thread may
-// use the reader.
+// call the const methods.
 class LedgerStore {
  public:
   // Creates `directory`, and repairs the segments that are not sealed.
   LedgerStore(const std::filesystem::path& directory, std::uint64_t segment_record_count);
 
   const LedgerReader& get_reader() const { return reader_; }
+  std::uint64_t get_damaged_segment_count() const { return damaged_segment_count_; }
 
   // Stores the records that are missing. A stored record that differs is from a history that a
   // forced recovery abandoned: its segment is cut there. The call may be repeated after an error.
@@ -28,6 +29,7 @@ class LedgerStore {
   // Marks the records below `start_index` as archived. It removes no file.
   void raise_start_index(std::uint64_t start_index);
   // Removes the damaged blocks of a segment. The intact ones after them go to new segments.
+  // It changes nothing if the segment and its index file are intact.
   void repair_segment(std::uint64_t first_index);
 
  private:
@@ -56,6 +58,7 @@ class LedgerStore {
   std::map<std::uint64_t, UnsyncedFile> unsynced_files_;
   std::set<std::uint64_t> unsealed_segments_;
   bool is_directory_synced_ = false;
+  std::atomic<std::uint64_t> damaged_segment_count_ = 0;
 };
 
 }  // namespace tfb

@@ -136,12 +136,41 @@ TEST_F(LedgerTest, CopiesWhatOverflowedItsQueue) {
 
 TEST_F(LedgerTest, RepairsASegmentThatAQueryFoundDamaged) {
   write_store(directory, records, 100);
-  overwrite_file_bytes(get_ledger_file_path(directory, 100, LedgerFileType::kSegment), 600,
-                       get_text_bytes("damage"));
+  options.scrub.pass_interval = 1h;
   Ledger ledger(options);
   ledger.append_records(500, {});
+  ASSERT_TRUE(wait_until_complete(ledger));
+  ASSERT_TRUE(wait_until([&] { return ledger.get_scrub_counters().pass_count == 1; }));
+  overwrite_file_bytes(get_ledger_file_path(directory, 100, LedgerFileType::kSegment), 600,
+                       get_text_bytes("damage"));
   EXPECT_THAT(verify_records(ledger, records), testing::SizeIs(1));
   EXPECT_TRUE(wait_until([&] { return verify_records(ledger, records).empty(); }));
+}
+
+TEST_F(LedgerTest, ScrubRepairsEachKindOfDamageWithoutAQuery) {
+  records.resize(450);  // The last segment is not sealed.
+  write_store(directory, records, 100);
+  options.scrub.pass_interval = 1ms;
+  Ledger ledger(options);
+  ledger.append_records(records.size(), {});
+  ASSERT_TRUE(wait_until([&] { return ledger.get_scrub_counters().pass_count > 2; }));
+  EXPECT_EQ(ledger.get_scrub_counters().damaged_segment_count, 0);
+
+  const auto get_path = [&](std::uint64_t first_index,
+                            LedgerFileType type = LedgerFileType::kSegment) {
+    return get_ledger_file_path(directory, first_index, type);
+  };
+  overwrite_file_bytes(get_path(0), 0, get_text_bytes("header"));
+  std::filesystem::remove(get_path(100, LedgerFileType::kIndex));
+  std::filesystem::remove(get_path(200));
+  std::filesystem::resize_file(get_path(300), 500);
+  overwrite_file_bytes(get_path(400), 300, get_text_bytes("payload"));
+
+  ASSERT_TRUE(wait_until([&] { return ledger.get_scrub_counters().damaged_segment_count == 5; }));
+  ASSERT_TRUE(wait_until_complete(ledger));
+  const LedgerReader reader(directory);
+  EXPECT_THAT(verify_records(reader, records), IsEmpty());
+  EXPECT_TRUE(wait_until([&] { return read_segment_index(directory, 100).has_value(); }));
 }
 
 TEST_F(LedgerTest, ReplacesAnAbandonedHistoryBeforeASnapshot) {
