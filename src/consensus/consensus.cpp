@@ -46,11 +46,11 @@ class Consensus::Implementation : public RaftTransport {
     auto message = decode_consensus_message(bytes, peer, options_.replica_count);
     if (!message) return false;
     begin_input(now);
-    peers_.note_message(peer, *message);
-    election_timer_.note_message(message->header, get_term());
+    peers_.record_message(peer, *message);
+    election_timer_.record_message(message->header, get_term());
     if (const auto* status = std::get_if<PeerStatus>(&message->body)) {
-      adopt_forced_recovery(log_, status->forced_recovery);
-    } else if (message->header.destination == id_) {
+      if (adopt_forced_recovery(log_, status->forced_recovery) && !is_idle_) is_id_obsolete_ = true;
+    } else if (message->header.destination == id_ && !is_id_obsolete_) {
       receive_body(message->header, message->body);
     }
     end_input();
@@ -59,14 +59,14 @@ class Consensus::Implementation : public RaftTransport {
 
   void note_peer_disconnected(ReplicaIndex peer, TimePoint now) {
     begin_input(now);
-    peers_.note_disconnection(peer);
-    election_timer_.note_disconnection(peer);
+    peers_.record_disconnection(peer);
+    election_timer_.record_disconnection(peer);
   }
 
   void complete_writes(std::uint64_t sequence, TimePoint now) {
     begin_input(now);
     log_.complete_writes(sequence);
-    raft_->note_durable_index();
+    raft_->record_durable_index();
     end_input();
   }
 
@@ -103,6 +103,9 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   std::uint64_t get_term() const { return log_.get_metadata().term; }
+  std::uint64_t get_forced_recovery_term() const {
+    return log_.get_metadata().forced_recovery.term;
+  }
 
   std::optional<ReplicaIndex> get_leader_index() const {
     if (!raft_->is_leader()) return election_timer_.get_leader_index(get_term());
@@ -144,24 +147,55 @@ class Consensus::Implementation : public RaftTransport {
  private:
   void begin_input(TimePoint now) {
     clock_.advance_to(now);
+    if (!std::exchange(has_started_, true)) start_from_stored_state();
+    apply_committed_entries();
+  }
+
+  void start_from_stored_state() {
     if (log_.get_metadata().is_forced_recovery_pending) {
       ConsensusMetadata metadata = log_.get_metadata();
       metadata.is_forced_recovery_pending = false;
       log_.set_metadata(metadata);
       start_membership({{id_, true}});
+    } else if (can_resume_id(log_, restart_record_)) {
+      id_ = restart_record_.id;
+      is_idle_ = false;
+      // The library makes an only voter the leader without an election, hence in the same term.
+      const Membership membership = log_.find_latest_membership();
+      const bool is_only_voter =
+          count_voters(membership) == 1 && find_member(membership, id_)->is_voter;
+      log_.raise_term(restart_record_.term + (is_only_voter ? 1 : 0));
+      restart_raft(/*may_have_voted=*/true);
     }
+  }
+
+  // Call before any message or applied entry shows this replica's state to others.
+  void update_restart_record() {
+    RestartRecord record{is_idle_ || is_id_obsolete_ ? RaftId{} : id_, get_term(),
+                         log_.get_durable_entry()};
+    if (applier_.has_current_log()) {
+      record.acknowledgement_bound = record.durable_entry;
+    } else if (const auto bound = restart_record_.acknowledgement_bound) {
+      record.acknowledgement_bound = std::max(*bound, record.durable_entry);
+    }
+    if (std::exchange(restart_record_, record) != record) output_.store_restart_record(record);
+  }
+
+  void apply_committed_entries() {
+    update_restart_record();
+    if (raft_->is_leader()) applier_.record_leader(get_term(), raft_->get_commit_index());
     applier_.apply_committed_entries(*raft_, id_);
   }
 
   void end_input() {
     if (raft_->is_leader()) send_commit_notices(*raft_, peers_, log_, *this);
-    applier_.apply_committed_entries(*raft_, id_);
+    apply_committed_entries();
     if (std::exchange(was_leader_, raft_->is_leader()) != raft_->is_leader()) send_status();
     if (std::exchange(last_term_, get_term()) != get_term() &&
         !election_timer_.get_leader_index(get_term())) {
-      election_timer_.note_election_started();
+      election_timer_.record_election_started();
     }
-    if (raft_->is_leader()) election_timer_.note_election_won();
+    if (raft_->is_leader()) election_timer_.record_election_won();
   }
 
   void receive_body(const MessageHeader& header, MessageBody& body) {
@@ -170,6 +204,8 @@ class Consensus::Implementation : public RaftTransport {
     std::visit(
         Overloaded{
             [&](AppendRequest& request) {
+              if (header.term >= get_term())
+                applier_.record_leader(header.term, request.commit_index);
               raft_->receive_append(header, std::move(request), applier_.get_applied_entry());
             },
             [&](AppendResult& result) { raft_->receive_append_result(header, result); },
@@ -203,9 +239,11 @@ class Consensus::Implementation : public RaftTransport {
     } else {
       quorum_time_ = clock_.get_time();
     }
-    if (!is_idle_ && recovery_trigger_.check_recovery_needed(is_electable(), raft_->is_leader()) &&
-        !log_.has_pending_writes()) {
-      become_idle();
+    const bool needs_recovery =
+        !is_idle_ && recovery_trigger_.check_recovery_needed(is_electable(), raft_->is_leader());
+    if (needs_recovery || is_id_obsolete_) {
+      if (raft_->is_leader()) step_down(0);  // Its writes would not end otherwise.
+      if (!log_.has_pending_writes()) become_idle();
     }
     if (is_idle_) advance_recovery();
     send_status();
@@ -232,6 +270,7 @@ class Consensus::Implementation : public RaftTransport {
   void become_idle() {
     id_ = make_raft_id(options_.replica_index, random_());
     is_idle_ = true;
+    is_id_obsolete_ = false;
     accepted_proposal_ = {};
     restart_raft();
   }
@@ -244,7 +283,8 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void advance_recovery() {
-    const RecoveryProposer::Action action = proposer_.advance_proposal(id_);
+    const RecoveryProposer::Action action =
+        proposer_.advance_proposal(id_, restart_record_.acknowledgement_bound);
     for (const RaftId destination : action.proposal_destinations) {
       send_body(destination, RecoveryProposal{});
     }
@@ -260,14 +300,14 @@ class Consensus::Implementation : public RaftTransport {
     restart_raft();
   }
 
-  void restart_raft() {
-    raft_ =
-        std::make_unique<RaftInstance>(id_, log_, *this, options_.timing.heartbeat_period, clock_);
+  void restart_raft(bool may_have_voted = false) {
+    raft_ = std::make_unique<RaftInstance>(id_, may_have_voted, log_, *this,
+                                           options_.timing.heartbeat_period, clock_);
   }
 
   // The library campaigns only with a durable log.
   bool can_campaign() const {
-    return !is_idle_ && !raft_->is_leader() &&
+    return !is_idle_ && !is_id_obsolete_ && !raft_->is_leader() &&
            log_.get_durable_index() == log_.get_last_entry().index;
   }
 
@@ -287,11 +327,13 @@ class Consensus::Implementation : public RaftTransport {
                             .is_idle = is_idle_,
                             .is_electable = is_electable(),
                             .is_caught_up = is_caught_up(),
-                            .has_pending_writes = log_.has_pending_writes()};
+                            .has_pending_writes = log_.has_pending_writes(),
+                            .acknowledgement_bound = restart_record_.acknowledgement_bound};
     for (const PeerReplica& peer : peers_.get_peers()) send_to_peer(peer, RaftId{}, status);
   }
 
   void send_to_peer(const PeerReplica& peer, RaftId destination, const MessageBody& body) {
+    update_restart_record();
     const MessageHeader header{id_,
                                destination,
                                get_term(),
@@ -317,7 +359,10 @@ class Consensus::Implementation : public RaftTransport {
   SnapshotAssembler assembler_;
   RaftId id_{};
   std::unique_ptr<RaftInstance> raft_;
+  RestartRecord restart_record_ = options_.restart_record;
+  bool has_started_ = false;
   bool is_idle_ = true;
+  bool is_id_obsolete_ = false;  // A forced recovery has replaced its membership.
   ProposalId accepted_proposal_;
   Duration heartbeat_time_{};
   Duration quorum_time_{};
@@ -349,6 +394,9 @@ void Consensus::submit_entry(Bytes entry, TimePoint now) {
 void Consensus::transfer_leadership(TimePoint now) { implementation_->transfer_leadership(now); }
 bool Consensus::is_leader() const { return implementation_->is_leader(); }
 std::uint64_t Consensus::get_term() const { return implementation_->get_term(); }
+std::uint64_t Consensus::get_forced_recovery_term() const {
+  return implementation_->get_forced_recovery_term();
+}
 std::optional<ReplicaIndex> Consensus::get_leader_index() const {
   return implementation_->get_leader_index();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "consensus/restart_record.h"
 #include "consensus/storage.h"
 #include "protocol/ids.h"
 #include "protocol/timing.h"
@@ -19,6 +20,8 @@ class ConsensusOutput {
   virtual void send_consensus_message(ReplicaIndex peer, ByteView message) = 0;
   // Writes become durable in order. Report that with Consensus::complete_writes(sequence).
   virtual void write_storage(std::uint64_t sequence, StorageWrite write) = 0;
+  // Replaces the record atomically, before it returns, for ConsensusOptions::restart_record.
+  virtual void store_restart_record(const RestartRecord& record) = 0;
 };
 
 // The state machine that the log drives. Methods do not call back into Consensus.
@@ -37,10 +40,10 @@ class ReplicatedApplication {
   // recovering replica becomes a voter only when the same holds for the point where it caught up.
   virtual std::uint64_t get_applied_record_count() const = 0;
   virtual std::uint64_t get_durable_record_count() const = 0;
-  // No replica can commit, and this one has the most complete log, which ends with
-  // `unapplied_entries`. `check_id` differs from that of every earlier check in the cluster.
-  // The logs of a majority have the first `quorum_entry_count` of them; it is empty if they lack
-  // applied entries.
+  // No replica can commit, and this one has the most complete log, which may lack committed entries
+  // and ends with `unapplied_entries`. `check_id` differs from that of every earlier check in the
+  // cluster. The logs of a majority have the first `quorum_entry_count` of them; it is empty if
+  // they lack applied entries.
   virtual void begin_recovery_check(std::uint64_t check_id,
                                     std::span<const ByteView> unapplied_entries,
                                     std::optional<std::size_t> quorum_entry_count) = 0;
@@ -54,6 +57,7 @@ struct ConsensusOptions {
   std::uint64_t random_seed = 0;  // Different at every process start; also the source of Raft ids.
   Timing timing;
   std::uint32_t snapshot_interval_entries = 8192;
+  RestartRecord restart_record;  // The latest that an earlier process stored, if it is known.
 };
 
 struct ConsensusMember {
@@ -88,6 +92,8 @@ class Consensus {
   // turns false, it is true again only in a higher term.
   bool is_leader() const;
   std::uint64_t get_term() const;
+  // The first term after the latest forced recovery, or 0.
+  std::uint64_t get_forced_recovery_term() const;
   // The leader, if this replica leads and is in contact with a quorum, or is in two-way contact
   // with the leader. Contact ends after the election timeout.
   std::optional<ReplicaIndex> get_leader_index() const;

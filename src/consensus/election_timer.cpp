@@ -15,10 +15,10 @@ bool ElectionTimer::is_first_campaign() const {
   return clock_.get_time() - first_campaign_time_ < options_.timing.election_timeout;
 }
 
-void ElectionTimer::note_message(const MessageHeader& header, std::uint64_t own_term) {
+void ElectionTimer::record_message(const MessageHeader& header, std::uint64_t own_term) {
   if (header.is_leader) {
     if (header.term < std::max(own_term, leader_term_) || !header.is_receiving) return;
-    note_election_won();
+    record_election_won();
     if (header.term != leader_term_) contact_time_ = kDistantPast;
     leader_id_ = header.source;
     leader_term_ = header.term;
@@ -26,11 +26,11 @@ void ElectionTimer::note_message(const MessageHeader& header, std::uint64_t own_
     set_campaign_time(contact_time_ + options_.timing.election_timeout + get_stagger_delay());
   } else if (header.source != leader_id_ || header.term >= leader_term_) {
     // If this is the leader's replica, it has restarted or stepped down.
-    note_disconnection(get_replica_index(header.source));
+    record_disconnection(get_replica_index(header.source));
   }
 }
 
-void ElectionTimer::note_disconnection(ReplicaIndex peer) {
+void ElectionTimer::record_disconnection(ReplicaIndex peer) {
   if (peer != get_replica_index(leader_id_) || contact_time_ == kDistantPast) return;
   contact_time_ = kDistantPast;
   set_campaign_time(clock_.get_time() + get_stagger_delay());
@@ -38,7 +38,7 @@ void ElectionTimer::note_disconnection(ReplicaIndex peer) {
 
 void ElectionTimer::schedule_retry() { campaign_time_ = clock_.get_time() + get_stagger_step(); }
 
-void ElectionTimer::note_election_started() {
+void ElectionTimer::record_election_started() {
   constexpr int kMaxDoublingCount = 3;
   const Duration timeout = options_.timing.election_timeout * (1 << failed_election_count_);
   // Repeated failures suggest a round trip that is longer than the usual stagger.

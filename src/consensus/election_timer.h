@@ -22,12 +22,12 @@ class ElectionTimer {
   bool is_first_campaign() const;
   Duration get_campaign_time() const { return campaign_time_; }
 
-  void note_message(const MessageHeader& header, std::uint64_t own_term);
-  void note_disconnection(ReplicaIndex peer);
+  void record_message(const MessageHeader& header, std::uint64_t own_term);
+  void record_disconnection(ReplicaIndex peer);
   void schedule_retry();
   // Leaves the election of a new term time to finish: twice as much after each that failed.
-  void note_election_started();
-  void note_election_won() { failed_election_count_ = 0; }
+  void record_election_started();
+  void record_election_won() { failed_election_count_ = 0; }
   // Leaves the other replicas `delay` to produce a leader.
   void postpone_campaign(Duration delay);
 

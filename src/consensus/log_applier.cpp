@@ -40,13 +40,17 @@ void LogApplier::apply_next_entry(RaftInstance& raft) {
   if (entry.type == EntryType::kCommand) application_.apply_entry(entry.data);
   if (entry.type == EntryType::kMembership) {
     applied_membership_ = decode_membership(entry);
-    raft.note_membership_applied(applied_entry_.index, applied_membership_);
+    raft.record_membership_applied(applied_entry_.index, applied_membership_);
   }
 }
 
 void LogApplier::update_caught_up(RaftId own_id) {
   if (!catch_up_record_count_) {
-    if (find_member(applied_membership_, own_id) == nullptr) return;
+    if (!catch_up_entry_ || applied_entry_ < *catch_up_entry_ ||
+        find_member(applied_membership_, own_id) == nullptr) {
+      return;
+    }
+    catch_up_entry_ = applied_entry_;
     catch_up_record_count_ = application_.get_applied_record_count();
   }
   is_caught_up_ = application_.get_durable_record_count() >= *catch_up_record_count_;

@@ -14,9 +14,17 @@ class LogApplier {
       : options_(options), log_(log), application_(application) {}
 
   EntryId get_applied_entry() const { return applied_entry_; }
-  // A membership with `own_id` is applied. Such an entry was committed after this process started.
+  // Call for a leader that is current after this process started. Only the first call counts.
+  void record_leader(std::uint64_t term, std::uint64_t commit_index) {
+    if (!catch_up_entry_) catch_up_entry_ = {term, commit_index};
+  }
+  // That leader's commit index, an entry of its term and a membership with `own_id` are applied.
   bool has_current_state() const { return catch_up_record_count_.has_value(); }
-  // The ledger is also durable up to that point. Once true, it stays true.
+  // The log is durable up to that point.
+  bool has_current_log() const {
+    return has_current_state() && log_.get_durable_entry() >= *catch_up_entry_;
+  }
+  // The ledger is durable up to that point. Once true, it stays true.
   bool is_caught_up() const { return is_caught_up_; }
 
   // True for some entries before a snapshot is created.
@@ -46,6 +54,7 @@ class LogApplier {
   Membership applied_membership_;
   std::uint64_t bytes_since_snapshot_ = 0;
   std::optional<PendingSnapshot> pending_snapshot_;  // Waits for the ledger and the log.
+  std::optional<EntryId> catch_up_entry_;
   std::optional<std::uint64_t> catch_up_record_count_;
   bool is_caught_up_ = false;
 };

@@ -30,6 +30,7 @@ struct PeerStatus {
   bool is_electable = false;     // It is a voter and connected to a quorum of its membership.
   bool is_caught_up = false;
   bool has_pending_writes = false;
+  std::optional<EntryId> acknowledgement_bound;  // See RestartRecord.
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

@@ -18,7 +18,7 @@ PeerReplica& PeerTable::get_peer(ReplicaIndex index) {
   return peers_[index < own_index_ ? index : index - 1];
 }
 
-void PeerTable::note_message(ReplicaIndex index, const ConsensusMessage& message) {
+void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& message) {
   PeerReplica& peer = get_peer(index);
   peer.receive_time = clock_.get_time();
   if (message.header.is_receiving) peer.contact_time = peer.receive_time;
@@ -28,7 +28,7 @@ void PeerTable::note_message(ReplicaIndex index, const ConsensusMessage& message
   }
 }
 
-void PeerTable::note_disconnection(ReplicaIndex index) {
+void PeerTable::record_disconnection(ReplicaIndex index) {
   PeerReplica& peer = get_peer(index);
   peer.receive_time = peer.contact_time = kDistantPast;
 }

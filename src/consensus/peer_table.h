@@ -26,8 +26,8 @@ class PeerTable {
   // Requires the index of another replica.
   PeerReplica& get_peer(ReplicaIndex index);
 
-  void note_message(ReplicaIndex index, const ConsensusMessage& message);
-  void note_disconnection(ReplicaIndex index);
+  void record_message(ReplicaIndex index, const ConsensusMessage& message);
+  void record_disconnection(ReplicaIndex index);
 
   // The value of MessageHeader::is_receiving for `peer`.
   bool is_receiving_from(const PeerReplica& peer) const;

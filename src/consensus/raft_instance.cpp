@@ -35,7 +35,7 @@ raft_snapshot_metadata make_snapshot_metadata(const Snapshot& snapshot) {
 
 }  // namespace
 
-RaftInstance::RaftInstance(RaftId id, RaftLog& log, RaftTransport& transport,
+RaftInstance::RaftInstance(RaftId id, bool may_have_voted, RaftLog& log, RaftTransport& transport,
                            Duration heartbeat_period, const ActiveClock& clock)
     : log_(log), transport_(transport), clock_(clock) {
   check_invariant(raft_init(&raft_, nullptr, nullptr, to_integer(id), "") == 0,
@@ -45,28 +45,36 @@ RaftInstance::RaftInstance(RaftId id, RaftLog& log, RaftTransport& transport,
   raft_set_install_snapshot_timeout(&raft_, to_library_timeout(kSnapshotInstallationTimeout));
   raft_set_max_inflight_entries(&raft_, kMaxInflightEntryCount);
   raft_set_pre_vote(&raft_, true);
-  start_library();
+  start_library(may_have_voted);
 }
 
 RaftInstance::~RaftInstance() { raft_close(&raft_, nullptr); }
 
-void RaftInstance::start_library() {
+void RaftInstance::start_library(bool may_have_voted) {
+  // Memberships from before this id existed cannot make it act, so the library is not told.
+  const auto has_own_id = [&](const Membership& membership) {
+    return find_member(membership, RaftId{raft_.id}) != nullptr;
+  };
+  const Snapshot& snapshot = log_.get_snapshot();
+  bool has_joined = has_own_id(snapshot.membership);
+  raft_snapshot_metadata metadata =
+      make_snapshot_metadata({.last_entry = snapshot.last_entry,
+                              .membership = has_joined ? snapshot.membership : Membership()});
   RaftEntries entries;
   const EntryId last_entry = log_.get_last_entry();
   for (std::uint64_t index = log_.get_first_index(); index <= last_entry.index; ++index) {
-    // Memberships from before this id existed cannot make it act, so the library is not told.
     const LogEntry& entry = log_.get_entry(index);
     if (entry.type == EntryType::kMembership &&
-        find_member(decode_membership(entry), RaftId{raft_.id}) != nullptr) {
+        (has_joined || has_own_id(decode_membership(entry)))) {
+      has_joined = true;
       entries.add_entry(entry);
     } else {
       entries.add_barrier(entry.term);
     }
   }
-  raft_snapshot_metadata metadata =
-      make_snapshot_metadata({.last_entry = log_.get_snapshot().last_entry});
   raft_event event{.type = RAFT_START};
   event.start = {.term = log_.get_metadata().term,
+                 .voted_for = may_have_voted ? raft_.id : 0,
                  .metadata = metadata.index == 0 ? nullptr : &metadata,
                  .start_index = log_.get_first_index(),
                  .entries = entries.get_data(),
@@ -131,7 +139,7 @@ void RaftInstance::receive_append(const MessageHeader& header, AppendRequest req
       !is_membership_committed() &&
       raft_.configuration_uncommitted_index <= request.previous_entry.index &&
       log_.get_entry_id(request.previous_entry.index) == request.previous_entry) {
-    note_membership_applied(raft_.configuration_uncommitted_index, get_membership());
+    record_membership_applied(raft_.configuration_uncommitted_index, get_membership());
   }
   RaftEntries entries(request.entries);
   raft_message message{.type = RAFT_APPEND_ENTRIES};
@@ -200,7 +208,7 @@ void RaftInstance::receive_snapshot(const MessageHeader& header, Snapshot snapsh
   receive_message(header, message, {.snapshot = std::move(snapshot)});
 }
 
-void RaftInstance::note_durable_index() {
+void RaftInstance::record_durable_index() {
   const std::uint64_t durable_index = log_.get_durable_index();
   if (durable_index <= raft_.last_stored) return;
   raft_event event{};
@@ -215,7 +223,9 @@ void RaftInstance::note_durable_index() {
   run_step(event, {});
 }
 
-void RaftInstance::note_membership_applied(std::uint64_t index, const Membership& membership) {
+void RaftInstance::record_membership_applied(std::uint64_t index, const Membership& membership) {
+  // After a restart, the library already takes every membership but the last as committed.
+  if (index < raft_.configuration_committed_index) return;
   raft_event event{.type = RAFT_CONFIGURATION};
   event.configuration = {index, make_raft_configuration(membership)};
   run_step(event, {});
@@ -253,7 +263,7 @@ void RaftInstance::run_step(raft_event event, Payload payload) {
                                          static_cast<int>(event.type), raft_.current_term,
                                          raft_strerror(result)));
   }
-  // Messages do not wait for the term to be durable, because a crash ends this id.
+  // Messages do not wait for the term to be durable, because the restart record has it.
   log_.raise_term(raft_.current_term);
   store_update(update, std::move(payload));
   commit_index_ = std::max<std::uint64_t>(commit_index_, raft_.commit_index);

@@ -12,9 +12,10 @@ namespace tfb {
 // and to step down.
 class RaftInstance {
  public:
-  // Starts in no membership, unless the last entry of `log` is a membership that has `id`.
-  RaftInstance(RaftId id, RaftLog& log, RaftTransport& transport, Duration heartbeat_period,
-               const ActiveClock& clock);
+  // Starts in no membership, unless one in `log` has `id`. If `may_have_voted`, it grants no vote
+  // in the current term.
+  RaftInstance(RaftId id, bool may_have_voted, RaftLog& log, RaftTransport& transport,
+               Duration heartbeat_period, const ActiveClock& clock);
   RaftInstance(const RaftInstance&) = delete;
   RaftInstance& operator=(const RaftInstance&) = delete;
   ~RaftInstance();
@@ -48,8 +49,8 @@ class RaftInstance {
   void receive_snapshot(const MessageHeader& header, Snapshot snapshot);
 
   // Call after RaftLog::complete_writes.
-  void note_durable_index();
-  void note_membership_applied(std::uint64_t index, const Membership& membership);
+  void record_durable_index();
+  void record_membership_applied(std::uint64_t index, const Membership& membership);
   // Requires a durable and applied snapshot.last_entry.
   void compact_log(Snapshot snapshot, std::uint64_t trailing_count);
 
@@ -60,7 +61,7 @@ class RaftInstance {
     Snapshot snapshot;
   };
 
-  void start_library();
+  void start_library(bool may_have_voted);
   bool reject_stale_leader(const MessageHeader& header);
   void receive_message(const MessageHeader& header, raft_message message, Payload payload);
   void run_step(raft_event event, Payload payload);

@@ -15,7 +15,8 @@ RaftLog::RaftLog(StoredConsensusState stored, ConsensusOutput& output)
       snapshot_(std::move(stored.snapshot)),
       entries_(std::move(stored.entries)),
       first_index_(snapshot_.last_entry.index + 1),
-      durable_index_(get_last_entry().index) {}
+      durable_index_(get_last_entry().index),
+      durable_entry_(get_last_entry()) {}
 
 EntryId RaftLog::get_last_entry() const {
   if (entries_.empty()) return snapshot_.last_entry;
@@ -30,6 +31,12 @@ const LogEntry& RaftLog::get_entry(std::uint64_t index) const {
 EntryId RaftLog::get_entry_id(std::uint64_t index) const {
   if (index == snapshot_.last_entry.index) return snapshot_.last_entry;
   return {index - first_index_ < entries_.size() ? get_entry(index).term : 0, index};
+}
+
+Membership RaftLog::find_latest_membership() const {
+  const auto entry = std::ranges::find(entries_.rbegin(), entries_.rend(), EntryType::kMembership,
+                                       &LogEntry::type);
+  return entry == entries_.rend() ? snapshot_.membership : decode_membership(*entry);
 }
 
 void RaftLog::set_metadata(const ConsensusMetadata& metadata) {
@@ -53,6 +60,7 @@ void RaftLog::append_entries(std::uint64_t first_index, std::vector<LogEntry> en
   if (first_index <= last_index) {
     entries_.resize(first_index - first_index_);
     limit_durable_index(first_index - 1);
+    if (durable_entry_.index >= first_index) durable_entry_ = get_entry_id(first_index - 1);
   }
   entries_.insert(entries_.end(), entries.begin(), entries.end());
   submit_write(AppendWrite{first_index, std::move(entries)});
@@ -79,6 +87,8 @@ void RaftLog::complete_writes(std::uint64_t sequence) {
     durable_index_ = pending_writes_.front().durable_index;
     pending_writes_.pop_front();
   }
+  // The index is 0 until an installed snapshot is durable.
+  if (durable_index_ > 0) durable_entry_ = get_entry_id(durable_index_);
 }
 
 void RaftLog::submit_write(StorageWrite write) {

@@ -20,9 +20,13 @@ class RaftLog {
   const LogEntry& get_entry(std::uint64_t index) const;
   // The term is 0 if the entry is neither in memory nor the snapshot's last.
   EntryId get_entry_id(std::uint64_t index) const;
+  // Committed or not. It reads the entries from the end.
+  Membership find_latest_membership() const;
 
   // The log, as it is now, is on disk up to this index.
   std::uint64_t get_durable_index() const { return durable_index_; }
+  // The last entry that was durable and has not been replaced by a conflicting one.
+  EntryId get_durable_entry() const { return durable_entry_; }
   bool has_pending_writes() const { return !pending_writes_.empty(); }
 
   void set_metadata(const ConsensusMetadata& metadata);
@@ -50,6 +54,7 @@ class RaftLog {
   std::deque<LogEntry> entries_;
   std::uint64_t first_index_;
   std::uint64_t durable_index_;
+  EntryId durable_entry_;
   std::uint64_t last_sequence_ = 0;
   std::deque<PendingWrite> pending_writes_;
 };

@@ -15,9 +15,11 @@ constexpr int kFailedElectionCount = 60;
 
 }  // namespace
 
-RecoveryProposer::Action RecoveryProposer::advance_proposal(RaftId own_id) {
+RecoveryProposer::Action RecoveryProposer::advance_proposal(RaftId own_id,
+                                                            std::optional<EntryId> own_bound) {
   if (proposal_.proposer != own_id) {
-    if (!is_most_complete(own_id) || !advance_check(own_id)) return {};
+    if (!is_most_complete(own_id)) return {};
+    if (!is_provably_complete(own_bound) && !advance_check(own_id)) return {};
     start_proposal(own_id);
   }
   return collect_acceptances();
@@ -33,6 +35,17 @@ bool RecoveryProposer::is_most_complete(RaftId own_id) const {
   };
   return last_entry.index > 0 && peers_.are_all_reachable() &&
          std::ranges::all_of(peers_.get_peers(), is_idle_and_behind);
+}
+
+// Some replica acknowledged the last committed entry, and a log that ends at or above it has it.
+bool RecoveryProposer::is_provably_complete(std::optional<EntryId> own_bound) const {
+  const auto is_in_log = [&](std::optional<EntryId> bound) {
+    return bound && *bound <= log_.get_last_entry();
+  };
+  return is_in_log(own_bound) &&
+         std::ranges::all_of(peers_.get_peers(), [&](const PeerReplica& peer) {
+           return is_in_log(peer.status.acknowledgement_bound);
+         });
 }
 
 // An id is idle only once, so nothing has been committed while the idle ids are the same.
@@ -107,9 +120,18 @@ bool RecoveryTrigger::check_recovery_needed(bool is_electable, bool is_leader) {
          now - leader_time_ >= kFailedElectionCount * election_timeout_;
 }
 
-void adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery) {
+bool can_resume_id(const RaftLog& log, const RestartRecord& record) {
+  const EntryId entry = record.durable_entry;
+  const bool has_entry =
+      entry.index < log.get_snapshot().last_entry.index || log.get_entry_id(entry.index) == entry;
+  // A higher term on the disk is from a forced recovery, or from a process without this record.
+  return has_entry && log.get_metadata().term <= record.term &&
+         find_member(log.find_latest_membership(), record.id) != nullptr;
+}
+
+bool adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery) {
   ConsensusMetadata metadata = log.get_metadata();
-  if (forced_recovery.term <= metadata.forced_recovery.term) return;
+  if (forced_recovery.term <= metadata.forced_recovery.term) return false;
   const EntryId last_entry = log.get_last_entry();
   const EntryId last_kept_entry = forced_recovery.last_kept_entry;
   if (last_entry > last_kept_entry) {
@@ -120,15 +142,11 @@ void adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery) 
   }
   metadata.forced_recovery = forced_recovery;
   log.set_metadata(metadata);
+  return true;
 }
 
 void check_replica_count(const RaftLog& log, std::uint32_t replica_count) {
-  Membership membership = log.get_snapshot().membership;
-  for (auto index = log.get_first_index(); index <= log.get_last_entry().index; ++index) {
-    const LogEntry& entry = log.get_entry(index);
-    if (entry.type == EntryType::kMembership) membership = decode_membership(entry);
-  }
-  for (const Member& member : membership) {
+  for (const Member& member : log.find_latest_membership()) {
     if (get_replica_index(member.id) < replica_count) continue;
     throw std::runtime_error(
         fmt::format("replica_count={} is too low: the consensus log has a replica with index={}",

@@ -1,8 +1,9 @@
 // Continues the log when restarts have left no membership with a running quorum.
 //
 // 1. Every replica becomes idle: it takes an id that has no part in Raft.
-// 2. The one with the most complete log has the application check that nothing outside the logs
-//    shows a lost entry, and then proposes a higher term to those idle ids.
+// 2. The one with the most complete log proposes a higher term to those idle ids. Unless the
+// restart
+//    records prove that log complete, the application first checks that nothing shows a lost entry.
 // 3. Each accepts if it is still idle, by storing the term and taking yet another id.
 // 4. The proposer appends a membership of the ids of step 3, and campaigns.
 //
@@ -29,10 +30,12 @@ class RecoveryProposer {
                    ReplicatedApplication& application)
       : log_(log), peers_(peers), applier_(applier), application_(application) {}
 
-  Action advance_proposal(RaftId own_id);
+  // `own_bound` is RestartRecord::acknowledgement_bound.
+  Action advance_proposal(RaftId own_id, std::optional<EntryId> own_bound);
 
  private:
   bool is_most_complete(RaftId own_id) const;
+  bool is_provably_complete(std::optional<EntryId> own_bound) const;
   bool advance_check(RaftId own_id);
   void begin_check();
   void start_proposal(RaftId own_id);
@@ -65,9 +68,13 @@ class RecoveryTrigger {
   Duration leader_time_{};
 };
 
-// Stores `forced_recovery` if it is newer than the known one. Throws std::runtime_error if `log`
-// has entries that it discarded, because the ledger beside this log may have their records.
-void adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery);
+// True if `log` has all that `record.id` acknowledged, so that this process may continue that id.
+bool can_resume_id(const RaftLog& log, const RestartRecord& record);
+
+// Stores `forced_recovery` and returns true if it is newer than the known one. Throws
+// std::runtime_error if `log` has entries that it discarded, because the ledger beside this log may
+// have their records.
+bool adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery);
 
 // Throws std::runtime_error if the latest membership of `log` has more replicas, because a recovery
 // would then not hear from all that may have committed entries.

@@ -254,6 +254,7 @@ void Replica::serve_nodes() {
     service_start_time_ = now_;
   }
   if (now_ - service_start_time_ >= kMinServiceTime) service_time_ = now_;
+  if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer == options_.consensus.replica_index) continue;
@@ -281,7 +282,8 @@ void Replica::begin_recovery_check(std::uint64_t check_id, std::span<const ByteV
 
 // Thousands of nodes connect before a run and after a recovery. Another leader would be as slow.
 Duration Replica::get_busy_time(bool is_copy_imminent) const {
-  const bool is_farm_connecting = !get_state().run.is_active() || survey_.is_active(now_);
+  const bool is_farm_connecting =
+      is_starting_ || !get_state().run.is_active() || survey_.is_active(now_);
   return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +
          (is_farm_connecting ? kIdlePeriodFactor * get_timing().election_timeout : 0s);
 }

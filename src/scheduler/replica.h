@@ -69,6 +69,9 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   // ConsensusOutput and ReplicatedApplication.
   void send_consensus_message(ReplicaIndex peer, ByteView message) override;
   void write_storage(std::uint64_t sequence, StorageWrite write) override;
+  void store_restart_record(const RestartRecord& record) override {
+    output_.store_restart_record(record);
+  }
   void apply_entry(ByteView entry) override;
   Bytes create_snapshot() override { return committed_.create_snapshot(); }
   void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
@@ -88,6 +91,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   std::map<ConnectionId, SenderId> sender_ids_;
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;
+  bool is_starting_ = true;  // The nodes may still be connecting to this process.
   TimePoint service_start_time_ = kLongAgo;
   TimePoint node_message_time_ = kLongAgo;
   TimePoint service_time_ = kLongAgo;  // When is_serving_ had last been true for kMinServiceTime.

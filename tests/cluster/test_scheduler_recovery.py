@@ -1,13 +1,29 @@
-"""Recovery of the schedulers from logs that lack committed decisions."""
+"""Recovery of the schedulers from restarts, old logs and damaged ledgers."""
 
 import shutil
+import signal
+import subprocess
+from functools import partial
+from pathlib import Path
 
+import pytest
+from cluster_harness import wait_until
 from operator_cluster import SCHEDULERS, SENDERS
 
 
 def kill_schedulers(cluster):
     for name in SCHEDULERS:
         cluster.kill_node(name)
+
+
+def reboot_scheduler(cluster, name):
+    """Kills the process, and removes the restart record that it has attached."""
+    cluster.kill_node(name)
+    header, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
+    segments = [dict(zip(header, row, strict=True)) for row in rows]
+    own = [segment for segment in segments if int(segment["lpid"]) == cluster.nodes[name].pid]
+    latest = max(own, key=lambda segment: int(segment["dtime"]))
+    subprocess.run(["ipcrm", "--shmem-id", latest["shmid"]], check=True)
 
 
 def start_schedulers(cluster):
@@ -47,6 +63,59 @@ def run_between_copies(cluster, copy_directory):
     return report
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_two_replicas_of_three_build_after_restarts(operator_cluster, signal_number):
+    cluster = operator_cluster
+    cluster.kill_node(SCHEDULERS[2])
+    for names in (SCHEDULERS[:1], SCHEDULERS[1:2], SCHEDULERS[:2]):
+        for name in names:
+            cluster.nodes[name].send_signal(signal_number)
+            cluster.nodes[name].wait()
+        for name in names:
+            cluster.start_node(name)
+        cluster.wait_for_status(lambda status: status["has_majority"])
+    cluster.start_run(50)
+    assert cluster.finish_run(50)["reconstructed"] == 50
+
+
+def test_old_disk_forms_no_majority_with_a_lagging_replica(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    current, restored, lagging = SCHEDULERS
+    cluster.kill_node(lagging)
+    shutil.copy(cluster.get_data_directory(restored) / "consensus.log", tmp_path)
+    cluster.start_run(50)
+    report = cluster.finish_run(50)
+    kill_schedulers(cluster)
+    shutil.copy(tmp_path / "consensus.log", cluster.get_data_directory(restored))
+    cluster.start_node(restored)
+    cluster.start_node(lagging)
+    for _ in range(3):
+        assert not cluster.wait_for_status(lambda status: True)["has_majority"]
+    cluster.start_node(current)
+    wait_for_recovery(cluster)
+    assert cluster.run_json("run", "report") == report
+
+
+def test_scrub_repairs_damage_on_each_replica_in_turn(operator_cluster):
+    cluster = operator_cluster
+    cluster.start_run(50)
+    report = cluster.finish_run(50)
+
+    def has_whole_run(directory):
+        arguments = ("run", "report", "--data-directory", directory)
+        return cluster.run_json(*arguments, exit_status=None) == {**report, "has_majority": None}
+
+    for directory in map(cluster.get_data_directory, SCHEDULERS):
+        wait_until(partial(has_whole_run, directory))
+        segment = min((directory / "ledger").glob("*.segment"))
+        with segment.open("r+b") as file:
+            file.seek(segment.stat().st_size // 2)
+            file.write(b"damage")
+        wait_until(segment.with_suffix(".segment.removed").exists)
+        wait_until(partial(has_whole_run, directory))
+    cluster.wait_for_output(["run", "report"], lambda output: output == report)
+
+
 def test_old_disks_wait_until_newer_ones_are_restored(operator_cluster, tmp_path):
     cluster = operator_cluster
     report = run_between_copies(cluster, tmp_path)
@@ -83,7 +152,8 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
 
 def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
     cluster = operator_cluster
-    kill_schedulers(cluster)
+    for name in SCHEDULERS:
+        reboot_scheduler(cluster, name)
     for name in [name for name in cluster.nodes if name not in SCHEDULERS]:
         cluster.kill_node(name)
     start_schedulers(cluster)
@@ -96,7 +166,8 @@ def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
 def test_recovery_in_a_run_waits_for_its_senders(operator_cluster):
     cluster = operator_cluster
     cluster.start_run(6000)
-    kill_schedulers(cluster)
+    for name in SCHEDULERS:
+        reboot_scheduler(cluster, name)
     for name in SENDERS:
         cluster.kill_node(name)
     start_schedulers(cluster)

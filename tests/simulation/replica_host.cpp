@@ -11,13 +11,15 @@ namespace {
 // The hello of a connection to a replica; a sender or receiver has no index.
 using PeerIndex = std::optional<ReplicaIndex>;
 
-ReplicaOptions make_options(const ClusterContext& context, ReplicaIndex index) {
+ReplicaOptions make_options(const ClusterContext& context, ReplicaIndex index,
+                            const RestartRecord& restart_record) {
   const Scenario& scenario = context.scenario;
   ReplicaOptions options;
   options.consensus.replica_index = index;
   options.consensus.replica_count = scenario.replica_count;
   options.consensus.random_seed = context.get_random().draw_bits();
   options.consensus.snapshot_interval_entries = scenario.snapshot_interval_entries;
+  options.consensus.restart_record = restart_record;
   options.initial_record_count = context.replicas[index]->get_ledger_record_count();
   for (const SenderHost* sender : context.senders) options.senders.push_back(sender->get_profile());
   for (const ReceiverHost* receiver : context.receivers) {
@@ -34,8 +36,8 @@ class ReplicaProcess : public Process, private ReplicaOutput {
       : Process(host),
         context_(host.context_),
         host_(host),
-        replica_(make_options(context_, host.index_), host.disk_.consensus, *this,
-                 get_local_time()),
+        replica_(make_options(context_, host.index_, host.restart_record_), host.disk_.consensus,
+                 *this, get_local_time()),
         accepted_peers_(context_.scenario.replica_count),
         written_record_count_(host.disk_.ledger_record_count) {
     replica_.set_durable_record_count(written_record_count_);
@@ -123,6 +125,10 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     if (!begin_output()) return;
     pending_writes_.emplace_back(sequence, std::move(write));
     if (pending_writes_.size() == 1) begin_log_sync();
+  }
+
+  void store_restart_record(const RestartRecord& record) override {
+    if (begin_output()) host_.restart_record_ = record;
   }
 
   void begin_log_sync() {
@@ -216,6 +222,12 @@ ReplicaHost::ReplicaHost(ClusterContext& context, ReplicaIndex index)
 
 std::unique_ptr<Process> ReplicaHost::create_process() {
   return std::make_unique<ReplicaProcess>(*this);
+}
+
+// In half of the cases, the machine reboots for it.
+void ReplicaHost::replace_disk(const ReplicaDisk& disk) {
+  disk_ = disk;
+  if (context_.get_random().draw_bool(0.5)) handle_power_loss();
 }
 
 ReplicaProcess* ReplicaHost::get_replica_process() const {

@@ -20,8 +20,8 @@ class ReplicaHost : public Host {
  public:
   ReplicaHost(ClusterContext& context, ReplicaIndex index);
 
-  void wipe_disk() override { disk_ = {}; }
-  void restore_disk_copy() override { disk_ = disk_copy_; }
+  void wipe_disk() override { replace_disk({}); }
+  void restore_disk_copy() override { replace_disk(disk_copy_); }
   void save_disk_copy() override { disk_copy_ = disk_; }
 
   bool is_leader() const;
@@ -36,13 +36,16 @@ class ReplicaHost : public Host {
   friend class ReplicaProcess;
 
   std::unique_ptr<Process> create_process() override;
-  void handle_power_loss() override {}  // Any exit loses the writes that are not synced.
+  // Any exit loses the writes that are not synced.
+  void handle_power_loss() override { restart_record_ = {}; }
+  void replace_disk(const ReplicaDisk& disk);
   ReplicaProcess* get_replica_process() const;
 
   ClusterContext& context_;
   ReplicaIndex index_;
   ReplicaDisk disk_;
   ReplicaDisk disk_copy_;
+  RestartRecord restart_record_;
 };
 
 using ReplicaDialers = std::deque<Dialer>;

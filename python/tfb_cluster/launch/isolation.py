@@ -1,8 +1,8 @@
 """Confines a run to its own namespaces, so that it leaves nothing behind however it ends.
 
 The command forks once. The child is process 1 of a new PID namespace: when it exits, the kernel
-ends every process of the run and frees its mounts, devices and firewall rules. If either of the
-two processes is killed, the other removes the run's files.
+ends every process of the run and frees its mounts, shared memory, devices and firewall rules. If
+either of the two processes is killed, the other removes the run's files.
 """
 
 import os
@@ -82,7 +82,8 @@ def _run_init_process(
         exit_on_stop_signals()
         libc.set_parent_death_signal(signal.SIGTERM)
         os.setpgid(0, 0)  # A SIGKILL for the command's process group must not hit both processes.
-        libc.unshare_namespaces(libc.CLONE_NEWNS | (libc.CLONE_NEWNET if has_own_network else 0))
+        network_flag = libc.CLONE_NEWNET if has_own_network else 0
+        libc.unshare_namespaces(libc.CLONE_NEWNS | libc.CLONE_NEWIPC | network_flag)
         libc.mount_file_system("none", Path("/"), libc.MS_REC | libc.MS_SLAVE)
         libc.mount_file_system("proc", Path("/proc"))
         exit_code = function()

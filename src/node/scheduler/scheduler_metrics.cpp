@@ -95,4 +95,11 @@ void add_scheduler_metrics(const NodeContext& context, const ClusterStatus& stat
   if (is_leader) add_leader_metrics(context.config.timing, status, page);
 }
 
+void add_scrub_metrics(const ScrubCounters& counters, MetricsPage& page) {
+  page.add_counter("scheduler_ledger_scrub_passes_total", "Verifications of all ledger files.",
+                   counters.pass_count);
+  page.add_counter("scheduler_damaged_ledger_segments_total", "Ledger segments found damaged.",
+                   counters.damaged_segment_count);
+}
+
 }  // namespace tfb

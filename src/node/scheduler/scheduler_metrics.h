@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/query.h"
+#include "ledger/ledger.h"
 #include "node/node_context.h"
 #include "protocol/operator_command.h"
 
@@ -9,5 +9,6 @@ namespace tfb {
 // Only the leader reports liveness, rates and free slots, which only it knows.
 void add_scheduler_metrics(const NodeContext& context, const ClusterStatus& status,
                            const LedgerState& ledger, MetricsPage& page);
+void add_scrub_metrics(const ScrubCounters& counters, MetricsPage& page);
 
 }  // namespace tfb

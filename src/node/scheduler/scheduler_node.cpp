@@ -9,6 +9,7 @@
 #include "node/scheduler/node_connections.h"
 #include "node/scheduler/process_tuning.h"
 #include "node/scheduler/replica_mesh.h"
+#include "node/scheduler/restart_record_store.h"
 #include "node/scheduler/scheduler_metrics.h"
 #include "operator/ledger_peers.h"
 #include "operator/service.h"
@@ -27,12 +28,14 @@ Duration choose_node_poll_period(const ClusterConfig& config) {
   return std::clamp<Duration>(batch_period * 3 / 20, 750us, 1500us);
 }
 
-ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger) {
+ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& ledger,
+                                    const RestartRecord& restart_record) {
   ReplicaOptions options{
       .consensus = {.replica_index = context.node.index,
                     .replica_count = count_nodes(context.config, NodeRole::kScheduler),
                     .random_seed = create_process_token(),
-                    .timing = context.config.timing},
+                    .timing = context.config.timing,
+                    .restart_record = restart_record},
       .initial_record_count = ledger.get_contiguous_record_count()};
   for (const NodeConfig& sender : list_nodes(context.config, NodeRole::kSender)) {
     options.senders.push_back({sender.name, sender.settings.labels});
@@ -73,8 +76,8 @@ class SchedulerNode final : ReplicaOutput {
         node_loop_(context.loop, choose_node_poll_period(context.config)),
         mesh_(context, make_mesh_callbacks()),
         nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
-        replica_(make_replica_options(context, ledger), store_.take_loaded_state(), *this,
-                 std::chrono::steady_clock::now()),
+        replica_(make_replica_options(context, ledger, restart_store_.load_record()),
+                 store_.take_loaded_state(), *this, std::chrono::steady_clock::now()),
         operator_service_(context.loop, replica_, ledger_),
         listener_(node_loop_.get_loop(), context.credentials, {context.node.listen_endpoint},
                   std::bind_front(&SchedulerNode::adopt_socket, this)),
@@ -82,6 +85,7 @@ class SchedulerNode final : ReplicaOutput {
             context.start_metrics_server(node_loop_.get_loop(), [this](MetricsPage& page) {
               add_scheduler_metrics(context_, replica_.get_status(get_time()), ledger_.get_state(),
                                     page);
+              add_scrub_metrics(ledger_.get_scrub_counters(), page);
             })) {
     context.replica_directory.set_change_callback([this] {
       mesh_.update_addresses();
@@ -201,6 +205,9 @@ class SchedulerNode final : ReplicaOutput {
   void write_storage(std::uint64_t sequence, StorageWrite write) override {
     store_.submit_write(sequence, std::move(write));
   }
+  void store_restart_record(const RestartRecord& record) override {
+    restart_store_.store_record(record);
+  }
   void append_to_ledger(std::uint64_t first_record_index,
                         std::span<const LedgerRecord> records) override {
     ledger_.append_records(first_record_index, records);
@@ -212,6 +219,9 @@ class SchedulerNode final : ReplicaOutput {
   NodeContext& context_;
   Ledger& ledger_;
   const std::set<std::string> sender_names_ = list_sender_handshake_names(context_.config);
+  RestartRecordStore restart_store_{fmt::format("{} {} {}", context_.config.cluster_id,
+                                                context_.node.name,
+                                                format_endpoint(context_.node.endpoint))};
   DiskStore store_;
   Watch store_watch_;
   ModeratedLoop node_loop_;

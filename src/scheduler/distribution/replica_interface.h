@@ -20,6 +20,8 @@ class ReplicaOutput {
   virtual void send_to_replica(ReplicaIndex peer, ByteView message) = 0;
   // See ConsensusOutput::write_storage.
   virtual void write_storage(std::uint64_t sequence, StorageWrite write) = 0;
+  // See ConsensusOutput::store_restart_record. Without it, every process takes a new Raft id.
+  virtual void store_restart_record(const RestartRecord& /*record*/) {}
   // Records are numbered from 0. `first_record_index` is below the stored count when the log is
   // replayed (skip the stored records), and above it after a snapshot (copy the gap from a peer).
   // `records` is empty after a snapshot.

@@ -25,6 +25,7 @@ class RaftInstanceTest : public testing::Test, public ConsensusOutput, public Ra
   static MessageHeader make_header(std::uint64_t term) { return {kPeerId, kOwnId, term}; }
 
   void send_consensus_message(ReplicaIndex /*peer*/, ByteView /*message*/) override {}
+  void store_restart_record(const RestartRecord& /*record*/) override {}
   void write_storage(std::uint64_t sequence, StorageWrite /*write*/) override {
     last_sequence_ = sequence;
   }
@@ -33,14 +34,14 @@ class RaftInstanceTest : public testing::Test, public ConsensusOutput, public Ra
 
   void complete_writes(std::uint64_t sequence) {
     log_.complete_writes(sequence);
-    raft_.note_durable_index();
+    raft_.record_durable_index();
   }
 
   std::uint64_t last_sequence_ = 0;
   MessageBody last_body_;
   ActiveClock clock_{{}, 1s};
   RaftLog log_{make_state(), *this};
-  RaftInstance raft_{kOwnId, log_, *this, 6ms, clock_};
+  RaftInstance raft_{kOwnId, /*may_have_voted=*/false, log_, *this, 6ms, clock_};
 };
 
 TEST_F(RaftInstanceTest, RefusedPreVoteRevealsAHigherTerm) {
@@ -79,7 +80,7 @@ TEST_F(RaftInstanceTest, AppendBeforeTheSnapshotIsAccepted) {
 
 TEST_F(RaftInstanceTest, TruncatedMembershipGivesWayToThePreviousOne) {
   const Membership first = raft_.get_membership();
-  raft_.note_membership_applied(2, first);
+  raft_.record_membership_applied(2, first);
   Membership second = first;
   second.push_back({make_raft_id(2, 3)});
   Membership third = second;
@@ -89,7 +90,7 @@ TEST_F(RaftInstanceTest, TruncatedMembershipGivesWayToThePreviousOne) {
   // The commit of the second membership is first reported by the request that carries the third.
   raft_.receive_append(make_header(2), {{2, 3}, 3, {{2, EntryType::kMembership, encode(third)}}},
                        {2, 2});
-  raft_.note_membership_applied(3, second);
+  raft_.record_membership_applied(3, second);
   EXPECT_EQ(raft_.get_membership(), third);
   raft_.receive_append(make_header(3), {{2, 3}, 3, {{3}}}, {2, 3});
   EXPECT_EQ(raft_.get_membership(), second);

@@ -77,6 +77,7 @@ class FaultInjector {
   void restart_replica(ReplicaIndex index) {
     SimulatedReplica& replica = cluster_.get_replica(index);
     replica.stop_process(cluster_.draw_boolean(0.5));
+    if (cluster_.draw_boolean(reboot_probability_)) replica.restart_record = {};
     if (has_other_complete_disk(index)) {
       const auto& images = disk_images_[index];
       const std::uint64_t choice = cluster_.random() % 4;
@@ -99,6 +100,7 @@ class FaultInjector {
 
   SimulatedCluster& cluster_;
   std::vector<std::vector<StoredConsensusState>> disk_images_;
+  double reboot_probability_ = 0.5 * static_cast<double>(cluster_.random() % 3);
 };
 
 void run_seed(std::uint32_t replica_count, std::uint64_t seed) {

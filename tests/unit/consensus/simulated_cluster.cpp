@@ -30,7 +30,8 @@ void SimulatedReplica::start_process() {
       ConsensusOptions{.replica_index = index_,
                        .replica_count = options.replica_count,
                        .random_seed = cluster_.random(),
-                       .snapshot_interval_entries = options.snapshot_interval_entries},
+                       .snapshot_interval_entries = options.snapshot_interval_entries,
+                       .restart_record = restart_record},
       disk, *this, *this, cluster_.now);
 }
 
@@ -140,6 +141,8 @@ void SimulatedReplica::restore_snapshot(ByteView snapshot) {
 std::uint64_t SimulatedReplica::get_durable_record_count() const {
   return std::min(applied_count, ledger_limit);
 }
+
+bool SimulatedReplica::advance_recovery_check() { return cluster_.is_recovery_check_passing; }
 
 SimulatedCluster::SimulatedCluster(const SimulationOptions& simulation_options)
     : options(simulation_options), random(options.seed) {

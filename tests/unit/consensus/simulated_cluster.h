@@ -45,6 +45,7 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
 
   void send_consensus_message(ReplicaIndex peer, ByteView message) override;
   void write_storage(std::uint64_t sequence, StorageWrite write) override;
+  void store_restart_record(const RestartRecord& record) override { restart_record = record; }
   void apply_entry(ByteView entry) override;
   Bytes create_snapshot() override;
   void restore_snapshot(ByteView snapshot) override;
@@ -54,10 +55,11 @@ class SimulatedReplica : public ConsensusOutput, public ReplicatedApplication {
   void begin_recovery_check(std::uint64_t /*check_id*/,
                             std::span<const ByteView> /*unapplied_entries*/,
                             std::optional<std::size_t> /*quorum_entry_count*/) override {}
-  bool advance_recovery_check() override { return true; }
+  bool advance_recovery_check() override;
 
   std::unique_ptr<Consensus> consensus;
   StoredConsensusState disk;
+  RestartRecord restart_record;
   std::uint64_t applied_count = 0;
   std::uint64_t restore_count = 0;
   std::uint64_t ledger_limit = UINT64_MAX;  // The ledger stalls at this record count.
@@ -112,6 +114,7 @@ class SimulatedCluster {
   std::vector<std::uint64_t> committed_commands;  // Commands are numbered in submission order.
   std::vector<std::uint64_t> command_terms;       // Indexed by command number.
   bool is_checking_application = true;
+  bool is_recovery_check_passing = true;
   std::size_t max_message_bytes = 0;
   std::function<void(ReplicaIndex, ByteView)> message_observer;
 
