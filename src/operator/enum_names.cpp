@@ -24,9 +24,10 @@ std::string get_name(RunState state) {
 }
 
 std::string get_name(RevocationCause cause) {
-  return select_name(cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted",
-                             "receiver_retired", "missing_senders", "slow_transfer",
-                             "frame_dropped", "assigned_early", "source_changed"});
+  return select_name(
+      cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
+              "missing_senders", "slow_transfer", "frame_dropped", "assigned_early",
+              "source_changed", "move_cancelled"});
 }
 
 std::string get_name(BackupDiscardCause cause) {
@@ -34,14 +35,17 @@ std::string get_name(BackupDiscardCause cause) {
                              "holder_restarted", "holder_retired", "replaced"});
 }
 
+std::string get_name(ReturnCause cause) { return select_name(cause, {"queued", "exhausted"}); }
+
 std::string get_name(ReleaseResult result) {
   return select_name(result, {"reconstructed", "failed", "lost"});
 }
 
 std::string get_name(NodeCondition condition) {
-  return select_name(condition, {"recovered", "silent", "disconnected", "full", "broken_path",
-                                 "leader_path", "readout_late", "worker_lost", "connections_reset",
-                                 "decisions_lost", "worker_absent"});
+  return select_name(condition,
+                     {"recovered", "silent", "disconnected", "full", "broken_path", "leader_path",
+                      "readout_late", "worker_lost", "connections_reset", "decisions_lost",
+                      "worker_absent", "worker_hung", "workers_failing"});
 }
 
 std::string get_type_name(const LedgerEvent& event) {
@@ -50,7 +54,7 @@ std::string get_type_name(const LedgerEvent& event) {
       "frame_assigned",   "attempt_revoked",   "frame_saved",         "frames_dropped",
       "frame_released",   "receiver_changed",  "operator_command",    "condition_observed",
       "senders_listed",   "run_continued",     "backup_assigned",     "backup_saved",
-      "backup_discarded", "pieces_released"};
+      "backup_discarded", "pieces_released",   "frame_returned"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

@@ -13,6 +13,7 @@ std::vector<Outcome> list_frame_outcomes();
 std::string get_name(RunState state);
 std::string get_name(RevocationCause cause);
 std::string get_name(BackupDiscardCause cause);
+std::string get_name(ReturnCause cause);
 std::string get_name(ReleaseResult result);
 std::string get_name(NodeCondition condition);
 // The `type` of an exported record.

@@ -83,6 +83,11 @@ struct FieldWriter {
     json["age_us"] = event.age.count();
   }
 
+  void operator()(const FrameReturned& event) {
+    add_frame_fields(event);
+    json["cause"] = get_name(event.cause);
+  }
+
   void operator()(const FramesDropped& event) {
     json["run_id"] = event.run_id;
     json["first_frame_id"] = event.range.first;

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "protocol/registration.h"
+#include "protocol/worker_report.h"
 #include "tfb/outcome.h"
 
 namespace tfb {
@@ -60,6 +61,7 @@ enum class RevocationCause : std::uint8_t {
   kFrameDropped,
   kAssignedEarly,  // The frame was incomplete. A piece then did not come, or did not fit the slot.
   kSourceChanged,  // The frame is saved, and a new attempt copies it from elsewhere.
+  kMoveCancelled,  // A returned frame stays with its owner.
   kCount
 };
 
@@ -132,6 +134,8 @@ enum class NodeCondition : std::uint8_t {
   kConnectionsReset,  // Many receivers lost their connection to a sender that stayed up.
   kDecisionsLost,     // A sender has acted on decisions that this replica's recovered log lacks.
   kWorkerAbsent,      // A receiver offers a frame, but no client has its buffer open.
+  kWorkerHung,        // A worker holds a frame, or takes none, for far longer than declared.
+  kWorkersFailing,    // A receiver's workers exit on frames that other receivers reconstruct.
   kCount
 };
 
@@ -207,7 +211,7 @@ using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
-                 BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased>;
+                 BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

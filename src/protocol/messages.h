@@ -12,13 +12,19 @@
 
 namespace tfb {
 
+// What a sender process has had from its readout so far.
+enum class SenderActivity : std::uint8_t { kNoPieces, kRecoveredPieces, kPublishing, kCount };
+
 // A registration applies only if `previous_incarnation` is still the current one, so a delayed
 // request cannot supersede a newer process.
 struct RegisterSender {
+  static constexpr std::size_t kVersion1FieldCount = 4;
+
   SenderId sender_id{};
   SenderProfile profile;
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
+  SenderActivity activity{};
 };
 
 struct RegisterReceiver {
@@ -51,6 +57,7 @@ struct SenderStatus {
   std::uint64_t held_bytes = 0;
   std::uint16_t batch_timestamp = 0;        // Echoes the latest DecisionBatch.
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
+  SenderActivity activity{};
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -101,6 +108,7 @@ struct ReceiverReport {
   LogPosition view_position = 0;       // Of the view that the report reflects.
   // Backups that wait for a decision: kMissing is a lost file, and kFailed a write error.
   std::vector<SlotReport> backups;
+  WorkerReport workers;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -168,7 +176,11 @@ struct SenderSnapshot {
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
 };
 
-using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest>;
+// The process that has this name is alive, so the one that asked for it must exit.
+struct RegistrationRefused {};
+
+using SenderMessage =
+    std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused>;
 
 struct ListedFrame {
   FrameKey key;
@@ -179,6 +191,9 @@ struct ListedFrame {
   bool is_incomplete = false;        // The attempt waits for a sender that is down.
   std::vector<SenderId> piece_ids;   // See Assembly.
   std::optional<CopySource> source;  // Of the open attempt. Empty: the senders.
+  // Of an open move. Its target lists the frame as unsaved, with this value as `attempt` too.
+  AttemptId move_attempt{};
+  bool is_quarantine_allowed = false;
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.
@@ -193,6 +208,7 @@ struct ReceiverView {
   LogPosition probe_position = 0;  // The receiver answers an increase with a report.
   std::vector<ListedFrame> frames;
   std::vector<ListedFrame> backups;  // Each keeps its attempt; is_saved refers to the backup.
+  WorkerFault worker_fault{};
 };
 
 struct RequiredFrame {
@@ -206,7 +222,8 @@ struct HandoverReply {
   std::vector<RequiredFrame> frames;
 };
 
-using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionRequest>;
+using ReceiverMessage =
+    std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused>;
 
 // Without an active run, the decision stream's period and timeout are this many times longer.
 inline constexpr int kIdlePeriodFactor = 5;

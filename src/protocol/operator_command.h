@@ -87,6 +87,7 @@ struct ReceiverSummary {
   std::uint32_t building_count = 0;
   std::uint32_t saved_count = 0;  // Saved and not released.
   std::vector<SenderId> disconnected_senders;
+  std::vector<HungWorker> hung_workers;
 };
 
 struct ReplicaSummary {

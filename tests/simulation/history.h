@@ -22,6 +22,12 @@ struct BackupHistory {
   bool is_saved = false;
 };
 
+struct DeliveryHistory {
+  Duration first_time{};
+  std::uint32_t delivery_count = 0;
+  std::uint32_t crash_count = 0;  // While the receiver process was running.
+};
+
 struct FrameHistory {
   // From the ledger.
   std::vector<AssignmentHistory> assignments;
@@ -29,6 +35,7 @@ struct FrameHistory {
   std::optional<std::size_t> owner_index;  // The receiver that saved the frame.
   Duration save_time{};
   bool is_owner_retired = false;
+  bool is_moving = false;  // current_attempt fetches it from its owner.
   bool is_released = false;
   bool are_pieces_released = false;
   std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
@@ -45,7 +52,8 @@ struct FrameHistory {
   // From reconstruction.
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
-  std::uint32_t worker_crash_count = 0;  // While the receiver process was running.
+  std::uint32_t worker_crash_count = 0;               // While the receiver process was running.
+  std::map<std::size_t, DeliveryHistory> deliveries;  // By receiver index.
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;
   bool is_quarantined = false;
@@ -69,6 +77,7 @@ struct ReceiverHistory {
   std::set<FrameKey> frames;           // Assigned to the receiver, or saved and not released.
   bool is_retired = false;
   bool has_been_retired = false;
+  bool has_had_worker_fault = false;            // One that did not hit the whole farm.
   bool has_had_duplicate = false;               // Two machines have run a receiver with this name.
   std::optional<Duration> free_slot_time = 0s;  // Since when a slot has been free.
   std::vector<TimeInterval> fault_intervals;

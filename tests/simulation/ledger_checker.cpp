@@ -10,9 +10,9 @@ namespace tfb::simulation {
 namespace {
 
 constexpr std::string_view kRevocationNames[] = {
-    "receiver_silent",  "receiver_disconnected", "receiver_restarted",
-    "receiver_retired", "missing_senders",       "slow_transfer",
-    "frame_dropped",    "assigned_early",        "source_changed"};
+    "receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
+    "missing_senders", "slow_transfer",         "frame_dropped",      "assigned_early",
+    "source_changed",  "move_cancelled"};
 constexpr std::string_view kReleaseNames[] = {"reconstructed", "failed", "lost"};
 constexpr std::string_view kRunStateNames[] = {"stopped", "running", "stopping"};
 static_assert(std::size(kRevocationNames) == to_integer(RevocationCause::kCount));
@@ -132,9 +132,10 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
                      "P4: {} has number {}, but receiver-{} advertised credit_limit {}", event.key,
                      event.number, index, credit_limit);
   }
-  require_property(!frame.owner_index || frame.owner_index == index || frame.is_owner_retired,
-                   "P2: {} moves from receiver-{}, which was not retired", event.key,
-                   frame.owner_index.value_or(0));
+  require_property(
+      !frame.owner_index || frame.owner_index == index || frame.is_owner_retired || frame.is_moving,
+      "P2: {} moves from receiver-{}, which was not retired", event.key,
+      frame.owner_index.value_or(0));
   frame.current_attempt = event.attempt;
   if (event.payload_bytes == kUnknownBytes) ++history_.event_counts["assigned_early"];
   if (std::exchange(frame.is_owner_retired, false)) frame.owner_index = index;
@@ -153,6 +154,7 @@ void LedgerChecker::check_event(const AttemptRevoked& event) {
   require_property(std::exchange(frame.current_attempt, {}) == event.attempt,
                    "ledger: the revoked attempt of {} is not current", event.key);
   if (!frame.owner_index) set_slot_used(index, event.key, false);
+  check_move_end(event.key, index, /*is_saved=*/false);
 }
 
 void LedgerChecker::check_event(const FrameSaved& event) {
@@ -178,6 +180,7 @@ void LedgerChecker::check_event(const FrameSaved& event) {
     run.saved_end_frame_id = std::max(run.saved_end_frame_id, event.key.frame_id + 1);
     history_.receivers[index].save_times.push_back(environment_.get_time());
   }
+  check_move_end(event.key, index, /*is_saved=*/true);
   frame.owner_index = index;
   frame.is_copy_destroyed |= history_.receivers[index].has_had_duplicate;
 }

@@ -25,6 +25,7 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const ReceiverChanged&) { return false; },
                         [](const OperatorCommandLogged&) { return false; },
                         [](const ConditionObserved&) { return false; },
+                        [](const FrameReturned&) { return false; },
                         [](const auto&) { return true; },
                     },
                     event);
@@ -50,8 +51,11 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
   }
   applied_position_ = state_.position;
   Decisions decisions{state_.position};
-  std::copy_if(events.begin(), events.end(), std::back_inserter(decisions.events),
-               concerns_senders);
+  bool is_move = false;  // The assignment of a returned frame needs no piece from a sender.
+  for (const LedgerEvent& event : events) {
+    if (!is_move && concerns_senders(event)) decisions.events.push_back(event);
+    is_move = std::holds_alternative<FrameReturned>(event);
+  }
   if (decisions.events.empty()) return;
   has_new_decisions_ = true;
   backlog_.push_back({state_.position, encode(decisions)});

@@ -19,6 +19,27 @@ void describe_attempt(const ClusterState& state, std::optional<ReceiverId> sourc
   if (source_id) frame.source = state.get_copy_source(*source_id);
 }
 
+// The target of a move lists the frame as unsaved, so that it never offers an older copy of it.
+void describe_moves(const ClusterState& state, ReceiverView& view) {
+  view.worker_fault = state.get_receiver(view.receiver_id).worker_fault;
+  for (ListedFrame& frame : view.frames) {
+    const auto move = state.moves.find(frame.key);
+    if (move != state.moves.end()) frame.move_attempt = move->second.attempt;
+    const auto failures = state.failures.find(frame.key);
+    frame.is_quarantine_allowed =
+        failures != state.failures.end() && failures->second.is_quarantine_allowed;
+  }
+  for (const auto& [key, move] : state.moves) {
+    if (move.receiver_id != view.receiver_id) continue;
+    const FrameRecord& frame = state.frames.at(key);
+    view.frames.push_back({.key = key,
+                           .attempt = move.attempt,
+                           .frame_bytes = frame.frame_bytes,
+                           .move_attempt = move.attempt});
+    describe_attempt(state, frame.receiver_id, view.frames.back());
+  }
+}
+
 }  // namespace
 
 ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
@@ -112,6 +133,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
     view.backups.push_back({key, backup.attempt, backup.is_saved, frame.frame_bytes});
     if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
   }
+  describe_moves(state_, view);
   return view;
 }
 

@@ -21,6 +21,8 @@ struct SenderRecord {
 struct ReceiverRecord {
   static constexpr std::size_t kVersion1FieldCount = 13;
   VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
+  bool is_in_service() const { return !is_draining && !is_shutting_down && !is_retired; }
+  bool accepts_frames() const { return is_in_service() && worker_fault == WorkerFault::kNone; }
 
   ReceiverProfile profile;
   Incarnation incarnation{};
@@ -37,6 +39,9 @@ struct ReceiverRecord {
   std::vector<FrameKey> frames;  // Invariant: it grows only while below profile.slot_count.
   std::string copy_address;
   std::vector<FrameKey> backups;  // The frames that have a BackupRecord with this holder.
+  WorkerFault worker_fault{};
+  // Frames that failed here and were reconstructed elsewhere, since its last reconstruction.
+  std::uint32_t failed_healthy_count = 0;
 };
 
 // A frame from its first assignment to its release or drop.
@@ -96,6 +101,8 @@ struct ClusterState {
   std::size_t listed_sender_count = 0;
   // The id that each of `run_senders` had in its run, if a change of the list has moved any.
   std::map<RunId, std::vector<SenderId>> run_piece_ids;
+  std::map<FrameKey, FrameMove> moves;
+  std::map<FrameKey, FrameFailures> failures;
 };
 
 struct Effects {

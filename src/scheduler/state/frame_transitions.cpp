@@ -14,8 +14,8 @@ bool Transition::operator()(const AssignFrame& command) {
   const bool has_credit = command.number == current.assignment_count + 1 &&
                           command.number <= command.credit_limit &&
                           current.frames.size() < current.profile.slot_count;
-  if (!is_assignable || !has_credit || current.is_draining || current.is_shutting_down ||
-      current.is_retired || command.frame_bytes > current.profile.slot_bytes) {
+  if (!is_assignable || !has_credit || !current.accepts_frames() ||
+      command.frame_bytes > current.profile.slot_bytes) {
     return false;
   }
   ReceiverRecord& receiver = change_receiver(command.receiver_id);
@@ -122,6 +122,7 @@ void Transition::end_attempt(FrameKey key, RevocationCause cause,
 }
 
 void Transition::end_attempts(ReceiverId receiver_id, RevocationCause cause) {
+  cancel_moves(receiver_id);
   for (const FrameKey key : std::vector(get_receiver(receiver_id).frames)) {
     end_attempt(key, cause, {});
   }

@@ -70,7 +70,8 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.copy_address = command.copy_address;
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
   receiver.is_shutting_down = receiver.is_retired = false;
-  receiver.assignment_count = 0;
+  receiver.assignment_count = receiver.failed_healthy_count = 0;
+  set_worker_fault(receiver_id, WorkerFault::kNone);
   return emit_event(ReceiverRegistered{receiver_id, receiver.incarnation, profile});
 }
 

@@ -34,6 +34,8 @@ bool Transition::operator()(const ReleaseFrame& command) {
 
 void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
   const FrameRecord& frame = state_.frames.at(key);
+  cancel_move(key);
+  attribute_failures(key, owner_id, result);
   emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
   if (key.run_id == state_.run.run_id) ++state_.counters.release_counts.at(to_integer(result));
   if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);

@@ -38,6 +38,11 @@ class Transition {
   bool operator()(const ReleasePieces& command);
   bool operator()(const ChangeSource& command);
   bool operator()(const AbandonFrame& command);
+  bool operator()(const BeginMove& command);
+  bool operator()(const FinishMove& command);
+  bool operator()(const CancelMove& command);
+  bool operator()(const AllowQuarantine& command);
+  bool operator()(const SetWorkerFault& command);
 
  private:
   bool emit_event(LedgerEvent event) {
@@ -73,6 +78,11 @@ class Transition {
   std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id) const;
   bool has_undecided_frames(const RunInfo& run) const;
   bool emit_sender_list();
+  void set_worker_fault(ReceiverId receiver_id, WorkerFault fault);
+  void cancel_move(FrameKey key);
+  // Those from and to the receiver.
+  void cancel_moves(ReceiverId receiver_id);
+  void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
 
   ClusterState& state_;
   Effects& effects_;

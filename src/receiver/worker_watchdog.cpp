@@ -1,0 +1,64 @@
+#include "receiver/worker_watchdog.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tfb {
+
+using std::chrono::duration_cast;
+using std::chrono::milliseconds;
+
+void WorkerWatchdog::record_delivery_end(SlotIndex slot_index, bool is_released) {
+  std::erase_if(status_.held_slots,
+                [&](const HeldSlot& held) { return held.slot_index == slot_index; });
+  acquisition_times_.erase(slot_index);
+  stall_start_time_ = offer_time_ = std::nullopt;
+  has_last_delivery_failed_ = !is_released;
+}
+
+bool WorkerWatchdog::advance_time(TimePoint now) {
+  for (const HeldSlot& held : status_.held_slots) {
+    const bool is_new = acquisition_times_.try_emplace(held.slot_index, now).second;
+    if (is_new) stall_start_time_ = offer_time_ = std::nullopt;
+  }
+  const std::size_t held_count = status_.held_slots.size();
+  concurrency_ = held_count == 0 ? 1 : std::max(concurrency_, held_count);
+  // Workers stay blocked after their queue is given back, until one of them asks for a frame.
+  if (status_.has_open_offer || status_.is_absent) {
+    offer_time_ = offer_time_.value_or(now);
+  } else if (!is_blocked_ || !status_.has_unread_signal) {
+    offer_time_.reset();
+  }
+  if (offer_time_ || held_count > 0) {
+    stall_start_time_ = stall_start_time_.value_or(now);
+  } else {
+    stall_start_time_.reset();
+  }
+  const bool is_blocked = offer_time_ && now - *offer_time_ >= get_timeout();
+  return std::exchange(is_blocked_, is_blocked) != is_blocked;
+}
+
+WorkerReport WorkerWatchdog::create_report(TimePoint now) const {
+  return {.timeout = duration_cast<milliseconds>(get_timeout()),
+          .stall_duration = duration_cast<milliseconds>(now - stall_start_time_.value_or(now)),
+          .is_blocked = is_blocked_,
+          .has_last_delivery_failed = has_last_delivery_failed_};
+}
+
+std::optional<HungWorker> WorkerWatchdog::find_hung_worker(SlotIndex slot_index, FrameKey key,
+                                                           TimePoint now) const {
+  const auto held = std::ranges::find(status_.held_slots, slot_index, &HeldSlot::slot_index);
+  if (held == status_.held_slots.end()) return std::nullopt;
+  const Duration hold_duration = now - acquisition_times_.at(slot_index);
+  if (hold_duration < get_timeout()) return std::nullopt;
+  return HungWorker{held->process_id, key, duration_cast<milliseconds>(hold_duration)};
+}
+
+// By Little's law, a frame's processing time is the concurrency over the capacity.
+Duration WorkerWatchdog::get_timeout() const {
+  const std::chrono::duration<double> timeout(kTimeoutFactor * static_cast<double>(concurrency_) /
+                                              capacity_hz_);
+  return duration_cast<Duration>(std::clamp<decltype(timeout)>(timeout, kMinTimeout, 24h));
+}
+
+}  // namespace tfb

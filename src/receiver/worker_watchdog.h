@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "protocol/worker_report.h"
+
+namespace tfb {
+
+// Measures how long a receiver's workers hold frames and leave offers unanswered.
+class WorkerWatchdog {
+ public:
+  // The timeout in declared processing times: beyond a heavy tail, and what fills six slots.
+  static constexpr double kTimeoutFactor = 6;
+  // Exceeds a worker's restart, and the few heartbeat periods by which reports differ in age.
+  static constexpr Duration kMinTimeout = 5s;
+
+  explicit WorkerWatchdog(double capacity_hz) : capacity_hz_(capacity_hz) {}
+
+  void set_status(WorkerStatus status) { status_ = std::move(status); }
+  void record_delivery_end(SlotIndex slot_index, bool is_released);
+  // Returns true if WorkerReport::is_blocked has changed.
+  bool advance_time(TimePoint now);
+
+  bool is_worker_absent() const { return status_.is_absent; }
+  bool is_held(SlotIndex slot_index) const { return acquisition_times_.contains(slot_index); }
+  // Sets all fields but the lists.
+  WorkerReport create_report(TimePoint now) const;
+  std::optional<HungWorker> find_hung_worker(SlotIndex slot_index, FrameKey key,
+                                             TimePoint now) const;
+
+ private:
+  Duration get_timeout() const;
+
+  double capacity_hz_;
+  WorkerStatus status_;
+  std::map<SlotIndex, TimePoint> acquisition_times_;
+  std::size_t concurrency_ = 1;  // The most frames held at once, since none was held.
+  // A worker's action resets both.
+  std::optional<TimePoint> stall_start_time_;
+  std::optional<TimePoint> offer_time_;
+  bool is_blocked_ = false;
+  bool has_last_delivery_failed_ = false;
+};
+
+}  // namespace tfb

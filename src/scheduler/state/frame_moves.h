@@ -1,0 +1,53 @@
+// Commands and state for saved frames that leave a running receiver. Stored format.
+#pragma once
+
+#include "protocol/ledger_record.h"
+
+namespace tfb {
+
+// Opens an attempt by which `receiver_id` fetches a saved frame from its owner. It needs credit.
+struct BeginMove {
+  FrameKey key;
+  ReceiverId receiver_id{};
+  Incarnation incarnation{};
+  std::uint64_t credit_limit = 0;
+  ReturnCause cause{};
+};
+
+// The attempt is complete, and the owner has confirmed it: the frame changes its owner.
+struct FinishMove {
+  FrameKey key;
+  AttemptId attempt{};
+};
+
+struct CancelMove {
+  FrameKey key;
+  AttemptId attempt{};
+};
+
+// The owner quarantines the frame, instead of keeping it for another receiver.
+struct AllowQuarantine {
+  FrameKey key;
+};
+
+struct SetWorkerFault {
+  ReceiverId receiver_id{};
+  Incarnation incarnation{};
+  WorkerFault fault{};
+};
+
+// Invariant: the frame is saved and has an owner, whose incarnation, like that of `receiver_id`,
+// is older than `attempt`.
+struct FrameMove {
+  ReceiverId receiver_id{};
+  AttemptId attempt{};
+  ReturnCause cause{};
+};
+
+// Of an unreleased frame that has ended max_delivery_count workers of a receiver.
+struct FrameFailures {
+  std::vector<ReceiverId> receivers;  // Former owners where it did so.
+  bool is_quarantine_allowed = false;
+};
+
+}  // namespace tfb

@@ -1,0 +1,112 @@
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+bool Transition::operator()(const BeginMove& command) {
+  const FrameRecord* frame = state_.find_frame(command.key);
+  if (frame == nullptr || !frame->is_saved || frame->attempt != AttemptId{} ||
+      !frame->receiver_id || frame->receiver_id == command.receiver_id ||
+      state_.moves.contains(command.key) ||
+      !has_incarnation(command.receiver_id, command.incarnation)) {
+    return false;
+  }
+  const ReceiverRecord& target = get_receiver(command.receiver_id);
+  if (!target.accepts_frames() || target.assignment_count >= command.credit_limit ||
+      target.frames.size() >= target.profile.slot_count ||
+      frame->frame_bytes > target.profile.slot_bytes) {
+    return false;
+  }
+  const std::uint64_t number = ++change_receiver(command.receiver_id).assignment_count;
+  change_receiver(*frame->receiver_id);
+  state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause};
+  emit_event(FrameReturned{command.key, *frame->receiver_id, command.cause});
+  return emit_event(FrameAssigned{command.key, AttemptId{position_}, command.receiver_id,
+                                  command.incarnation, number, command.credit_limit,
+                                  frame->frame_bytes, frame->payload_bytes, /*is_saved=*/true});
+}
+
+bool Transition::operator()(const FinishMove& command) {
+  const auto entry = state_.moves.find(command.key);
+  if (entry == state_.moves.end() || entry->second.attempt != command.attempt) return false;
+  FrameRecord& frame = state_.frames.at(command.key);
+  if (frame.attempt != AttemptId{}) return false;
+  const FrameMove move = state_.moves.extract(entry).mapped();
+  if (move.cause == ReturnCause::kExhausted) {
+    state_.failures[command.key].receivers.push_back(*frame.receiver_id);
+  }
+  std::erase(change_receiver(*frame.receiver_id).frames, command.key);
+  change_receiver(move.receiver_id).frames.push_back(command.key);
+  frame.receiver_id = move.receiver_id;
+  frame.copies.slot_position = position_;
+  return emit_event(FrameSaved{command.key, move.attempt, move.receiver_id, frame.payload_bytes,
+                               /*is_copy=*/true});
+}
+
+bool Transition::operator()(const CancelMove& command) {
+  const auto entry = state_.moves.find(command.key);
+  if (entry == state_.moves.end() || entry->second.attempt != command.attempt) return false;
+  cancel_move(command.key);
+  return true;
+}
+
+bool Transition::operator()(const AllowQuarantine& command) {
+  const FrameRecord* frame = state_.find_frame(command.key);
+  if (frame == nullptr || !frame->is_saved || !frame->receiver_id ||
+      std::exchange(state_.failures[command.key].is_quarantine_allowed, true)) {
+    return false;
+  }
+  change_receiver(*frame->receiver_id);
+  return true;
+}
+
+bool Transition::operator()(const SetWorkerFault& command) {
+  if (!has_incarnation(command.receiver_id, command.incarnation) ||
+      get_receiver(command.receiver_id).worker_fault == command.fault) {
+    return false;
+  }
+  set_worker_fault(command.receiver_id, command.fault);
+  return true;
+}
+
+// The ledger shows kFailing as a drain.
+void Transition::set_worker_fault(ReceiverId receiver_id, WorkerFault fault) {
+  ReceiverRecord& receiver = change_receiver(receiver_id);
+  const bool was_failing = std::exchange(receiver.worker_fault, fault) == WorkerFault::kFailing;
+  const bool is_failing = fault == WorkerFault::kFailing;
+  if (was_failing == is_failing) return;
+  if (was_failing) receiver.failed_healthy_count = 0;
+  emit_event(ReceiverChanged{receiver_id, is_failing || receiver.is_draining, receiver.is_retired,
+                             receiver.capacity_hz});
+}
+
+void Transition::cancel_move(FrameKey key) {
+  const auto node = state_.moves.extract(key);
+  if (!node) return;
+  const FrameMove& move = node.mapped();
+  change_receiver(move.receiver_id);
+  change_receiver(*state_.frames.at(key).receiver_id);
+  emit_event(AttemptRevoked{key, move.attempt, move.receiver_id, RevocationCause::kMoveCancelled});
+}
+
+void Transition::cancel_moves(ReceiverId receiver_id) {
+  for (auto next = state_.moves.begin(); next != state_.moves.end();) {
+    const auto [key, move] = *next++;
+    if (move.receiver_id == receiver_id || state_.frames.at(key).receiver_id == receiver_id) {
+      cancel_move(key);
+    }
+  }
+}
+
+// A reconstruction proves that the frame was not the cause of its earlier failures.
+void Transition::attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
+  const auto failures = state_.failures.extract(key);
+  if (result != ReleaseResult::kReconstructed) return;
+  if (failures) {
+    for (const ReceiverId receiver_id : failures.mapped().receivers) {
+      ++state_.receivers.at(to_integer(receiver_id)).failed_healthy_count;
+    }
+  }
+  state_.receivers.at(to_integer(owner_id)).failed_healthy_count = 0;
+}
+
+}  // namespace tfb

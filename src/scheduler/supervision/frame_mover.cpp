@@ -1,0 +1,151 @@
+#include "scheduler/supervision/frame_mover.h"
+
+namespace tfb {
+
+namespace {
+
+template <typename T>
+bool contains_element(const std::vector<T>& elements, T element) {
+  return std::ranges::find(elements, element) != elements.end();
+}
+
+}  // namespace
+
+FrameMover::FrameMover(const ClusterState& state, const FarmMonitor& farm, const Timing& timing,
+                       ProposeCommand propose_command)
+    : state_(state), farm_(farm), timing_(timing), propose_command_(std::move(propose_command)) {}
+
+void FrameMover::advance_time(TimePoint now) {
+  for (const auto& [key, move] : std::map(state_.moves)) check_move(key, move, now);
+  std::erase_if(progress_, [&](const auto& entry) { return !state_.moves.contains(entry.first); });
+  std::erase_if(exhaustion_times_,
+                [&](const auto& entry) { return !state_.frames.contains(entry.first); });
+  targets_.reset();
+  moving_owners_.clear();
+  for (const auto& entry : state_.moves) {
+    moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
+  }
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto owner_id = static_cast<ReceiverId>(index);
+    if (!farm_.is_receiver_up(state_, owner_id, now)) continue;
+    const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
+    for (const FrameKey key : workers.exhausted_frames) {
+      if (is_waiting(key, owner_id)) handle_exhausted_frame(key, owner_id, now);
+    }
+    if (state_.receivers[index].worker_fault == WorkerFault::kNone) continue;
+    for (const FrameKey key : workers.queued_frames) {
+      if (is_waiting(key, owner_id)) try_move(key, owner_id, ReturnCause::kQueued, now);
+    }
+  }
+}
+
+void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) {
+  const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
+  const ReceiverReport* owner = farm_.find_report(state_, owner_id);
+  const ReceiverReport* target = farm_.find_report(state_, move.receiver_id);
+  Progress& progress = progress_.try_emplace(key, Progress{0, now}).first->second;
+  if (owner != nullptr && target != nullptr) {
+    const auto slot = std::ranges::find(target->slots, move.attempt, &SlotReport::attempt);
+    const bool is_reported = slot != target->slots.end();
+    if (is_reported && slot->status == SlotStatus::kComplete &&
+        contains_element(owner->workers.confirmed_moves, move.attempt) &&
+        farm_.is_receiver_up(state_, move.receiver_id, now) &&
+        propose_command_(FinishMove{key, move.attempt}, now)) {
+      exhaustion_times_.erase(key);
+      return;
+    }
+    if (is_reported && slot->received_bytes > progress.received_bytes) {
+      progress = {slot->received_bytes, now};
+    }
+  }
+  if (now - progress.time < timing_.frame_deadline) return;
+  cancellation_times_[move.receiver_id] = now;
+  propose_command_(CancelMove{key, move.attempt}, now);
+}
+
+void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now) {
+  list_targets(now);
+  // The exits on a receiver that fails healthy frames prove nothing about this one.
+  const bool has_failed_twice =
+      state_.get_receiver(owner_id).failed_healthy_count == 0 &&
+      std::ranges::any_of(get_failures(key).receivers,
+                          [&](ReceiverId receiver_id) { return receiver_id != owner_id; });
+  const bool has_possible_target = std::ranges::any_of(possible_targets_, [&](ReceiverId id) {
+    return id != owner_id && !contains_element(get_failures(key).receivers, id);
+  });
+  const TimePoint exhaustion_time = exhaustion_times_.try_emplace(key, now).first->second;
+  if (has_failed_twice || !has_possible_target || now - exhaustion_time >= kSecondReceiverTimeout) {
+    propose_command_(AllowQuarantine{key}, now);
+    possible_targets_.insert(owner_id);
+  } else {
+    try_move(key, owner_id, ReturnCause::kExhausted, now);
+  }
+}
+
+void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now) {
+  if (moving_owners_.contains(owner_id)) return;
+  list_targets(now);
+  const auto best = std::ranges::find_if(*targets_, [&](const Target& target) {
+    return target.receiver_id != owner_id &&
+           !contains_element(get_failures(key).receivers, target.receiver_id) &&
+           state_.frames.at(key).frame_bytes <=
+               state_.get_receiver(target.receiver_id).profile.slot_bytes;
+  });
+  if (best == targets_->end() || best->is_busy) return;
+  const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
+  if (!propose_command_(
+          BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause}, now)) {
+    return;
+  }
+  moving_owners_.insert(owner_id);
+  auto node = targets_->extract(best);
+  node.value().is_busy = true;
+  targets_->insert(std::move(node));
+}
+
+bool FrameMover::is_waiting(FrameKey key, ReceiverId owner_id) const {
+  const FrameRecord* frame = state_.find_frame(key);
+  return frame != nullptr && frame->receiver_id == owner_id && !state_.moves.contains(key) &&
+         !get_failures(key).is_quarantine_allowed;
+}
+
+const FrameFailures& FrameMover::get_failures(FrameKey key) const {
+  static const FrameFailures none;
+  const auto entry = state_.failures.find(key);
+  return entry == state_.failures.end() ? none : entry->second;
+}
+
+void FrameMover::list_targets(TimePoint now) {
+  if (targets_) return;
+  targets_.emplace();
+  possible_targets_.clear();
+  std::set<ReceiverId> busy_receivers;
+  for (const auto& entry : state_.moves) busy_receivers.insert(entry.second.receiver_id);
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto id = static_cast<ReceiverId>(index);
+    const ReceiverRecord& receiver = state_.receivers[index];
+    if (!receiver.is_selected || receiver.is_retired) continue;
+    const ReceiverReport& report = farm_.get_receiver(id).report;
+    // If exhausted frames fill every slot of the farm, one must fail before any can move.
+    const auto waiting_count = std::ranges::count_if(
+        report.workers.exhausted_frames, [&](FrameKey key) { return is_waiting(key, id); });
+    if (waiting_count < receiver.profile.slot_count) possible_targets_.insert(id);
+    if (!receiver.accepts_frames() || !farm_.is_receiver_up(state_, id, now) ||
+        report.workers.stall_duration > report.workers.timeout / 2) {
+      continue;
+    }
+    const auto cancellation = cancellation_times_.find(id);
+    targets_->insert({.has_last_delivery_failed = report.workers.has_last_delivery_failed,
+                      .is_busy = busy_receivers.contains(id) ||
+                                 report.credit_limit <= receiver.assignment_count ||
+                                 receiver.frames.size() >= receiver.profile.slot_count,
+                      .cancellation_time = cancellation == cancellation_times_.end()
+                                               ? kLongAgo
+                                               : cancellation->second,
+                      .frame_count = receiver.frames.size(),
+                      .turn_proximity = UINT64_MAX - receiver.next_turn,
+                      .receiver_id = id});
+  }
+}
+
+}  // namespace tfb

@@ -1,0 +1,65 @@
+// Moves the saved frames that running receivers give back.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "scheduler/policy/farm_monitor.h"
+
+namespace tfb {
+
+// A receiver is the owner of at most one move and the target of at most one, so that moves leave
+// room on its link for new frames.
+class FrameMover {
+ public:
+  // An exhausted frame occupies its slot at most this long before it fails without a second
+  // receiver. That covers a restart of the others, or their full queues.
+  static constexpr Duration kSecondReceiverTimeout = 30s;
+
+  using ProposeCommand = std::function<bool(const Command&, TimePoint)>;
+
+  FrameMover(const ClusterState& state, const FarmMonitor& farm, const Timing& timing,
+             ProposeCommand propose_command);
+
+  void advance_time(TimePoint now);
+
+ private:
+  struct Progress {
+    std::uint64_t received_bytes = 0;
+    TimePoint time;
+  };
+
+  // In the order of preference. A frame waits for a receiver whose workers are not known to fail.
+  struct Target {
+    bool has_last_delivery_failed = false;
+    bool is_busy = false;  // It has no credit, or is the target of a move.
+    TimePoint cancellation_time;
+    std::size_t frame_count = 0;
+    VirtualTime turn_proximity = 0;
+    ReceiverId receiver_id{};
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+    auto operator<=>(const Target&) const = default;
+  };
+
+  void check_move(FrameKey key, const FrameMove& move, TimePoint now);
+  void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
+  void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
+  bool is_waiting(FrameKey key, ReceiverId owner_id) const;
+  const FrameFailures& get_failures(FrameKey key) const;
+  void list_targets(TimePoint now);
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  Timing timing_;
+  ProposeCommand propose_command_;
+  std::map<FrameKey, Progress> progress_;  // Of the open moves.
+  std::map<FrameKey, TimePoint> exhaustion_times_;
+  std::map<ReceiverId, TimePoint> cancellation_times_;
+
+  // These are valid within one advance_time.
+  std::set<ReceiverId> moving_owners_;
+  std::optional<std::set<Target>> targets_;
+  std::set<ReceiverId> possible_targets_;  // Those that have or may get a free slot.
+};
+
+}  // namespace tfb

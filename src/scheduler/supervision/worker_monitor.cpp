@@ -1,0 +1,104 @@
+#include "scheduler/supervision/worker_monitor.h"
+
+#include <utility>
+
+namespace tfb {
+
+namespace {
+
+// One such frame can be the result of an operator who restarts a worker repeatedly.
+constexpr std::uint32_t kMinFailedHealthyCount = 2;
+// The time constant of the mean frame rate: several times the longest backlog, frame_deadline.
+constexpr Duration kRateAveragingTime = 10s;
+
+// The longest stall that over three quarters of the receivers share.
+Duration find_common_stall(std::vector<Duration>& durations) {
+  if (durations.empty()) return Duration::max();
+  const auto quartile = durations.begin() + (std::ssize(durations) - 1) / 4;
+  std::ranges::nth_element(durations, quartile);
+  return *quartile;
+}
+
+}  // namespace
+
+std::vector<SetWorkerFault> WorkerMonitor::find_changes(double frame_rate_hz, TimePoint now) {
+  const Duration interval = std::min(now - std::exchange(rate_time_, now), kRateAveragingTime);
+  mean_rate_hz_ +=
+      (frame_rate_hz - mean_rate_hz_) * to_seconds(interval) / to_seconds(kRateAveragingTime);
+  const auto [min_rate_hz, max_rate_hz] = std::minmax(frame_rate_hz, mean_rate_hz_);
+  common_stall_times_.resize(state_.receivers.size(), start_time_);
+  FarmSummary summary = summarize_farm(now);
+  const Duration farm_stall_duration = find_common_stall(summary.stall_durations);
+
+  std::vector<SetWorkerFault> changes;
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto receiver_id = static_cast<ReceiverId>(index);
+    if (!farm_.is_receiver_up(state_, receiver_id, now)) continue;
+    const ReceiverRecord& receiver = state_.receivers[index];
+    const double capacity_hz = is_available(receiver_id, now) ? receiver.capacity_hz : 0;
+    WorkerFault fault = receiver.worker_fault;
+    if (fault == WorkerFault::kFailing) {
+      if (capacity_hz > 0 && summary.capacity_hz < min_rate_hz) fault = WorkerFault::kNone;
+    } else if (fault == WorkerFault::kBlocked) {
+      if (!farm_.get_receiver(receiver_id).report.workers.is_blocked) fault = WorkerFault::kNone;
+    } else if (is_blocked_alone(receiver_id, farm_stall_duration, now)) {
+      fault = WorkerFault::kBlocked;
+    } else if (receiver.failed_healthy_count >= kMinFailedHealthyCount &&
+               summary.working_count > 1 && summary.capacity_hz - capacity_hz > max_rate_hz) {
+      fault = WorkerFault::kFailing;
+    }
+    if (fault == receiver.worker_fault) continue;
+    const int sign = fault == WorkerFault::kNone ? 1 : -1;
+    summary.capacity_hz += sign * capacity_hz;
+    summary.working_count += capacity_hz > 0 ? sign : 0;
+    changes.push_back({receiver_id, receiver.incarnation, fault});
+  }
+  return changes;
+}
+
+WorkerMonitor::FarmSummary WorkerMonitor::summarize_farm(TimePoint now) const {
+  FarmSummary summary;
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto receiver_id = static_cast<ReceiverId>(index);
+    const ReceiverRecord& receiver = state_.receivers[index];
+    if (!is_available(receiver_id, now) || receiver.worker_fault == WorkerFault::kFailing) continue;
+    summary.stall_durations.emplace_back(
+        farm_.get_receiver(receiver_id).report.workers.stall_duration);
+    if (receiver.worker_fault != WorkerFault::kNone) continue;
+    summary.capacity_hz += receiver.capacity_hz;
+    ++summary.working_count;
+  }
+  return summary;
+}
+
+bool WorkerMonitor::is_available(ReceiverId receiver_id, TimePoint now) const {
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  return receiver.is_selected && receiver.is_in_service() &&
+         farm_.is_receiver_up(state_, receiver_id, now);
+}
+
+// After a stall of the farm the workers resume one by one, so each gets its timeout again.
+bool WorkerMonitor::is_blocked_alone(ReceiverId receiver_id, Duration farm_stall_duration,
+                                     TimePoint now) {
+  const WorkerReport& workers = farm_.get_receiver(receiver_id).report.workers;
+  if (!workers.is_blocked) return false;
+  TimePoint& common_stall_time = common_stall_times_[to_integer(receiver_id)];
+  if (farm_stall_duration >= workers.stall_duration / 2) common_stall_time = now;
+  return now - common_stall_time >= workers.timeout;
+}
+
+std::optional<NodeCondition> find_worker_condition(const ReceiverRecord& receiver,
+                                                   const ReceiverReport& report) {
+  if (receiver.worker_fault == WorkerFault::kFailing ||
+      receiver.failed_healthy_count >= kMinFailedHealthyCount) {
+    return NodeCondition::kWorkersFailing;
+  }
+  if (!report.workers.hung_workers.empty()) return NodeCondition::kWorkerHung;
+  if (!report.workers.is_blocked) return std::nullopt;
+  // A receiver that has given back its frames no longer reports an absence.
+  const bool is_absent =
+      report.is_worker_absent || receiver.condition == NodeCondition::kWorkerAbsent;
+  return is_absent ? NodeCondition::kWorkerAbsent : NodeCondition::kWorkerHung;
+}
+
+}  // namespace tfb

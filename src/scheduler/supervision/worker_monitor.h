@@ -1,0 +1,41 @@
+// Decides which receivers get no frames because of their workers.
+#pragma once
+
+#include "scheduler/policy/farm_monitor.h"
+
+namespace tfb {
+
+class WorkerMonitor {
+ public:
+  WorkerMonitor(const ClusterState& state, const FarmMonitor& farm, TimePoint now)
+      : state_(state), farm_(farm), start_time_(now), rate_time_(now) {}
+
+  // `frame_rate_hz` is that of the last second.
+  std::vector<SetWorkerFault> find_changes(double frame_rate_hz, TimePoint now);
+
+ private:
+  // The receivers that are up and selected, and that no operator has drained.
+  struct FarmSummary {
+    int working_count = 0;                  // Those without a WorkerFault.
+    double capacity_hz = 0;                 // Their sum.
+    std::vector<Duration> stall_durations;  // Of those without kFailing.
+  };
+
+  FarmSummary summarize_farm(TimePoint now) const;
+  bool is_available(ReceiverId receiver_id, TimePoint now) const;
+  bool is_blocked_alone(ReceiverId receiver_id, Duration farm_stall_duration, TimePoint now);
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  TimePoint start_time_;
+  // Indexed by ReceiverId: when the receiver was last stalled together with the farm.
+  std::vector<TimePoint> common_stall_times_;
+  double mean_rate_hz_ = 0;
+  TimePoint rate_time_;
+};
+
+// Returns kWorkersFailing, kWorkerHung or kWorkerAbsent if it outranks a full receiver's kFull.
+std::optional<NodeCondition> find_worker_condition(const ReceiverRecord& receiver,
+                                                   const ReceiverReport& report);
+
+}  // namespace tfb
