@@ -71,6 +71,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'A reconstruction worker on {{ $labels.node }} exited with a frame'
+      - alert: TfbWorkerHung
+        expr: max by (cluster, receiver) (tfb_farm_worker_hung) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A reconstruction worker on {{ $labels.receiver }} is hung'
+      - alert: TfbWorkersFailing
+        expr: max by (cluster, receiver) (tfb_farm_workers_failing) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'The workers on {{ $labels.receiver }} exit on healthy frames'
       - alert: TfbBadInput
         expr: |
           increase(tfb_receiver_checksum_errors_total[5m]) > 0

@@ -151,6 +151,26 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, node: r, severity: warning}
             exp_annotations: {summary: 'r receives corrupt or unauthenticated input'}
+  - name: A worker hangs, and the workers of another receiver fail healthy frames
+    interval: 1s
+    input_series:
+      - {series: 'tfb_farm_worker_hung{cluster="c"}', values: 0x10}
+      - {series: 'tfb_farm_worker_hung{cluster="c",receiver="r"}', values: _x6 1x4}
+      - {series: 'tfb_farm_workers_failing{cluster="c"}', values: 0x10}
+      - {series: 'tfb_farm_workers_failing{cluster="c",receiver="s"}', values: _x6 1x4}
+    alert_rule_test:
+      - {alertname: TfbWorkerHung, eval_time: 5s}
+      - alertname: TfbWorkerHung
+        eval_time: 6s
+        exp_alerts:
+          - exp_labels: {cluster: c, receiver: r, severity: warning}
+            exp_annotations: {summary: 'A reconstruction worker on r is hung'}
+      - {alertname: TfbWorkersFailing, eval_time: 5s}
+      - alertname: TfbWorkersFailing
+        eval_time: 6s
+        exp_alerts:
+          - exp_labels: {cluster: c, receiver: s, severity: warning}
+            exp_annotations: {summary: 'The workers on s exit on healthy frames'}
   - name: A new run resets the counters, and then loses frames
     interval: 1s
     input_series:

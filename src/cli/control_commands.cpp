@@ -183,7 +183,8 @@ void add_control_commands(CLI::App& app) {
   add_capacity_command(app);
   add_replace_command(app);
   add_receiver_command(
-      app, "retire", "Remove stopped receivers for good, and move their saved frames to others",
+      app, "retire",
+      "Remove receivers that are stopped or have a hung worker, and move their saved frames",
       "tfb retire proc-0077", [](ClusterControl& control, const ControlOptions& given) {
         return control.retire_receivers(given.receivers);
       });

@@ -75,6 +75,12 @@ class EventReader {
     return result;
   }
 
+  Event operator()(const FrameReturned& event) {
+    return {fmt::format("frame {} of run {} is given back ({})", event.key.frame_id,
+                        event.key.run_id, get_name(event.cause)),
+            {get_node_id(event.receiver_id)}};
+  }
+
   Event operator()(const FrameReleased& event) {
     return {fmt::format("frame {} of run {} is {}", event.key.frame_id, event.key.run_id,
                         get_name(event.result)),

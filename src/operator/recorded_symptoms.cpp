@@ -97,6 +97,7 @@ class SymptomReader {
         break;
       case RevocationCause::kFrameDropped:
       case RevocationCause::kAssignedEarly:
+      case RevocationCause::kMoveCancelled:
         break;
       default:
         add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;
@@ -219,6 +220,10 @@ std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition
       return FaultCause::kMissingPieces;
     case NodeCondition::kWorkerLost:
       return FaultCause::kWorkerLost;
+    case NodeCondition::kWorkerHung:
+      return FaultCause::kWorkerHung;
+    case NodeCondition::kWorkersFailing:
+      return FaultCause::kWorkersFailing;
     case NodeCondition::kWorkerAbsent:
       return FaultCause::kWorkerAbsent;
     case NodeCondition::kConnectionsReset:

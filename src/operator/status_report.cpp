@@ -20,6 +20,7 @@ bool takes_frames(const ReceiverSummary& receiver) {
 char get_map_symbol(const ReceiverSummary& receiver) {
   if (receiver.is_retired) return 'R';
   if (!receiver.is_up) return 'x';
+  if (receiver.condition == NodeCondition::kWorkerHung) return 'H';
   if (receiver.is_draining) return 'D';
   if (!receiver.is_ready) return '?';
   if (count_free_slots(receiver) == 0) return '#';
@@ -87,11 +88,31 @@ Json describe_receivers(const std::vector<ReceiverSummary>& receivers) {
           {"ready", count_receivers(&ReceiverSummary::is_ready)},
           {"draining", count_receivers(&ReceiverSummary::is_draining)},
           {"retired", count_receivers(&ReceiverSummary::is_retired)},
-          {"full", count_receivers([](const auto& node) { return get_map_symbol(node) == '#'; })},
+          {"full", count_receivers([](const auto& node) {
+             return takes_frames(node) && count_free_slots(node) == 0;
+           })},
           {"down_nodes", down_names},
           {"slot_count", slot_count},
           {"free_slot_count", free_slot_count},
           {"capacity_hz", capacity_hz}};
+}
+
+// A worker that hangs without a frame is known only by its receiver.
+Json describe_hung_workers(const std::vector<ReceiverSummary>& receivers) {
+  Json workers = Json::array();
+  for (const ReceiverSummary& receiver : receivers) {
+    if (receiver.condition == NodeCondition::kWorkerHung && receiver.hung_workers.empty()) {
+      workers.push_back({{"receiver", receiver.profile.name}});
+    }
+    for (const HungWorker& worker : receiver.hung_workers) {
+      workers.push_back({{"receiver", receiver.profile.name},
+                         {"process_id", worker.process_id},
+                         {"run_id", worker.key.run_id},
+                         {"frame_id", worker.key.frame_id},
+                         {"hold_duration_s", worker.hold_duration / 1s}});
+    }
+  }
+  return workers;
 }
 
 Json describe_receiver_map(const std::vector<ReceiverSummary>& receivers) {
@@ -228,6 +249,7 @@ Json describe_status(const ClusterConfig& config, const ClusterView& view, bool 
   const double free_slot_count = json["receivers"]["free_slot_count"];
   json["rates"] =
       view.has_leader_status() ? describe_rates(config, status, free_slot_count) : Json();
+  json["hung_workers"] = describe_hung_workers(receivers);
   json["receiver_map"] = describe_receiver_map(receivers);
   if (lists_nodes) {
     json["sender_nodes"] = describe_nodes(status.senders);

@@ -40,6 +40,21 @@ std::string format_details(const std::string& prefix, const Json& counts) {
   return text;
 }
 
+std::string format_hung_workers(const Json& workers) {
+  constexpr std::size_t kMaxLineCount = 10;
+  std::string text;
+  for (std::size_t index = 0; index < std::min(workers.size(), kMaxLineCount); ++index) {
+    text +=
+        fill_template(workers[index].contains("process_id")
+                          ? "            hung worker: {receiver}, process {process_id}, has held "
+                            "frame {frame_id} of run {run_id} for {hold_duration_s} s\n"
+                          : "            hung worker: {receiver}, takes no frame\n",
+                      workers[index]);
+  }
+  if (workers.size() <= kMaxLineCount) return text;
+  return text + fmt::format("            and {} more\n", workers.size() - kMaxLineCount);
+}
+
 }  // namespace
 
 std::string format_replicas(const Json& replicas) {
@@ -72,13 +87,16 @@ std::string format_status(const Json& status) {
       "retired\n",
       status["receivers"]);
   text += format_details("", {{"down", status["receivers"]["down_nodes"]}});
+  text += format_hung_workers(status["hung_workers"]);
   text += fill_template(
       "Slots       {free_slot_count} of {slot_count} free; capacity {capacity_hz} frames/s\n\n",
       status["receivers"]);
   for (const Json& row : status["receiver_map"]) {
     text += fill_template("{first_node}  {symbols}\n", row);
   }
-  text += ". empty  1-9 frames held  # full  ? not ready  D draining  x down  R retired\n";
+  text +=
+      ". empty  1-9 frames held  # full  ? not ready  D draining  H hung worker  x down  R "
+      "retired\n";
   if (!status.contains("sender_nodes")) return text;
   return text + "\n" +
          format_objects(status["sender_nodes"],

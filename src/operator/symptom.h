@@ -24,6 +24,8 @@ enum class FaultCause : std::uint8_t {
   kMissingPieces,
   kFrameTooLarge,
   kSenderOverflow,
+  kWorkersFailing,
+  kWorkerHung,
   kWorkerLost,
   kWorkerAbsent,
   kFrameLost,

@@ -12,19 +12,20 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   ReceiverSummary summary{.profile = record.profile,
                           .incarnation = record.incarnation,
                           .is_up = farm.is_receiver_up(state, receiver_id, now),
-                          .is_draining = record.is_draining || record.is_shutting_down,
+                          .is_draining = record.is_draining || record.is_shutting_down ||
+                                         record.worker_fault == WorkerFault::kFailing,
                           .is_retired = record.is_retired,
                           .condition = record.condition};
   summary.profile.capacity_hz = record.capacity_hz;
   if (summary.is_up) {
     summary.disconnected_senders = farm.get_receiver(receiver_id).report.disconnected_senders;
+    summary.hung_workers = farm.get_receiver(receiver_id).report.workers.hung_workers;
   }
   const auto is_needed = [&](SenderId sender_id) {
     return farm.is_sender_up(sender_id, now) &&
            (!state.run.is_active() || state.run.contains_sender(sender_id));
   };
-  summary.is_ready = summary.is_up && record.is_selected && !summary.is_draining &&
-                     !record.is_retired &&
+  summary.is_ready = summary.is_up && record.is_selected && record.accepts_frames() &&
                      std::none_of(summary.disconnected_senders.begin(),
                                   summary.disconnected_senders.end(), is_needed);
   for (const FrameKey key : record.frames) {

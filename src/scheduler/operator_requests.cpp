@@ -71,6 +71,7 @@ class RequestPlanner {
     auto refusal = change_receivers(request.receivers, [&](ReceiverChanged& change) {
       change.is_draining = request.is_draining;
     });
+    if (!request.is_draining) end_automatic_drains(request.receivers);
     if (refusal || !request.is_draining || request.is_forced || commands.empty()) return refusal;
     double capacity_hz = 0;
     for (const auto& [name, id] : state_.receiver_ids) {
@@ -94,16 +95,21 @@ class RequestPlanner {
     });
   }
 
-  // A receiver that may be running could still deliver the frames that retirement moves.
+  // A receiver that may be running could still deliver the frames that retirement moves. For a
+  // hung worker, the operator accepts that.
   Refusal operator()(const RetireRequest& request) {
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
       if (matches_selector(request.receivers, name, receiver.profile.labels) &&
-          !receiver.is_retired && context_.farm.is_receiver_up(state_, id, context_.now)) {
+          !receiver.is_retired && !has_hung_worker(id) &&
+          context_.farm.is_receiver_up(state_, id, context_.now)) {
         node_names.push_back(name);
       }
     }
-    if (!node_names.empty()) return "only stopped receivers can be retired, and these are up";
+    if (!node_names.empty()) {
+      return "only receivers that are stopped or have a hung worker can be retired, and these are "
+             "up";
+    }
     return change_receivers(request.receivers,
                             [](ReceiverChanged& change) { change.is_retired = true; });
   }
@@ -132,9 +138,24 @@ class RequestPlanner {
     return senders;
   }
 
+  void end_automatic_drains(const NodeSelector& selector) {
+    for (const auto& [name, id] : state_.receiver_ids) {
+      const ReceiverRecord& receiver = state_.get_receiver(id);
+      if (receiver.worker_fault == WorkerFault::kFailing &&
+          matches_selector(selector, name, receiver.profile.labels)) {
+        commands.emplace_back(SetWorkerFault{id, receiver.incarnation, WorkerFault::kNone});
+      }
+    }
+  }
+
+  bool has_hung_worker(ReceiverId id) const {
+    return state_.get_receiver(id).condition == NodeCondition::kWorkerHung ||
+           !context_.farm.get_receiver(id).report.workers.hung_workers.empty();
+  }
+
   bool is_available(ReceiverId id) const {
     const ReceiverRecord& receiver = state_.get_receiver(id);
-    return receiver.is_selected && !receiver.is_draining && !receiver.is_shutting_down &&
+    return receiver.is_selected && receiver.accepts_frames() &&
            context_.farm.is_receiver_up(state_, id, context_.now);
   }
 
@@ -158,7 +179,7 @@ class RequestPlanner {
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
       if (!matches_selector(run.receivers, name, receiver.profile.labels) || receiver.is_retired ||
-          receiver.is_draining) {
+          receiver.is_draining || receiver.worker_fault == WorkerFault::kFailing) {
         continue;
       }
       has_ready_receiver = has_ready_receiver || is_ready(id, run);

@@ -11,7 +11,6 @@ namespace tfb {
 // clear it and then read the shared state.
 class Notifier {
  public:
-  explicit Notifier(const std::filesystem::path& path) : Notifier(create_pipe(path)) {}
   // For a node. Only it creates the pipe, so no client's owner or umask can lock it out. An
   // existing pipe is kept if the node has access to it.
   static Notifier create_pipe(const std::filesystem::path& path);

@@ -51,6 +51,16 @@ void add_farm_metrics(const ClusterStatus& status, MetricsPage& page) {
   page.add_gauge("farm_capacity_hz", "Declared capacity of the ready receivers.", capacity_hz);
 }
 
+// The sample without a receiver keeps the metric present in a healthy farm.
+void add_condition_metric(std::string_view name, std::string_view help, NodeCondition condition,
+                          const ClusterStatus& status, MetricsPage& page) {
+  page.add_gauge(name, help, 0);
+  for (const ReceiverSummary& receiver : status.receivers) {
+    if (receiver.condition != condition || receiver.is_retired) continue;
+    page.add_gauge(name, help, 1, {{"receiver", receiver.profile.name}});
+  }
+}
+
 void add_leader_metrics(const Timing& timing, const ClusterStatus& status, MetricsPage& page) {
   const auto is_available = [](const ReplicaSummary& replica) {
     return replica.is_voter && replica.is_reachable;
@@ -71,6 +81,10 @@ void add_leader_metrics(const Timing& timing, const ClusterStatus& status, Metri
   page.add_gauge("drop_age_seconds", "The age at which a frame is dropped.",
                  to_seconds(timing.get_drop_age()));
   add_farm_metrics(status, page);
+  add_condition_metric("farm_worker_hung", "1 for each receiver with a hung worker.",
+                       NodeCondition::kWorkerHung, status, page);
+  add_condition_metric("farm_workers_failing", "1 for each receiver that fails healthy frames.",
+                       NodeCondition::kWorkersFailing, status, page);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "scheduler/supervision/worker_monitor.h"
+
 namespace tfb {
 
 namespace {
@@ -101,8 +103,10 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
   const auto observe = [&](NodeCondition condition) {
     return ConditionObserved{NodeRole::kReceiver, index, condition};
   };
+  const auto worker_condition = find_worker_condition(receiver, health.report);
   const std::uint64_t lost_count = health.report.worker_lost_count;
-  if (std::exchange(worker_lost_counts_[index], lost_count) < lost_count) {
+  if (std::exchange(worker_lost_counts_[index], lost_count) < lost_count &&
+      worker_condition != NodeCondition::kWorkersFailing) {
     return observe(NodeCondition::kWorkerLost);
   }
   if (health.is_disconnected) return observe(NodeCondition::kDisconnected);
@@ -124,6 +128,7 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
       health.report_time - health.direct_report_time > kReceiverHeartbeatPeriod * 3 / 2) {
     return observe(NodeCondition::kLeaderPath);
   }
+  if (worker_condition) return observe(*worker_condition);
   // A full receiver recovers with its second free slot, so that it does not alternate per frame.
   const std::size_t margin = receiver.condition == NodeCondition::kFull ? 1 : 0;
   const bool is_full = receiver.profile.slot_count > 1 &&
