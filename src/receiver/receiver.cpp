@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "receiver/progress_forecaster.h"
 #include "receiver/slot_table.h"
 
 namespace tfb {
@@ -28,32 +29,33 @@ class Receiver::Implementation {
   }
 
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
-    if (is_connected) {
-      output_.send_to_replica(replica,
-                              encode(NodeMessage{SubscribeReceiver{options_.profile.name}}));
-    }
-    // The other replicas learn that this process is alive, whatever the closed connection suggests.
+    // If the leader has seen the close, it sends a probe through the other replicas.
+    if (!is_connected) return;
+    output_.send_to_replica(replica, encode(NodeMessage{SubscribeReceiver{options_.profile.name}}));
     report_time_ = kLongAgo;
   }
 
   void receive_view(ReceiverView next, TimePoint now) {
     if (is_superseded_ || next.position <= view_.position) return;
     const bool was_registered = is_registered();
-    const bool needs_report =
-        next.incarnation != view_.incarnation || next.probe_position != view_.probe_position;
+    // The leader saves a frame only on a report that follows its completion.
+    const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
+                              next.incarnation != view_.incarnation ||
+                              next.probe_position != view_.probe_position;
     view_ = std::move(next);
     is_superseded_ =
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
-    if (is_superseded_) return table_.begin_handover();
+    if (is_superseded_) {
+      forecaster_.apply_view({}, now);
+      return table_.begin_handover();
+    }
     if (!is_registered()) return;
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
     output_.set_log_position(view_.position);
-    if (table_.is_building()) {
-      change_time_ = now;
-      report_time_ = std::min(report_time_, now + options_.timing.progress_period);
-    } else if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
+    forecaster_.apply_view(view_.frames, now);
+    if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
       report_time_ = now + kReceiverHeartbeatPeriod;
     }
   }
@@ -89,6 +91,10 @@ class Receiver::Implementation {
       report_time_ = std::min(report_time_, now + delay);
     }
     if (table_.take_change()) report_time_ = kLongAgo;
+    if (now >= forecaster_.get_next_deadline() &&
+        forecaster_.check_progress(table_.create_reports(), now)) {
+      report_time_ = std::min(report_time_, now);
+    }
     if (now < report_time_) return;
     if (report_time_ == kLongAgo) change_time_ = now;
     if (is_superseded_) {
@@ -104,7 +110,9 @@ class Receiver::Implementation {
     }
   }
 
-  TimePoint get_next_deadline() const { return std::min(report_time_, table_.get_next_deadline()); }
+  TimePoint get_next_deadline() const {
+    return std::min({report_time_, table_.get_next_deadline(), forecaster_.get_next_deadline()});
+  }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
  private:
@@ -112,15 +120,8 @@ class Receiver::Implementation {
 
   void send_report(TimePoint now) {
     std::vector<SlotReport> slots = table_.create_reports();
-    if (slots != reported_slots_) progress_time_ = now;
-    const bool is_news = report_time_ == kLongAgo || !is_repeat_;
-    report_time_ = now + get_repeat_period(now);
-    // Hundreds of attempts can wait for one sender, and their reports must not saturate the
-    // replicas.
-    const Duration stall = now - std::max(progress_time_, change_time_);
-    if (!is_news && table_.is_building() && now - sent_time_ < stall / kStallReportDivisor) return;
-    sent_time_ = now;
-    reported_slots_ = slots;
+    forecaster_.add_forecasts(slots, now);
+    report_time_ = now + get_repeat_period(slots, now);
     const ReceiverCounters counters = table_.get_counters();
     send_to_replicas(ReceiverReport{
         .receiver_id = view_.receiver_id,
@@ -132,20 +133,21 @@ class Receiver::Implementation {
         .slots = std::move(slots),
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
         .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
-        .is_worker_absent = is_worker_absent_});
+        .is_worker_absent = is_worker_absent_,
+        .link_bytes_per_s = options_.link_bytes_per_s});
     lost_senders_.clear();
     is_repeat_ = true;
   }
 
   // Every replica keeps the latest report, so a repeat only repairs a lost forwarding. It is not
   // sent within a slow round trip, which it would prolong, and is ever rarer without a majority.
-  Duration get_repeat_period(TimePoint now) const {
-    const Timing& timing = options_.timing;
-    if (!table_.has_reports()) return kReceiverHeartbeatPeriod;
-    if (table_.is_building() && now - change_time_ < timing.frame_deadline * 2) {
-      return timing.progress_period;
-    }
-    return std::min(std::max(timing.stall_timeout, now - change_time_), kReceiverHeartbeatPeriod);
+  Duration get_repeat_period(const std::vector<SlotReport>& slots, TimePoint now) const {
+    const auto is_building = [](const SlotReport& slot) {
+      return slot.status == SlotStatus::kBuilding;
+    };
+    if (std::ranges::all_of(slots, is_building)) return kReceiverHeartbeatPeriod;
+    return std::min(std::max(options_.timing.stall_timeout, now - change_time_),
+                    kReceiverHeartbeatPeriod);
   }
 
   void send_to_replicas(const NodeMessage& node_message) {
@@ -162,13 +164,11 @@ class Receiver::Implementation {
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
   bool is_worker_absent_ = false;
-  bool is_repeat_ = false;  // The next report has no news.
+  bool is_repeat_ = false;  // The next report only repeats the last.
   std::uint64_t sequence_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
   TimePoint change_time_ = kLongAgo;
-  TimePoint progress_time_ = kLongAgo;
-  TimePoint sent_time_ = kLongAgo;
-  std::vector<SlotReport> reported_slots_;
+  ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
   SlotTable table_;
   ReceiverView view_;
   bool is_superseded_ = false;

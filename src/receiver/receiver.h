@@ -56,6 +56,7 @@ struct ReceiverOptions {
   std::uint32_t max_delivery_count = 3;
   Timing timing;
   std::vector<StoredSlot> stored_slots;
+  std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
 };
 
 struct ReceiverCounters {

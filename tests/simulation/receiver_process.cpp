@@ -15,7 +15,11 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                  .sender_count = context_.scenario.sender_count,
                  .replica_count = context_.scenario.replica_count,
                  .process_token = context_.get_random().draw_bits() | 1,
-                 .stored_slots = std::move(stored_slots)},
+                 .stored_slots = std::move(stored_slots),
+                 .link_bytes_per_s = static_cast<std::uint64_t>(
+                     context_.scenario.links
+                         ? context_.scenario.links->get_declared_bytes_per_s(host.index_)
+                         : 0)},
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {

@@ -182,7 +182,9 @@ class ReceiverNode final : ReceiverOutput {
             .process_token = create_process_token(),
             .max_delivery_count = context_.config.max_delivery_count,
             .timing = context_.config.timing,
-            .stored_slots = store_.get_stored_slots()};
+            .stored_slots = store_.get_stored_slots(),
+            .link_bytes_per_s =
+                static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8)};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {

@@ -5,238 +5,226 @@
 
 namespace tfb {
 
-namespace {
+AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController& admission,
+                               Duration recent_lag)
+    : context_(context),
+      admission_(admission),
+      inherited_position_(context.state.position),
+      recent_lag_(recent_lag),
+      recent_lag_time_(context.term_start_time),
+      probe_interval_(context.timing.stall_timeout),
+      progress_time_(context.term_start_time) {}
 
-// With fewer open attempts, a fault common to all of them cannot be told from separate faults.
-constexpr std::size_t kCommonFaultAttemptCount = 4;
-// This many open attempts point to a queue.
-constexpr std::size_t kQueuedAttemptCount = 64;
-// A sender that has just returned is busy with the handshakes of all receivers.
-constexpr Duration kSenderStartTime = 300ms;
-// The stall timeout grows to at most 1.5 times this, which still leaves time for three retries.
-constexpr Duration kMaxRecoveredStall = 250ms;
-constexpr int kRecoveredStallDecayDivisor = 4;
-// A receiver's own timeout grows to this multiple of stall_timeout. See journal/slow-hosts.md.
-constexpr int kMaxTimeoutFactor = 3;
-
-}  // namespace
-
-AttemptMonitor::AttemptMonitor(const ClusterState& state, const FarmMonitor& farm,
-                               const FrameTracker& tracker, const Timing& timing)
-    : state_(state),
-      farm_(farm),
-      tracker_(tracker),
-      timing_(timing),
-      inherited_position_(state.position) {}
-
-void AttemptMonitor::add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
+void AttemptMonitor::add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes, TimePoint now) {
-  attempts_[attempt] = {key, receiver_id, frame_bytes};
-  if (frame_bytes != kUnknownBytes) {
-    window_.add_attempt(attempt, to_integer(attempt) <= inherited_position_, now);
+  Attempt& attempt = attempts_[id] = {key, receiver_id};
+  if (frame_bytes == kUnknownBytes) return;
+  if (to_integer(id) > inherited_position_) attempt.admission_time = now;
+  complete_frame(id, frame_bytes, now);
+}
+
+void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, TimePoint now) {
+  Attempt& attempt = attempts_.at(id);
+  if (open_count_ == 0) progress_time_ = now;
+  set_in_window(attempt, true);
+  attempt.sample = {.open_count = open_count_,
+                    .wire_time = context_.farm.get_wire_time(attempt.receiver_id, frame_bytes),
+                    .frame_bytes = frame_bytes};
+  attempt.start_position = context_.state.position;
+  uncommitted_attempts_.push_back(id);
+}
+
+void AttemptMonitor::set_in_window(Attempt& attempt, bool is_in_window) {
+  open_count_ += is_in_window;
+  open_count_ -= std::exchange(attempt.is_in_window, is_in_window);
+}
+
+void AttemptMonitor::record_commit(LogPosition position, TimePoint now) {
+  for (; !uncommitted_attempts_.empty(); uncommitted_attempts_.pop_front()) {
+    const auto entry = attempts_.find(uncommitted_attempts_.front());
+    if (entry == attempts_.end()) continue;
+    Attempt& attempt = entry->second;
+    if (attempt.start_position > position) return;
+    latest_start_time_ = now;
+    if (attempt.due_time != kNever) continue;
+    attempt.due_time = attempt.report_due_time =
+        now + context_.timing.get_first_milestone(attempt.sample.wire_time);
   }
 }
 
-void AttemptMonitor::complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now) {
-  Attempt& open = attempts_.at(attempt);
-  open.frame_bytes = frame_bytes;
-  window_.add_attempt(attempt, true, now);
-  open.longest_stall = {};
-  if (open.start_time != kNever) start_timers(open, now);
-}
-
-void AttemptMonitor::start_timers(Attempt& attempt, TimePoint now) {
-  attempt.start_time = attempt.progress_time = attempt.change_time = latest_start_time_ = now;
-}
-
-void AttemptMonitor::note_commit(LogPosition position, TimePoint now) {
-  for (auto entry = attempts_.upper_bound(AttemptId{committed_position_});
-       entry != attempts_.end() && entry->first <= AttemptId{position}; ++entry) {
-    start_timers(entry->second, now);
-  }
-  committed_position_ = position;
-}
-
-void AttemptMonitor::record_progress(const SlotReport& report, TimePoint now) {
+void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_time) {
   const auto entry = attempts_.find(report.attempt);
+  if (entry == attempts_.end() || entry->second.start_position == 0 || !report.forecast) return;
+  Attempt& attempt = entry->second;
+  const ProgressForecast& forecast = *report.forecast;
+  attempt.report_time = report_time;
+  attempt.missing_senders = report.missing_senders;
+  attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
+  const TimePoint end_time = report_time + forecast.end_delay;
+  // Progress that is too slow for the deadline counts as none.
+  if (!forecast.is_stalled && end_time <= context_.get_drop_time(attempt.key)) {
+    attempt.due_time = attempt.report_due_time;
+  } else {
+    attempt.due_time = std::min(attempt.due_time, report_time);
+  }
+}
+
+void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
+  const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  if (report.received_bytes > attempt.received_bytes ||
-      report.missing_senders.size() < attempt.missing_senders.size()) {
-    attempt.longest_stall = std::max(attempt.longest_stall, now - attempt.progress_time);
-    attempt.change_time = now;
-    // The progress happened at some time since the previous report.
-    attempt.progress_time = std::max(attempt.progress_time, now - timing_.progress_period / 2);
+  progress_time_ = now;
+  probe_interval_ = context_.timing.stall_timeout;
+  retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
+  if (attempt.due_time == kNever) return;
+  attempt.sample.duration = now - attempt.admission_time;
+  if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
+    admission_.record_sample(attempt.sample);
   }
-  attempt.report_time = now;
-  attempt.received_bytes = std::max(attempt.received_bytes, report.received_bytes);
-  attempt.missing_senders = report.missing_senders;
+  record_late_senders(attempt, now);
+  const Duration lag = get_lag(attempt, now);
+  recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
+  recent_lag_time_ = now;
+  if (const auto own = own_timeouts_.find(attempt.receiver_id); own != own_timeouts_.end()) {
+    own->second = std::min(own->second, scale_duration(lag, kLagMargin));
+  }
+  if (std::min(attempt.due_time, now) >= saved_due_time_) {
+    saved_due_time_ = std::min(attempt.due_time, now);
+    saved_lateness_ = now - saved_due_time_;
+  }
 }
 
-void AttemptMonitor::remove_attempt(AttemptId attempt, bool is_saved, TimePoint now) {
-  window_.remove_attempt(attempt, is_saved, now);
-  const auto node = attempts_.extract(attempt);
-  if (!node || !is_saved) return;
-  latest_saved_attempt_ = std::max(latest_saved_attempt_, attempt);
-  if (node.mapped().start_time == kNever) return;
-  const Duration stall = std::max(node.mapped().longest_stall, now - node.mapped().progress_time);
-  recovered_stall_ = std::max(get_recovered_stall(now), std::min(stall, kMaxRecoveredStall));
-  recovered_stall_time_ = now;
-  shorten_timeout(node.mapped().receiver_id, stall);
+// The attempt would have taken at least this long. An outage does not discard the sample, because
+// an overload in which every attempt expires looks like one.
+void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  Attempt& attempt = entry->second;
+  attempt.sample.duration = now - attempt.admission_time;
+  if (attempt.is_in_window && attempt.admission_time > sender_silence_time_ &&
+      to_seconds(attempt.sample.duration) > admission_.get_estimate().duration_s) {
+    admission_.record_sample(attempt.sample);
+    record_late_senders(attempt, now);
+  }
 }
 
-// A receiver that is alive but slow would otherwise lose every attempt to the same timeout.
-void AttemptMonitor::lengthen_timeout(ReceiverId receiver_id) {
-  Duration& timeout =
-      receiver_timeouts_.try_emplace(receiver_id, timing_.stall_timeout).first->second;
-  timeout = std::min(timeout + timing_.stall_timeout, kMaxTimeoutFactor * timing_.stall_timeout);
+void AttemptMonitor::remove_attempt(AttemptId id) {
+  if (auto node = attempts_.extract(id)) set_in_window(node.mapped(), false);
 }
 
-// `stall` is the longest of an attempt that the receiver has saved.
-void AttemptMonitor::shorten_timeout(ReceiverId receiver_id, Duration stall) {
-  const auto entry = receiver_timeouts_.find(receiver_id);
-  if (entry == receiver_timeouts_.end()) return;
-  entry->second = std::min(entry->second, stall * 3 / 2);
-  if (entry->second <= timing_.stall_timeout) receiver_timeouts_.erase(entry);
+void AttemptMonitor::record_late_senders(const Attempt& attempt, TimePoint now) {
+  if (now <= attempt.due_time || attempt.missing_senders.empty()) return;
+  sender_delays_s_.resize(context_.state.senders.size());
+  for (double& delay_s : sender_delays_s_) delay_s -= delay_s / kAverageSampleCount;
+  for (const SenderId sender_id : attempt.missing_senders) {
+    if (to_integer(sender_id) >= sender_delays_s_.size()) continue;
+    sender_delays_s_[to_integer(sender_id)] += to_seconds(now - attempt.due_time);
+  }
 }
 
-// Under overload or packet loss, attempts that succeed stall too, and a retry would add load.
-Duration AttemptMonitor::get_timeout(ReceiverId receiver_id, TimePoint now) const {
-  const auto entry = receiver_timeouts_.find(receiver_id);
-  return std::max(entry == receiver_timeouts_.end() ? timing_.stall_timeout : entry->second,
-                  get_recovered_stall(now) * 3 / 2);
+std::vector<SenderId> AttemptMonitor::list_bottleneck_senders() const {
+  std::vector<SenderId> senders;
+  if (sender_delays_s_.empty()) return senders;
+  const double max_delay_s = std::ranges::max(sender_delays_s_);
+  for (std::size_t index = 0; index < sender_delays_s_.size(); ++index) {
+    if (2 * sender_delays_s_[index] > max_delay_s) senders.push_back(static_cast<SenderId>(index));
+  }
+  return senders;
 }
 
-Duration AttemptMonitor::get_recovered_stall(TimePoint now) const {
-  return std::max(recovered_stall_ - (now - recovered_stall_time_) / kRecoveredStallDecayDivisor,
-                  0ns);
+void AttemptMonitor::observe_senders(TimePoint now) {
+  for (const SenderId sender_id : context_.state.run.senders) {
+    if (context_.farm.is_sender_heard(sender_id, context_.timing.get_lag_timeout(), now)) continue;
+    sender_silence_time_ = now;
+    if (!context_.farm.is_sender_up(sender_id, now)) outage_end_time_ = now;
+  }
+  const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
+  if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance()) {
+    outage_end_time_ = now;
+  }
 }
 
-std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(
-    std::size_t max_count, std::optional<ReceiverId> exempt_receiver, TimePoint now) {
+TimePoint AttemptMonitor::get_outage_end_time() const {
+  return std::max(outage_end_time_, context_.farm.get_restart_time());
+}
+
+// How much later the attempt is than the latest saved one was. Time in which this replica did not
+// run does not count, nor time in which a live receiver may have waited for a silent sender.
+Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
+  return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
+                         attempt.report_due_time > now ? sender_silence_time_ : kLongAgo});
+}
+
+// It decays by the allowance of an empty farm in one drop age.
+Duration AttemptMonitor::get_recent_lag(TimePoint now) const {
+  return std::max(recent_lag_ - scale_duration(now - recent_lag_time_, kSlackShare), 0ns);
+}
+
+Duration AttemptMonitor::get_own_timeout(ReceiverId receiver_id) const {
+  const auto own = own_timeouts_.find(receiver_id);
+  return std::max(context_.timing.get_lag_timeout(),
+                  own == own_timeouts_.end() ? 0ns : own->second);
+}
+
+Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) const {
+  // One attempt's lag may use only a share of the frame's slack.
+  const Duration slack =
+      context_.get_drop_time(attempt.key) - attempt.due_time - attempt.sample.wire_time;
+  const Duration max_timeout =
+      std::max(context_.timing.get_lag_timeout(), scale_duration(slack, kSlackShare));
+  // A receiver that has every piece is syncing its store, which shows no progress.
+  if (attempt.report_time != kLongAgo && attempt.missing_senders.empty()) return max_timeout;
+  return std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
+                                        scale_duration(get_recent_lag(now), kLagMargin)));
+}
+
+std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, TimePoint now) {
+  if (context_.farm.get_receiver(attempt.receiver_id).is_disconnected) {
+    return RevocationCause::kReceiverDisconnected;
+  }
+  if (attempt.due_time > now || get_lag(attempt, now) < get_timeout(attempt, now)) return {};
+  // A later attempt that is saved shows that the senders and the network work. While no attempts
+  // start, a retry is the probe for that.
+  if (is_overtaken(attempt)) {
+    set_in_window(attempt, false);
+  } else if (now - std::max(latest_start_time_, sender_silence_time_) < probe_interval_) {
+    return {};
+  }
+  if (retry_budget_ < 1) return {};
+  if (attempt.report_due_time <= now) return RevocationCause::kReceiverSilent;
+  const bool is_stalled = attempt.report_due_time == kNever && !attempt.missing_senders.empty();
+  return is_stalled ? RevocationCause::kMissingSenders : RevocationCause::kSlowTransfer;
+}
+
+void AttemptMonitor::record_timeout(const Attempt& attempt, TimePoint now) {
+  --retry_budget_;
+  latest_start_time_ = now;
+  const Timing& timing = context_.timing;
+  if (!is_overtaken(attempt))
+    probe_interval_ = std::min(2 * probe_interval_, timing.get_drop_age() / 2);
+  // A receiver that is alive but slow would otherwise lose every attempt to the same timeout.
+  own_timeouts_[attempt.receiver_id] =
+      std::min(2 * get_own_timeout(attempt.receiver_id),
+               timing.get_lag_timeout() * (1 << kMaxTimeoutDoublingCount));
+}
+
+std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_count,
+                                                                const CanRetry& can_retry,
+                                                                TimePoint now) {
+  observe_senders(now);
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
-    if (attempt.start_time == kNever) break;
-    const auto cause = find_failure(id, attempt, now);
-    if (!cause || attempt.receiver_id == exempt_receiver) continue;
-    const bool is_common_cause = has_common_cause(id, attempt, *cause, now);
-    if (std::exchange(attempt.had_common_cause, is_common_cause) && !is_common_cause) {
-      // The common fault has just ended: the attempt gets time to finish.
-      attempt.progress_time = now - timing_.stall_timeout / 2;
-    } else if (!is_common_cause && revocations.size() < max_count) {
-      revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
-      latest_start_time_ = now;
-      if (*cause != RevocationCause::kReceiverDisconnected) lengthen_timeout(attempt.receiver_id);
-    }
+    const auto cause = find_failure(attempt, now);
+    if (!cause || revocations.size() == max_count || !can_retry(attempt.key, attempt.receiver_id))
+      continue;
+    if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
+    revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
   }
   return revocations;
 }
 
-std::optional<RevocationCause> AttemptMonitor::find_failure(AttemptId id, const Attempt& attempt,
-                                                            TimePoint now) const {
-  if (farm_.get_receiver(attempt.receiver_id).is_disconnected) {
-    return RevocationCause::kReceiverDisconnected;
-  }
-  if (attempt.frame_bytes == kUnknownBytes) return std::nullopt;
-  if (now - farm_.get_restart_time() < timing_.stall_timeout) return std::nullopt;
-  const TimePoint drop_time =
-      tracker_.get_frames().at(attempt.key.frame_id).first_piece_time + timing_.get_drop_age();
-  // The timeout of this attempt must leave time for further ones.
-  const Duration max_timeout =
-      std::max(timing_.stall_timeout, (drop_time - attempt.start_time) / 4);
-  const Duration min_duration = window_.get_min_duration();
-  if (drop_time - now < min_duration) return std::nullopt;  // No retry could finish.
-  const Duration stall_timeout =
-      std::min(get_timeout(attempt.receiver_id, now), std::max(max_timeout, min_duration * 5 / 4));
-  if (now - attempt.progress_time >= stall_timeout) {
-    const Duration report_period =
-        timing_.progress_period +
-        (attempt.report_time - attempt.change_time) / (kStallReportDivisor - 1);
-    const bool is_reporting =
-        now - attempt.report_time < std::max(stall_timeout * 3 / 4, report_period * 5 / 4);
-    if (!is_reporting) return RevocationCause::kReceiverSilent;
-    // With every piece there, the receiver is syncing its store.
-    if (!attempt.missing_senders.empty()) return RevocationCause::kMissingSenders;
-  }
-  const Duration elapsed = now - attempt.start_time;
-  if (elapsed < std::min(3 * timing_.stall_timeout, std::max(max_timeout, min_duration) * 3 / 2)) {
-    return std::nullopt;
-  }
-  const double available_fraction =
-      std::chrono::duration<double>(elapsed) / (drop_time - attempt.start_time);
-  const bool is_too_slow = static_cast<double>(attempt.received_bytes) <
-                           available_fraction * static_cast<double>(attempt.frame_bytes);
-  if ((is_too_slow && attempt.received_bytes > 0) || is_sync_stalled(id, attempt, drop_time, now)) {
-    return RevocationCause::kSlowTransfer;
-  }
-  return std::nullopt;
-}
-
-bool AttemptMonitor::is_sync_stalled(AttemptId id, const Attempt& attempt, TimePoint drop_time,
-                                     TimePoint now) const {
-  const bool is_overtaken = id < latest_saved_attempt_;
-  // The time of a slow transfer is deducted if other attempts are fast enough for a retry.
-  const bool can_retry = is_overtaken && window_.get_mean_duration() < drop_time - now;
-  const Duration available_time =
-      drop_time - (can_retry ? attempt.progress_time : attempt.start_time);
-  // A frame that has used half of its time does not wait long for a disk that is slower than
-  // others.
-  const bool is_urgent =
-      is_overtaken && drop_time - attempt.start_time < timing_.get_drop_age() / 2;
-  const Duration timeout = std::max(timing_.stall_timeout, available_time / 4);
-  return now - attempt.progress_time > (is_urgent ? 1 : 2) * timeout;
-}
-
-// True if the failure would recur on any receiver, so that a revocation would only add load.
-bool AttemptMonitor::has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
-                                      TimePoint now) const {
-  if (cause == RevocationCause::kReceiverDisconnected) return false;
-  if (cause != RevocationCause::kReceiverSilent && is_any_sender_absent(id, attempt, now))
-    return true;
-  // Behind a queue, an attempt that needs a handshake takes three times as long as the others.
-  if (cause != RevocationCause::kReceiverSilent && attempts_.size() >= kQueuedAttemptCount &&
-      now - attempt.progress_time < 3 * get_recovered_stall(now)) {
-    return true;
-  }
-  if (attempts_.size() < kCommonFaultAttemptCount) return false;
-
-  // A later attempt that is saved shows that the senders and the network work. When no attempts
-  // start, one revocation now and then supplies that test.
-  return latest_saved_attempt_ < id && now - latest_start_time_ < 2 * timing_.stall_timeout;
-}
-
-bool AttemptMonitor::is_any_sender_absent(AttemptId id, const Attempt& attempt,
-                                          TimePoint now) const {
-  // A revocation would discard the delivered piece of a silent sender, and the retry wait for it.
-  for (const SenderId sender : state_.run.senders) {
-    if (!farm_.is_sender_heard(sender, timing_.stall_timeout * 3 / 4, now)) return true;
-  }
-  // A frame does not wait for a returned sender until its deadline if others pass without a queue.
-  const bool can_wait =
-      tracker_.get_age(attempt.key, now) + kSenderStartTime < timing_.get_drop_age() ||
-      latest_saved_attempt_ < id || attempts_.size() >= kCommonFaultAttemptCount;
-  return std::ranges::any_of(attempt.missing_senders, [&](SenderId sender) {
-    return !farm_.is_sender_heard(sender, timing_.stall_timeout / 2, now) ||
-           (can_wait && now - farm_.get_sender(sender).up_time < kSenderStartTime);
-  });
-}
-
-std::size_t AttemptMonitor::count_pending_attempts(std::size_t max_count) const {
-  std::size_t count = 0;
-  for (auto entry = attempts_.upper_bound(latest_saved_attempt_);
-       entry != attempts_.end() && count < max_count; ++entry) {
-    ++count;
-  }
-  return count;
-}
-
-Duration AttemptMonitor::get_pending_age(TimePoint now) const {
-  const auto entry = attempts_.upper_bound(latest_saved_attempt_);
-  return entry == attempts_.end() ? 0ns : now - std::min(entry->second.start_time, now);
-}
-
-std::vector<SenderId> AttemptMonitor::get_missing_senders(AttemptId attempt) const {
-  const auto entry = attempts_.find(attempt);
+std::vector<SenderId> AttemptMonitor::get_missing_senders(AttemptId id) const {
+  const auto entry = attempts_.find(id);
   return entry == attempts_.end() ? std::vector<SenderId>{} : entry->second.missing_senders;
 }
 

@@ -1,81 +1,96 @@
 #pragma once
 
-#include "scheduler/policy/attempt_window.h"
-#include "scheduler/policy/farm_monitor.h"
-#include "scheduler/policy/frame_tracker.h"
+#include <functional>
+
+#include "protocol/tuning.h"
+#include "scheduler/policy/admission_controller.h"
+#include "scheduler/policy/policy_context.h"
 
 namespace tfb {
 
-// Follows the progress of the open attempts of unsaved frames, and finds those to revoke.
+// The open attempts of unsaved frames. It times them for the AdmissionController, and finds those
+// that lag their contemporaries. See journal/revocation.md.
 class AttemptMonitor {
  public:
-  AttemptMonitor(const ClusterState& state, const FarmMonitor& farm, const FrameTracker& tracker,
-                 const Timing& timing);
+  // Returns true if a receiver other than the given one could still build the frame.
+  using CanRetry = std::function<bool(FrameKey, ReceiverId)>;
 
-  // With kUnknownBytes, only a closed connection fails the attempt until complete_frame.
-  void add_attempt(AttemptId attempt, FrameKey key, ReceiverId receiver_id,
-                   std::uint64_t frame_bytes, TimePoint now);
-  void complete_frame(AttemptId attempt, std::uint64_t frame_bytes, TimePoint now);
+  // `recent_lag` is the previous leader's get_recent_lag.
+  AttemptMonitor(const PolicyContext& context, AdmissionController& admission, Duration recent_lag);
+
+  // With kUnknownBytes, the attempt is outside the window, and only a closed connection fails it,
+  // until complete_frame.
+  void add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id, std::uint64_t frame_bytes,
+                   TimePoint now);
+  void complete_frame(AttemptId id, std::uint64_t frame_bytes, TimePoint now);
   // Starts the timers of the attempts up to `position`: nobody acts on them before their commit.
-  void note_commit(LogPosition position, TimePoint now);
-  void record_progress(const SlotReport& report, TimePoint now);
-  void record_expiry(AttemptId attempt, TimePoint now) { window_.record_expiry(attempt, now); }
-  void remove_attempt(AttemptId attempt, bool is_saved, TimePoint now);
+  void record_commit(LogPosition position, TimePoint now);
+  void record_progress(const SlotReport& report, TimePoint report_time);
+  // Call one of these before the removal of an attempt that ends in that way.
+  void record_save(AttemptId id, TimePoint now);
+  void record_expiry(AttemptId id, TimePoint now);
+  void remove_attempt(AttemptId id);
 
   // Returns at most `max_count` revocations, oldest attempt first.
-  std::vector<RevokeAttempt> find_failed_attempts(std::size_t max_count,
-                                                  std::optional<ReceiverId> exempt_receiver,
+  std::vector<RevokeAttempt> find_failed_attempts(std::size_t max_count, const CanRetry& can_retry,
                                                   TimePoint now);
-  // The time since the start of the oldest attempt that no later, saved one has overtaken.
-  Duration get_pending_age(TimePoint now) const;
-  std::vector<SenderId> get_missing_senders(AttemptId attempt) const;
-  // Counts, up to `max_count`, the open attempts that no later one has overtaken.
-  std::size_t count_pending_attempts(std::size_t max_count) const;
-  const AttemptWindow& get_window() const { return window_; }
+
+  // The attempts in the window: those whose frame is complete, and that do not lag.
+  std::size_t get_open_count() const { return open_count_; }
+  // When building was last impossible, for lack of a leader, a sender, or any progress.
+  TimePoint get_outage_end_time() const;
+  Duration get_recent_lag(TimePoint now) const;
+  std::vector<SenderId> get_missing_senders(AttemptId id) const;
+  // The senders that overdue attempts have recently waited for most.
+  std::vector<SenderId> list_bottleneck_senders() const;
 
  private:
   struct Attempt {
     FrameKey key;
     ReceiverId receiver_id{};
-    std::uint64_t frame_bytes = 0;
-    TimePoint start_time = kNever;
-    TimePoint progress_time = kLongAgo;
+    AttemptSample sample;
+    LogPosition start_position = 0;
+    TimePoint admission_time =
+        kLongAgo;                        // kLongAgo if pieces were sent before: it gives no sample.
+    TimePoint due_time = kNever;         // Of its end or its next milestone.
+    TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
     TimePoint report_time = kLongAgo;
-    TimePoint change_time = kLongAgo;  // The reports become rarer from then on.
-    Duration longest_stall{};          // Among those that have ended.
-    std::uint64_t received_bytes = 0;
     std::vector<SenderId> missing_senders;
-    bool had_common_cause = false;
+    bool is_in_window = false;
   };
 
-  void start_timers(Attempt& attempt, TimePoint now);
-  void lengthen_timeout(ReceiverId receiver_id);
-  void shorten_timeout(ReceiverId receiver_id, Duration stall);
-  Duration get_timeout(ReceiverId receiver_id, TimePoint now) const;
-  Duration get_recovered_stall(TimePoint now) const;
-  std::optional<RevocationCause> find_failure(AttemptId id, const Attempt& attempt,
-                                              TimePoint now) const;
-  bool is_sync_stalled(AttemptId id, const Attempt& attempt, TimePoint drop_time,
-                       TimePoint now) const;
-  bool has_common_cause(AttemptId id, const Attempt& attempt, RevocationCause cause,
-                        TimePoint now) const;
-  bool is_any_sender_absent(AttemptId id, const Attempt& attempt, TimePoint now) const;
+  void set_in_window(Attempt& attempt, bool is_in_window);
+  void record_late_senders(const Attempt& attempt, TimePoint now);
+  void observe_senders(TimePoint now);
+  std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
+  void record_timeout(const Attempt& attempt, TimePoint now);
+  bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
+  Duration get_lag(const Attempt& attempt, TimePoint now) const;
+  Duration get_own_timeout(ReceiverId receiver_id) const;
+  Duration get_timeout(const Attempt& attempt, TimePoint now) const;
 
-  const ClusterState& state_;
-  const FarmMonitor& farm_;
-  const FrameTracker& tracker_;
-  Timing timing_;
+  const PolicyContext& context_;
+  AdmissionController& admission_;
   LogPosition inherited_position_;  // Attempts up to it are those of earlier leaders.
   std::map<AttemptId, Attempt> attempts_;
-  // The stall timeouts above timing_.stall_timeout, of receivers whose attempts were revoked.
-  std::map<ReceiverId, Duration> receiver_timeouts_;
-  AttemptWindow window_;
-  LogPosition committed_position_ = 0;
-  AttemptId latest_saved_attempt_{};
+  std::deque<AttemptId> uncommitted_attempts_;  // By ascending start_position.
+  std::size_t open_count_ = 0;
+  double retry_budget_ = kRetryBurstCount;
+  // The timeouts of the receivers whose attempts have been revoked.
+  std::map<ReceiverId, Duration> own_timeouts_;
+  // Of the saved attempts, the one that was due last: when it was due, and how late it was.
+  TimePoint saved_due_time_ = kLongAgo;
+  Duration saved_lateness_{};
+  // The longest lag of a recently saved attempt, and when that was saved.
+  Duration recent_lag_;
+  TimePoint recent_lag_time_;
   TimePoint latest_start_time_ = kLongAgo;
-  // The longest stall of a recently saved attempt, and when that was saved.
-  Duration recovered_stall_{};
-  TimePoint recovered_stall_time_ = kLongAgo;
+  Duration probe_interval_;  // It doubles with each probe, until a frame is saved.
+  TimePoint progress_time_;  // When an attempt was last saved, or none was open.
+  TimePoint sender_silence_time_ = kLongAgo;
+  TimePoint outage_end_time_ = kLongAgo;
+  // By SenderId: a moving sum of the seconds that overdue attempts have waited for it.
+  std::vector<double> sender_delays_s_;
 };
 
 }  // namespace tfb

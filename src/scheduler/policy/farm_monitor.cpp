@@ -122,8 +122,12 @@ bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) cons
          is_overdue(health.report_time, kHeartbeatTimeout);
 }
 
+Duration FarmMonitor::get_sender_timeout() const {
+  return 3 * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
+}
+
 bool FarmMonitor::is_sender_up(SenderId sender_id, TimePoint now) const {
-  const Duration timeout = 3 * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
+  const Duration timeout = get_sender_timeout();
   return !get_sender(sender_id).is_disconnected &&
          (now - restart_time_ <= timeout || is_sender_heard(sender_id, timeout, now));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/timing.h"
+#include "scheduler/policy/admission_controller.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -26,6 +27,13 @@ struct SenderHealth {
   TimePoint path_loss_time = kLongAgo;
 };
 
+// What the leader has measured. Its successor starts from the latest copy.
+struct LeaderEstimates {
+  FlowEstimate flow;
+  double frame_rate_hz = 0;
+  Duration recent_lag{};
+};
+
 // What one replica has heard from the nodes. Followers keep it too, so that a new leader knows
 // every receiver's credit at once. It only guides choices; no promise depends on its accuracy.
 class FarmMonitor {
@@ -44,6 +52,16 @@ class FarmMonitor {
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
 
+  void set_estimates(const LeaderEstimates& estimates) { estimates_ = estimates; }
+  const LeaderEstimates& get_estimates() const { return estimates_; }
+
+  const Timing& get_timing() const { return timing_; }
+  // After this long without a status, a sender is down.
+  Duration get_sender_timeout() const;
+  // On the receiver's declared link, or 0 without one.
+  Duration get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
+    return compute_wire_time(frame_bytes, get_receiver(receiver_id).report.link_bytes_per_s);
+  }
   const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
   const SenderHealth& get_sender(SenderId sender_id) const;
   // Returns the latest report of the receiver's current incarnation, or nullptr.
@@ -62,6 +80,7 @@ class FarmMonitor {
   void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
 
   Timing timing_;
+  LeaderEstimates estimates_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
   TimePoint stall_start_time_ = kLongAgo;

@@ -7,107 +7,70 @@
 
 namespace tfb {
 
-namespace {
-
-// A receiver's delay before it reconnects grows with the outage, up to this, jitter included.
-constexpr Duration kMaxReconnectDelay = kReceiverRedialPeriod * 5 / 3;
-// A frame that has less time left than this when the leader starts was too old to be promised an
-// attempt when the majority returned. It needs a multiple of the attempts' duration. Otherwise a
-// backlog that drains slowly would stay at the deadline, where any delay drops the frames behind
-// it.
-constexpr Duration kRecoveryTime = 250ms;
-constexpr int kRecoveryMarginFactor = 6;
-
-}  // namespace
-
-FrameAssigner::FrameAssigner(const ClusterState& state, const FarmMonitor& farm,
-                             const FrameTracker& tracker, const AttemptMonitor& attempts,
-                             const FrameExpiry& expiry, const LoadMeter& load, TurnQueue& turns,
-                             LookaheadProber& prober, ProposeCommand propose_command,
-                             const Timing& timing, TimePoint outage_start_time, TimePoint now)
-    : state_(state),
-      farm_(farm),
-      tracker_(tracker),
-      attempts_(attempts),
-      expiry_(expiry),
-      load_(load),
-      turns_(turns),
-      prober_(prober),
+FrameAssigner::FrameAssigner(const PolicyContext& context, const Parts& parts,
+                             ProposeCommand propose_command)
+    : context_(context),
+      state_(context.state),
+      parts_(parts),
       propose_command_(std::move(propose_command)),
-      timing_(timing),
-      extender_(state, farm, load),
-      term_start_time_(now),
-      reconnect_time_(now + std::min(now - outage_start_time, kMaxReconnectDelay)) {}
+      extender_(context.state, context.farm, parts.load) {}
 
-void FrameAssigner::queue_frame(FrameKey key, TimePoint now) { waiting_frames_[key] = {now}; }
+void FrameAssigner::queue_frame(FrameKey key, TimePoint now) { new_frames_[key] = {now}; }
 
 void FrameAssigner::queue_revoked_frame(FrameKey key, TimePoint now) {
-  waiting_frames_[key] = {now, now - timing_.stall_timeout / 2};
+  if (state_.frames.at(key).is_incomplete()) return;
+  retried_frames_[key] = {now, now - context_.timing.stall_timeout / 2};
 }
 
 void FrameAssigner::queue_unassigned_frames(TimePoint now) {
   for (const auto& [key, frame] : state_.frames) {
-    if (!frame.receiver_id) waiting_frames_.insert({key, {now}});
+    if (!frame.receiver_id && !frame.is_incomplete()) retried_frames_.insert({key, {now}});
   }
 }
 
 void FrameAssigner::remove_frames(RunId run_id, FrameRange range) {
-  waiting_frames_.erase(waiting_frames_.lower_bound({run_id, range.first}),
-                        waiting_frames_.upper_bound({run_id, range.last}));
+  for (auto* queue : {&new_frames_, &retried_frames_}) {
+    queue->erase(queue->lower_bound({run_id, range.first}),
+                 queue->upper_bound({run_id, range.last}));
+  }
 }
 
-void FrameAssigner::remove_frames_outside(const RunInfo& run) {
-  std::erase_if(waiting_frames_, [&](const auto& entry) {
-    return !run.contains_frame(entry.first) && state_.find_frame(entry.first) == nullptr;
-  });
-}
-
-void FrameAssigner::record_assignment(const FrameAssigned& assignment, TimePoint now) {
-  const auto newest_age = tracker_.get_age(
-      waiting_frames_.empty() ? assignment.key : waiting_frames_.rbegin()->first, now);
-  pacer_.record_assignment(waiting_frames_.size(), std::chrono::abs(assignment.age - newest_age),
-                           now);
-  waiting_frames_.erase(assignment.key);
-}
-
-void FrameAssigner::record_expiry(FrameKey key, TimePoint now) {
-  const FrameRecord* record = state_.find_frame(key);
-  if (record == nullptr || record->is_incomplete()) return;
-  pacer_.record_expiry(timing_.get_drop_age() - record->assignment_age, now);
-}
-
-// The senders that are up send their pieces during an outage of the others. Otherwise a second
-// outage that follows the first would drop the frame. See journal/consecutive-outages.md.
-bool FrameAssigner::is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const {
-  // An id that at most half of the senders have may be a stray one.
-  return now - frame.first_piece_time >= timing_.get_drop_age() / 7 &&
-         2 * frame.piece_count > state_.run.senders.size() &&
-         std::ranges::all_of(state_.run.senders, [&](SenderId sender_id) {
-           return frame.has_piece[to_integer(sender_id)] || !farm_.is_sender_up(sender_id, now);
-         });
-}
-
-void FrameAssigner::queue_blocked_frames(TimePoint now) {
-  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
-    if (frame.piece_count == state_.run.senders.size()) continue;
-    const FrameKey key{state_.run.run_id, frame_id};
-    const FrameRecord* record = state_.find_frame(key);
-    if ((record == nullptr || !record->receiver_id) && is_blocked_by_outage(frame, now)) {
-      waiting_frames_.insert({key, {now}});
+void FrameAssigner::apply_run_change() {
+  for (const auto& [key, wait] : std::exchange(new_frames_, {})) {
+    if (context_.tracker.get_frames().contains(key.frame_id)) {
+      new_frames_[state_.get_frame_key(key.frame_id)] = wait;
     }
   }
 }
 
+// The senders that are up send their pieces during an outage of the others. Otherwise a second
+// outage that follows the first would drop the frame. See journal/consecutive-outages.md.
+bool FrameAssigner::is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
+                                         TimePoint now) const {
+  const std::vector<SenderId>& senders = state_.get_run(frame_id).senders;
+  // An id that at most half of the senders have may be a stray one.
+  return frame.piece_count < senders.size() && 2 * frame.piece_count > senders.size() &&
+         now - frame.first_piece_time >=
+             context_.farm.get_sender_timeout() + context_.timing.get_lag_timeout() &&
+         std::ranges::all_of(senders, [&](SenderId sender_id) {
+           return frame.has_piece[to_integer(sender_id)] ||
+                  !context_.farm.is_sender_up(sender_id, now);
+         });
+}
+
 // Such a frame is never refused: its missing pieces decide its outcome.
-void FrameAssigner::assign_incomplete_frame(FrameKey key, TimePoint now) {
-  const FrameTracker::Frame& frame = tracker_.get_frames().at(key.frame_id);
-  if (!is_blocked_by_outage(frame, now)) {
-    waiting_frames_.erase(key);
-  } else if (const auto choice = turns_.choose_receiver(
-                 frame.frame_bytes, {kLongAgo, true, prober_.get_lookahead_count()}, now)) {
+void FrameAssigner::assign_blocked_frames(TimePoint now) {
+  for (const auto& [frame_id, frame] : context_.tracker.get_frames()) {
+    if (!is_blocked_by_outage(frame_id, frame, now)) continue;
+    const FrameKey key = state_.get_frame_key(frame_id);
+    const FrameRecord* record = state_.find_frame(key);
+    if ((record != nullptr && record->receiver_id) || now >= context_.get_drop_time(key)) continue;
+    const auto choice = parts_.turns.choose_receiver(
+        frame.frame_bytes, {kLongAgo, true, parts_.prober.get_lookahead_count()}, now);
+    if (!choice) continue;
     const std::uint64_t slot_bytes = state_.get_receiver(choice->receiver_id).profile.slot_bytes;
     propose_assignment(key, *choice, slot_bytes, kUnknownBytes, now);
-    prober_.record_turn();
+    parts_.prober.record_turn();
   }
 }
 
@@ -117,89 +80,130 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
   const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
   const bool is_assigned = propose_command_(
       AssignFrame{key, choice.receiver_id, receiver.incarnation, receiver.assignment_count + 1,
-                  farm_.find_report(state_, choice.receiver_id)->credit_limit, frame_bytes,
-                  payload_bytes, choice.turn, choice.virtual_time, tracker_.get_age(key, now)},
+                  context_.farm.find_report(state_, choice.receiver_id)->credit_limit, frame_bytes,
+                  payload_bytes, choice.turn, choice.virtual_time,
+                  context_.tracker.get_age(key, now)},
       now);
   check_invariant(is_assigned, "a waiting frame can be assigned to a receiver with credit");
 }
 
 void FrameAssigner::assign_frames(TimePoint now) {
   // A new leader that has lost sight of most receivers awaits their answers, to keep the balance.
-  if (now - term_start_time_ < timing_.replica_timeout &&
-      2 * turns_.get_trusted_count() < state_.receivers.size()) {
+  if (now - context_.term_start_time < context_.timing.replica_timeout &&
+      2 * parts_.turns.get_trusted_count() < state_.receivers.size()) {
     return;
   }
-  for (auto next = waiting_frames_.begin(); next != waiting_frames_.end();) {
+  for (auto next = retried_frames_.begin(); next != retried_frames_.end();) {
     const auto [key, wait] = *next++;
-    const bool has_credit = turns_.get_trusted_count() + turns_.get_suspect_count() > 0;
-    if (has_credit && !extender_.is_turn_open() && !is_turn_due(key, now)) break;
-    if (has_credit || now - wait.start_time >= timing_.credit_wait) {
+    if (const FrameRecord& record = state_.frames.at(key); record.is_saved) {
+      assign_saved_frame(key, record, now);
+    } else {
       assign_or_refuse(key, wait, now);
     }
   }
+  admit_frames(now);
   extender_.end_turn();
 }
 
-bool FrameAssigner::is_turn_due(FrameKey key, TimePoint now) const {
-  const auto limit = extender_.find_attempt_limit(tracker_.get_age(key, now));
-  const std::size_t pending_count = attempts_.count_pending_attempts(
-      std::max(limit.value_or(0), BacklogPacer::kUnpacedAttemptCount));
-  const AttemptWindow& window = attempts_.get_window();
-  const bool is_paced = limit || !window.is_below_save_rate(now);
-  if (is_paced && !pacer_.is_ready(pending_count, now)) return false;
-  if (state_.find_frame(key) != nullptr) return true;  // A retry replaces an attempt.
-  if (limit) return pending_count < *limit;
-  return window.has_room(tracker_.get_frames().at(key.frame_id).frame_bytes,
-                         load_.get_frame_rate_hz(), now);
+void FrameAssigner::admit_frames(TimePoint now) {
+  const Duration max_delay = context_.timing.get_drop_age() - parts_.admission.get_allowance();
+  for (auto next = new_frames_.begin(); next != new_frames_.end();) {
+    const auto [key, wait] = *next++;
+    const FrameRecord* record = state_.find_frame(key);
+    const bool has_early_attempt = record != nullptr && record->receiver_id;
+    if (!has_early_attempt && !has_credit()) {
+      assign_or_refuse(key, wait, now);
+      continue;
+    }
+    const std::size_t open_count = parts_.attempts.get_open_count();
+    if (!extender_.is_turn_open() && !parts_.admission.has_room(open_count)) {
+      window_full_time_ = now;
+      return;
+    }
+    // A backlog that shrinks delays no frame by more than the outage that caused it.
+    const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
+    if (end_time - std::max(wait.start_time, parts_.attempts.get_outage_end_time()) > max_delay) {
+      extender_.end_turn();
+      propose_command_(parts_.expiry.create_bandwidth_drop(key), now);
+    } else if (has_early_attempt) {
+      extender_.end_turn();
+      const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
+      propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
+    } else if (end_time < context_.get_drop_time(key)) {
+      assign_or_refuse(key, wait, now);
+    }
+  }
 }
 
-// The time that a frame must have left for a first attempt.
-Duration FrameAssigner::get_required_time(FrameId frame_id, TimePoint now) const {
-  const AttemptWindow& window = attempts_.get_window();
-  if (window.is_collapsed(now)) return timing_.get_drop_age() * 5 / 6;
-  const Duration duration = std::max(attempts_.get_pending_age(now), window.get_min_duration());
-  const Duration required_time = pacer_.get_required_time(duration, now);
-  // A new leader learns the duration from one attempt, and meanwhile assigns the younger frames.
-  if (!window.has_sample() && attempts_.count_pending_attempts(1) > 0) {
-    return std::max(required_time, kRecoveryTime);
+// The deadline test: an attempt starts only on a link that needs at most this long.
+Duration FrameAssigner::get_max_wire_time(FrameKey key, std::uint64_t frame_bytes,
+                                          TimePoint now) const {
+  Duration overhead = parts_.admission.get_overhead(frame_bytes);
+  // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
+  if (parts_.attempts.get_open_count() == 0) overhead = std::min(overhead, 0ns);
+  return context_.get_drop_time(key) - now - overhead;
+}
+
+bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, TimePoint now) const {
+  const FrameRecord& record = state_.frames.at(key);
+  const std::uint64_t frame_bytes = record.is_incomplete() ? 0 : record.frame_bytes;
+  const auto wire_time = parts_.turns.find_min_wire_time(frame_bytes, failed_receiver);
+  return wire_time && *wire_time <= get_max_wire_time(key, frame_bytes, now);
+}
+
+// A saved frame cannot be reassigned, so it waits for a trusted receiver.
+void FrameAssigner::assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now) {
+  if (const auto choice = parts_.turns.choose_least_loaded(record.frame_bytes, now)) {
+    propose_assignment(key, *choice, record.frame_bytes, record.payload_bytes, now);
   }
-  const Duration outage_time = expiry_.get_outage_time(tracker_.get_frames().at(frame_id));
-  if (timing_.get_drop_age() - outage_time >= kRecoveryTime) return required_time;
-  return std::max(required_time,
-                  kRecoveryMarginFactor * std::max(duration, window.get_mean_duration()));
 }
 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
+  const bool is_wait_over = is_credit_wait_over(wait, now);
+  if ((!has_credit() && !is_wait_over) || now >= context_.get_drop_time(key)) return;
   const FrameRecord* record = state_.find_frame(key);
-  const bool is_saved = record != nullptr && record->is_saved;
-  const Duration required_time = record == nullptr ? get_required_time(key.frame_id, now) : 0ns;
-  if (!is_saved && is_expired(key.frame_id, now + required_time)) return;
-  const FrameTracker::Frame* tracked = is_saved ? nullptr : &tracker_.get_frames().at(key.frame_id);
-  const bool is_incomplete = !is_saved && tracked->piece_count < state_.run.senders.size();
-  if (record != nullptr || is_incomplete) extender_.end_turn();
-  if (is_incomplete) return assign_incomplete_frame(key, now);
-  const std::uint64_t frame_bytes = record != nullptr ? record->frame_bytes : tracked->frame_bytes;
-  const bool is_wait_over = now - wait.start_time >= timing_.credit_wait;
-  auto choice = is_saved ? turns_.choose_least_loaded(frame_bytes, now)
-                         : extender_.find_extension(frame_bytes);
-  if (!choice && !is_saved) {
-    const bool is_old = tracker_.get_age(key, now) > timing_.get_drop_age() / 4;
-    choice = turns_.choose_receiver(frame_bytes,
-                                    {wait.report_time, is_old, prober_.get_lookahead_count()}, now);
-    if (choice) prober_.record_turn();
+  const FrameTracker::Frame& tracked = context_.tracker.get_frames().at(key.frame_id);
+  const bool has_size = record != nullptr && !record->is_incomplete();
+  const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
+  const Duration max_wire_time = get_max_wire_time(key, frame_bytes, now);
+  if (record != nullptr) extender_.end_turn();
+  auto choice = extender_.find_extension(frame_bytes);
+  if (!choice) {
+    const bool is_old = context_.tracker.get_age(key, now) >
+                        scale_duration(context_.timing.get_drop_age(), kSlackShare);
+    choice =
+        parts_.turns.choose_receiver(frame_bytes,
+                                     {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
+                                      scale_duration(max_wire_time, 1 - kSlackShare)},
+                                     now);
+    if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr) extender_.begin_turn(choice->receiver_id);
   }
-  // A saved frame cannot be reassigned, so it waits for a trusted receiver.
-  if (!choice && is_wait_over && !is_saved) choice = turns_.choose_suspect(frame_bytes, now);
-  if (choice) {
+  if (!choice && is_wait_over) choice = parts_.turns.choose_suspect(frame_bytes, now);
+  // A receiver's delay before it reconnects grows with the outage, up to this.
+  const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
+                                            kReceiverRedialPeriod * 5 / 3);
+  if (choice && context_.farm.get_wire_time(choice->receiver_id, frame_bytes) > max_wire_time) {
+    extender_.end_turn();
+    propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
+  } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
-                       record != nullptr ? record->payload_bytes : tracked->payload_bytes, now);
+                       has_size ? record->payload_bytes : tracked.payload_bytes, now);
     if (record == nullptr) extender_.record_frame(frame_bytes);
-  } else if (is_wait_over && !is_saved && now >= reconnect_time_) {
+  } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
     propose_command_(DropFrames{key.run_id, {key.frame_id, key.frame_id}, reason}, now);
   }
+}
+
+bool FrameAssigner::has_credit() const {
+  return parts_.turns.get_trusted_count() + parts_.turns.get_suspect_count() > 0;
+}
+
+// The time for which the window holds a frame is no wait for credit.
+bool FrameAssigner::is_credit_wait_over(const Wait& wait, TimePoint now) const {
+  return now - std::max(wait.start_time, window_full_time_) >= context_.timing.credit_wait;
 }
 
 bool FrameAssigner::fits_any_receiver(std::uint64_t frame_bytes) const {
@@ -208,10 +212,6 @@ bool FrameAssigner::fits_any_receiver(std::uint64_t frame_bytes) const {
                      [&](const ReceiverRecord& receiver) {
                        return receiver.is_selected && receiver.profile.slot_bytes >= frame_bytes;
                      });
-}
-
-bool FrameAssigner::is_expired(FrameId frame_id, TimePoint now) const {
-  return now - tracker_.get_frames().at(frame_id).first_piece_time >= timing_.get_drop_age();
 }
 
 }  // namespace tfb

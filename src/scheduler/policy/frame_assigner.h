@@ -3,41 +3,44 @@
 #include <functional>
 
 #include "scheduler/policy/attempt_monitor.h"
-#include "scheduler/policy/backlog_pacer.h"
 #include "scheduler/policy/frame_expiry.h"
 #include "scheduler/policy/lookahead_prober.h"
 #include "scheduler/policy/turn_extender.h"
 
 namespace tfb {
 
-// Queues the frames without a receiver, and assigns or refuses them, oldest first.
+// Queues the frames that wait for an attempt, and assigns, sheds or refuses them, oldest first.
 class FrameAssigner {
  public:
-  // Applies the command to the state, and calls record_assignment or remove_frames for its events
-  // before it returns. Returns false if the state does not allow the command.
+  // Applies the command to the state, and calls remove_frames for each frame that it assigns or
+  // drops before it returns. Returns false if the state does not allow the command.
   using ProposeCommand = std::function<bool(const Command&, TimePoint)>;
 
-  // `outage_start_time` is when this replica last had a lasting leader.
-  FrameAssigner(const ClusterState& state, const FarmMonitor& farm, const FrameTracker& tracker,
-                const AttemptMonitor& attempts, const FrameExpiry& expiry, const LoadMeter& load,
-                TurnQueue& turns, LookaheadProber& prober, ProposeCommand propose_command,
-                const Timing& timing, TimePoint outage_start_time, TimePoint now);
+  struct Parts {
+    const AdmissionController& admission;
+    const AttemptMonitor& attempts;
+    const FrameExpiry& expiry;
+    const LoadMeter& load;
+    TurnQueue& turns;
+    LookaheadProber& prober;
+  };
 
-  // Both restart the frame's wait for credit.
+  FrameAssigner(const PolicyContext& context, const Parts& parts, ProposeCommand propose_command);
+
+  // Call when the frame is complete.
   void queue_frame(FrameKey key, TimePoint now);
   void queue_revoked_frame(FrameKey key, TimePoint now);
   // Queues the state's frames that have no receiver.
   void queue_unassigned_frames(TimePoint now);
-  // Queues the frames that lack only the pieces of senders that are down.
-  void queue_blocked_frames(TimePoint now);
   void remove_frames(RunId run_id, FrameRange range);
-  // Removes the frames that have had no attempt and are past the end of the stopping `run`.
-  void remove_frames_outside(const RunInfo& run);
-  void record_assignment(const FrameAssigned& assignment, TimePoint now);
-  // Call before the drop of a frame that has reached the drop age.
-  void record_expiry(FrameKey key, TimePoint now);
+  // Call after a run has started or begun to stop, which can end a frame or move it to another run.
+  void apply_run_change();
 
   void assign_frames(TimePoint now);
+  // Assigns the frames that lack only the pieces of senders that are down.
+  void assign_blocked_frames(TimePoint now);
+  // The deadline test for a retry on any receiver with credit but `failed_receiver`.
+  bool can_retry(FrameKey key, ReceiverId failed_receiver, TimePoint now) const;
 
  private:
   struct Wait {
@@ -46,31 +49,26 @@ class FrameAssigner {
     TimePoint report_time = kLongAgo;
   };
 
-  bool is_blocked_by_outage(const FrameTracker::Frame& frame, TimePoint now) const;
-  void assign_incomplete_frame(FrameKey key, TimePoint now);
+  bool has_credit() const;
+  bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
+  bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
+                            TimePoint now) const;
+  Duration get_max_wire_time(FrameKey key, std::uint64_t frame_bytes, TimePoint now) const;
+  void admit_frames(TimePoint now);
+  void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);
+  void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
                           std::uint64_t payload_bytes, TimePoint now);
-  bool is_turn_due(FrameKey key, TimePoint now) const;
-  Duration get_required_time(FrameId frame_id, TimePoint now) const;
-  void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   bool fits_any_receiver(std::uint64_t frame_bytes) const;
-  bool is_expired(FrameId frame_id, TimePoint now) const;
 
+  const PolicyContext& context_;
   const ClusterState& state_;
-  const FarmMonitor& farm_;
-  const FrameTracker& tracker_;
-  const AttemptMonitor& attempts_;
-  const FrameExpiry& expiry_;
-  const LoadMeter& load_;
-  TurnQueue& turns_;
-  LookaheadProber& prober_;
+  Parts parts_;
   ProposeCommand propose_command_;
-  Timing timing_;
   TurnExtender extender_;
-  BacklogPacer pacer_;
-  std::map<FrameKey, Wait> waiting_frames_;  // Complete, or blocked by an outage.
-  TimePoint term_start_time_;
-  TimePoint reconnect_time_;  // Until then, a receiver with free slots may not have reported.
+  std::map<FrameKey, Wait> new_frames_;      // Complete, and not yet admitted.
+  std::map<FrameKey, Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
+  TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
 };
 
 }  // namespace tfb

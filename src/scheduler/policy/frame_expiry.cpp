@@ -4,23 +4,16 @@
 
 namespace tfb {
 
-FrameExpiry::FrameExpiry(const ClusterState& state, const FarmMonitor& farm,
-                         const FrameTracker& tracker, const AttemptMonitor& attempts,
-                         const Timing& timing, TimePoint outage_start_time,
-                         TimePoint term_start_time)
-    : state_(state),
-      farm_(farm),
-      tracker_(tracker),
-      attempts_(attempts),
-      timing_(timing),
-      outage_start_time_(outage_start_time),
-      term_start_time_(term_start_time) {}
-
 std::vector<DropFrames> FrameExpiry::find_drops(TimePoint now) const {
+  const bool is_term_new = now - context_.term_start_time < context_.timing.stall_timeout;
   std::vector<DropFrames> drops;
-  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
-    if (now - frame.first_piece_time < timing_.get_drop_age()) continue;
-    if (auto drop = make_drop(frame_id, frame, now)) drops.push_back(std::move(*drop));
+  for (const auto& [frame_id, frame] : context_.tracker.get_frames()) {
+    if (now - frame.first_piece_time < context_.timing.get_drop_age()) continue;
+    DropFrames drop = create_drop(frame_id, now);
+    const bool is_premature =
+        is_term_new && drop.reason == Outcome::kMissingPiece &&
+        std::ranges::all_of(drop.senders, [&](SenderId id) { return is_unreported(id, now); });
+    if (!is_premature) drops.push_back(std::move(drop));
   }
   return drops;
 }
@@ -29,38 +22,46 @@ Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
   const auto get_overlap = [&](TimePoint start_time, TimePoint end_time) {
     return end_time - std::max(frame.first_piece_time, start_time);
   };
-  return std::max(get_overlap(outage_start_time_, term_start_time_),
-                  get_overlap(farm_.get_stall_start_time(), farm_.get_restart_time()));
+  return std::max(
+      get_overlap(context_.outage_start_time, context_.term_start_time),
+      get_overlap(context_.farm.get_stall_start_time(), context_.farm.get_restart_time()));
 }
 
-// Names the cause that took most of the frame's time.
-std::optional<DropFrames> FrameExpiry::make_drop(FrameId frame_id, const FrameTracker::Frame& frame,
-                                                 TimePoint now) const {
-  const FrameRecord* record = state_.find_frame({state_.run.run_id, frame_id});
-  const Duration half_age = timing_.get_drop_age() / 2;
-  DropFrames drop{state_.run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece};
+bool FrameExpiry::is_unreported(SenderId sender_id, TimePoint now) const {
+  return !context_.farm.is_sender_heard(sender_id, now - context_.term_start_time, now) &&
+         context_.farm.is_sender_up(sender_id, now);
+}
+
+DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
+  const FrameTracker::Frame& frame = context_.tracker.get_frames().at(frame_id);
+  const RunInfo& run = context_.state.get_run(frame_id);
+  const FrameRecord* record = context_.state.find_frame({run.run_id, frame_id});
+  const Duration half_age =
+      std::min(now - frame.first_piece_time, context_.timing.get_drop_age()) / 2;
+  DropFrames drop{run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece};
   if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;
-  } else if (frame.piece_count < state_.run.senders.size()) {
-    drop.senders = tracker_.list_missing_senders(frame);
-    // The others may have the piece, and not yet have told this new leader.
-    const auto is_unreported = [&](SenderId id) {
-      return !farm_.is_sender_heard(id, now - term_start_time_, now) && farm_.is_sender_up(id, now);
-    };
-    if (!std::ranges::all_of(drop.senders, is_unreported)) {
-      std::erase_if(drop.senders, is_unreported);
-    } else if (now - term_start_time_ < timing_.stall_timeout) {
-      return std::nullopt;
-    }
-  } else if (frame.last_piece_time - frame.first_piece_time > half_age * 3 / 2) {
+  } else if (frame.piece_count < run.senders.size()) {
+    drop.senders = context_.tracker.list_missing_senders(frame);
+    const auto is_excused = [&](SenderId id) { return is_unreported(id, now); };
+    if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
+  } else if (frame.last_piece_time - frame.first_piece_time > half_age) {
     drop.senders = {frame.last_sender};
+  } else if (record == nullptr) {
+    return create_bandwidth_drop({run.run_id, frame_id});
   } else {
     drop.reason = Outcome::kTransferTimeout;
-    drop.senders = record == nullptr || !record->receiver_id
-                       ? state_.run.senders
-                       : attempts_.get_missing_senders(record->attempt);
+    drop.senders =
+        record->receiver_id ? attempts_.get_missing_senders(record->attempt) : run.senders;
   }
   return drop;
+}
+
+DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key) const {
+  return {key.run_id,
+          {key.frame_id, key.frame_id},
+          Outcome::kNoBandwidth,
+          attempts_.list_bottleneck_senders()};
 }
 
 }  // namespace tfb

@@ -32,13 +32,15 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       farm_(farm),
       timing_(timing),
       tracker_(state_, timing),
+      context_{state_, farm, tracker_, timing, outage_start_time, now},
       turns_(state_, farm),
-      load_(state_),
-      attempts_(state_, farm, tracker_, timing),
+      load_(state_, farm.get_estimates().frame_rate_hz),
+      admission_(farm.get_estimates().flow, timing),
+      attempts_(context_, admission_, farm.get_estimates().recent_lag),
       prober_(state_, farm, turns_),
-      expiry_(state_, farm, tracker_, attempts_, timing, outage_start_time, now),
-      assigner_(state_, farm, tracker_, attempts_, expiry_, load_, turns_, prober_,
-                std::bind_front(&Leader::propose_command, this), timing, outage_start_time, now),
+      expiry_(context_, attempts_),
+      assigner_(context_, {admission_, attempts_, expiry_, load_, turns_, prober_},
+                std::bind_front(&Leader::propose_command, this)),
       check_time_(now),
       probe_time_(now) {
   tracker_.begin_run(now);
@@ -53,8 +55,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
     const auto receiver_id = static_cast<ReceiverId>(index);
     handle_receiver_change(receiver_id, now);
     // This replica may have been cut off from the receiver, which others can still reach.
-    // A probe also makes a receiver whose attempt has stalled report often again.
-    if (state_.has_unsaved_frame(receiver_id) || !farm_.is_receiver_up(state_, receiver_id, now)) {
+    if (!farm_.is_receiver_up(state_, receiver_id, now)) {
       propose_command(ProbeReceiver{receiver_id}, now);
     }
   }
@@ -65,6 +66,12 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
   if (!apply_command(state_, command, effects)) return false;
   commands_.push_back(command);
   submit_time_ = std::min(submit_time_, is_urgent(command) ? now : now + kMaxSubmitDelay);
+  if (const auto* completion = std::get_if<CompleteFrame>(&command)) {
+    const FrameKey key = completion->key;
+    assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
+    const AttemptId attempt = state_.frames.at(key).attempt;
+    if (attempt != AttemptId{}) attempts_.complete_frame(attempt, completion->frame_bytes, now);
+  }
   for (const LedgerEvent& event : effects.events) handle_event(event, now);
   for (const ReceiverId id : effects.changed_receivers) turns_.update_receiver(id, now);
   return true;
@@ -72,7 +79,7 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
 
 void Leader::note_commit(LogPosition position, TimePoint now) {
   prober_.note_commit(position);
-  attempts_.note_commit(position, now);
+  attempts_.record_commit(position, now);
 }
 
 std::vector<Command> Leader::take_commands(std::size_t max_count) {
@@ -87,24 +94,21 @@ std::vector<Command> Leader::take_commands(std::size_t max_count) {
 void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   losses_.record_event(event);
   const auto handle_assignment = [&](const FrameAssigned& assignment) {
-    assigner_.record_assignment(assignment, now);
+    const FrameKey key = assignment.key;
+    assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
     if (assignment.is_saved) return;
     attempts_.add_attempt(assignment.attempt, assignment.key, assignment.receiver_id,
                           get_known_bytes(assignment), now);
-    if (assignment.payload_bytes != kUnknownBytes) return;
-    saves_.add_early_attempt(assignment.attempt,
-                             tracker_.get_frames().at(assignment.key.frame_id).first_piece_time);
   };
   const auto handle_revocation = [&](const AttemptRevoked& revocation) {
-    attempts_.remove_attempt(revocation.attempt, false, now);
-    saves_.remove_attempt(revocation.attempt);
+    attempts_.remove_attempt(revocation.attempt);
     const FrameRecord* frame = state_.find_frame(revocation.key);
     if (frame != nullptr && !frame->receiver_id) assigner_.queue_revoked_frame(revocation.key, now);
   };
   const auto handle_save = [&](const FrameSaved& save) {
     if (save.is_copy) return;
-    attempts_.remove_attempt(save.attempt, true, now);
-    saves_.remove_attempt(save.attempt);
+    attempts_.record_save(save.attempt, now);
+    attempts_.remove_attempt(save.attempt);
     tracker_.remove_frames({save.key.frame_id, save.key.frame_id});
     turns_.end_backoff(save.receiver_id);
   };
@@ -120,8 +124,8 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     } else if (run.state == RunState::kStopping) {
       tracker_.note_stop(now);
       tracker_.remove_frames({*run.end_frame_id, kMaxFrameId});
-      assigner_.remove_frames_outside(run);
     }
+    assigner_.apply_run_change();
   };
   const auto handle_retirement = [&](const ReceiverChanged& change) {
     if (change.is_retired) assigner_.queue_unassigned_frames(now);
@@ -141,26 +145,12 @@ void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
     }
     for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
       load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
-      complete_frame({run.run_id, frame_id}, now);
+      assigner_.queue_frame(state_.get_frame_key(frame_id), now);
     }
   }
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {
     handle_unserved_attempt(status.sender_id, unserved, now);
-  }
-}
-
-void Leader::complete_frame(FrameKey key, TimePoint now) {
-  const FrameRecord* record = state_.find_frame(key);
-  if (record != nullptr) {
-    const FrameTracker::Frame& frame = tracker_.get_frames().at(key.frame_id);
-    propose_command(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
-  }
-  if (record != nullptr && record->receiver_id) {
-    attempts_.complete_frame(record->attempt, record->frame_bytes, now);
-    handle_receiver_change(*record->receiver_id, now);  // It may have every piece already.
-  } else {
-    assigner_.queue_frame(key, now);
   }
 }
 
@@ -208,10 +198,12 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
                                 TimePoint now) {
   switch (slot.status) {
     case SlotStatus::kBuilding:
-      attempts_.record_progress(slot, now);
+      attempts_.record_progress(slot, farm_.get_receiver(report.receiver_id).report_time);
       break;
     case SlotStatus::kComplete:
-      finish_attempt(slot, now);
+      // A new leader reads stored reports, whose receivers may have failed since.
+      if (!farm_.is_receiver_up(state_, report.receiver_id, now)) break;
+      propose_command(SaveFrame{slot.key, slot.attempt, tracker_.get_age(slot.key, now)}, now);
       break;
     case SlotStatus::kMissing:
       propose_command(RefetchFrame{slot.key, report.incarnation}, now);
@@ -225,55 +217,33 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
   }
 }
 
-void Leader::finish_attempt(const SlotReport& slot, TimePoint now) {
-  const FrameRecord* record = state_.find_frame(slot.key);
-  if (saves_.has_early_attempts() && record != nullptr && record->attempt == slot.attempt &&
-      record->receiver_id && !record->is_saved && !record->is_incomplete()) {
-    attempts_.remove_attempt(slot.attempt, true, now);
-    saves_.add_finished_attempt(slot.attempt, slot.key, now - tracker_.get_age(slot.key, now));
-    save_due_attempts(now);
-  } else {
-    save_attempt(slot.key, slot.attempt, now);
-  }
-}
-
-void Leader::save_due_attempts(TimePoint now) {
-  for (const auto& [attempt, key] : saves_.take_due_attempts(load_.get_reorder_tolerance())) {
-    save_attempt(key, attempt, now);
-  }
-}
-
-void Leader::save_attempt(FrameKey key, AttemptId attempt, TimePoint now) {
-  propose_command(SaveFrame{key, attempt, tracker_.get_age(key, now)}, now);
-}
-
 void Leader::advance_time(TimePoint now) {
   const bool is_check_due = now >= check_time_;
   if (is_check_due) {
     check_time_ = now + kCheckPeriod;
     drop_expired_frames(now);
-    assigner_.queue_blocked_frames(now);
-    save_due_attempts(now);
   }
   // While credit is scarce, the frame of a failed attempt must get it before the newer frames do.
   if (is_check_due || was_credit_exhausted_) revoke_failed_attempts(now);
   if (now >= probe_time_) {
     probe_time_ = now + LookaheadProber::kProbePeriod;
+    admission_.set_offered_rate(load_.estimate_offered_rate_hz());
     turns_.update_suspects(now);
     for (const ReceiverId id : prober_.select_receivers(now))
       propose_command(ProbeReceiver{id}, now);
   }
   assigner_.assign_frames(now);
+  if (is_check_due) assigner_.assign_blocked_frames(now);
   was_credit_exhausted_ = turns_.get_trusted_count() == 0;
 }
 
 // An attempt is revoked only in favour of another receiver that can take the frame.
 void Leader::revoke_failed_attempts(TimePoint now) {
-  const std::size_t trusted_count = turns_.get_trusted_count();
-  const auto only_trusted =
-      trusted_count == 1 ? std::optional(turns_.list_next_receivers(1)[0]) : std::nullopt;
+  const auto can_retry = [&](FrameKey key, ReceiverId receiver_id) {
+    return assigner_.can_retry(key, receiver_id, now);
+  };
   for (const RevokeAttempt& revocation :
-       attempts_.find_failed_attempts(trusted_count, only_trusted, now)) {
+       attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {
     const bool is_own_fault = revocation.cause != RevocationCause::kMissingSenders;
     turns_.begin_backoff(*state_.find_frame(revocation.key)->receiver_id, is_own_fault, now);
     propose_command(revocation, now);
@@ -282,13 +252,16 @@ void Leader::revoke_failed_attempts(TimePoint now) {
 
 TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe_time_); }
 
+LeaderEstimates Leader::get_estimates(TimePoint now) const {
+  return {admission_.get_estimate(), load_.get_frame_rate_hz(), attempts_.get_recent_lag(now)};
+}
+
 void Leader::drop_expired_frames(TimePoint now) {
   const RunInfo& run = state_.run;
   // A new leader first lets the senders' reports arrive.
   if (!run.is_active() || now - farm_.get_restart_time() < timing_.replica_timeout) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
     const FrameKey key{drop.run_id, drop.range.first};
-    assigner_.record_expiry(key, now);
     if (const FrameRecord* frame = state_.find_frame(key))
       attempts_.record_expiry(frame->attempt, now);
     propose_command(drop, now);

@@ -3,7 +3,6 @@
 #include "scheduler/policy/frame_assigner.h"
 #include "scheduler/policy/frame_expiry.h"
 #include "scheduler/policy/loss_monitor.h"
-#include "scheduler/policy/save_sequencer.h"
 
 namespace tfb {
 
@@ -32,29 +31,28 @@ class Leader {
   const ClusterState& get_state() const { return state_; }
   const FrameTracker& get_tracker() const { return tracker_; }
   const LossMonitor& get_loss_monitor() const { return losses_; }
+  LeaderEstimates get_estimates(TimePoint now) const;
+  bool is_congested() const { return admission_.has_queue(); }
 
  private:
   void handle_event(const LedgerEvent& event, TimePoint now);
   void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
   void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
-  void finish_attempt(const SlotReport& slot, TimePoint now);
-  void save_due_attempts(TimePoint now);
-  void save_attempt(FrameKey key, AttemptId attempt, TimePoint now);
   void revoke_failed_attempts(TimePoint now);
-  void complete_frame(FrameKey key, TimePoint now);
   void drop_expired_frames(TimePoint now);
 
   ClusterState state_;
   const FarmMonitor& farm_;
   Timing timing_;
   FrameTracker tracker_;
+  PolicyContext context_;
   TurnQueue turns_;
   LoadMeter load_;
+  AdmissionController admission_;
   AttemptMonitor attempts_;
   LookaheadProber prober_;
   FrameExpiry expiry_;
   FrameAssigner assigner_;
-  SaveSequencer saves_;
   LossMonitor losses_;
   std::deque<Command> commands_;
   TimePoint submit_time_ = kNever;

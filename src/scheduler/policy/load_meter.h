@@ -8,7 +8,10 @@ namespace tfb {
 // comes from the frames' own times, so the backlog of an outage does not raise it.
 class LoadMeter {
  public:
-  explicit LoadMeter(const ClusterState& state) : state_(state) {}
+  // `frame_rate_hz` is the previous leader's measurement, or 0.
+  LoadMeter(const ClusterState& state, double frame_rate_hz) : state_(state) {
+    set_frame_rate(frame_rate_hz);
+  }
 
   // Call when every piece of a frame has been reported.
   void record_arrival(TimePoint first_piece_time);
@@ -16,15 +19,16 @@ class LoadMeter {
   // At most the farm's capacity. Both are 0 until 128 frames have arrived.
   double get_frame_rate_hz() const { return frame_rate_hz_; }
   double get_utilisation() const { return utilisation_; }
-  // Frames that are assigned within this time can be saved in any order without breaking the
-  // balance bound of the smallest share.
-  Duration get_reorder_tolerance() const { return reorder_tolerance_; }
+  // The frame rate, or the farm's capacity while that is unknown.
+  double estimate_offered_rate_hz() const;
 
  private:
+  void set_frame_rate(double frame_rate_hz);
+  double sum_capacities_hz() const;
+
   const ClusterState& state_;
   double frame_rate_hz_ = 0;
   double utilisation_ = 0;
-  Duration reorder_tolerance_ = Duration::max();
   std::size_t sample_frame_count_ = 0;
   TimePoint sample_start_time_ = kLongAgo;
   TimePoint newest_frame_time_ = kLongAgo;

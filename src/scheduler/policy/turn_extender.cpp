@@ -12,9 +12,6 @@ constexpr double kMinFrameRateHz = 1000;
 constexpr double kMaxTurnDurationS = 2.4;
 // For larger pieces, the packets are full anyway, and each frame would wait for the ones before it.
 constexpr std::uint64_t kMaxTurnBytes = 8 << 20;
-constexpr double kAttemptWindowS = 0.12;
-// On a slow path, the window only delays frames. Older ones ignore it, and still have time.
-constexpr Duration kMaxWindowedAge = 700ms;
 
 }  // namespace
 
@@ -25,7 +22,6 @@ void TurnExtender::begin_turn(ReceiverId receiver_id) {
 }
 
 void TurnExtender::record_frame(std::uint64_t frame_bytes) {
-  frame_bytes_ = frame_bytes;
   turn_bytes_ += frame_bytes;
   const bool is_full = free_frame_count_ == 0 || turn_bytes_ + frame_bytes > kMaxTurnBytes;
   free_frame_count_ = is_full ? 0 : free_frame_count_ - 1;
@@ -36,14 +32,6 @@ std::optional<TurnQueue::Choice> TurnExtender::find_extension(std::uint64_t fram
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id_);
   if (frame_bytes > receiver.profile.slot_bytes) return std::nullopt;
   return TurnQueue::Choice{receiver_id_, receiver.next_turn, state_.virtual_time};
-}
-
-std::optional<std::size_t> TurnExtender::find_attempt_limit(Duration frame_age) const {
-  if (load_.get_frame_rate_hz() < kMinFrameRateHz || 2 * frame_bytes_ > kMaxTurnBytes ||
-      frame_age > kMaxWindowedAge) {
-    return std::nullopt;
-  }
-  return static_cast<std::size_t>(load_.get_frame_rate_hz() * kAttemptWindowS);
 }
 
 std::size_t TurnExtender::count_turn_frames(ReceiverId receiver_id) const {

@@ -13,10 +13,6 @@ class TurnExtender {
   TurnExtender(const ClusterState& state, const FarmMonitor& farm, const LoadMeter& load)
       : state_(state), farm_(farm), load_(load) {}
 
-  // Open attempts take the slots that long turns need, and short turns cost more CPU time. Beyond
-  // this count, a frame of this age therefore waits for its turn.
-  std::optional<std::size_t> find_attempt_limit(Duration frame_age) const;
-
   // The receiver has credit.
   void begin_turn(ReceiverId receiver_id);
   // Call for the first attempt of each frame.
@@ -37,7 +33,6 @@ class TurnExtender {
   ReceiverId receiver_id_{};
   std::size_t free_frame_count_ = 0;
   std::uint64_t turn_bytes_ = 0;
-  std::uint64_t frame_bytes_ = 0;  // Of the latest frame.
 };
 
 }  // namespace tfb

@@ -77,6 +77,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                                                             TimePoint now) {
   std::size_t lookahead_count = preference.lookahead_count;
   std::optional<Choice> earliest;
+  std::optional<Duration> min_wire_time;
+  std::optional<Choice> slow_choice;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
     const auto [turn, receiver_id] = key;
@@ -87,6 +89,14 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     ++next;
     if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
+    if (const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
+        wire_time > preference.max_wire_time) {
+      if (!slow_choice) {
+        slow_choice = {receiver_id, turn, turn};
+        min_wire_time = find_min_wire_time(frame_bytes, {});
+      }
+      if (wire_time > min_wire_time) continue;
+    }
     if (!earliest) earliest = {receiver_id, turn, turn};
     // A receiver takes at most one turn early, or it would get every frame of a failed group.
     const bool is_turn_near =
@@ -100,7 +110,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     if (lookahead_count-- == 0) break;
   }
-  return earliest ? std::optional(repay_turns(*earliest, now)) : std::nullopt;
+  return earliest ? std::optional(repay_turns(*earliest, now)) : slow_choice;
 }
 
 // The next turn is one stride after choice.turn, so an earlier value repays forfeited turns.
@@ -149,6 +159,19 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
   return Choice{std::get<ReceiverId>(*best), turn, turn};
 }
 
+std::optional<Duration> TurnQueue::find_min_wire_time(
+    std::uint64_t frame_bytes, std::optional<ReceiverId> excluded_receiver) const {
+  std::optional<Duration> min_time;
+  for (const auto& [turn, id] : trusted_) {
+    if (id == excluded_receiver || state_.get_receiver(id).profile.slot_bytes < frame_bytes)
+      continue;
+    min_time =
+        std::min(min_time.value_or(Duration::max()), monitor_.get_wire_time(id, frame_bytes));
+    if (min_time == 0ns) break;
+  }
+  return min_time;
+}
+
 std::vector<ReceiverId> TurnQueue::list_next_receivers(std::size_t count) const {
   std::vector<ReceiverId> receivers;
   for (auto next = trusted_.begin(); next != trusted_.end() && receivers.size() < count; ++next) {
@@ -167,7 +190,7 @@ bool TurnQueue::has_credit(ReceiverId receiver_id) const {
   const ReceiverReport* report = monitor_.find_report(state_, receiver_id);
   return report != nullptr && report->credit_limit > receiver.assignment_count &&
          receiver.frames.size() < receiver.profile.slot_count && receiver.is_selected &&
-         !receiver.is_draining && !receiver.is_shutting_down && !receiver.is_retired;
+         receiver.accepts_frames();
 }
 
 // After a failure, a receiver must report again, and then gets one attempt at a time.

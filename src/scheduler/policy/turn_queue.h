@@ -22,6 +22,8 @@ class TurnQueue {
     TimePoint report_time = kLongAgo;
     bool avoids_repeated_failures = false;  // Its last two attempts did not both fail.
     std::size_t lookahead_count = 0;        // How many receivers may be passed over.
+    Duration max_wire_time =
+        Duration::max();  // If no link is that fast, the fastest are preferred.
   };
 
   TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
@@ -41,6 +43,9 @@ class TurnQueue {
   std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
   // Returns the most promising suspect.
   std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
+  // Among the trusted receivers whose slots fit the frame.
+  std::optional<Duration> find_min_wire_time(std::uint64_t frame_bytes,
+                                             std::optional<ReceiverId> excluded_receiver) const;
   std::vector<ReceiverId> list_next_receivers(std::size_t count) const;
   std::size_t get_trusted_count() const { return trusted_.size(); }
   std::size_t get_suspect_count() const { return suspects_.size(); }

@@ -103,18 +103,19 @@ class ReceiverTest : public testing::Test {
   std::optional<Receiver> receiver_;
 };
 
-TEST_F(ReceiverTest, ReportsAStalledAttemptEverMoreRarelyAndItsProgressAtOnce) {
+TEST_F(ReceiverTest, ReportsEachStallAndItsEndOnce) {
   start_receiver();
+  output_.progress.missing_senders = {SenderId{0}, SenderId{1}};
   receive_view(1, {{kKey, kAttempt}});
   const TimePoint start_time = now_;
   std::vector<std::int64_t> report_times_ms;
   while (now_ - start_time < 700ms) {
-    if (now_ - start_time == 640ms) output_.progress.received_bytes = 1;
+    if (now_ - start_time == 640ms) output_.progress.missing_senders.pop_back();
     const std::uint64_t sequence = output_.report.sequence;
     receiver_->advance_time(now_ += 1ms);
     if (output_.report.sequence > sequence) report_times_ms.push_back((now_ - start_time) / 1ms);
   }
-  EXPECT_THAT(report_times_ms, ElementsAre(20, 40, 60, 100, 160, 240, 360, 540, 660, 680, 700));
+  EXPECT_THAT(report_times_ms, ElementsAre(20, 660, 680));
 }
 
 TEST_F(ReceiverTest, AClosedConnectionWaitsForTheNextReportAndLeavesTheSenderReachable) {

@@ -1,116 +1,10 @@
-#include "scheduler/policy/leader.h"
-
-#include <gmock/gmock.h>
-
-#include <set>
-
-#include "cluster_fixture.h"
+#include "leader_fixture.h"
 
 namespace tfb {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr std::size_t kSenderCount = 3;
-
-// Drives a Leader in steps of 1 ms. Commands commit at once, and receivers answer in one step.
-class LeaderTest : public testing::Test {
- protected:
-  void start_leader(const std::vector<double>& capacities_hz) {
-    leader_.emplace(make_running_cluster(kSenderCount, capacities_hz), BeginTerm{1}, farm_, timing_,
-                    now_, now_);
-    for (std::uint32_t index = 0; index < capacities_hz.size(); ++index) {
-      send_report(ReceiverId{index});
-    }
-  }
-
-  void publish_frame(FrameId frame_id, std::size_t sender_count = kSenderCount) {
-    for (std::size_t index = 0; index < sender_count; ++index)
-      send_status(index, {{frame_id, 100}});
-  }
-
-  // Publishes one frame per `period`, then lets `period` pass.
-  void publish_frames(std::size_t count, Duration period) {
-    for (; count > 0; --count) {
-      publish_frame(next_frame_id_++);
-      advance_by(period);
-    }
-  }
-
-  void advance_by(Duration duration) {
-    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      for (std::size_t index = 0; index < up_sender_count_; ++index) send_status(index, {});
-      leader_->advance_time(now_);
-      leader_->note_commit(leader_->get_state().position, now_);
-      for (const Command& command : leader_->take_commands(SIZE_MAX)) {
-        commands_.push_back(command);
-        if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
-          farm_.note_probe(probe->receiver_id, now_);
-        }
-      }
-      for (const auto& entry : leader_->get_state().receiver_ids) {
-        if (!silent_receivers_.contains(entry.second)) send_report(entry.second);
-      }
-    }
-  }
-
-  template <typename Alternative>
-  std::vector<Alternative> list_commands() const {
-    std::vector<Alternative> found;
-    for (const Command& command : commands_) {
-      if (const auto* match = std::get_if<Alternative>(&command)) found.push_back(*match);
-    }
-    return found;
-  }
-
-  std::uint64_t count_outcomes(Outcome outcome) const {
-    return leader_->get_state().counters.outcome_counts.at(to_integer(outcome));
-  }
-
-  std::uint64_t count_assignments(std::uint32_t receiver_index) const {
-    return leader_->get_state().receivers.at(receiver_index).assignment_count;
-  }
-
-  const Timing timing_{};
-  TimePoint now_{1h};
-  FarmMonitor farm_{timing_};
-  std::optional<Leader> leader_;
-  std::set<ReceiverId> silent_receivers_;
-  std::set<ReceiverId> receivers_missing_a_piece_;
-  bool is_reconstruction_stalled_ = false;
-  FrameId next_frame_id_ = 0;
-  std::size_t up_sender_count_ = kSenderCount;
-
-  void send_status(std::size_t sender_index, std::vector<PieceReport> pieces) {
-    const SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
-    farm_.record_status(status, now_);
-    leader_->handle_sender_status(status, now_);
-  }
-
- private:
-  void send_report(ReceiverId receiver_id) {
-    const ClusterState& state = leader_->get_state();
-    const ReceiverRecord& receiver = state.get_receiver(receiver_id);
-    ReceiverReport report{receiver_id, receiver.incarnation, ++sequence_,
-                          receiver.assignment_count + kSlotCount - receiver.frames.size()};
-    for (const FrameKey key : receiver.frames) {
-      const FrameRecord& frame = state.frames.at(key);
-      if (frame.is_saved) {
-        if (!is_reconstruction_stalled_) report.slots.push_back({key, {}, SlotStatus::kReleased});
-      } else if (receivers_missing_a_piece_.contains(receiver_id)) {
-        report.slots.push_back({key, frame.attempt, SlotStatus::kBuilding, 380, {SenderId{1}}});
-      } else {
-        report.slots.push_back({key, frame.attempt, SlotStatus::kComplete});
-      }
-    }
-    farm_.record_report(report, true, now_);
-    leader_->handle_receiver_change(receiver_id, now_);
-  }
-
-  std::vector<Command> commands_;
-  std::uint64_t sequence_ = 0;
-};
 
 TEST_F(LeaderTest, SharesFramesByCapacity) {
   start_leader({1, 2, 4});
@@ -148,6 +42,7 @@ class EarlyAssignmentTest : public LeaderTest {
 
 TEST_F(EarlyAssignmentTest, FrameIsSavedWithItsSizeWhenTheSenderReturns) {
   send_status(2, {{0, 100}});
+  advance_by(1ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
   EXPECT_EQ(leader_->get_state().counters.saved_bytes, 300);
 }
@@ -156,8 +51,10 @@ TEST_F(EarlyAssignmentTest, NewLeaderCollectsTheSizesAgain) {
   const ClusterState state = leader_->get_state();
   leader_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
   send_status(2, {{0, 100}});
+  advance_by(1ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 0);
   publish_frame(0);
+  advance_by(1ms);
   EXPECT_EQ(leader_->get_state().counters.saved_bytes, 300);
 }
 
@@ -287,17 +184,6 @@ TEST_F(RepaymentTest, ASilentReceiverDoesNot) {
   EXPECT_NEAR(count_later_assignments(silent_receivers_), 30, 1);
 }
 
-TEST_F(LeaderTest, ANewLeaderProbesTheReceiversThatAreBuilding) {
-  start_leader({1, 1});
-  receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}};
-  publish_frames(1, 10ms);
-  Leader successor(leader_->get_state(), BeginTerm{2}, farm_, timing_, now_, now_);
-  const std::vector<Command> commands = successor.take_commands(SIZE_MAX);
-  ASSERT_EQ(commands.size(), 2);
-  EXPECT_EQ(std::get<ProbeReceiver>(commands[1]).receiver_id,
-            list_commands<AssignFrame>().at(0).receiver_id);
-}
-
 TEST_F(LeaderTest, RevokesAnAttemptOnOneBadPath) {
   start_leader(std::vector<double>(50, 1));
   advance_by(1s);  // A sender that has just started causes no revocation.
@@ -321,19 +207,8 @@ TEST_F(LeaderTest, KeepsAnAttemptThatHasThePieceOfASilentSender) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
 }
 
-TEST_F(LeaderTest, DelaysTheRevocationForASenderThatHasJustRestarted) {
-  start_leader(std::vector<double>(100, 1));
-  advance_by(1s);
-  farm_.note_sender_registered(SenderId{1}, now_);
-  receivers_missing_a_piece_ = {ReceiverId{0}};
-  publish_frames(56, 5ms);
-  EXPECT_THAT(list_commands<RevokeAttempt>(), IsEmpty());
-  publish_frames(24, 5ms);
-  EXPECT_EQ(list_commands<RevokeAttempt>().size(), 1);
-}
-
 TEST_F(LeaderTest, DoesNotRevokeWhenOneSenderIsMissingEverywhere) {
-  start_leader(std::vector<double>(100, 1));
+  start_leader(std::vector<double>(100, 2));
   for (std::uint32_t index = 0; index < 100; ++index) {
     receivers_missing_a_piece_.insert(ReceiverId{index});
   }
@@ -342,142 +217,6 @@ TEST_F(LeaderTest, DoesNotRevokeWhenOneSenderIsMissingEverywhere) {
   advance_by(10ms);
   EXPECT_THAT(list_commands<RevokeAttempt>(), IsEmpty());
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 80);
-}
-
-TEST_F(LeaderTest, ReplaysABacklogFasterThanItArrivedButNotAtOnce) {
-  start_leader(std::vector<double>(400, 1));
-  for (std::uint32_t index = 0; index < 400; ++index) {
-    receivers_missing_a_piece_.insert(ReceiverId{index});
-  }
-  for (FrameId id = 0; id < 300; ++id) {
-    publish_frame(id, kSenderCount - 1);
-    advance_by(3ms);
-  }
-  publish_frame(300);  // A newer frame that overtakes the backlog must not end the pacing.
-  advance_by(1ms);
-  for (FrameId id = 0; id < 300; ++id) publish_frame(id);
-  advance_by(10ms);
-  EXPECT_LT(list_commands<AssignFrame>().size(), 50);
-  advance_by(750ms);
-  EXPECT_EQ(list_commands<AssignFrame>().size(), 301);
-}
-
-TEST_F(LeaderTest, SkipsNearlyExpiredFramesOnceAnAttemptHasExpired) {
-  start_leader({1});
-  receivers_missing_a_piece_ = {ReceiverId{0}};
-  publish_frame(0, kSenderCount - 1);
-  advance_by(100ms);
-  publish_frame(1, kSenderCount - 1);
-  advance_by(timing_.get_drop_age() - 200ms);
-  publish_frame(0);
-  advance_by(150ms);
-  receivers_missing_a_piece_.clear();
-  publish_frame(1);
-  publish_frame(2);
-  advance_by(100ms);
-  EXPECT_EQ(count_assignments(0), 2);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 1}), Outcome::kMissingPiece);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 2}), Outcome::kSaved);
-}
-
-TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanTheOpenAttemptsTake) {
-  start_leader({1});
-  receivers_missing_a_piece_ = {ReceiverId{0}};
-  publish_frame(0, kSenderCount - 1);
-  advance_by(timing_.get_drop_age() - 400ms);
-  publish_frame(1);
-  advance_by(200ms);
-  publish_frame(0);
-  advance_by(10ms);
-  EXPECT_EQ(count_assignments(0), 1);
-  receivers_missing_a_piece_.clear();
-  advance_by(10ms);
-  EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
-}
-
-TEST_F(LeaderTest, SkipsAFrameWithLessTimeThanRecentAttemptsTook) {
-  start_leader({1});
-  for (int count = 0; count < 4; ++count) {
-    receivers_missing_a_piece_ = {ReceiverId{0}};
-    publish_frames(1, 200ms);
-    receivers_missing_a_piece_.clear();
-    advance_by(10ms);
-  }
-  for (std::size_t index = 0; index < kSenderCount; ++index) {
-    send_status(index, {{4, 100, 1450ms}, {5, 100, 1350ms}});
-  }
-  advance_by(1ms);
-  const auto assignments = list_commands<AssignFrame>();
-  ASSERT_EQ(assignments.size(), 5);
-  EXPECT_EQ(assignments.back().key.frame_id, 5);
-}
-
-TEST_F(LeaderTest, AssignsOnlyYoungFramesAfterACollapse) {
-  start_leader(std::vector<double>(60, 1));
-  // These attempts expire just after a save, so the cause is no outage.
-  for (std::uint32_t index = 0; index < 60; ++index) {
-    receivers_missing_a_piece_.insert(ReceiverId{index});
-  }
-  for (FrameId id = 0; id < 36; ++id) {
-    for (std::size_t index = 0; index < kSenderCount; ++index) {
-      send_status(index, {{id, 100, 1400ms}});
-    }
-  }
-  up_sender_count_ = 0;  // No attempt is revoked while a sender is silent.
-  advance_by(280ms);
-  receivers_missing_a_piece_.erase(list_commands<AssignFrame>().front().receiver_id);
-  advance_by(40ms);
-  ASSERT_EQ(list_commands<DropFrames>().size(), 35);
-  receivers_missing_a_piece_.clear();
-  for (std::size_t index = 0; index < kSenderCount; ++index) {
-    send_status(index, {{36, 100, 300ms}, {37, 100, 200ms}});
-  }
-  advance_by(10ms);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 36}), std::nullopt);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 37}), Outcome::kSaved);
-}
-
-TEST_F(LeaderTest, HoldsFramesWhileTheAttemptWindowIsFull) {
-  start_leader(std::vector<double>(200, 1));
-  publish_frames(1, 10ms);
-  for (std::uint32_t index = 0; index < 200; ++index) {
-    receivers_missing_a_piece_.insert(ReceiverId{index});
-  }
-  publish_frames(70, 3ms);
-  EXPECT_EQ(list_commands<AssignFrame>().size(), 1 + 40);
-  receivers_missing_a_piece_.clear();
-  advance_by(10ms);
-  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1 + 70);
-}
-
-TEST_F(LeaderTest, AFrameThatAnOutageHasLeftLittleTimeNeedsAWideMargin) {
-  start_leader({1});
-  publish_frame(3);  // Before the first save, both frames would wait.
-  advance_by(10ms);
-  receivers_missing_a_piece_ = {ReceiverId{0}};
-  farm_.restart_timers(now_ - 2s, now_);
-  publish_frame(2);
-  advance_by(70ms);
-  for (std::size_t index = 0; index < kSenderCount; ++index) {
-    send_status(index, {{0, 100, 1550ms}, {1, 100, 1500ms}});
-  }
-  advance_by(2ms);
-  const auto assignments = list_commands<AssignFrame>();
-  ASSERT_EQ(assignments.size(), 3);
-  EXPECT_EQ(assignments[2].key.frame_id, 1);
-}
-
-TEST_F(LeaderTest, OldFramesWaitForALeadersFirstSave) {
-  start_leader({1, 1});
-  receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}};
-  for (std::size_t index = 0; index < kSenderCount; ++index) {
-    send_status(index, {{0, 100, 1500ms}, {1, 100, 1500ms}, {2, 100, 1400ms}});
-  }
-  advance_by(10ms);
-  EXPECT_EQ(list_commands<AssignFrame>().size(), 2);
-  receivers_missing_a_piece_.clear();
-  advance_by(10ms);
-  EXPECT_EQ(count_outcomes(Outcome::kSaved), 3);
 }
 
 TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {

@@ -37,7 +37,7 @@ class TurnExtenderTest : public testing::Test {
   std::uint64_t sequence_ = 0;
   ClusterState state_;
   FarmMonitor farm_{Timing{}};
-  LoadMeter load_{state_};
+  LoadMeter load_{state_, 0};
   TurnExtender extender_{state_, farm_, load_};
 };
 
@@ -62,7 +62,6 @@ TEST_F(TurnExtenderTest, NeverExtendsATurnOfASlowReceiver) {
 
 TEST_F(TurnExtenderTest, NeverExtendsATurnBelowOneKilohertz) {
   run_farm(10, 100, 2800us);
-  EXPECT_FALSE(extender_.find_attempt_limit(0ms));
   EXPECT_EQ(count_turn_frames(), 1);
 }
 
@@ -70,14 +69,6 @@ TEST_F(TurnExtenderTest, LimitsTheBytesOfATurn) {
   run_farm(1400, 3.2, 250us);
   EXPECT_EQ(count_turn_frames(4 << 20), 2);
   EXPECT_EQ(count_turn_frames(9 << 20), 1);
-}
-
-TEST_F(TurnExtenderTest, LimitsTheOpenAttemptsOnlyForRecentSmallFramesAtAHighRate) {
-  run_farm(1400, 3.2, 250us);
-  EXPECT_NEAR(static_cast<double>(extender_.find_attempt_limit(700ms).value_or(0)), 480, 1);
-  EXPECT_FALSE(extender_.find_attempt_limit(701ms));
-  extender_.record_frame(5 << 20);
-  EXPECT_FALSE(extender_.find_attempt_limit(0ms));
 }
 
 TEST_F(TurnExtenderTest, OffersNoExtensionAfterTheEndOfTheTurn) {

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/timing.h"
+
+namespace tfb {
+
+// Moving averages over the attempts that have ended. The followers get a copy with each batch
+// round.
+struct FlowEstimate {
+  std::uint32_t sample_count = 0;  // Saturates at kAverageSampleCount.
+  double open_count = 0;
+  double duration_s = 0;
+  double wire_time_s = 0;
+  double frame_bytes = 0;
+  // What an attempt without a queue needs beyond its declared wire time: the round trip through the
+  // log, and links that are not declared.
+  double overhead_s_per_byte = 0;
+};
+
+struct AttemptSample {
+  std::size_t open_count = 0;  // At its start, itself included.
+  Duration duration{};
+  Duration wire_time{};  // On its receiver's declared link.
+  std::uint64_t frame_bytes = 0;
+};
+
+// The window of open attempts: the rate that the farm has shown, times the duration of an attempt
+// with the permitted queue. It sees every bottleneck, because each one delays the attempts. See
+// journal/admission.md.
+class AdmissionController {
+ public:
+  AdmissionController(const FlowEstimate& estimate, const Timing& timing)
+      : estimate_(estimate), drop_age_s_(to_seconds(timing.get_drop_age())) {}
+
+  void record_sample(const AttemptSample& sample);
+  // The farm is assumed to carry this rate until attempts queue.
+  void set_offered_rate(double frame_rate_hz) { offered_rate_hz_ = frame_rate_hz; }
+
+  bool has_room(std::size_t open_count) const;
+  bool has_queue() const;
+  // When an attempt that starts behind `open_count` others has passed the bottleneck.
+  Duration predict_drain_time(std::size_t open_count) const;
+  Duration get_overhead(std::uint64_t frame_bytes) const;
+  // How long attempts may queue, and how much time a backlog leaves for a retry.
+  Duration get_allowance() const { return convert_seconds(get_allowance_s()); }
+  const FlowEstimate& get_estimate() const { return estimate_; }
+
+ private:
+  void test_base_duration(double span);
+  double get_base_duration_s() const;
+  double get_allowance_s() const;
+  double get_rate_hz() const;
+
+  FlowEstimate estimate_;
+  double drop_age_s_;
+  double offered_rate_hz_ = 0;
+  FlowEstimate reference_;   // From before the window began to shrink.
+  double stale_weight_ = 1;  // In the averages, of the samples from before the duration rose.
+};
+
+}  // namespace tfb
