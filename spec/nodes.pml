@@ -137,15 +137,32 @@ end:
 #endif
 #ifdef BUG_EXPIRE_SENT_PIECE
 #define can_expire (frames[f].state == UNDECIDED)
+#elif defined(BUG_EXPIRE_RECOVERED_PIECE)
+#define can_expire (!piece.is_sent || (piece.is_recovered && frames[f].state == UNDECIDED))
 #else
-#define can_expire (!piece.is_sent)
+#define can_expire (!piece.is_sent && !piece.is_recovered)
+#endif
+#ifdef BUG_SEND_EXPIRED_PIECE
+#define can_send true
+#else
+#define can_send (!piece.is_reported_dropped)
 #endif
 
 proctype run_sender(byte f) {
 end:
   do
   /* The sender may lag behind the log, so any attempt so far can make it send. */
-  :: d_step { piece.is_held && !piece.is_sent && frames[f].attempt_count > 0 -> piece.is_sent = true }
+  :: d_step {
+       piece.is_held && !piece.is_sent && can_send && frames[f].attempt_count > 0 ->
+       piece.is_sent = true
+     }
+  /* A restart. The buffer also has a piece whose drop was reported just before the exit. */
+  :: d_step {
+       can_inject_fault && !piece.is_recovered && frames[f].state == UNDECIDED ->
+       fault_count++;
+       piece.is_held = true;
+       piece.is_recovered = true
+     }
   :: d_step { piece.is_held && !is_piece_needed -> piece.is_held = false }
   /* Without a majority, the sender reports a drop by itself. */
   :: d_step {

@@ -10,14 +10,12 @@
 #endif
 #define FRAME_COUNT 2
 #define RECEIVER_COUNT 2
-#define NONE 255
+
+#include "common.pml"
 
 mtype = { UNDECIDED, SAVED, RELEASED, DROPPED };                      /* Frames. */
 mtype = { EMPTY, MISSING, BUILDING, COMPLETE, RECOVERED, DELIVERED, FINISHED };  /* Slots. */
 mtype = { NO_COMMAND, ASSIGN, REFETCH, REVOKE, SAVE, DROP, RELEASE }; /* Commands. */
-
-byte fault_count;
-#define can_inject_fault (fault_count < FAULT_COUNT)
 
 /* ---- The committed state ---- */
 
@@ -82,6 +80,7 @@ typedef ReceiverProcess {
 typedef Piece {
   bool is_held = true;
   bool is_sent;
+  bool is_recovered;  /* An earlier process had it, and may have sent it. */
   bool is_reported_dropped
 };
 ReceiverProcess nodes[RECEIVER_COUNT];
@@ -93,15 +92,6 @@ bool is_reconstructed[FRAME_COUNT];
 
 #define get_free_slot_count(r) ((nodes[r].state == EMPTY || nodes[r].state == FINISHED) -> 1 : 0)
 #define get_credit_limit(r) (nodes[r].assignment_count + get_free_slot_count(r))
-
-/* The promises. Spin prints a violated assertion, in which the constant identifies the promise. */
-#define check_outcome(condition) assert(P1_OUTCOME && (condition))
-#define check_exactly_once(condition) assert(P2_EXACTLY_ONCE && (condition))
-#define check_retention(condition) assert(P3_RETENTION && (condition))
-#define check_credit(condition) assert(P4_CREDIT && (condition))
-#define check_progress(condition) assert(PROGRESS && (condition))
-bool P1_OUTCOME = true, P2_EXACTLY_ONCE = true, P3_RETENTION = true, P4_CREDIT = true;
-bool PROGRESS = true;
 
 #include "scheduler.pml"
 #include "nodes.pml"
