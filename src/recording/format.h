@@ -21,4 +21,15 @@ constexpr std::uint64_t get_table_bytes(std::uint64_t piece_count) {
   return get_aligned_size(sizeof(FrameHeader) + piece_count * sizeof(PieceEntry));
 }
 
+// Lays the pieces out in order, each at an aligned offset.
+inline std::vector<PieceEntry> make_piece_table(std::span<const PieceView> pieces) {
+  std::vector<PieceEntry> entries;
+  std::uint64_t offset_bytes = 0;
+  for (const PieceView& piece : pieces) {
+    entries.push_back({piece.sender_id, offset_bytes, piece.payload.size(), piece.checksum});
+    offset_bytes += get_aligned_size(piece.payload.size());
+  }
+  return entries;
+}
+
 }  // namespace tfb

@@ -13,12 +13,7 @@ class RecordingWriter::Implementation {
   }
 
   void write_frame(const FrameView& frame) {
-    std::vector<PieceEntry> entries;
-    std::uint64_t offset_bytes = 0;
-    for (const PieceView& piece : frame.pieces) {
-      entries.push_back({piece.sender_id, offset_bytes, piece.payload.size(), piece.checksum});
-      offset_bytes += get_aligned_size(piece.payload.size());
-    }
+    const std::vector<PieceEntry> entries = make_piece_table(frame.pieces);
     const FrameHeader header = make_frame_header(frame.run_id, frame.frame_id, entries);
     const ByteView table = get_array_bytes<PieceEntry>(entries);
     std::vector<ByteView> parts{get_object_bytes(header), table,

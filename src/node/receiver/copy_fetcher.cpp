@@ -1,0 +1,62 @@
+#include "node/receiver/copy_fetcher.h"
+
+#include "base/codec.h"
+#include "base/log.h"
+
+namespace tfb {
+
+CopyFetcher::CopyFetcher(EventLoop& loop, const Credentials& credentials,
+                         std::string source_address, Callback on_complete)
+    : loop_(loop),
+      credentials_(credentials),
+      source_address_(std::move(source_address)),
+      on_complete_(std::move(on_complete)) {}
+
+void CopyFetcher::begin_assembly(const Assembly& assembly, std::span<std::uint8_t> memory) {
+  DialOptions options{.peer_name = assembly.source.value().name,
+                      .source_address = source_address_,
+                      .greeting = encode(assembly.key)};
+  try {
+    options.endpoint = parse_endpoint(assembly.source->address);
+  } catch (const std::invalid_argument& error) {  // The attempt stalls, and the leader replaces it.
+    return log_warning("copy_not_fetched", {{"peer", options.peer_name}, {"cause", error.what()}});
+  }
+  Fetch& fetch = fetches_[assembly.attempt];
+  fetch.assembly = assembly;
+  fetch.memory = memory;
+  fetch.dialer.emplace(loop_, credentials_, options, [this, &fetch](FileDescriptor socket) {
+    fetch.thread.emplace(std::move(socket),
+                         std::bind_front(&CopyFetcher::receive_copy, this, std::ref(fetch)));
+  });
+  fetch.dialer->start_dialing();
+}
+
+std::optional<AssemblyProgress> CopyFetcher::find_progress(AttemptId attempt) const {
+  const auto entry = fetches_.find(attempt);
+  if (entry == fetches_.end()) return std::nullopt;
+  return AssemblyProgress{entry->second.received_bytes};
+}
+
+// Runs on the fetch's thread.
+void CopyFetcher::receive_copy(Fetch& fetch, int socket) {
+  std::optional<std::vector<PieceLocation>> pieces;
+  try {
+    pieces = receive_frame(socket, fetch.assembly.key, fetch.memory, fetch.received_bytes);
+  } catch (const std::runtime_error& error) {
+    log_warning("copy_not_fetched",
+                {{"peer", fetch.assembly.source->name}, {"cause", error.what()}});
+  }
+  loop_.get_task_queue()->post_task(
+      std::bind_front(&CopyFetcher::end_connection, this, fetch.assembly.attempt, pieces));
+}
+
+void CopyFetcher::end_connection(AttemptId attempt,
+                                 const std::optional<std::vector<PieceLocation>>& pieces) {
+  const auto entry = fetches_.find(attempt);
+  if (entry == fetches_.end()) return;
+  entry->second.thread.reset();
+  if (!pieces) return entry->second.dialer->start_dialing();
+  on_complete_(fetches_.extract(entry).mapped().assembly, *pieces);
+}
+
+}  // namespace tfb

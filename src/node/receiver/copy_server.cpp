@@ -1,0 +1,46 @@
+#include "node/receiver/copy_server.h"
+
+#include "base/codec.h"
+#include "base/log.h"
+
+namespace tfb {
+namespace {
+
+// Of unauthenticated connections, and of transfers. A receiver that is refused dials again.
+constexpr std::size_t kMaxConnectionCount = 16;
+
+}  // namespace
+
+CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
+                       const FrameStore& slots, BackupStore& backups)
+    : loop_(loop),
+      slots_(slots),
+      backups_(backups),
+      listener_(loop, credentials,
+                {.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
+                std::bind_front(&CopyServer::serve_peer, this)) {}
+
+// A slot may be reused during the transfer. The peer then finds a wrong checksum.
+void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
+  const auto key = decode<FrameKey>(peer.greeting);
+  if (peer.role != PeerRole::kReceiver || !key || threads_.size() == kMaxConnectionCount) return;
+  auto pieces = slots_.find_frame(*key);
+  const auto backup = backups_.find_backup(*key);
+  if (!pieces && !backup) return;
+  const auto thread = threads_.emplace(threads_.end());
+  thread->emplace(std::move(socket), [this, thread, key = *key, pieces = std::move(pieces), backup,
+                                      peer_name = peer.name](int descriptor) {
+    try {
+      if (backup) {
+        backups_.read_backup(*backup, std::bind_front(send_frame, descriptor));
+      } else {
+        send_frame(descriptor, {key.run_id, key.frame_id, *pieces});
+      }
+    } catch (const std::runtime_error& error) {
+      log_warning("copy_not_sent", {{"peer", peer_name}, {"cause", error.what()}});
+    }
+    loop_.get_task_queue()->post_task([this, thread] { threads_.erase(thread); });
+  });
+}
+
+}  // namespace tfb

@@ -1,0 +1,70 @@
+#include "node/receiver/frame_copier.h"
+
+namespace tfb {
+
+FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
+                         std::filesystem::path backup_directory, Callbacks callbacks)
+    : context_(context),
+      slots_(slots),
+      transport_(transport),
+      on_slot_complete_(std::move(callbacks.on_slot_complete)),
+      backups_(context.loop, std::move(backup_directory), std::move(callbacks.on_backup_status)),
+      fetcher_(context.loop, context.credentials, context.node.data_source_address,
+               std::bind_front(&FrameCopier::complete_assembly, this)) {}
+
+const std::string& FrameCopier::start_server(const std::string& default_host) {
+  if (server_) return server_address_;
+  const NodeConfig& node = context_.node;
+  const Endpoint endpoint{
+      node.data_source_address.empty() ? default_host : node.data_source_address,
+      node.endpoint.port};
+  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_);
+  return server_address_ = format_endpoint({endpoint.host, server_->get_port()});
+}
+
+void FrameCopier::begin_assembly(const Assembly& assembly) {
+  begin_transfer(assembly, slots_.get_slot_memory(assembly.slot_index));
+}
+
+AssemblyProgress FrameCopier::get_progress(AttemptId attempt) const {
+  const auto progress = fetcher_.find_progress(attempt);
+  return progress ? *progress : transport_.get_progress(attempt);
+}
+
+void FrameCopier::cancel_assembly(AttemptId attempt) {
+  fetcher_.cancel_assembly(attempt);
+  transport_.cancel_assembly(attempt);
+}
+
+void FrameCopier::begin_backup(const Assembly& assembly) {
+  begin_transfer(assembly, backups_.allocate_memory(assembly));
+}
+
+void FrameCopier::delete_backup(const AttemptKey& backup) {
+  cancel_assembly(backup.attempt);
+  backups_.delete_backup(backup);
+}
+
+void FrameCopier::complete_assembly(const Assembly& assembly,
+                                    const std::vector<PieceLocation>& pieces) {
+  if (assembly.slot_index < kMaxSlotCount) return on_slot_complete_(assembly, pieces);
+  backups_.write_backup({assembly.key, assembly.attempt}, pieces);
+}
+
+void FrameCopier::add_metrics(MetricsPage& page) const {
+  const BackupCounters counters = backups_.get_counters();
+  page.add_gauge("receiver_backups", "Backup files.", counters.file_count);
+  page.add_counter("receiver_written_backups_total", "Backups written and synced.",
+                   counters.written_count);
+  page.add_counter("receiver_backup_write_errors_total", "Backups that could not be written.",
+                   counters.write_error_count);
+  page.add_counter("receiver_lost_backups_total", "Backup files found missing or corrupt.",
+                   counters.lost_file_count);
+}
+
+void FrameCopier::begin_transfer(const Assembly& assembly, std::span<std::uint8_t> memory) {
+  assembly.source ? fetcher_.begin_assembly(assembly, memory)
+                  : transport_.begin_assembly(assembly, memory);
+}
+
+}  // namespace tfb

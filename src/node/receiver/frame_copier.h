@@ -1,0 +1,50 @@
+#pragma once
+
+#include "node/node_context.h"
+#include "node/receiver/copy_fetcher.h"
+#include "node/receiver/copy_server.h"
+#include "transfer/piece_receiver.h"
+
+namespace tfb {
+
+// Connects each assembly's source, the senders or a receiver, with its target, a slot or a backup.
+class FrameCopier {
+ public:
+  struct Callbacks {
+    CopyFetcher::Callback on_slot_complete;
+    BackupStore::StatusCallback on_backup_status;
+  };
+
+  // `transport` must call complete_assembly, and be destroyed first: it writes to backups' memory.
+  FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
+              std::filesystem::path backup_directory, Callbacks callbacks);
+
+  // Listens, from the first call on, on the node's data address, or on `default_host` if the
+  // cluster file has none. Returns HOST:PORT. Throws like Listener.
+  const std::string& start_server(const std::string& default_host);
+
+  // As in ReceiverOutput.
+  void begin_assembly(const Assembly& assembly);
+  AssemblyProgress get_progress(AttemptId attempt) const;
+  void cancel_assembly(AttemptId attempt);
+  void begin_backup(const Assembly& assembly);
+  void delete_backup(const AttemptKey& backup);
+
+  // `pieces` have the sender ids of the frame's run.
+  void complete_assembly(const Assembly& assembly, const std::vector<PieceLocation>& pieces);
+  void add_metrics(MetricsPage& page) const;
+
+ private:
+  void begin_transfer(const Assembly& assembly, std::span<std::uint8_t> memory);
+
+  NodeContext& context_;
+  const FrameStore& slots_;
+  PieceReceiver& transport_;
+  CopyFetcher::Callback on_slot_complete_;
+  BackupStore backups_;
+  CopyFetcher fetcher_;
+  std::optional<CopyServer> server_;
+  std::string server_address_;
+};
+
+}  // namespace tfb
