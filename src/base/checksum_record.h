@@ -9,7 +9,7 @@ class ChecksumRecord {
  public:
   // Call it with the checksum of each complete read, before that leaves the process, and send the
   // result instead: it is the checksum of the first read, so a receiver rejects bytes that have
-  // changed since. Any thread may call it, one at a time. It never blocks.
+  // changed since. Thread-safe, and never blocks.
   virtual std::uint64_t record_checksum(std::uint64_t computed_checksum) = 0;
 
  protected:

@@ -123,8 +123,8 @@ std::uint8_t* MappedFile::get_range(std::uint64_t offset_bytes, std::uint64_t si
   return bytes_.data() + offset_bytes;
 }
 
-void MappedFile::allow_writes_from(std::uint64_t offset_bytes) const {
-  const auto range = bytes_.subspan(offset_bytes);
+void MappedFile::allow_writes(std::uint64_t offset_bytes, std::uint64_t end_offset_bytes) const {
+  const auto range = bytes_.first(end_offset_bytes).subspan(offset_bytes);
   check_system_call(mprotect(range.data(), range.size(), PROT_READ | PROT_WRITE), "mprotect");
 }
 

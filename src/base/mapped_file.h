@@ -60,7 +60,7 @@ class MappedFile {
   }
 
   // Each range starts at a multiple of kPageBytes.
-  void allow_writes_from(std::uint64_t offset_bytes) const;
+  void allow_writes(std::uint64_t offset_bytes, std::uint64_t end_offset_bytes) const;
   static void prefault_range(ByteView range);
   void sync_range(ByteView range) const;
   // For an empty file on tmpfs. Ranges for which the kernel has no huge page stay as they are.

@@ -36,18 +36,26 @@ DescriptorTable::DescriptorTable(const PieceLayout& layout)
 void DescriptorTable::inherit_descriptors() {
   std::vector<bool> is_segment_used(layout_.segments.size());
   for (auto index = static_cast<std::uint32_t>(stages_.size()); index-- > 0;) {
-    SharedWord& sequence = layout_.descriptors[index].sequence;
-    // The last producer ended before the commit point of this publication.
-    if (sequence.load() > publish_count_) sequence.store(0);
-    if (sequence.load() == 0) {
-      free_descriptors_.push_back(index);
-      continue;
+    const PieceDescriptor& descriptor = layout_.descriptors[index];
+    const std::uint64_t sequence = descriptor.sequence.load();
+    // A restored or damaged publish_count must not repeat a sequence number that has a result.
+    publish_count_ = std::max(publish_count_, layout_.records[index].get_verified_sequence());
+    if (sequence == 0) free_descriptors_.push_back(index);
+    if (sequence == 0 || !descriptor.has_intact_id()) continue;
+    // The last producer may have ended right after the commit point of this publication.
+    if (sequence > layout_.producer->publish_count.load()) {
+      layout_.publish_ring[(sequence - 1) % layout_.publish_ring.size()].store(index);
+      publish_count_ = std::max(publish_count_, sequence);
+    }
+    if (layout_.compute_segments_checksum(descriptor) != descriptor.segments_checksum.load()) {
+      clear_segments(index);
     }
     stages_[index] = Stage::kAwaitingOutcome;
     visit_own_segments(layout_, index, [&](std::uint32_t segment_index, auto, auto) {
       is_segment_used[segment_index] = true;
     });
   }
+  layout_.producer->publish_count.store(publish_count_);
   free_segments_.reserve(is_segment_used.size());
   for (auto index = static_cast<std::uint32_t>(is_segment_used.size()); index-- > 0;) {
     if (!is_segment_used[index]) free_segments_.push_back(index);
@@ -78,6 +86,8 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
   descriptor.kind.store(kind);
   descriptor.publish_time_ns.store(
       Duration(std::chrono::steady_clock::now().time_since_epoch()).count());
+  descriptor.id_checksum.store(descriptor.get_expected_id_checksum(publish_count_ + 1));
+  descriptor.segments_checksum.store(layout_.compute_segments_checksum(descriptor).value());
   descriptor.sequence.store(publish_count_ + 1);
   // The ring cannot be full: an entry is read before its descriptor is released.
   layout_.publish_ring[publish_count_ % layout_.publish_ring.size()].store(index);
@@ -90,24 +100,36 @@ void DescriptorTable::discard_payload(std::uint32_t index) {
   visit_own_segments(layout_, index, [&](std::uint32_t segment_index, auto, auto) {
     free_segments_.push_back(segment_index);
   });
-  // In this order, an exit between the stores leaves no empty piece.
-  layout_.descriptors[index].kind.store(DescriptorKind::kSkipped);
-  layout_.descriptors[index].segment_count.store(0);
+  clear_segments(index);
+}
+
+void DescriptorTable::clear_segments(std::uint32_t index) const {
+  PieceDescriptor& descriptor = layout_.descriptors[index];
+  descriptor.kind.store(DescriptorKind::kDamaged);
+  descriptor.segment_count.store(0);
 }
 
 void DescriptorTable::record_overflow(PieceId id) const {
   ProducerState& state = *layout_.producer;
   const std::uint64_t count = state.overflow_count.load();
-  auto& last = state.overflow_ranges[(count - 1) % kOverflowRingSize];
-  if (count > 0 && last.run_id.load() == id.run_id &&
-      last.first_frame_id.load() + last.frame_count.load() == id.frame_id) {
-    last.frame_count.store(last.frame_count.load() + 1);
+  const auto store_frame_count = [&](std::uint64_t position, std::uint64_t frame_count) {
+    auto& range = state.overflow_ranges[position % kOverflowRingSize];
+    range.frame_count.store(frame_count);
+    layout_.overflow_checksums[position % kOverflowRingSize].store(
+        range.get_expected_checksum(frame_count));
+  };
+  const std::uint64_t last_index = (count - 1) % kOverflowRingSize;
+  const auto& last = state.overflow_ranges[last_index];
+  const std::uint64_t frame_count = last.frame_count.load();
+  if (last.run_id.load() == id.run_id && last.first_frame_id.load() + frame_count == id.frame_id &&
+      layout_.overflow_checksums[last_index].load() == last.get_expected_checksum(frame_count)) {
+    store_frame_count(count - 1, frame_count + 1);
     return;
   }
   auto& next = state.overflow_ranges[count % kOverflowRingSize];
   next.run_id.store(id.run_id);
   next.first_frame_id.store(id.frame_id);
-  next.frame_count.store(1);
+  store_frame_count(count, 1);
   state.overflow_count.store(count + 1);
 }
 
@@ -115,7 +137,7 @@ std::optional<DescriptorTable::Event> DescriptorTable::poll_event() {
   if (!has_pending_event() || !candidate_index_) return std::nullopt;
   const std::uint32_t index = *candidate_index_;
   PieceDescriptor& descriptor = layout_.descriptors[index];
-  const Outcome outcome = find_new_result(index).value().outcome;
+  const Outcome outcome = find_new_result(index).value().outcome.value();
   Event event{{PieceEvent::Kind::kOutcome, get_id(index), outcome}, descriptor.kind.load()};
   if (stages_[index] == Stage::kAwaitingOutcome) {
     stages_[index] = Stage::kAwaitingRelease;
@@ -142,9 +164,9 @@ bool DescriptorTable::has_pending_event() {
 
 std::optional<PieceResult> DescriptorTable::find_new_result(std::uint32_t index) const {
   if (index >= stages_.size() || stages_[index] == Stage::kFree) return std::nullopt;
-  const auto result = PieceResult::decode_word(layout_.results[index].load(),
-                                               layout_.descriptors[index].sequence.load());
-  const bool is_new = result && (stages_[index] == Stage::kAwaitingOutcome || result->is_released);
+  const auto result = layout_.read_result(index, layout_.descriptors[index].sequence.load());
+  const bool is_new = result && result->outcome &&
+                      (stages_[index] == Stage::kAwaitingOutcome || result->is_released);
   return is_new ? result : std::nullopt;
 }
 

@@ -21,12 +21,12 @@ class DescriptorTable {
     std::optional<std::uint64_t> freed_offset_bytes;
   };
 
-  // Throws std::runtime_error if the segment list of a held piece is corrupt.
+  // A descriptor with a damaged id stays unused. One with damaged segments loses its payload.
   explicit DescriptorTable(const PieceLayout& layout);
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
                                    std::span<const Segment> segments);
-  // Turns the held piece with this Entry::index into a skipped one.
+  // Marks the held piece with this Entry::index as damaged, and frees its segments.
   void discard_payload(std::uint32_t index);
   std::optional<Event> poll_event();
   bool has_pending_event();
@@ -36,6 +36,7 @@ class DescriptorTable {
   enum class Stage : std::uint8_t { kFree, kAwaitingOutcome, kAwaitingRelease };
 
   void inherit_descriptors();
+  void clear_segments(std::uint32_t index) const;
   void record_overflow(PieceId id) const;
   PieceId get_id(std::uint32_t index) const;
   // Returns the descriptor's result if it has an event that was not polled.

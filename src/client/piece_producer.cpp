@@ -12,13 +12,24 @@ namespace tfb {
 
 namespace {
 
+// A running sender has validated its buffer. A client's container may have another boot id, or
+// none.
+bool is_buffer_usable(const MappedFile& file) {
+  try {
+    return file.is_locked_elsewhere(kSenderLockOffset) || has_valid_payloads(file);
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 MappedFile open_as_only_producer(const std::filesystem::path& data_directory, Duration timeout) {
   MappedFile file = wait_for_buffer(data_directory / kPieceBufferName, kPieceBufferFormat, O_RDWR,
-                                    timeout, has_valid_payloads);
+                                    timeout, is_buffer_usable);
   if (!file.try_lock(kProducerLockOffset)) {
     throw std::runtime_error("another producer has opened " + file.get_path().string());
   }
-  file.allow_writes_from(file.get_offset(PieceLayout(file).producer));
+  const PieceLayout layout(file);
+  file.allow_writes(file.get_offset(layout.producer), file.get_offset(layout.clock));
   return file;
 }
 
@@ -64,7 +75,22 @@ class PieceProducer::Implementation {
       throw std::invalid_argument(
           fmt::format("frame_id={} is out of range: expected 0 to {}", id.frame_id, kMaxFrameId));
     }
+    check_files_if_asked();
     return table.publish_descriptor(id, kind, segments);
+  }
+
+  void check_files() const {
+    check_buffer_is_current(file);
+    if (!notifier.is_deleted()) return;
+    throw std::runtime_error(fmt::format("{} was deleted or replaced: open {} again",
+                                         kProducerNotifierName, file.get_path().string()));
+  }
+
+  void check_files_if_asked() {
+    const std::uint64_t generation = layout.sender->file_generation.load();
+    if (generation == checked_file_generation && generation % 2 == 0) return;
+    check_files();
+    checked_file_generation = generation;
   }
 
   MappedFile file;
@@ -74,6 +100,7 @@ class PieceProducer::Implementation {
   LoanAllocator allocator;
   std::uint64_t segmented_piece_count = 0;  // Held pieces whose memory the caller manages.
   std::uint64_t noticed_run_version = 0;
+  std::uint64_t checked_file_generation = 0;
 };
 
 void PieceLoan::Deleter::operator()(LoanAllocator* allocator) const {
@@ -169,7 +196,10 @@ bool PieceProducer::prepare_to_wait() {
   state.layout.producer->is_waiting.exchange(1);
   const std::uint64_t run_version = state.layout.sender->run_version.load();
   const bool is_run_new = std::exchange(state.noticed_run_version, run_version) != run_version;
-  if (!is_run_new && !state.table.has_pending_event()) return true;
+  if (!is_run_new && !state.table.has_pending_event()) {
+    state.check_files_if_asked();
+    return true;
+  }
   state.layout.producer->is_waiting.store(0);
   return false;
 }
@@ -194,12 +224,14 @@ RunAnnouncement PieceProducer::get_run() const {
                         .first_frame_id = shared.first_frame_id.load(),
                         .is_active = shared.is_active.load() != 0};
     if (shared.has_end_frame_id.load() != 0) run.end_frame_id = shared.end_frame_id.load();
-    if (sender.run_version.load() == version) return run;
+    const bool is_intact =
+        sender.run_checksums[version % 2].load() == shared.get_expected_checksum(version);
+    if (sender.run_version.load() == version) return is_intact ? run : RunAnnouncement{};
   }
 }
 
 bool PieceProducer::is_sender_running() const {
-  check_buffer_is_current(implementation_->file);
+  implementation_->check_files();
   return implementation_->file.is_locked_elsewhere(kSenderLockOffset);
 }
 

@@ -54,7 +54,7 @@ std::string get_type_name(const LedgerEvent& event) {
       "frame_assigned",   "attempt_revoked",   "frame_saved",         "frames_dropped",
       "frame_released",   "receiver_changed",  "operator_command",    "condition_observed",
       "senders_listed",   "run_continued",     "backup_assigned",     "backup_saved",
-      "backup_discarded", "pieces_released",   "frame_returned"};
+      "backup_discarded", "pieces_released",   "frame_returned",      "pieces_discarded"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

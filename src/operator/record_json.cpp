@@ -97,6 +97,15 @@ struct FieldWriter {
     json["receiver"] = event.receiver_id ? Json(nodes.get_name(*event.receiver_id)) : Json();
   }
 
+  void operator()(const PiecesDiscarded& event) {
+    json["run_id"] = event.run_id;
+    json["sender"] = nodes.get_name(get_node_id(event.sender_id));
+    json["cause"] = get_name(event.cause);
+    json["piece_count"] = event.piece_count;
+    json["latest_run_id"] = event.latest_key.run_id;
+    json["latest_frame_id"] = event.latest_key.frame_id;
+  }
+
   void operator()(const FrameReleased& event) {
     add_frame_fields(event);
     json["result"] = get_name(event.result);

@@ -18,6 +18,8 @@ struct PublishedPiece {
   TimePoint publish_time;  // For a piece from before a reboot: older than the frame deadline.
   // An earlier sender process may have seen this piece.
   bool is_recovered = false;
+  bool is_corrupt = false;           // Its payload is unusable, and `kind` is kSkipped.
+  bool is_checksum_missing = false;  // The buffer has no record of a complete read.
 };
 
 enum class StoredSlotState : std::uint8_t {

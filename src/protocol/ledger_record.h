@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "protocol/discards.h"
 #include "protocol/registration.h"
 #include "protocol/worker_report.h"
 #include "tfb/outcome.h"
@@ -211,7 +212,8 @@ using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
-                 BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned>;
+                 BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
+                 PiecesDiscarded>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

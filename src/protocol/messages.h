@@ -117,8 +117,8 @@ struct HandoverReport {
 };
 
 // What a follower forwards to the leader.
-using NodeReport =
-    std::variant<RegisterSender, RegisterReceiver, SenderStatus, ReceiverReport, HandoverReport>;
+using NodeReport = std::variant<RegisterSender, RegisterReceiver, SenderStatus, ReceiverReport,
+                                HandoverReport, DiscardReport>;
 
 // Starts the decision stream after `position`, or with a snapshot if `position` is 0 or too old.
 struct SubscribeSender {
@@ -143,8 +143,21 @@ struct KnownPosition {
   LogPosition position = 0;
 };
 
-using NodeMessage =
-    std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver, KnownPosition>;
+// Asks for the ledger's outcomes of frames that the OutcomeHistory has forgotten.
+struct OutcomeRequest {
+  static constexpr std::size_t kMaxFrameCount = 4096;
+
+  RunId run_id = 0;
+  std::vector<FrameId> frame_ids;
+  LogPosition position = 0;  // Of the sender. A replica that is behind it does not answer.
+};
+
+struct OutcomeReply {
+  OutcomeRanges outcomes;  // The sender asks again for the others.
+};
+
+using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver,
+                                 KnownPosition, OutcomeRequest>;
 
 // The events of one log entry that concern the senders.
 struct Decisions {
@@ -180,7 +193,7 @@ struct SenderSnapshot {
 struct RegistrationRefused {};
 
 using SenderMessage =
-    std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused>;
+    std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused, OutcomeReply>;
 
 struct ListedFrame {
   FrameKey key;

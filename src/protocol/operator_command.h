@@ -74,6 +74,7 @@ struct SenderSummary {
   NodeCondition condition{};  // kRecovered if there is none.
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
+  bool is_discarding = false;  // See DiscardReport.
 };
 
 struct ReceiverSummary {
@@ -102,10 +103,13 @@ struct OutcomeCounts : std::array<std::uint64_t, static_cast<std::size_t>(Outcom
 };
 
 struct RunCounters {
+  static constexpr std::size_t kVersion1FieldCount = 4;
+
   OutcomeCounts outcome_counts{};
   std::array<std::uint64_t, static_cast<std::size_t>(ReleaseResult::kCount)> release_counts{};
   std::uint64_t saved_bytes = 0;
   std::uint64_t revocation_count = 0;
+  DiscardCounts discard_counts{};
 };
 
 // One replica's view. Senders' liveness, rates and other replicas are known only to the leader.

@@ -49,6 +49,9 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
         {options.senders[index], record.incarnation,
          record.incarnation != Incarnation{} && farm.is_sender_up(sender_id, now), record.condition,
          health.held_piece_count, health.held_bytes});
+    status.senders.back().is_discarding = status.senders.back().is_up &&
+                                          record.discards.is_discarding &&
+                                          record.discards.run_id == state.run.run_id;
   }
   for (std::size_t index = 0; index < state.receivers.size(); ++index) {
     status.receivers.push_back(

@@ -23,6 +23,11 @@ bool has_valid_ids(const NodeReport& report) {
           receiver_report->lost_senders.size() <= kMaxSenderCount);
 }
 
+bool is_valid_request(const OutcomeRequest& request) {
+  return !request.frame_ids.empty() && request.frame_ids.size() <= OutcomeRequest::kMaxFrameCount &&
+         std::ranges::max(request.frame_ids) <= kMaxFrameId;
+}
+
 }  // namespace
 
 Replica::Replica(ReplicaOptions options, StoredConsensusState stored, ReplicaOutput& output,
@@ -51,6 +56,13 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           committed_.get_stream().add_subscriber(connection, subscription);
                           sender_ids_[connection] = subscription.sender_id;
                           survey_.add_sender(connection, subscription.sender_id, now);
+                          return true;
+                        },
+                        [&](const OutcomeRequest& request) {
+                          if (!is_valid_request(request)) return false;
+                          if (has_current_state() && request.position <= get_state().position) {
+                            output_.look_up_outcomes(connection, request, get_state().record_count);
+                          }
                           return true;
                         },
                         [&](const UnsubscribeSender&) {

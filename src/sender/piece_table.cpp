@@ -15,15 +15,19 @@ constexpr Duration kMinExpiryPeriod = 20ms;
 }  // namespace
 
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
-    : options_(options), output_(output), unavailable_(options.stored_state) {}
+    : options_(options), output_(output), unavailable_(options.stored_state) {
+  if (!options.may_have_lost_state) return;
+  unavailable_.forget_releases();
+  store_state();
+}
 
 void PieceTable::add_piece(const PublishedPiece& published, TimePoint now) {
   const FrameKey key = published.key;
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
+  if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
   if (outcome) {
-    report_outcome({published}, *outcome);
-    output_.release_piece(published.handle);
+    finish_piece({published}, *outcome);
     return;
   }
   Piece& piece = pieces_[key] = {published};
@@ -55,6 +59,40 @@ void PieceTable::add_overflow_range(RunId run_id, FrameRange range) {
   for (const FrameRange hole : held.find_holes(run_id, range)) {
     mark_unavailable(run_id, hole, Outcome::kSenderOverflow);
   }
+}
+
+bool PieceTable::mark_piece_corrupt(FrameKey key) {
+  const auto entry = pieces_.find(key);
+  if (entry == pieces_.end() || entry->second.published.is_corrupt) return false;
+  Piece& piece = entry->second;
+  piece.published.kind = PieceKind::kSkipped;
+  piece.published.is_corrupt = true;
+  discards_.record_discard(DiscardCause::kCorrupt, key);
+  end_attempt(key);
+  if (!piece.is_saved)
+    mark_unavailable(key.run_id, {key.frame_id, key.frame_id}, Outcome::kMissingPiece);
+  return true;
+}
+
+std::optional<OutcomeRequest> PieceTable::make_outcome_request() const {
+  if (forgotten_pieces_.empty()) return std::nullopt;
+  OutcomeRequest request{forgotten_pieces_.begin()->first.run_id};
+  for (const auto& [key, piece] : forgotten_pieces_) {
+    if (key.run_id != request.run_id || request.frame_ids.size() == OutcomeRequest::kMaxFrameCount)
+      break;
+    request.frame_ids.push_back(key.frame_id);
+  }
+  return request;
+}
+
+void PieceTable::apply_ledger_outcomes(const OutcomeRanges& outcomes) {
+  std::erase_if(forgotten_pieces_, [&](const auto& entry) {
+    const auto outcome = outcomes.find_outcome(entry.first);
+    if (!outcome) return false;
+    report_outcome(entry.second, *outcome);
+    output_.release_piece(entry.second.published.handle);
+    return true;
+  });
 }
 
 // Returns the outcome of a piece that is not held as saved, if it needs no further decision.
@@ -111,6 +149,7 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     }
   }
   change_run(snapshot.run);
+  if (unavailable_.restore_releases(run_.run_id, history_)) store_state();
   // No decision will come for an overdue piece of a run that has not started.
   for (auto& [key, expiry_time] : undecided_) {
     if (key.run_id > run_.run_id && expiry_time == kNever) next_expiry_time_ = expiry_time = now;
@@ -156,7 +195,9 @@ void PieceTable::save_piece(FrameKey key) {
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end() || entry->second.is_saved) return;
   Piece& piece = entry->second;
-  if (!piece.may_have_been_sent() || options_.release_on_saved) {
+  // Without the checksum that the frame was saved with, these may be other bytes.
+  const bool is_unverifiable = piece.published.is_checksum_missing && !piece.is_sent;
+  if (!piece.may_have_been_sent() || is_unverifiable || options_.release_on_saved) {
     remove_piece(key, Outcome::kSaved);
     return;
   }
@@ -263,7 +304,17 @@ void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   // The frame was saved with another copy of the piece.
   if (outcome == Outcome::kSaved && !piece.may_have_been_sent()) outcome = Outcome::kDuplicatePiece;
   ++counters_.outcome_counts.at(to_integer(outcome));
+  discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);
+}
+
+void PieceTable::finish_piece(const Piece& piece, Outcome outcome) {
+  if (!piece.is_saved && outcome == Outcome::kUnknown) {
+    forgotten_pieces_.emplace(piece.published.key, piece);
+    return;
+  }
+  if (!piece.is_saved) report_outcome(piece, outcome);
+  output_.release_piece(piece.published.handle);
 }
 
 void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
@@ -274,11 +325,8 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   pieces_.erase(entry);
   if (outcome == Outcome::kSaved && unavailable_.record_release(key)) store_state();
   counters_.held_bytes -= piece.published.size_bytes;
-  if (!piece.is_saved) {
-    undecided_.erase(key);
-    report_outcome(piece, outcome);
-  }
-  output_.release_piece(piece.published.handle);
+  if (!piece.is_saved) undecided_.erase(key);
+  finish_piece(piece, outcome);
 }
 
 std::vector<FrameKey> PieceTable::list_undecided_keys() const {
@@ -290,7 +338,8 @@ std::vector<FrameKey> PieceTable::list_undecided_keys() const {
 
 SenderCounters PieceTable::get_counters() const {
   SenderCounters counters = counters_;
-  counters.held_piece_count = pieces_.size();
+  counters.held_piece_count = pieces_.size() + forgotten_pieces_.size();
+  counters.discard_counts = discards_.get_counts();
   for (const auto& entry : undecided_) counters.overdue_piece_count += entry.second == kNever;
   return counters;
 }

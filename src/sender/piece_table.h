@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/messages.h"
+#include "sender/discard_counter.h"
 #include "sender/sender.h"
 #include "sender/unavailable_frames.h"
 
@@ -18,6 +19,12 @@ class PieceTable {
 
   void add_piece(const PublishedPiece& published, TimePoint now);
   void add_overflow_range(RunId run_id, FrameRange range);
+  // Returns false if no intact piece has `key`. The next snapshot makes its attempts unserved.
+  bool mark_piece_corrupt(FrameKey key);
+
+  // Lists frames whose outcome the history has forgotten. Their pieces wait for the ledger's.
+  std::optional<OutcomeRequest> make_outcome_request() const;
+  void apply_ledger_outcomes(const OutcomeRanges& outcomes);
 
   void apply_event(const LedgerEvent& event, TimePoint now);
   void apply_snapshot(const SenderSnapshot& snapshot, TimePoint now);
@@ -36,11 +43,13 @@ class PieceTable {
   std::int64_t get_undecided_count() const { return std::ssize(undecided_); }
   const RunInfo& get_run() const { return run_; }
   SenderCounters get_counters() const;
+  DiscardCounter& get_discard_counter() { return discards_; }
 
  private:
   struct Piece {
     bool may_have_been_sent() const {
-      return is_sent || (published.is_recovered && published.kind == PieceKind::kData);
+      return is_sent || (published.is_recovered &&
+                         (published.kind == PieceKind::kData || published.is_corrupt));
     }
 
     PublishedPiece published;
@@ -67,6 +76,7 @@ class PieceTable {
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   void store_state();
   void report_outcome(const Piece& piece, Outcome outcome);
+  void finish_piece(const Piece& piece, Outcome outcome);
   // Reports `outcome` unless the piece is saved, and releases it.
   void remove_piece(FrameKey key, Outcome outcome);
 
@@ -89,6 +99,8 @@ class PieceTable {
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
+  std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
+  DiscardCounter discards_{options_, run_, history_};
   SenderCounters counters_;
 };
 

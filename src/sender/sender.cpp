@@ -23,6 +23,8 @@ constexpr Duration kCatchUpTime = 60ms;
 // While a replica's batch period is stretched, its timeout is this many periods.
 constexpr int kTimeoutPeriodCount = 4;
 constexpr Duration kPauseThreshold = 500ms;
+// A replica's ledger lags its log by about half of this.
+constexpr Duration kOutcomeRequestPeriod = 100ms;
 
 }  // namespace
 
@@ -90,6 +92,10 @@ class Sender::Implementation {
     if (!std::exchange(is_status_due_, false) || !replica) return;
     if (is_registered()) {
       send_status(*replica, now);
+      if (const auto report = table_.get_discard_counter().take_report(incarnation_, now)) {
+        send_report(*replica, *report);
+      }
+      request_outcomes(*replica, now);
     } else if (now - registration_time_ >= kRegistrationRetryPeriod) {
       registration_time_ = now;
       send_report(*replica, RegisterSender{options_.sender_id, options_.profile,
@@ -115,8 +121,7 @@ class Sender::Implementation {
       latest_incarnation_ = registration->incarnation;
       is_superseded_ = is_registered();
       // The snapshot tells which process has registered.
-      needs_snapshot_ = true;
-      selector_.renew_subscriptions();
+      request_snapshot();
     }
     if (is_registered() && !is_superseded_) table_.apply_event(event, now);
   }
@@ -136,6 +141,20 @@ class Sender::Implementation {
     if (is_empty && now - status_time_ < kStatusHeartbeatPeriod) return;
     status_time_ = now;
     send_report(replica, std::move(status));
+  }
+
+  void request_outcomes(ReplicaIndex replica, TimePoint now) {
+    if (now - outcome_request_time_ < kOutcomeRequestPeriod) return;
+    if (auto request = table_.make_outcome_request()) {
+      request->position = position_;
+      outcome_request_time_ = now;
+      output_.send_to_replica(replica, encode(NodeMessage{*request}));
+    }
+  }
+
+  void request_snapshot() {
+    needs_snapshot_ = true;
+    selector_.renew_subscriptions();
   }
 
   void send_report(ReplicaIndex replica, NodeReport report) {
@@ -166,6 +185,7 @@ class Sender::Implementation {
   TimePoint expiry_start_time_ = kLongAgo;
   TimePoint registration_time_ = kLongAgo;
   TimePoint status_time_ = kLongAgo;
+  TimePoint outcome_request_time_ = kLongAgo;
   TimePoint repeat_time_ = kLongAgo;
   PieceTable table_;
   ReplicaSelector selector_;
@@ -188,6 +208,10 @@ void Sender::add_overflow_range(RunId run_id, FrameRange range) {
   if (!is_superseded()) implementation_->table_.add_overflow_range(run_id, range);
 }
 
+void Sender::mark_piece_corrupt(FrameKey key) {
+  if (implementation_->table_.mark_piece_corrupt(key)) implementation_->request_snapshot();
+}
+
 void Sender::set_replica_connected(ReplicaIndex replica, bool is_connected) {
   implementation_->selector_.set_connected(replica, is_connected);
 }
@@ -202,6 +226,10 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
     implementation_->output_.send_to_replica(
         replica,
         encode(NodeMessage{KnownPosition{request->survey_id, implementation_->position_}}));
+    return true;
+  }
+  if (const auto* reply = std::get_if<OutcomeReply>(&*decoded)) {
+    implementation_->table_.apply_ledger_outcomes(reply->outcomes);
     return true;
   }
   implementation_->receive_snapshot(std::get<SenderSnapshot>(*decoded), now);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "protocol/buffer_content.h"
+#include "protocol/discards.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
 #include "tfb/outcome.h"
@@ -39,6 +40,8 @@ struct SenderOptions {
   bool release_on_saved = false;    // Gives up the second copy of a saved frame.
   Timing timing;
   Bytes stored_state;
+  // stored_state may be absent or old, so any frame may be saved already.
+  bool may_have_lost_state = false;
 };
 
 struct SenderCounters {
@@ -50,6 +53,7 @@ struct SenderCounters {
   // Pieces past the deadline that wait for a scheduler majority to learn their outcome.
   std::uint64_t overdue_piece_count = 0;
   std::array<std::uint64_t, static_cast<std::size_t>(Outcome::kCount)> outcome_counts{};
+  DiscardCounts discard_counts{};
 };
 
 // The caller passes in a batch of inputs, adds every newly published piece, then calls
@@ -63,6 +67,8 @@ class Sender {
   void add_piece(const PublishedPiece& piece, TimePoint now);
   // The readout could not publish these frames, and had no descriptor to say so.
   void add_overflow_range(RunId run_id, FrameRange range);
+  // The bytes of this held piece have changed since their first read.
+  void mark_piece_corrupt(FrameKey key);
   void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_message(ReplicaIndex replica, ByteView message, TimePoint now);

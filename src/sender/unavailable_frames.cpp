@@ -8,6 +8,7 @@ namespace {
 
 // Only a readout with scattered wrong frame ids reaches this. The highest ids are forgotten first.
 constexpr std::size_t kMaxRangeCount = 4096;
+constexpr FrameKey kAnyFrame{UINT64_MAX, UINT64_MAX};
 
 // The stored state is the highest released frame, then a sequence of these.
 struct StoredRange {
@@ -35,6 +36,18 @@ void UnavailableFrames::add_range(RunId run_id, FrameRange range, Outcome reason
 bool UnavailableFrames::record_release(FrameKey key) {
   if (key <= highest_released_key_) return false;
   highest_released_key_ = key;
+  return true;
+}
+
+void UnavailableFrames::forget_releases() { highest_released_key_ = kAnyFrame; }
+
+bool UnavailableFrames::restore_releases(RunId run_id, const OutcomeHistory& history) {
+  if (highest_released_key_ != kAnyFrame) return false;
+  highest_released_key_ = {};
+  for (const auto& [first, span] : history.ranges.spans) {
+    if (first.run_id == run_id && !is_drop(span.outcome))
+      highest_released_key_ = {run_id, span.last};
+  }
   return true;
 }
 

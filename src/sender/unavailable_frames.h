@@ -18,6 +18,10 @@ class UnavailableFrames {
   bool record_release(FrameKey key);
   // True if a piece of `key` may repeat one that was saved and released.
   bool may_be_released(FrameKey key) const { return key <= highest_released_key_; }
+  // Makes may_be_released true for every frame, until restore_releases.
+  void forget_releases();
+  // Takes the saved frames of `run_id` from the log. Returns true if the state has changed.
+  bool restore_releases(RunId run_id, const OutcomeHistory& history);
   // Forgets the ranges in which every frame has an outcome or is outside its run.
   void remove_decided(const RunInfo& run, const OutcomeHistory& history);
   // Encodes the lowest ranges, as many as fit.

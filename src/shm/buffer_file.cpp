@@ -36,7 +36,17 @@ void check_format(const MappedFile& file, const BufferFormat& expected) {
   }
 }
 
-// Without the reservation, a full file system would end the process with SIGBUS during a run.
+// Must precede the reservation, whose small pages would have to be copied.
+void request_huge_pages(int descriptor, const std::filesystem::path& path,
+                        std::uint64_t size_bytes) {
+  if (size_bytes < kMinHugePageFileBytes || space(path).available < size_bytes) return;
+  check_system_call(ftruncate(descriptor, static_cast<off_t>(size_bytes)), "ftruncate");
+  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
+  if (file.is_on_tmpfs()) file.allocate_huge_pages();
+}
+
+}  // namespace
+
 void reserve_space(int descriptor, const std::filesystem::path& path, std::uint64_t size_bytes) {
   struct stat status {};
   check_system_call(fstat(descriptor, &status), "fstat");
@@ -52,17 +62,6 @@ void reserve_space(int descriptor, const std::filesystem::path& path, std::uint6
                                         path.string(), size_bytes, available_bytes));
   }
 }
-
-// Must precede the reservation, whose small pages would have to be copied.
-void request_huge_pages(int descriptor, const std::filesystem::path& path,
-                        std::uint64_t size_bytes) {
-  if (size_bytes < kMinHugePageFileBytes || space(path).available < size_bytes) return;
-  check_system_call(ftruncate(descriptor, static_cast<off_t>(size_bytes)), "ftruncate");
-  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
-  if (file.is_on_tmpfs()) file.allocate_huge_pages();
-}
-
-}  // namespace
 
 void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
                    const std::function<void(int)>& write_content) {

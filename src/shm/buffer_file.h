@@ -57,6 +57,9 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
                                  const std::function<bool(const MappedFile&)>& can_keep);
 
+// Without the reservation, a full file system would end the process with SIGBUS during a run.
+void reserve_space(int descriptor, const std::filesystem::path& path, std::uint64_t size_bytes);
+
 // Creates or replaces the file atomically. `write_content` gets its descriptor before it appears.
 void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
                    const std::function<void(int)>& write_content = {});

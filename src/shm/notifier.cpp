@@ -12,8 +12,8 @@
 namespace tfb {
 
 // With O_RDWR, Linux neither waits for a peer nor reports its exit.
-Notifier::Notifier(const std::filesystem::path& path, int flags)
-    : path_(absolute(path)), descriptor_(open_file(path, flags | O_NONBLOCK)) {}
+Notifier::Notifier(const std::filesystem::path& path)
+    : path_(absolute(path)), descriptor_(open_file(path, O_RDWR | O_NONBLOCK)) {}
 
 Notifier Notifier::create_pipe(const std::filesystem::path& path) {
   if (is_fifo(path) && eaccess(path.c_str(), R_OK | W_OK) != 0) remove(path);
@@ -21,12 +21,12 @@ Notifier Notifier::create_pipe(const std::filesystem::path& path) {
   const int result = mkfifo(path.c_str(), 0660);
   if (result == 0 || errno != EEXIST) check_system_call(result, operation);
   if (!is_fifo(path)) throw std::runtime_error(operation + ": another kind of file has that name");
-  return {path, O_RDWR};
+  return Notifier(path);
 }
 
 Notifier Notifier::open_pipe(const std::filesystem::path& path, Duration timeout) {
   wait_for_node_file(path, timeout, [&] { return is_fifo(path); });
-  return {path, O_RDWR};
+  return Notifier(path);
 }
 
 bool Notifier::is_deleted() const { return is_file_deleted(get_descriptor(), path_); }

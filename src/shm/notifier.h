@@ -25,7 +25,7 @@ class Notifier {
   bool wait_for_signal(Duration timeout) const;
 
  private:
-  Notifier(const std::filesystem::path& path, int flags);
+  explicit Notifier(const std::filesystem::path& path);
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;

@@ -7,11 +7,27 @@ namespace tfb {
 namespace {
 
 static_assert(round_up(sizeof(SenderState), 64) == 128, "format version 1 has this section size");
+static_assert(sizeof(PieceDescriptor) == 64, "format version 1 has this descriptor size");
 
 constexpr std::uint64_t kMaxDescriptorCount = 1 << 22;
 
+// The low byte of a stored result is the outcome or kNoOutcome, and this flag.
+constexpr std::uint64_t kReleaseFlag = 0x80;
+constexpr std::uint64_t kNoOutcome = 0x7F;
+
+std::uint64_t seal_result(std::uint64_t sequence, std::uint64_t low_byte) {
+  return compute_field_checksum(sequence, low_byte) << 8 | low_byte;
+}
+
+std::optional<PieceResult> decode_result(std::uint64_t word) {
+  if ((word & 0xFF) == kNoOutcome) return PieceResult{};
+  const auto outcome = static_cast<Outcome>(word & kNoOutcome);
+  if (outcome >= Outcome::kCount) return std::nullopt;
+  return PieceResult{outcome, (word & kReleaseFlag) != 0};
+}
+
 struct SectionOffsets {
-  explicit SectionOffsets(std::uint64_t count)
+  SectionOffsets(std::uint64_t region_bytes, std::uint64_t count)
       : sender(round_up(sizeof(BufferHeader), 64)),
         results(round_up(sender + sizeof(SenderState), 64)),
         event_ring(results + count * sizeof(SharedWord)),
@@ -19,9 +35,14 @@ struct SectionOffsets {
         descriptors(producer + sizeof(ProducerState)),
         segments(descriptors + count * sizeof(PieceDescriptor)),
         publish_ring(segments + count * kSegmentsPerDescriptor * sizeof(SegmentEntry)),
-        region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)) {}
+        region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)),
+        overflow_checksums(round_up(region + region_bytes, 64)),
+        clock(round_up(overflow_checksums + kOverflowRingSize * sizeof(SharedWord), kPageBytes)),
+        records(round_up(clock + sizeof(SharedClock), 64)),
+        end(records + count * sizeof(PieceRecord)) {}
 
   std::uint64_t sender, results, event_ring, producer, descriptors, segments, publish_ring, region;
+  std::uint64_t overflow_checksums, clock, records, end;
 };
 
 }  // namespace
@@ -30,18 +51,20 @@ BufferHeader make_piece_buffer_header(PieceDimensions dimensions) {
   check_parameter_range("region_bytes", dimensions.region_bytes, 1, kMaxPieceBytes);
   check_parameter_range("descriptor_count", dimensions.descriptor_count, 1, kMaxDescriptorCount);
   return {kPieceBufferFormat,
-          SectionOffsets(dimensions.descriptor_count).region + dimensions.region_bytes,
+          SectionOffsets(dimensions.region_bytes, dimensions.descriptor_count).end,
           {dimensions.region_bytes, dimensions.descriptor_count}};
 }
 
-PieceLayout::PieceLayout(const MappedFile& file) {
-  const BufferHeader header = get_buffer_header(file);
+PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   const std::uint64_t region_bytes = header.dimensions[0];
   const std::uint64_t count = header.dimensions[1];
-  if (make_piece_buffer_header({region_bytes, count}).file_bytes != file.get_bytes().size()) {
+  const std::uint64_t file_bytes = make_piece_buffer_header({region_bytes, count}).file_bytes;
+  const SectionOffsets offsets(region_bytes, count);
+  const bool has_records = header.format.version > 1;
+  if (header.file_bytes != (has_records ? file_bytes : offsets.region + region_bytes) ||
+      header.file_bytes > file.get_bytes().size()) {
     throw std::runtime_error(file.get_path().string() + " has a corrupt header");
   }
-  const SectionOffsets offsets(count);
   sender = file.get_array<SenderState>(offsets.sender, 1).data();
   results = file.get_array<SharedWord>(offsets.results, count);
   event_ring = file.get_array<SharedIndex>(offsets.event_ring, count);
@@ -50,6 +73,29 @@ PieceLayout::PieceLayout(const MappedFile& file) {
   segments = file.get_array<SegmentEntry>(offsets.segments, count * kSegmentsPerDescriptor);
   publish_ring = file.get_array<SharedIndex>(offsets.publish_ring, count);
   region = file.get_array<std::uint8_t>(offsets.region, region_bytes);
+  if (!has_records) return;
+  overflow_checksums = file.get_array<SharedWord>(offsets.overflow_checksums, kOverflowRingSize);
+  clock = file.get_array<SharedClock>(offsets.clock, 1).data();
+  records = file.get_array<PieceRecord>(offsets.records, count);
+}
+
+std::optional<PieceResult> PieceLayout::read_result(std::uint32_t index,
+                                                    std::uint64_t sequence) const {
+  if (!records.empty()) {
+    const std::uint64_t word = records[index].result.load();
+    if (word == seal_result(sequence, word & 0xFF)) return decode_result(word);
+    if (records[index].get_verified_sequence() != sequence) return std::nullopt;
+  }
+  const std::uint64_t word = results[index].load();
+  return word >> 8 == sequence ? decode_result(word) : std::nullopt;
+}
+
+void PieceLayout::write_result(std::uint32_t index, std::uint64_t sequence,
+                               PieceResult result) const {
+  const std::uint64_t low_byte = (result.outcome ? to_integer(*result.outcome) : kNoOutcome) |
+                                 (result.is_released ? kReleaseFlag : 0);
+  records[index].result.store(seal_result(sequence, low_byte));
+  results[index].store(sequence << 8 | low_byte);
 }
 
 bool has_valid_payloads(const MappedFile& file) {

@@ -1,12 +1,13 @@
 // The layout of a piece buffer; see docs/buffer-format.md. Each field has one writer.
 #pragma once
 
+#include "base/checksum.h"
 #include "shm/buffer_file.h"
-#include "tfb/outcome.h"
+#include "tfb/piece_producer.h"
 
 namespace tfb {
 
-inline constexpr BufferFormat kPieceBufferFormat{{'T', 'F', 'B', 'P', 'I', 'E', 'C', 'E'}, 1};
+inline constexpr BufferFormat kPieceBufferFormat{{'T', 'F', 'B', 'P', 'I', 'E', 'C', 'E'}, 2};
 inline constexpr const char* kPieceBufferName = "pieces.buffer";
 inline constexpr const char* kProducerNotifierName = "producer.fifo";
 
@@ -19,24 +20,24 @@ inline constexpr std::uint64_t kOverflowRingSize = 256;
 using SharedWord = Shared<std::uint64_t>;
 using SharedIndex = Shared<std::uint32_t>;
 
-// What the sender has reported about the piece with this sequence number.
-struct PieceResult {
-  std::uint64_t sequence = 0;
-  bool is_released = false;
-  Outcome outcome{};
+template <typename... Integers>
+std::uint64_t compute_field_checksum(Integers... fields) {
+  const std::array words{static_cast<std::uint64_t>(fields)...};
+  return compute_checksum(get_object_bytes(words));
+}
 
-  std::uint64_t encode_word() const {
-    return sequence << 8 | (is_released ? 0x80U : 0U) | static_cast<std::uint64_t>(outcome);
-  }
-  // Returns nullopt unless `word` is a valid result for `sequence`.
-  static std::optional<PieceResult> decode_word(std::uint64_t word, std::uint64_t sequence) {
-    const auto outcome = static_cast<Outcome>(word & 0x7F);
-    if (word >> 8 != sequence || outcome >= Outcome::kCount) return std::nullopt;
-    return PieceResult{sequence, (word & 0x80) != 0, outcome};
-  }
+// What the sender has reported about a piece that it has read.
+struct PieceResult {
+  std::optional<Outcome> outcome;
+  bool is_released = false;  // Implies an outcome.
 };
 
 struct SharedRun {
+  std::uint64_t get_expected_checksum(std::uint64_t version) const {
+    return compute_field_checksum(version, run_id.load(), first_frame_id.load(),
+                                  end_frame_id.load(), has_end_frame_id.load(), is_active.load());
+  }
+
   SharedWord run_id, first_frame_id, end_frame_id;
   SharedIndex has_end_frame_id, is_active;
 };
@@ -49,29 +50,75 @@ struct SenderState {
   SharedWord run_version;  // runs[run_version % 2] is current.
   std::array<SharedRun, 2> runs;
   SharedWord file_id;  // Of the file that a sender has opened; 0 after an orderly exit.
+  std::array<SharedWord, 2> run_checksums;
+  // After a change, and while it is odd, the producer checks whether its files were deleted.
+  SharedWord file_generation;
 };
 
 struct SharedOverflowRange {
+  std::uint64_t get_expected_checksum(std::uint64_t loaded_frame_count) const {
+    return compute_field_checksum(run_id.load(), first_frame_id.load(), loaded_frame_count);
+  }
+
   SharedWord run_id, first_frame_id, frame_count;  // frame_count grows in the last entry.
 };
 
 struct ProducerState {
-  // Entries ever written to publish_ring. Storing it is the commit point of a publication.
+  // Entries ever written to publish_ring.
   SharedWord publish_count;
   SharedWord overflow_count;
   alignas(64) SharedIndex is_waiting;  // Set by the producer, and cleared by the sender.
   alignas(64) std::array<SharedOverflowRange, kOverflowRingSize> overflow_ranges;
 };
 
-enum class DescriptorKind : std::uint32_t { kSegments, kLoan, kSkipped, kOverflow };
+enum class DescriptorKind : std::uint32_t { kSegments, kLoan, kSkipped, kOverflow, kDamaged };
 
 struct alignas(64) PieceDescriptor {
-  // The value of publish_count that published the piece; 0 if the descriptor is free.
+  std::uint32_t get_expected_id_checksum(std::uint64_t piece_sequence) const {
+    return static_cast<std::uint32_t>(compute_field_checksum(
+        piece_sequence, run_id.load(), frame_id.load(), tag.load(), publish_time_ns.load()));
+  }
+  bool has_intact_id() const {
+    return id_checksum.load() == get_expected_id_checksum(sequence.load());
+  }
+
+  // The value of publish_count that published the piece; 0 if the descriptor is free. Storing it is
+  // the commit point of a publication.
   SharedWord sequence;
   SharedWord run_id, frame_id, tag;
-  Shared<std::int64_t> publish_time_ns;  // CLOCK_MONOTONIC.
+  Shared<std::int64_t> publish_time_ns;  // The producer's CLOCK_MONOTONIC.
   Shared<DescriptorKind> kind;
   SharedIndex segment_count, first_segment_index;
+  SharedIndex id_checksum;
+  SharedWord segments_checksum;  // Of the kind and the segment list.
+};
+
+// The sender's record of the latest piece that it has read from a descriptor. The records follow
+// the region, so a sequential copy of the file has the release of every payload that changed.
+struct alignas(64) PieceRecord {
+  static constexpr std::uint64_t kNoChecksum = 0;
+  static constexpr std::uint64_t kCorruptPayload = UINT64_MAX;
+
+  std::uint64_t get_expected_id_checksum() const {
+    return compute_field_checksum(sequence.load(), run_id.load(), frame_id.load(),
+                                  publish_time_ns.load());
+  }
+  // Returns 0 if the record is unused or damaged.
+  std::uint64_t get_verified_sequence() const {
+    const std::uint64_t value = sequence.load();
+    return value != 0 && id_checksum.load() == get_expected_id_checksum() ? value : 0;
+  }
+
+  SharedWord sequence, run_id, frame_id;
+  Shared<std::int64_t> publish_time_ns;  // The sender's CLOCK_MONOTONIC.
+  SharedWord id_checksum;
+  SharedWord payload_checksum;  // Of the first complete read.
+  SharedWord result;            // A PieceResult, below a checksum of it and the sequence number.
+};
+
+// What the sender knows about the producer's clock; see ProducerClock.
+struct SharedClock {
+  Shared<std::int64_t> poll_time_ns, offset_ns;
 };
 
 struct SegmentEntry {
@@ -88,8 +135,10 @@ struct PieceDimensions {
 BufferHeader make_piece_buffer_header(PieceDimensions dimensions);
 
 struct PieceLayout {
-  // Throws std::runtime_error if the header's dimensions do not match the file.
-  explicit PieceLayout(const MappedFile& file);
+  // Throws std::runtime_error if the header's dimensions do not match the file. A file of
+  // version 1 has no sections after the region.
+  explicit PieceLayout(const MappedFile& file) : PieceLayout(file, get_buffer_header(file)) {}
+  PieceLayout(const MappedFile& file, BufferHeader header);
 
   // Follows a descriptor's segment list and calls visit(index, offset_bytes, size_bytes). Returns
   // false at the first segment that is outside the table or the region.
@@ -110,17 +159,47 @@ struct PieceLayout {
     return offset_bytes <= region.size() && size_bytes <= region.size() - offset_bytes;
   }
 
+  // Visits a descriptor's segments likewise. Returns what its segments_checksum should be, or
+  // nullopt if the list is invalid.
+  template <typename Visitor>
+  std::optional<std::uint64_t> read_segments(const PieceDescriptor& descriptor, DescriptorKind kind,
+                                             Visitor visit) const {
+    const std::uint32_t count = descriptor.segment_count.load();
+    if (kind >= DescriptorKind::kDamaged || count > PieceProducer::kMaxSegmentCount) {
+      return std::nullopt;
+    }
+    std::uint64_t checksum = compute_field_checksum(kind, count);
+    const auto add_segment = [&](std::uint32_t index, std::uint64_t offset, std::uint64_t size) {
+      checksum = compute_field_checksum(checksum, index, offset, size);
+      visit(index, offset, size);
+    };
+    if (!visit_segments(descriptor.first_segment_index.load(), count, add_segment)) {
+      return std::nullopt;
+    }
+    return checksum;
+  }
+  std::optional<std::uint64_t> compute_segments_checksum(const PieceDescriptor& descriptor) const {
+    return read_segments(descriptor, descriptor.kind.load(), [](auto, auto, auto) {});
+  }
+
+  // Returns nullopt if the sender has not read the piece with this sequence number.
+  std::optional<PieceResult> read_result(std::uint32_t index, std::uint64_t sequence) const;
+  void write_result(std::uint32_t index, std::uint64_t sequence, PieceResult result) const;
+
   // Written by the sender, and read-only in the producer.
   SenderState* sender = nullptr;
-  std::span<SharedWord> results;      // An encoded PieceResult for each descriptor.
+  std::span<SharedWord> results;      // A second copy of each PieceRecord::result.
   std::span<SharedIndex> event_ring;  // Descriptors whose result changed.
+  SharedClock* clock = nullptr;
+  std::span<PieceRecord> records;
 
-  // Written by the producer. `producer` is the first byte that it may write.
+  // Written by the producer. It may write from `producer` up to `clock`.
   ProducerState* producer = nullptr;
   std::span<PieceDescriptor> descriptors;
   std::span<SharedIndex> publish_ring;  // Descriptors in the order of publication.
   std::span<SegmentEntry> segments;
   std::span<std::uint8_t> region;
+  std::span<SharedWord> overflow_checksums;  // Of each entry of overflow_ranges.
 };
 
 // False after a reboot, since payloads are not synced. Also false for a copy that was taken while a

@@ -7,10 +7,11 @@
 #include <deque>
 
 #include "base/check.h"
+#include "shm/mapping_limiter.h"
 #include "shm/notifier.h"
-#include "shm/piece_layout.h"
+#include "shm/piece_file.h"
+#include "shm/producer_clock.h"
 #include "shm/state_file.h"
-#include "tfb/piece_producer.h"
 
 namespace tfb {
 
@@ -18,57 +19,61 @@ namespace {
 
 static_assert(kMaxSenderStateBytes <= StateFile::kMaxStateBytes);
 
-struct Publication {
-  std::uint64_t sequence = 0;
-  std::uint32_t index = 0;
-};
+constexpr const char* kStateFileName = "sender.state";
 
-// Returns the unreleased pieces up to publish_count, the newest first.
-std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout,
-                                                std::uint64_t publish_count) {
-  std::vector<Publication> publications;
-  if (publish_count == 0) return publications;
-  for (std::uint32_t index = 0; index < layout.descriptors.size(); ++index) {
-    const std::uint64_t sequence = layout.descriptors[index].sequence.load();
-    if (sequence == 0 || sequence > publish_count) continue;
-    const auto result = PieceResult::decode_word(layout.results[index].load(), sequence);
-    if (!result || !result->is_released) publications.push_back({sequence, index});
+// The private copy of a descriptor.
+struct Piece final : ChecksumRecord {
+  using Segments = boost::container::small_vector<ByteView, 2>;
+
+  Piece(PieceRecord& piece_record, std::atomic<bool>& shared_mismatch_flag)
+      : record(piece_record), has_any_mismatch(shared_mismatch_flag) {}
+
+  std::uint64_t record_checksum(std::uint64_t computed_checksum) override {
+    std::uint64_t first_checksum = PieceRecord::kNoChecksum;
+    if (checksum.compare_exchange_strong(first_checksum, computed_checksum) ||
+        first_checksum == computed_checksum) {
+      record.payload_checksum.store(computed_checksum);
+      return computed_checksum;
+    }
+    has_mismatch = true;
+    has_any_mismatch = true;
+    return first_checksum;
   }
-  std::ranges::sort(publications, std::greater(), &Publication::sequence);
-  return publications;
-}
 
-MappedFile open_piece_buffer(const PieceStoreOptions& options) {
-  const auto header = make_piece_buffer_header({options.region_bytes, options.descriptor_count});
-  const auto can_keep = [&](const MappedFile& file) {
-    const BufferHeader& stored = get_buffer_header(file);
-    if (!has_valid_payloads(file)) return false;
-    if (stored.dimensions == header.dimensions) return true;
-    const PieceLayout layout(file);
-    const auto count = find_unreleased_pieces(layout, layout.producer->publish_count.load()).size();
-    if (count == 0) return false;
-    throw std::runtime_error(fmt::format(
-        "{} holds {} pieces with region_bytes={} and descriptor_count={}: keep these sizes until "
-        "the pieces are released",
-        file.get_path().string(), count, stored.dimensions[0], stored.dimensions[1]));
-  };
-  return open_or_create_buffer(options.data_directory / kPieceBufferName, header, can_keep);
-}
+  PieceRecord& record;
+  std::atomic<bool>& has_any_mismatch;
+  PieceHandle handle{};  // A serial number above the descriptor index; 0 if not held.
+  std::uint64_t sequence = 0;
+  FrameKey key;
+  std::atomic<std::uint64_t> checksum;
+  std::atomic<bool> has_mismatch;
+  bool may_be_mapped = false;
+  std::optional<Outcome> outcome;
+  Segments segments;
+};
 
 }  // namespace
 
 class PieceStore::Implementation {
  public:
   explicit Implementation(const PieceStoreOptions& options)
-      : state_file(options.data_directory / "sender.state"),
-        file_(open_piece_buffer(options)),
-        layout_(file_),
+      : state_file(options.data_directory / kStateFileName),
         notifier_(Notifier::create_pipe(options.data_directory / kProducerNotifierName)),
+        file_(open_piece_buffer(options.data_directory / kPieceBufferName,
+                                {options.region_bytes, options.descriptor_count})),
+        layout_(file_),
+        producer_clock_(*layout_.clock),
+        mapping_limiter_(layout_.region),
         event_count_(layout_.sender->event_count.load()) {
     if (!file_.try_lock(kSenderLockOffset)) {
       throw std::runtime_error("another sender process uses " + file_.get_path().string());
     }
+    // The state file is as old as a buffer that had to be replaced.
+    const bool is_buffer_new = event_count_ == 0;
+    may_have_lost_state = is_buffer_new || state_file.load_state().empty();
+    if (is_buffer_new) producer_clock_.record_poll(std::chrono::steady_clock::now());
     layout_.sender->file_id.store(file_.get_file_id());
+    layout_.sender->file_generation.store((layout_.sender->file_generation.load() | 1) + 1);
     scan_descriptors(layout_.producer->publish_count.load());
     // The last process may have ended between a result and its event: make the producer scan.
     event_count_ += layout_.event_ring.size();
@@ -88,16 +93,16 @@ class PieceStore::Implementation {
     while (!scanned_pieces_.empty()) {
       const Publication publication = scanned_pieces_.back();
       scanned_pieces_.pop_back();
-      if (auto piece = recover_piece(publication, now)) return piece;
+      if (auto piece = read_piece(publication, /*is_recovered=*/true)) return piece;
     }
     while (read_count_ != publish_count) {
       const std::uint32_t index = layout_.publish_ring[read_count_++ % ring_size].load();
-      if (index < ring_size && !is_held(index) &&
-          layout_.descriptors[index].sequence.load() == read_count_) {
-        return hold_piece({read_count_, index}, now);
+      if (index < ring_size && layout_.descriptors[index].sequence.load() == read_count_) {
+        if (auto piece = read_piece({read_count_, index}, /*is_recovered=*/false)) return piece;
       }
-      ++invalid_descriptor_count;
+      if (read_count_ > max_scanned_sequence_) ++invalid_descriptor_count;
     }
+    producer_clock_.record_poll(now);
     return std::nullopt;
   }
 
@@ -105,17 +110,20 @@ class PieceStore::Implementation {
     const std::uint64_t range_count = layout_.producer->overflow_count.load();
     std::uint64_t position = layout_.sender->overflow_position.load();
     std::uint64_t read_count = layout_.sender->overflow_frame_count.load();
-    if (range_count <= position) return std::nullopt;
     // The producer may be overwriting the oldest entry. Lost ranges are dropped as missing_piece.
     if (range_count - position >= kOverflowRingSize) {
-      position = range_count - (kOverflowRingSize - 1);
+      position = range_count - std::min(range_count, kOverflowRingSize - 1);
       read_count = 0;
     }
     for (; position < range_count; ++position, read_count = 0) {
       const auto& entry = layout_.producer->overflow_ranges[position % kOverflowRingSize];
       const FrameId first = entry.first_frame_id.load();
       const std::uint64_t frame_count = entry.frame_count.load();
-      if (frame_count <= read_count || frame_count > UINT64_MAX - first) continue;
+      if (frame_count <= read_count || frame_count > UINT64_MAX - first ||
+          layout_.overflow_checksums[position % kOverflowRingSize].load() !=
+              entry.get_expected_checksum(frame_count)) {
+        continue;
+      }
       layout_.sender->overflow_frame_count.store(frame_count);
       layout_.sender->overflow_position.store(position);
       return OverflowRange{entry.run_id.load(), {first + read_count, first + frame_count - 1}};
@@ -123,23 +131,39 @@ class PieceStore::Implementation {
     return std::nullopt;
   }
 
-  std::span<const ByteView> get_segments(PieceHandle handle) const {
-    const Segments& segments = pieces_[get_index(handle)].segments;
-    return {segments.data(), segments.size()};
+  std::span<const ByteView> get_segments(PieceHandle handle) {
+    Piece& piece = pieces_[get_index(handle)];
+    piece.may_be_mapped = true;
+    return {piece.segments.data(), piece.segments.size()};
+  }
+
+  ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
+
+  std::vector<FrameKey> take_corrupt_pieces() {
+    std::vector<FrameKey> keys;
+    if (!has_any_mismatch_.exchange(false)) return keys;
+    for (Piece& piece : pieces_) {
+      if (piece.handle == PieceHandle{} || !piece.has_mismatch.exchange(false)) continue;
+      keys.push_back(piece.key);
+    }
+    return keys;
   }
 
   void report_outcome(PieceHandle handle, Outcome outcome) {
     const std::uint32_t index = get_index(handle);
     Piece& piece = pieces_[index];
+    record_read(piece);
     if (piece.outcome) return;
     piece.outcome = outcome;
-    write_result(index, {piece.sequence, false, outcome});
+    write_result(index, piece.sequence, {outcome});
   }
 
   void release_piece(PieceHandle handle) {
     const std::uint32_t index = get_index(handle);
     Piece& piece = pieces_[index];
-    write_result(index, {piece.sequence, true, piece.outcome.value_or(Outcome::kUnknown)});
+    check_invariant(piece.outcome.has_value(), "a piece has an outcome before its release");
+    write_result(index, piece.sequence, {piece.outcome, /*is_released=*/true});
+    record_read(piece);
     held_segment_count_ -= piece.segments.size();
     piece.handle = {};
     piece.segments.clear();
@@ -155,27 +179,37 @@ class PieceStore::Implementation {
     shared.has_end_frame_id.store(run.end_frame_id ? 1 : 0);
     const bool is_member = std::ranges::binary_search(run.senders, sender_id);
     shared.is_active.store(is_member && run.state != RunState::kStopped ? 1 : 0);
+    layout_.sender->run_checksums[version % 2].store(shared.get_expected_checksum(version));
     layout_.sender->run_version.store(version);
-    has_news_ = true;
+    has_unsignalled_events_ = true;
   }
 
   void notify_producer() {
-    if (!std::exchange(has_news_, false)) return;
+    if (!std::exchange(has_unsignalled_events_, false)) return;
     if (layout_.producer->is_waiting.exchange(0) != 0) notifier_.send_signal();
   }
 
+  bool has_deleted_files() const {
+    return file_.is_deleted() || state_file.is_deleted() || notifier_.is_deleted();
+  }
+
+  // A file that has taken the name of a deleted one may belong to another process.
+  void restore_deleted_files() {
+    announce_file_deletion(layout_);
+    notifier_.send_signal();
+    const std::filesystem::path directory = file_.get_path().parent_path();
+    create_synced_directories(directory);
+    if (!exists(directory / kStateFileName)) {
+      StateFile(directory / kStateFileName).store_state(state_file.load_state());
+    }
+    if (!exists(file_.get_path())) restore_piece_buffer(file_);
+  }
+
   StateFile state_file;
+  bool may_have_lost_state = false;
   std::uint64_t invalid_descriptor_count = 0;
 
  private:
-  using Segments = boost::container::small_vector<ByteView, 2>;
-  // The private copy of a descriptor.
-  struct Piece {
-    PieceHandle handle{};  // A serial number above the descriptor index; 0 if not held.
-    std::uint64_t sequence = 0;
-    std::optional<Outcome> outcome;
-    Segments segments;
-  };
   static constexpr int kIndexBits = 24;
 
   bool is_held(std::uint32_t index) const {
@@ -188,84 +222,134 @@ class PieceStore::Implementation {
     return index;
   }
 
+  void record_read(Piece& piece) {
+    if (std::exchange(piece.may_be_mapped, false)) mapping_limiter_.record_read(piece.segments);
+  }
+
   void scan_descriptors(std::uint64_t publish_count) {
     read_count_ = publish_count;
-    scanned_pieces_ = find_unreleased_pieces(layout_, publish_count);
+    scanned_pieces_ = find_unreleased_pieces(layout_);
+    max_scanned_sequence_ = scanned_pieces_.empty() ? 0 : scanned_pieces_.front().sequence;
   }
 
-  std::optional<PublishedPiece> recover_piece(Publication publication, TimePoint now) {
-    if (is_held(publication.index)) return std::nullopt;
-    const auto result =
-        PieceResult::decode_word(layout_.results[publication.index].load(), publication.sequence);
-    if (result && (result->is_released || result->outcome != Outcome::kSaved)) {
+  // Returns nullopt if the piece is held already, or needs no decision.
+  std::optional<PublishedPiece> read_piece(Publication publication, bool is_recovered) {
+    const auto [sequence, index] = publication;
+    if (is_held(index)) return std::nullopt;
+    const auto result = layout_.read_result(index, sequence);
+    if (result &&
+        (result->is_released || result->outcome.value_or(Outcome::kSaved) != Outcome::kSaved)) {
       // Its frame must not be built now: the producer may have seen the outcome.
-      write_result(publication.index, {publication.sequence, true, result->outcome});
+      write_result(index, sequence, {result->outcome, /*is_released=*/true});
       return std::nullopt;
     }
-    PublishedPiece piece = hold_piece(publication, now);
-    piece.is_recovered = true;
-    if (result) pieces_[publication.index].outcome = result->outcome;
-    return piece;
-  }
+    while (index >= pieces_.size()) {
+      pieces_.emplace_back(layout_.records[pieces_.size()], has_any_mismatch_);
+    }
+    Piece& piece = pieces_[index];
+    piece.handle = PieceHandle{++serial_number_ << kIndexBits | index};
+    piece.sequence = sequence;
+    piece.outcome = result ? result->outcome : std::nullopt;
+    piece.checksum = result ? piece.record.payload_checksum.load() : PieceRecord::kNoChecksum;
+    piece.has_mismatch = false;
 
-  PublishedPiece hold_piece(Publication publication, TimePoint now) {
-    if (publication.index >= pieces_.size()) pieces_.resize(publication.index + 1);
-    Piece& piece = pieces_[publication.index];
-    piece.handle = PieceHandle{++serial_number_ << kIndexBits | publication.index};
-    piece.sequence = publication.sequence;
-    piece.outcome.reset();
-
-    const PieceDescriptor& descriptor = layout_.descriptors[publication.index];
-    const TimePoint publish_time{Duration(descriptor.publish_time_ns.load())};
-    PublishedPiece published{
-        .handle = piece.handle,
-        .key = {descriptor.run_id.load(), std::min(descriptor.frame_id.load(), kMaxFrameId)},
-        .kind = copy_payload_description(descriptor, piece.segments),
-        .publish_time = std::clamp(publish_time, TimePoint{}, now)};
+    const PieceDescriptor& descriptor = layout_.descriptors[index];
+    PublishedPiece published = identify_piece(descriptor, piece);
+    const auto kind = may_be_overwritten(index) ? std::nullopt : copy_segments(descriptor, piece);
+    if (!kind) {
+      ++invalid_descriptor_count;
+      piece.segments = {};
+      piece.checksum = PieceRecord::kCorruptPayload;
+    }
+    published.kind = kind.value_or(PieceKind::kSkipped);
+    published.is_recovered = is_recovered;
+    published.is_corrupt = !kind;
+    published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
     held_segment_count_ += piece.segments.size();
+    piece.key = published.key;
+    write_record(index, published.publish_time);
     return published;
   }
 
-  PieceKind copy_payload_description(const PieceDescriptor& descriptor, Segments& segments) {
+  // The run id is 0 if neither the record nor the descriptor has an intact id.
+  PublishedPiece identify_piece(const PieceDescriptor& descriptor, const Piece& piece) {
+    // The caller's time may be from before the publication.
+    const TimePoint now = std::chrono::steady_clock::now();
+    PublishedPiece published{.handle = piece.handle, .publish_time = now};
+    if (piece.record.get_verified_sequence() == piece.sequence) {
+      published.key = {piece.record.run_id.load(), piece.record.frame_id.load()};
+      published.publish_time =
+          std::clamp(TimePoint(Duration(piece.record.publish_time_ns.load())), TimePoint{}, now);
+    } else if (descriptor.has_intact_id()) {
+      published.key = {descriptor.run_id.load(), std::min(descriptor.frame_id.load(), kMaxFrameId)};
+      published.publish_time =
+          producer_clock_.convert_timestamp(descriptor.publish_time_ns.load(), now);
+    }
+    return published;
+  }
+
+  // True in a copy of the file during which the piece was released.
+  bool may_be_overwritten(std::uint32_t index) const {
+    const Piece& piece = pieces_[index];
+    return piece.checksum == PieceRecord::kCorruptPayload ||
+           piece.record.get_verified_sequence() > piece.sequence;
+  }
+
+  // Returns nullopt if the descriptor is invalid or damaged.
+  std::optional<PieceKind> copy_segments(const PieceDescriptor& descriptor, Piece& piece) const {
     const DescriptorKind kind = descriptor.kind.load();
-    if (kind == DescriptorKind::kSkipped) return PieceKind::kSkipped;
-    if (kind == DescriptorKind::kOverflow) return PieceKind::kOverflow;
-    const std::uint32_t count = descriptor.segment_count.load();
     std::uint64_t total_bytes = 0;
     const auto add_segment = [&](std::uint32_t, std::uint64_t offset, std::uint64_t size_bytes) {
-      if (size_bytes > 0) segments.emplace_back(layout_.region.subspan(offset, size_bytes));
+      if (size_bytes > 0) piece.segments.emplace_back(layout_.region.subspan(offset, size_bytes));
       total_bytes += size_bytes;
     };
-    if (kind <= DescriptorKind::kLoan && count <= PieceProducer::kMaxSegmentCount &&
-        held_segment_count_ + count <= layout_.segments.size() &&
-        layout_.visit_segments(descriptor.first_segment_index.load(), count, add_segment) &&
-        total_bytes <= kMaxPieceBytes) {
-      return PieceKind::kData;
+    if (!descriptor.has_intact_id() ||
+        layout_.read_segments(descriptor, kind, add_segment) !=
+            descriptor.segments_checksum.load() ||
+        held_segment_count_ + piece.segments.size() > layout_.segments.size() ||
+        total_bytes > kMaxPieceBytes) {
+      return std::nullopt;
     }
-    ++invalid_descriptor_count;
-    segments = Segments();
-    return PieceKind::kSkipped;
+    if (kind == DescriptorKind::kSkipped) return PieceKind::kSkipped;
+    return kind == DescriptorKind::kOverflow ? PieceKind::kOverflow : PieceKind::kData;
   }
 
-  void write_result(std::uint32_t index, PieceResult result) {
-    layout_.results[index].store(result.encode_word());
+  // The result is the commit point: it ties the payload checksum to the sequence number.
+  void write_record(std::uint32_t index, TimePoint publish_time) {
+    const Piece& piece = pieces_[index];
+    piece.record.payload_checksum.store(piece.checksum);
+    layout_.write_result(index, piece.sequence, {piece.outcome});
+    if (piece.key.run_id == 0) return;
+    piece.record.sequence.store(piece.sequence);
+    piece.record.run_id.store(piece.key.run_id);
+    piece.record.frame_id.store(piece.key.frame_id);
+    piece.record.publish_time_ns.store(publish_time.time_since_epoch() / 1ns);
+    piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
+  }
+
+  void write_result(std::uint32_t index, std::uint64_t sequence, PieceResult result) {
+    layout_.write_result(index, sequence, result);
     layout_.event_ring[event_count_ % layout_.event_ring.size()].store(index);
     layout_.sender->event_count.store(++event_count_);
-    has_news_ = true;
+    has_unsignalled_events_ = true;
   }
 
+  Notifier notifier_;
   MappedFile file_;
   PieceLayout layout_;
-  Notifier notifier_;
+  ProducerClock producer_clock_;
+  MappingLimiter mapping_limiter_;
+  std::atomic<bool> has_any_mismatch_;
   // By descriptor index; grows to the highest one in use, without moving the segments.
   std::deque<Piece> pieces_;
   std::vector<Publication> scanned_pieces_;
-  std::uint64_t read_count_ = 0;  // Entries of publish_ring that are read or scanned.
+  std::uint64_t max_scanned_sequence_ = 0;  // A scan can be ahead of publish_ring.
+  std::uint64_t read_count_ = 0;            // Entries of publish_ring that are read or scanned.
   std::uint64_t event_count_;
   std::uint64_t serial_number_ = 0;
   std::uint64_t held_segment_count_ = 0;
-  bool has_news_ = false;
+  bool has_unsignalled_events_ = false;
 };
 
 PieceStore::PieceStore(const PieceStoreOptions& options)
@@ -281,6 +365,12 @@ std::optional<OverflowRange> PieceStore::poll_overflow_range() {
 std::span<const ByteView> PieceStore::get_segments(PieceHandle piece) const {
   return implementation_->get_segments(piece);
 }
+ChecksumRecord& PieceStore::get_checksum_record(PieceHandle piece) {
+  return implementation_->get_checksum_record(piece);
+}
+std::vector<FrameKey> PieceStore::take_corrupt_pieces() {
+  return implementation_->take_corrupt_pieces();
+}
 void PieceStore::report_outcome(PieceHandle piece, Outcome outcome) {
   implementation_->report_outcome(piece, outcome);
 }
@@ -291,6 +381,9 @@ void PieceStore::announce_run(const RunInfo& run, SenderId sender_id) {
 void PieceStore::notify_producer() { implementation_->notify_producer(); }
 void PieceStore::store_state(ByteView state) { implementation_->state_file.store_state(state); }
 Bytes PieceStore::load_state() const { return implementation_->state_file.load_state(); }
+bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
+bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
+void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }
 std::uint64_t PieceStore::get_invalid_descriptor_count() const {
   return implementation_->invalid_descriptor_count;
 }

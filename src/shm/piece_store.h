@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/checksum_record.h"
 #include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "tfb/outcome.h"
@@ -25,8 +26,8 @@ struct OverflowRange {
 };
 
 // Nothing that the producer writes is trusted: a descriptor is copied, then validated. An invalid
-// one is counted and becomes a skipped piece. Not thread-safe. No method blocks, and only
-// notify_producer makes a system call.
+// or damaged one is counted and becomes a skipped piece with is_corrupt set. Not thread-safe. Only
+// the methods for deleted files block.
 class PieceStore {
  public:
   // Opens the buffer, or creates it and reserves its space. A buffer from before a reboot is
@@ -35,7 +36,8 @@ class PieceStore {
   ~PieceStore();
 
   // Returns the next piece in the order of publication, for Sender::add_piece. The pieces that an
-  // earlier process did not release come first, with is_recovered set.
+  // earlier process did not release come first, with is_recovered set. `now` is not after
+  // the current time.
   std::optional<PublishedPiece> poll_piece(TimePoint now);
   // For Sender::add_overflow_range. Call it after poll_piece has returned nullopt.
   std::optional<OverflowRange> poll_overflow_range();
@@ -43,6 +45,10 @@ class PieceStore {
   // The payload, without empty segments. The result stays valid, and any thread may read it, until
   // release_piece.
   std::span<const ByteView> get_segments(PieceHandle piece) const;
+  // Valid for as long. The checksum is stored in the buffer.
+  ChecksumRecord& get_checksum_record(PieceHandle piece);
+  // For Sender::mark_piece_corrupt: the pieces whose bytes have changed since their first read.
+  std::vector<FrameKey> take_corrupt_pieces();
 
   // The producer sees only the first outcome of a piece, also across sender processes.
   void report_outcome(PieceHandle piece, Outcome outcome);
@@ -54,6 +60,12 @@ class PieceStore {
   // Atomic if the process is killed; not synced. The producer does not map this state.
   void store_state(ByteView state);
   Bytes load_state() const;
+  // True if the state may be older than what an earlier process has told a producer.
+  bool may_have_lost_state() const;
+
+  bool has_deleted_files() const;
+  // Writes the deleted files again, and tells the producer. Only destruction may follow.
+  void restore_deleted_files();
 
   std::uint64_t get_invalid_descriptor_count() const;
 

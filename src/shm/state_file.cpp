@@ -47,11 +47,17 @@ const StateFile::Copy* StateFile::find_newest_copy() const {
 
 void StateFile::store_state(ByteView state) {
   check_invariant(state.size() <= kMaxStateBytes, "the state fits its file");
-  Copy& copy = copies_[++version_ % 2];
-  copy.version = version_;
-  copy.size_bytes = state.size();
-  std::ranges::copy(state, copy.bytes.begin());
-  copy.checksum = copy.get_expected_checksum();
+  // One copy stays intact if the process ends here, and if the other is damaged later.
+  const std::size_t first_index = find_newest_copy() == copies_.data() ? 1 : 0;
+  ++version_;
+  for (const std::size_t index : {first_index, 1 - first_index}) {
+    Copy& copy = copies_[index];
+    copy.version = version_;
+    copy.size_bytes = state.size();
+    std::ranges::copy(state, copy.bytes.begin());
+    copy.checksum = copy.get_expected_checksum();
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
 }
 
 Bytes StateFile::load_state() const {

@@ -4,7 +4,8 @@
 
 namespace tfb {
 
-// A small value that survives the end of its process at any instruction. It is not synced: after a
+// A small value that survives the end of its process at any instruction, and damage to one of its
+// two copies. It is not synced: after a
 // power loss it may be old or empty, but never torn.
 class StateFile {
  public:
@@ -14,6 +15,7 @@ class StateFile {
 
   void store_state(ByteView state);
   Bytes load_state() const;
+  bool is_deleted() const { return file_.is_deleted(); }
 
  private:
   struct Copy;

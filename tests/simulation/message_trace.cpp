@@ -34,7 +34,7 @@ void append_text(const T& value, std::string& text) {
   } else if constexpr (kIsInstance<T, std::pair>) {
     append_text(value.first, text);
     append_part(value.second);
-  } else if constexpr (codec_detail::Container<T>) {
+  } else if constexpr (codec_detail::Container<T> || codec_detail::FixedArray<T>) {
     text += '[';
     for (const auto& element : value) append_part(element);
     text += ']';

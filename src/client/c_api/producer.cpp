@@ -126,11 +126,14 @@ tfb_status tfb_poll_event(tfb_producer* producer, tfb_piece_event* event) {
 }
 
 tfb_status tfb_wait_for_events(tfb_producer* producer, int64_t timeout_ns) {
-  return convert_availability(producer->producer.wait_for_events(tfb::Duration(timeout_ns)));
+  return call_with_status([&] {
+    return convert_availability(producer->producer.wait_for_events(tfb::Duration(timeout_ns)));
+  });
 }
 
 tfb_status tfb_prepare_to_wait(tfb_producer* producer) {
-  return convert_availability(producer->producer.prepare_to_wait());
+  return call_with_status(
+      [&] { return convert_availability(producer->producer.prepare_to_wait()); });
 }
 
 tfb_status tfb_check_sender_running(const tfb_producer* producer) {

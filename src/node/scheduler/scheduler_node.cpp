@@ -7,6 +7,7 @@
 #include "net/listener.h"
 #include "node/scheduler/moderated_loop.h"
 #include "node/scheduler/node_connections.h"
+#include "node/scheduler/outcome_service.h"
 #include "node/scheduler/process_tuning.h"
 #include "node/scheduler/replica_mesh.h"
 #include "node/scheduler/restart_record_store.h"
@@ -212,6 +213,10 @@ class SchedulerNode final : ReplicaOutput {
                         std::span<const LedgerRecord> records) override {
     ledger_.append_records(first_record_index, records);
   }
+  void look_up_outcomes(ConnectionId connection, const OutcomeRequest& request,
+                        std::uint64_t record_count) override {
+    outcome_service_.add_request(connection, request, record_count);
+  }
   void complete_command(std::uint64_t request_id, const CommandResult& result) override {
     operator_service_.complete_command(request_id, result);
   }
@@ -229,6 +234,7 @@ class SchedulerNode final : ReplicaOutput {
   NodeConnections nodes_;
   Replica replica_;
   OperatorService operator_service_;
+  OutcomeService outcome_service_{context_.loop, ledger_, *this};
   Listener listener_;
   std::unique_ptr<MetricsServer> metrics_server_;
   bool was_caught_up_ = false;

@@ -36,6 +36,12 @@ void add_sender_metrics(const NodeSettings& settings, const Sender& sender, cons
                      counters.outcome_counts[index],
                      {{"outcome", std::string(get_name(static_cast<Outcome>(index)))}});
   }
+  for (std::size_t index = 0; index < counters.discard_counts.size(); ++index) {
+    page.add_counter("sender_discarded_pieces_total",
+                     "Pieces that were repeated, outside the running run, or corrupt.",
+                     counters.discard_counts[index],
+                     {{"cause", std::string(get_name(static_cast<DiscardCause>(index)))}});
+  }
   const auto transport_counters = transport.get_counters();
   add_transport_metrics(transport_counters, page);
   add_data_node_metrics(sender.is_registered(), transport_counters.closed_connection_count,

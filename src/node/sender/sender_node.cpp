@@ -8,6 +8,7 @@ namespace tfb {
 namespace {
 
 constexpr std::chrono::seconds kExitTimeout = 5s;
+constexpr Duration kFileCheckPeriod = 100ms;
 
 class SenderNode final : SenderOutput {
  public:
@@ -25,11 +26,18 @@ class SenderNode final : SenderOutput {
           add_sender_metrics(context_.node.settings, sender_, store_, transport_, page);
         })) {}
 
-  StopCause run_until_stopped() {
+  // Returns nullopt if the node's files were deleted: they are restored, and must be opened again.
+  std::optional<StopCause> run_until_stopped() {
     log_info("started", {{"address", format_endpoint(context_.node.listen_endpoint)}});
     loop_.update_time();  // Opening a large buffer takes seconds.
     while (context_.stop_signal.get_signal_count() == 0) {
+      if (has_deleted_files()) {
+        log_error("files_deleted", {{"data_directory", context_.node.data_directory.string()}});
+        store_.restore_deleted_files();
+        return std::nullopt;
+      }
       add_published_pieces();
+      discard_corrupt_pieces();
       sender_.advance_time(loop_.get_time());
       if (sender_.is_superseded()) return StopCause::kSuperseded;
       transport_.flush_transfers();
@@ -62,7 +70,22 @@ class SenderNode final : SenderOutput {
             .process_token = create_process_token(),
             .release_on_saved = context_.config.release_on_saved,
             .timing = context_.config.timing,
-            .stored_state = store_.load_state()};
+            .stored_state = store_.load_state(),
+            .may_have_lost_state = store_.may_have_lost_state()};
+  }
+
+  // Two checks must agree, so that a recursive deletion can finish first.
+  bool has_deleted_files() {
+    if (loop_.get_time() - file_check_time_ < kFileCheckPeriod) return false;
+    file_check_time_ = loop_.get_time();
+    return std::exchange(had_deleted_files_, store_.has_deleted_files()) && had_deleted_files_;
+  }
+
+  void discard_corrupt_pieces() {
+    for (const FrameKey key : store_.take_corrupt_pieces()) {
+      log_error("piece_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
+      sender_.mark_piece_corrupt(key);
+    }
   }
 
   // The limit covers a full buffer, and keeps a producer that never pauses from holding the loop.
@@ -102,13 +125,17 @@ class SenderNode final : SenderOutput {
   ReplicaLinks links_;
   Sender sender_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  TimePoint file_check_time_ = kLongAgo;
+  bool had_deleted_files_ = false;
 };
 
 }  // namespace
 
-StopCause run_sender_node(ClusterConfig config, const std::string& name) {
-  NodeContext context(std::move(config), NodeRole::kSender, name, kExitTimeout);
-  return SenderNode(context).run_until_stopped();
+StopCause run_sender_node(const ClusterConfig& config, const std::string& name) {
+  while (true) {
+    NodeContext context(config, NodeRole::kSender, name, kExitTimeout);
+    if (const auto cause = SenderNode(context).run_until_stopped()) return *cause;
+  }
 }
 
 }  // namespace tfb

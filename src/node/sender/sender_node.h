@@ -6,6 +6,6 @@
 namespace tfb {
 
 // Runs until a stop signal, or until it is superseded. Start-up errors are exceptions.
-StopCause run_sender_node(ClusterConfig config, const std::string& name);
+StopCause run_sender_node(const ClusterConfig& config, const std::string& name);
 
 }  // namespace tfb

@@ -29,7 +29,7 @@ MappedFile lock_replay_directory(const std::filesystem::path& directory) {
   // Discard what an interrupted replay left. The file stays, as a consumer may have it open.
   if (exists(directory / kFrameBufferName)) {
     const MappedFile buffer(directory / kFrameBufferName, O_RDWR, PROT_READ | PROT_WRITE);
-    for (SlotHeader& slot : FrameLayout(buffer).slots) slot.is_sealed.store(0);
+    for (SlotHeader& slot : FrameLayout(buffer).slots) slot.store_field(SlotField::kIsSealed, 0);
   }
   return lock;
 }

@@ -25,6 +25,7 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const ReceiverChanged&) { return false; },
                         [](const OperatorCommandLogged&) { return false; },
                         [](const ConditionObserved&) { return false; },
+                        [](const PiecesDiscarded&) { return false; },
                         [](const FrameReturned&) { return false; },
                         [](const auto&) { return true; },
                     },

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consensus/consensus.h"
+#include "protocol/messages.h"
 #include "protocol/operator_command.h"
 #include "protocol/replica_address.h"
 
@@ -27,6 +28,10 @@ class ReplicaOutput {
   // `records` is empty after a snapshot.
   virtual void append_to_ledger(std::uint64_t first_record_index,
                                 std::span<const LedgerRecord> records) = 0;
+  // Sends an OutcomeReply later, from the first `record_count` records of the ledger. Like any
+  // message, the request may be lost, as it is in an environment without a ledger.
+  virtual void look_up_outcomes(ConnectionId /*connection*/, const OutcomeRequest& /*request*/,
+                                std::uint64_t /*record_count*/) {}
   virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
 };
 

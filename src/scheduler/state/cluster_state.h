@@ -12,10 +12,13 @@
 namespace tfb {
 
 struct SenderRecord {
+  static constexpr std::size_t kVersion1FieldCount = 4;
+
   SenderProfile profile;
   Incarnation incarnation{};
   std::uint64_t process_token = 0;
   NodeCondition condition{};
+  DiscardReport discards;  // As recorded in the ledger.
 };
 
 struct ReceiverRecord {

@@ -101,13 +101,13 @@ struct SetRunStart {
   std::optional<FrameId> first_frame_id;
 };
 
-using Command =
-    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
-                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
-                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
-                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
-                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault>;
+using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
+                             RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
+                             ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
+                             ConditionObserved, MoveReplica, CompleteFrame, ListSenders,
+                             ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup,
+                             ReleasePieces, ChangeSource, AbandonFrame, BeginMove, FinishMove,
+                             CancelMove, AllowQuarantine, SetWorkerFault, DiscardReport>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 2;

@@ -32,6 +32,7 @@ class Transition {
   bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }
   bool operator()(const MoveReplica& command);
   bool operator()(const ConditionObserved& command);
+  bool operator()(const DiscardReport& command);
   bool operator()(const AssignBackup& command);
   bool operator()(const SaveBackup& command);
   bool operator()(const DiscardBackup& command);

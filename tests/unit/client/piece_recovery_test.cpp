@@ -110,15 +110,15 @@ TEST_F(PieceBufferTest, RebootDiscardsUnsyncedPiecesAndKeepsTheState) {
   EXPECT_EQ(convert_to_text(store->load_state()), "state");
 }
 
-TEST_F(PieceBufferTest, TornStateYieldsThePreviousState) {
+TEST_F(PieceBufferTest, StateSurvivesDamageToEitherCopy) {
   EXPECT_THAT(store->load_state(), IsEmpty());
-  store->store_state(get_text_bytes("first"));
-  store.emplace(options);
-  store->store_state(Bytes(kMaxSenderStateBytes, 7));
-  EXPECT_EQ(store->load_state().size(), kMaxSenderStateBytes);
-  overwrite_file_bytes(directory.get_path() / "sender.state", 4096 + 100, get_text_bytes("torn"));
-  store.emplace(options);
-  EXPECT_EQ(convert_to_text(store->load_state()), "first");
+  for (const std::uint8_t block_index : {1, 2}) {
+    const Bytes state(kMaxSenderStateBytes, block_index);
+    store->store_state(state);
+    overwrite_file_bytes(directory.get_path() / "sender.state", 4096 * block_index + 100,
+                         get_text_bytes("torn"));
+    EXPECT_EQ(store.emplace(options).load_state(), state);
+  }
 }
 
 TEST_F(PieceBufferTest, ResizeWaitsForTheReleasesButNotForTheProducer) {
@@ -137,7 +137,7 @@ TEST_F(PieceBufferTest, ResizeWaitsForTheReleasesButNotForTheProducer) {
 
 TEST_F(PieceBufferTest, OtherVersionIsRefusedAndKept) {
   overwrite_file_bytes(buffer_path, offsetof(BufferFormat, version), Bytes{9});
-  EXPECT_THAT([&] { store.emplace(options); }, throws_message("format version 9: expected 1"));
+  EXPECT_THAT([&] { store.emplace(options); }, throws_message("format version 9: expected 2"));
   EXPECT_THAT([&] { producer.emplace(directory.get_path()); }, throws_message("format version 9"));
 }
 

@@ -1,0 +1,30 @@
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+// The totals are cumulative, so a repeated or late report counts nothing twice.
+bool Transition::operator()(const DiscardReport& command) {
+  if (to_integer(command.sender_id) >= state_.senders.size()) return false;
+  SenderRecord& sender = state_.senders[to_integer(command.sender_id)];
+  DiscardReport& recorded = sender.discards;
+  const bool is_latest_run = command.run_id == state_.run.run_id;
+  const bool is_first_report = command.run_id != recorded.run_id;
+  if (sender.incarnation != command.incarnation || (is_first_report && !is_latest_run))
+    return false;
+  if (is_first_report) recorded = {.run_id = command.run_id};
+  bool has_changed = is_first_report || recorded.is_discarding != command.is_discarding;
+  recorded.is_discarding = command.is_discarding;
+  for (std::size_t index = 0; index < command.totals.size(); ++index) {
+    const DiscardTotal& total = command.totals[index];
+    if (total.piece_count <= recorded.totals[index].piece_count) continue;
+    const std::uint64_t increase =
+        total.piece_count - std::exchange(recorded.totals[index], total).piece_count;
+    if (is_latest_run) state_.counters.discard_counts[index] += increase;
+    has_changed =
+        emit_event(PiecesDiscarded{command.run_id, command.sender_id,
+                                   static_cast<DiscardCause>(index), increase, total.latest_key});
+  }
+  return has_changed;
+}
+
+}  // namespace tfb

@@ -1,0 +1,28 @@
+// Operations of a sender on its piece buffer as a whole.
+#pragma once
+
+#include <vector>
+
+#include "shm/piece_layout.h"
+
+namespace tfb {
+
+struct Publication {
+  std::uint64_t sequence = 0;
+  std::uint32_t index = 0;  // Of the descriptor.
+};
+
+// Returns the newest first.
+std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout);
+
+// Opens the buffer, after creating, upgrading or replacing it if necessary. Throws
+// std::runtime_error if that would lose a piece.
+MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions);
+
+// Makes the producer check its files at every call, until a sender opens this buffer again.
+void announce_file_deletion(const PieceLayout& layout);
+
+// Creates a deleted buffer again, with its unreleased pieces.
+void restore_piece_buffer(const MappedFile& deleted_file);
+
+}  // namespace tfb
