@@ -69,6 +69,7 @@ bool PieceTable::mark_piece_corrupt(FrameKey key) {
   piece.published.is_corrupt = true;
   discards_.record_discard(DiscardCause::kCorrupt, key);
   end_attempt(key);
+  backups_.end_frame(key);
   if (!piece.is_saved)
     mark_unavailable(key.run_id, {key.frame_id, key.frame_id}, Outcome::kMissingPiece);
   return true;
@@ -124,6 +125,10 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  },
                  [&](const FramesDropped& drop) { drop_pieces(drop); },
                  [&](const FrameReleased& release) { remove_piece(release.key, Outcome::kSaved); },
+                 [&](const BackupAssigned& backup) { start_backup(backup, now); },
+                 [&](const BackupSaved& backup) { end_backup(backup.attempt); },
+                 [&](const BackupDiscarded& backup) { end_backup(backup.attempt); },
+                 [&](const PiecesReleased& release) { remove_piece(release.key, Outcome::kSaved); },
                  [&](const RunChanged& change) { change_run(change.run); },
                  [](const auto&) {},
              },
@@ -155,6 +160,10 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     if (key.run_id > run_.run_id && expiry_time == kNever) next_expiry_time_ = expiry_time = now;
   }
   for (const FrameAssigned& assignment : snapshot.open_attempts) start_attempt(assignment, now);
+  backups_.end_attempts([&](const AttemptKey& open) {
+    return std::ranges::count(snapshot.open_backups, open.attempt, &BackupAssigned::attempt) == 0;
+  });
+  for (const BackupAssigned& backup : snapshot.open_backups) start_backup(backup, now);
 }
 
 void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
@@ -189,6 +198,16 @@ void PieceTable::end_attempt(FrameKey key) {
   if (entry == pieces_.end()) return;
   const AttemptId attempt = std::exchange(entry->second.attempt, AttemptId{});
   if (attempt != AttemptId{}) output_.end_transfer(attempt);
+}
+
+void PieceTable::start_backup(const BackupAssigned& backup, TimePoint now) {
+  if (backup.source_id) return;
+  const auto entry = pieces_.find(backup.key);
+  backups_.start_attempt(backup, entry == pieces_.end() ? nullptr : &entry->second.published, now);
+}
+
+void PieceTable::end_backup(AttemptId attempt) {
+  backups_.end_attempts([&](const AttemptKey& open) { return open.attempt == attempt; });
 }
 
 void PieceTable::save_piece(FrameKey key) {
@@ -288,6 +307,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   for (const auto& [key, assignment] : unserved_attempts_) {
     status.unserved_attempts.push_back({key, assignment.attempt});
   }
+  backups_.add_unserved_attempts(status);
 }
 
 void PieceTable::mark_unavailable(RunId run_id, FrameRange range, Outcome reason) {
@@ -319,6 +339,7 @@ void PieceTable::finish_piece(const Piece& piece, Outcome outcome) {
 
 void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   end_attempt(key);
+  backups_.end_frame(key);
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end()) return;
   const Piece piece = entry->second;

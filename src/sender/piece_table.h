@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/messages.h"
+#include "sender/backup_transfers.h"
 #include "sender/discard_counter.h"
 #include "sender/sender.h"
 #include "sender/unavailable_frames.h"
@@ -70,6 +71,8 @@ class PieceTable {
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);
+  void start_backup(const BackupAssigned& backup, TimePoint now);
+  void end_backup(AttemptId attempt);
   void save_piece(FrameKey key);
   void drop_pieces(const FramesDropped& drop);
   void change_run(const RunInfo& run);
@@ -101,6 +104,7 @@ class PieceTable {
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
   DiscardCounter discards_{options_, run_, history_};
+  BackupTransfers backups_{output_};
   SenderCounters counters_;
 };
 
