@@ -9,6 +9,7 @@
 #include "protocol/ledger_record.h"
 #include "protocol/outcome_ranges.h"
 #include "protocol/run_catalog.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 
@@ -238,19 +239,11 @@ struct HandoverReply {
 using ReceiverMessage =
     std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused>;
 
-// Without an active run, the decision stream's period and timeout are this many times longer.
-inline constexpr int kIdlePeriodFactor = 5;
-// An idle receiver reports this often.
-inline constexpr Duration kReceiverHeartbeatPeriod = 1s;
-// A receiver whose attempts make no progress repeats its report after this part of the stall.
-inline constexpr int kStallReportDivisor = 3;
 // The longest mean delay between the attempts of a receiver to connect to a replica.
 inline constexpr Duration kReceiverRedialPeriod = 200ms;
 // The mean delay before a receiver dials a replica again while it has links to the others.
 constexpr Duration get_spare_link_delay(std::size_t receiver_count) {
   return std::min<Duration>(2ms * receiver_count, 3s);
 }
-// A node repeats its registration this often until the log has it.
-inline constexpr Duration kRegistrationRetryPeriod = 200ms;
 
 }  // namespace tfb

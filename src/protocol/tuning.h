@@ -8,9 +8,10 @@
 
 namespace tfb {
 
-// The terms of the balance promise, from which some of the constants below follow.
+// The terms of the promises, from which some of the constants below follow.
 inline constexpr Duration kBalanceWindow = 60s;
 inline constexpr double kBalanceTolerance = 0.1;
+inline constexpr Duration kToleratedOutage = 1200ms;  // Of a sender: it must cost no frame.
 
 // Admission.
 
@@ -35,5 +36,49 @@ inline constexpr int kMaxTimeoutDoublingCount = 2;
 inline constexpr double kRetryBurstCount = 140;
 // Each save adds this much to that budget, which bounds the load of retries.
 inline constexpr double kRetriesPerSave = 0.25;
+
+// Liveness.
+
+// An idle receiver reports this often, which is four messages per frame at the full shape.
+inline constexpr Duration kReceiverHeartbeatPeriod = 1s;
+// Without an active run, the decision stream's period and timeout are this many times longer. A
+// sender's timeout covers that case, and is then about a tenth of the drop age.
+inline constexpr int kIdlePeriodFactor = 5;
+// A node is silent after it has missed this many periodic messages: one may be late and one lost.
+inline constexpr int kMissedPeriodCount = 3;
+// A node repeats a request to the log this often, which is the duration of a slow failover.
+inline constexpr Duration kRegistrationRetryPeriod = 200ms;
+// A receiver keeps its turns this long while it reconnects to a sender: a handshake with one
+// retransmission.
+inline constexpr Duration kReconnectTime = 300ms;
+
+// Balance.
+
+// One turn, or the turns that are made up after a failed path, may be this part of the tolerance.
+// Whole frames use the rest.
+inline constexpr double kToleranceShare = 0.4;
+inline constexpr Duration kMaxTurnDuration =
+    scale_duration(kBalanceWindow, kBalanceTolerance* kToleranceShare);
+// While it makes up for forfeited turns, a receiver's strides are shorter by one part in this many,
+// which uses the spare capacity of a farm at 83% load.
+inline constexpr int kStrideReductionDivisor = 6;
+// Receivers that return together get their late turns this far apart, so that one host gets a ninth
+// of the real rate.
+inline constexpr Duration kReturnGap = 25ms;
+// From this frame rate, turns cover several frames. Below it, a sender's packets cost less than a
+// twentieth of a core.
+inline constexpr double kMinGroupingRateHz = 1000;
+
+// Distribution.
+
+// The batch period grows by this much per sender, up to batch_period. A batch and its status cost a
+// replica about half of it.
+inline constexpr Duration kBatchPeriodPerSender = 42us;
+// The shortest period of any exchange with a replica, which is about one commit.
+inline constexpr Duration kMinBatchPeriod = 1ms;
+// A long round trip stretches the period by up to this factor, which a sender's timeout covers.
+inline constexpr int kMaxBatchStretchFactor = kMissedPeriodCount + 1;
+// The round-trip time is a mean of this many statuses: three rounds at 80 senders per replica.
+inline constexpr int kEchoSampleCount = 256;
 
 }  // namespace tfb

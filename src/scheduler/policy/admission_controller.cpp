@@ -63,6 +63,10 @@ Duration AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
                          std::min(static_cast<double>(frame_bytes + 1), estimate_.frame_bytes));
 }
 
+std::size_t AdmissionController::get_max_turn_length() const {
+  return get_allowance() / std::max(convert_seconds(get_base_duration_s()), kMinBatchPeriod);
+}
+
 double AdmissionController::get_base_duration_s() const {
   return std::max(estimate_.wire_time_s + estimate_.overhead_s_per_byte * estimate_.frame_bytes,
                   0.0);

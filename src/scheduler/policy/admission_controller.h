@@ -45,6 +45,8 @@ class AdmissionController {
   Duration get_overhead(std::uint64_t frame_bytes) const;
   // How long attempts may queue, and how much time a backlog leaves for a retry.
   Duration get_allowance() const { return convert_seconds(get_allowance_s()); }
+  // How many frames one receiver can build in a row within that time.
+  std::size_t get_max_turn_length() const;
   const FlowEstimate& get_estimate() const { return estimate_; }
 
  private:

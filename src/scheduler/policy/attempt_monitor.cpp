@@ -60,9 +60,9 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   attempt.report_time = report_time;
   attempt.missing_senders = report.missing_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
-  const TimePoint end_time = report_time + forecast.end_delay;
-  // Progress that is too slow for the deadline counts as none.
-  if (!forecast.is_stalled && end_time <= context_.get_drop_time(attempt.key)) {
+  attempt.end_time = forecast.is_stalled ? kNever : report_time + forecast.end_delay;
+  // Progress that leaves no time for a retry counts as none.
+  if (attempt.end_time <= context_.get_drop_time(attempt.key) - admission_.get_allowance()) {
     attempt.due_time = attempt.report_due_time;
   } else {
     attempt.due_time = std::min(attempt.due_time, report_time);
@@ -215,8 +215,11 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);
-    if (!cause || revocations.size() == max_count || !can_retry(attempt.key, attempt.receiver_id))
-      continue;
+    if (!cause || revocations.size() == max_count) continue;
+    const TimePoint end_time =
+        std::min(context_.get_drop_time(attempt.key),
+                 cause == RevocationCause::kSlowTransfer ? attempt.end_time : kNever);
+    if (!can_retry(attempt.key, attempt.receiver_id, end_time)) continue;
     if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
     revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
   }

@@ -12,8 +12,8 @@ namespace tfb {
 // that lag their contemporaries. See journal/revocation.md.
 class AttemptMonitor {
  public:
-  // Returns true if a receiver other than the given one could still build the frame.
-  using CanRetry = std::function<bool(FrameKey, ReceiverId)>;
+  // Returns true if a receiver other than the given one could build the frame by the given time.
+  using CanRetry = std::function<bool(FrameKey, ReceiverId, TimePoint)>;
 
   // `recent_lag` is the previous leader's get_recent_lag.
   AttemptMonitor(const PolicyContext& context, AdmissionController& admission, Duration recent_lag);
@@ -54,6 +54,7 @@ class AttemptMonitor {
         kLongAgo;                        // kLongAgo if pieces were sent before: it gives no sample.
     TimePoint due_time = kNever;         // Of its end or its next milestone.
     TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
+    TimePoint end_time = kNever;         // As forecast.
     TimePoint report_time = kLongAgo;
     std::vector<SenderId> missing_senders;
     bool is_in_window = false;

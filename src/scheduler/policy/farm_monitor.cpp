@@ -6,13 +6,6 @@ namespace tfb {
 
 namespace {
 
-constexpr Duration kHeartbeatTimeout = 3 * kReceiverHeartbeatPeriod;
-// A receiver keeps its turns this long while it reconnects to a sender. Otherwise the first
-// receivers to reconnect after a sender restart would take the whole backlog.
-constexpr Duration kReconnectTime = 300ms;
-// The same after the sender was away, so that the receivers' dial backoff has grown.
-constexpr Duration kSenderReturnTime = 1200ms;
-
 template <typename Health, typename Id>
 Health& get_or_add(std::vector<Health>& nodes, Id id) {
   if (to_integer(id) >= nodes.size()) nodes.resize(std::size_t{to_integer(id)} + 1);
@@ -118,12 +111,12 @@ bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) cons
            (now - restart_time_ > timing_.stall_timeout ||
             stall_start_time_ - start_time > timeout);
   };
-  return is_overdue(health.probe_time, timing_.stall_timeout * 3 / 4) ||
-         is_overdue(health.report_time, kHeartbeatTimeout);
+  return is_overdue(health.probe_time, timing_.get_lag_timeout()) ||
+         is_overdue(health.report_time, kMissedPeriodCount * kReceiverHeartbeatPeriod);
 }
 
 Duration FarmMonitor::get_sender_timeout() const {
-  return 3 * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
+  return kMissedPeriodCount * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
 }
 
 bool FarmMonitor::is_sender_up(SenderId sender_id, TimePoint now) const {
@@ -136,13 +129,14 @@ bool FarmMonitor::is_sender_heard(SenderId sender_id, Duration duration, TimePoi
   return now - get_sender(sender_id).status_time <= duration;
 }
 
+// Without these delays, the first receivers to reconnect after a restart would take the backlog.
 std::vector<SenderId> FarmMonitor::find_broken_paths(const ClusterState& state,
                                                      ReceiverId receiver_id, TimePoint now) const {
   const ReceiverHealth& health = get_receiver(receiver_id);
   std::vector<SenderId> senders;
   for (const SenderId sender_id : health.report.disconnected_senders) {
     if (now - health.disconnect_time > kReconnectTime &&
-        now - get_sender(sender_id).up_time > kSenderReturnTime &&
+        now - get_sender(sender_id).up_time > kToleratedOutage &&
         state.run.contains_sender(sender_id) && is_sender_up(sender_id, now)) {
       senders.push_back(sender_id);
     }

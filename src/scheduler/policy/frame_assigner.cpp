@@ -136,19 +136,20 @@ void FrameAssigner::admit_frames(TimePoint now) {
 }
 
 // The deadline test: an attempt starts only on a link that needs at most this long.
-Duration FrameAssigner::get_max_wire_time(FrameKey key, std::uint64_t frame_bytes,
-                                          TimePoint now) const {
+Duration FrameAssigner::get_max_wire_time(std::uint64_t frame_bytes,
+                                          Duration available_time) const {
   Duration overhead = parts_.admission.get_overhead(frame_bytes);
   // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
   if (parts_.attempts.get_open_count() == 0) overhead = std::min(overhead, 0ns);
-  return context_.get_drop_time(key) - now - overhead;
+  return available_time - overhead;
 }
 
-bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, TimePoint now) const {
+bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver,
+                              Duration available_time) const {
   const FrameRecord& record = state_.frames.at(key);
   const std::uint64_t frame_bytes = record.is_incomplete() ? 0 : record.frame_bytes;
   const auto wire_time = parts_.turns.find_min_wire_time(frame_bytes, failed_receiver);
-  return wire_time && *wire_time <= get_max_wire_time(key, frame_bytes, now);
+  return wire_time && *wire_time <= get_max_wire_time(frame_bytes, available_time);
 }
 
 // A saved frame cannot be reassigned, so it waits for a trusted receiver.
@@ -165,7 +166,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const FrameTracker::Frame& tracked = context_.tracker.get_frames().at(key.frame_id);
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
-  const Duration max_wire_time = get_max_wire_time(key, frame_bytes, now);
+  const Duration max_wire_time = get_max_wire_time(frame_bytes, context_.get_drop_time(key) - now);
   if (record != nullptr) extender_.end_turn();
   auto choice = extender_.find_extension(frame_bytes);
   if (!choice) {
@@ -177,7 +178,8 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
                                       scale_duration(max_wire_time, 1 - kSlackShare)},
                                      now);
     if (choice) parts_.prober.record_turn();
-    if (choice && record == nullptr) extender_.begin_turn(choice->receiver_id);
+    if (choice && record == nullptr)
+      extender_.begin_turn(choice->receiver_id, parts_.admission.get_max_turn_length());
   }
   if (!choice && is_wait_over) choice = parts_.turns.choose_suspect(frame_bytes, now);
   // A receiver's delay before it reconnects grows with the outage, up to this.
@@ -189,7 +191,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);
-    if (record == nullptr) extender_.record_frame(frame_bytes);
+    if (record == nullptr) extender_.record_frame();
   } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;

@@ -40,7 +40,7 @@ class FrameAssigner {
   // Assigns the frames that lack only the pieces of senders that are down.
   void assign_blocked_frames(TimePoint now);
   // The deadline test for a retry on any receiver with credit but `failed_receiver`.
-  bool can_retry(FrameKey key, ReceiverId failed_receiver, TimePoint now) const;
+  bool can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time) const;
 
  private:
   struct Wait {
@@ -53,7 +53,7 @@ class FrameAssigner {
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
                             TimePoint now) const;
-  Duration get_max_wire_time(FrameKey key, std::uint64_t frame_bytes, TimePoint now) const;
+  Duration get_max_wire_time(std::uint64_t frame_bytes, Duration available_time) const;
   void admit_frames(TimePoint now);
   void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);

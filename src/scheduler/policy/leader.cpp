@@ -9,10 +9,7 @@ namespace tfb {
 
 namespace {
 
-constexpr Duration kCheckPeriod = 4ms;
-// Commands that no frame waits for share the entry of the next one that does, up to this delay.
-constexpr Duration kMaxSubmitDelay = 8ms;
-
+// Commands that no frame waits for share the entry of the next one that does.
 bool is_urgent(const Command& command) {
   return !std::holds_alternative<ReleaseFrame>(command) &&
          !std::holds_alternative<ProbeReceiver>(command) &&
@@ -34,7 +31,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       tracker_(state_, timing),
       context_{state_, farm, tracker_, timing, outage_start_time, now},
       turns_(state_, farm),
-      load_(state_, farm.get_estimates().frame_rate_hz),
+      load_(state_, timing, farm.get_estimates().frame_rate_hz),
       admission_(farm.get_estimates().flow, timing),
       attempts_(context_, admission_, farm.get_estimates().recent_lag),
       prober_(state_, farm, turns_),
@@ -65,7 +62,7 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
   Effects effects;
   if (!apply_command(state_, command, effects)) return false;
   commands_.push_back(command);
-  submit_time_ = std::min(submit_time_, is_urgent(command) ? now : now + kMaxSubmitDelay);
+  submit_time_ = std::min(submit_time_, is_urgent(command) ? now : now + timing_.batch_period);
   if (const auto* completion = std::get_if<CompleteFrame>(&command)) {
     const FrameKey key = completion->key;
     assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
@@ -220,13 +217,13 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
 void Leader::advance_time(TimePoint now) {
   const bool is_check_due = now >= check_time_;
   if (is_check_due) {
-    check_time_ = now + kCheckPeriod;
+    check_time_ = now + timing_.batch_period / 2;
     drop_expired_frames(now);
   }
   // While credit is scarce, the frame of a failed attempt must get it before the newer frames do.
-  if (is_check_due || was_credit_exhausted_) revoke_failed_attempts(now);
+  if (is_check_due || was_credit_scarce_) revoke_failed_attempts(now);
   if (now >= probe_time_) {
-    probe_time_ = now + LookaheadProber::kProbePeriod;
+    probe_time_ = now + timing_.progress_period;
     admission_.set_offered_rate(load_.estimate_offered_rate_hz());
     turns_.update_suspects(now);
     for (const ReceiverId id : prober_.select_receivers(now))
@@ -234,13 +231,13 @@ void Leader::advance_time(TimePoint now) {
   }
   assigner_.assign_frames(now);
   if (is_check_due) assigner_.assign_blocked_frames(now);
-  was_credit_exhausted_ = turns_.get_trusted_count() == 0;
+  was_credit_scarce_ = turns_.get_trusted_count() <= 1;
 }
 
 // An attempt is revoked only in favour of another receiver that can take the frame.
 void Leader::revoke_failed_attempts(TimePoint now) {
-  const auto can_retry = [&](FrameKey key, ReceiverId receiver_id) {
-    return assigner_.can_retry(key, receiver_id, now);
+  const auto can_retry = [&](FrameKey key, ReceiverId receiver_id, TimePoint end_time) {
+    return assigner_.can_retry(key, receiver_id, end_time - now);
   };
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {

@@ -58,7 +58,7 @@ class Leader {
   TimePoint submit_time_ = kNever;
   TimePoint check_time_;
   TimePoint probe_time_;
-  bool was_credit_exhausted_ = false;
+  bool was_credit_scarce_ = false;
 };
 
 }  // namespace tfb

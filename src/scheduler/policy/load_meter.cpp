@@ -8,15 +8,13 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr std::size_t kSampleFrameCount = 128;
-
 }  // namespace
 
 void LoadMeter::record_arrival(TimePoint first_piece_time) {
   newest_frame_time_ = std::max(newest_frame_time_, first_piece_time);
   if (sample_start_time_ == kLongAgo) sample_start_time_ = newest_frame_time_;
   const Seconds duration = newest_frame_time_ - sample_start_time_;
-  if (++sample_frame_count_ < kSampleFrameCount || duration.count() == 0) return;
+  if (++sample_frame_count_ < kAverageSampleCount || duration < min_sample_duration_) return;
   set_frame_rate(static_cast<double>(sample_frame_count_) / duration.count());
   sample_frame_count_ = 0;
   sample_start_time_ = newest_frame_time_;

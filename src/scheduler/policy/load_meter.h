@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/timing.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -9,14 +10,15 @@ namespace tfb {
 class LoadMeter {
  public:
   // `frame_rate_hz` is the previous leader's measurement, or 0.
-  LoadMeter(const ClusterState& state, double frame_rate_hz) : state_(state) {
+  LoadMeter(const ClusterState& state, const Timing& timing, double frame_rate_hz)
+      : state_(state), min_sample_duration_(timing.stall_timeout) {
     set_frame_rate(frame_rate_hz);
   }
 
   // Call when every piece of a frame has been reported.
   void record_arrival(TimePoint first_piece_time);
 
-  // At most the farm's capacity. Both are 0 until 128 frames have arrived.
+  // At most the farm's capacity. Both are 0 until the first measurement.
   double get_frame_rate_hz() const { return frame_rate_hz_; }
   double get_utilisation() const { return utilisation_; }
   // The frame rate, or the farm's capacity while that is unknown.
@@ -27,6 +29,7 @@ class LoadMeter {
   double sum_capacities_hz() const;
 
   const ClusterState& state_;
+  Duration min_sample_duration_;  // Frames arrive in batches.
   double frame_rate_hz_ = 0;
   double utilisation_ = 0;
   std::size_t sample_frame_count_ = 0;

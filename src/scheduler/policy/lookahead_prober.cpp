@@ -5,19 +5,15 @@
 
 namespace tfb {
 
-namespace {
-
-constexpr std::size_t kLookaheadPeriodCount = 7;
-constexpr std::size_t kMinLookaheadCount = 4;
-constexpr Duration kProbeValidity = 250ms;
-
-}  // namespace
-
 std::vector<ReceiverId> LookaheadProber::select_receivers(TimePoint now) {
-  // An exponential average of the turns in kLookaheadPeriodCount periods.
-  lookahead_count_ += std::exchange(turn_count_, 0);
-  lookahead_count_ = std::max(kMinLookaheadCount, lookahead_count_);
-  lookahead_count_ -= lookahead_count_ / (kLookaheadPeriodCount + 1);
+  // A probe has one timeout for its way through the log, and one for the answer.
+  const Timing& timing = farm_.get_timing();
+  const Duration lookahead_time = 2 * timing.get_lag_timeout();
+  // An exponential average of the turns in that time.
+  lookahead_count_ =
+      std::max(2 * kMinWindowCount, lookahead_count_ + std::exchange(turn_count_, 0));
+  lookahead_count_ -=
+      lookahead_count_ / static_cast<std::size_t>(lookahead_time / timing.progress_period + 1);
   if (!state_.run.is_active()) return {};
   std::vector<ReceiverId> receivers = turns_.list_next_receivers(lookahead_count_);
   std::erase_if(receivers, [&](ReceiverId receiver_id) {
@@ -25,7 +21,7 @@ std::vector<ReceiverId> LookaheadProber::select_receivers(TimePoint now) {
     const bool is_probe_open =
         health.probe_time != kNever ||
         state_.get_receiver(receiver_id).probe_position > committed_position_;
-    return is_probe_open || now - health.report_time <= kProbeValidity;
+    return is_probe_open || now - health.report_time <= 2 * lookahead_time;
   });
   return receivers;
 }

@@ -8,14 +8,13 @@ namespace tfb {
 // a silent one is known before it gets a frame.
 class LookaheadProber {
  public:
-  static constexpr Duration kProbePeriod = 16ms;
-
   LookaheadProber(const ClusterState& state, const FarmMonitor& farm, const TurnQueue& turns)
       : state_(state), farm_(farm), turns_(turns) {}
 
   void record_turn() { ++turn_count_; }
   void note_commit(LogPosition position) { committed_position_ = position; }
-  // Call every kProbePeriod. Returns the upcoming receivers without a recent report or open probe.
+  // Call every progress_period. Returns the upcoming receivers without a recent report or open
+  // probe.
   std::vector<ReceiverId> select_receivers(TimePoint now);
   // The number of receivers at the head of the TurnQueue that the probes cover.
   std::size_t get_lookahead_count() const { return lookahead_count_; }

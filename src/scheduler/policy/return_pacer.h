@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 
@@ -15,7 +15,7 @@ class ReturnPacer {
   bool try_admit_receiver(std::size_t suspect_count, TimePoint now) {
     if (ready_time_ < now - kMaxBurstTime) {
       ready_time_ = now - kMaxBurstTime;
-      gap_ = kMaxGap;
+      gap_ = kReturnGap;
     }
     gap_ = std::min(gap_, kMaxGroupTime / static_cast<Duration::rep>(suspect_count + 1));
     if (now < ready_time_) return false;
@@ -24,13 +24,12 @@ class ReturnPacer {
   }
 
  private:
-  static constexpr Duration kMaxGap = 25ms;
-  static constexpr Duration kMaxBurstTime = 2 * kMaxGap;
+  static constexpr Duration kMaxBurstTime = 2 * kReturnGap;
   // A larger group has more hosts. The delay must leave its receivers their share.
-  static constexpr Duration kMaxGroupTime = 1250ms;
+  static constexpr Duration kMaxGroupTime = kMaxTurnDuration / 2;
 
   TimePoint ready_time_ = kLongAgo;
-  Duration gap_ = kMaxGap;
+  Duration gap_ = kReturnGap;
 };
 
 }  // namespace tfb

@@ -14,9 +14,9 @@ class TurnExtender {
       : state_(state), farm_(farm), load_(load) {}
 
   // The receiver has credit.
-  void begin_turn(ReceiverId receiver_id);
+  void begin_turn(ReceiverId receiver_id, std::size_t max_frame_count);
   // Call for the first attempt of each frame.
-  void record_frame(std::uint64_t frame_bytes);
+  void record_frame() { free_frame_count_ -= is_turn_open(); }
   // Call before any other command, which could invalidate the turn's credit.
   void end_turn() { free_frame_count_ = 0; }
   bool is_turn_open() const { return free_frame_count_ > 0; }
@@ -32,7 +32,6 @@ class TurnExtender {
 
   ReceiverId receiver_id_{};
   std::size_t free_frame_count_ = 0;
-  std::uint64_t turn_bytes_ = 0;
 };
 
 }  // namespace tfb

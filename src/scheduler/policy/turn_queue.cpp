@@ -1,27 +1,14 @@
 #include "scheduler/policy/turn_queue.h"
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 
 namespace tfb {
 
 namespace {
 
-// By the number of failures in a row. A small share tolerates a delay of 0.6 to 4 s, so a receiver
-// gets several attempts within that time.
-constexpr std::array<Duration, 6> kBackoffs{150ms, 150ms, 400ms, 400ms, 1s, 2s};
-// The least backoff while it reconnects: longer than it needs to report a broken path as such.
-constexpr Duration kReconnectBackoff = 400ms;
-// A receiver that has been gone this long gets no frame even instead of a refusal.
-constexpr Duration kAbsenceTime = 3 * kReceiverHeartbeatPeriod;
-// Turns that were forfeited this soon after a failed attempt are repaid: 5% of the balance window.
-constexpr Duration kMaxRepaidTime = 3s;
-// A slower receiver keeps its turn through such a backoff, and one more frame could unbalance it.
-constexpr VirtualTime kMaxRepaidStride = 1'000'000'000;
-constexpr VirtualTime kMaxOwedTime = 4 * kMaxRepaidStride;
-// Each turn repays this part of a stride, so the receiver gets no burst.
-constexpr VirtualTime kRepaymentDivisor = 6;
+// A slower receiver keeps its turn through a backoff, and one more frame could unbalance it.
+constexpr VirtualTime kMaxCompensatedStride = kMaxTurnDuration.count() / 2;
 
 }  // namespace
 
@@ -35,7 +22,7 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
   if (receiver.frames.size() >= receiver.profile.slot_count) {
     entry.full_turn = receiver.next_turn;
-    entry.owed_time = 0;
+    entry.deficit = 0;
   }
   if (!has_credit(receiver_id)) return;
   entry.turn = get_next_turn(receiver_id);
@@ -47,7 +34,8 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
                      (is_paced && !return_pacer_.try_admit_receiver(suspects_.size(), now));
   if (!entry.is_suspect) {
     trusted_.emplace(entry.turn, receiver_id);
-  } else if (now - monitor_.get_receiver(receiver_id).report_time < kAbsenceTime) {
+  } else if (now - monitor_.get_receiver(receiver_id).report_time <
+             kMissedPeriodCount * kReceiverHeartbeatPeriod) {
     suspects_.insert(receiver_id);
   }
 }
@@ -66,7 +54,10 @@ void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoi
   } else if (entry.failure_count == 0) {
     entry.first_failure_time = now;
   }
-  entry.failure_count = std::min(entry.failure_count + 1, kBackoffs.size());
+  const Timing& timing = monitor_.get_timing();
+  entry.backoff = entry.failure_count++ == 0
+                      ? 2 * timing.stall_timeout
+                      : std::min(scale_duration(entry.backoff, kLagMargin), timing.frame_deadline);
   entry.failure_time = now;
 }
 
@@ -106,25 +97,27 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                             (preference.report_time != kLongAgo && failure_count >= 1);
     if (is_turn_near && !is_avoided &&
         monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
-      return repay_turns({receiver_id, turn, earliest->turn}, now);
+      return apply_deficit({receiver_id, turn, earliest->turn}, now);
     }
     if (lookahead_count-- == 0) break;
   }
-  return earliest ? std::optional(repay_turns(*earliest, now)) : slow_choice;
+  return earliest ? std::optional(apply_deficit(*earliest, now)) : slow_choice;
 }
 
-// The next turn is one stride after choice.turn, so an earlier value repays forfeited turns.
-TurnQueue::Choice TurnQueue::repay_turns(Choice choice, TimePoint now) {
+// The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.
+TurnQueue::Choice TurnQueue::apply_deficit(Choice choice, TimePoint now) {
   const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
   Entry& entry = get_entry(choice.receiver_id);
-  if (entry.failure_count > 0 && now - entry.first_failure_time <= kMaxRepaidTime &&
-      receiver.get_stride() <= kMaxRepaidStride) {
-    entry.owed_time = std::min(entry.owed_time + choice.turn - receiver.next_turn, kMaxOwedTime);
+  if (entry.failure_count > 0 &&
+      now - entry.first_failure_time <= scale_duration(kBalanceWindow, kBalanceTolerance / 2) &&
+      receiver.get_stride() <= kMaxCompensatedStride) {
+    entry.deficit = std::min<VirtualTime>(entry.deficit + choice.turn - receiver.next_turn,
+                                          2 * kMaxTurnDuration.count());
   }
-  const VirtualTime repaid_time =
-      std::min({entry.owed_time, receiver.get_stride() / kRepaymentDivisor, choice.turn});
-  entry.owed_time -= repaid_time;
-  choice.turn -= repaid_time;
+  const VirtualTime reduction =
+      std::min({entry.deficit, receiver.get_stride() / kStrideReductionDivisor, choice.turn});
+  entry.deficit -= reduction;
+  choice.turn -= reduction;
   return choice;
 }
 
@@ -199,8 +192,7 @@ bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
   if (entry.failure_count == 0) return false;
   const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
   const Duration backoff =
-      std::max(kBackoffs.at(entry.failure_count - 1),
-               health.report.disconnected_senders.empty() ? 0ns : kReconnectBackoff);
+      std::max(entry.backoff, health.report.disconnected_senders.empty() ? 0ns : kReconnectTime);
   return now < entry.failure_time + backoff || health.report_time <= entry.failure_time ||
          state_.has_unsaved_frame(receiver_id);
 }

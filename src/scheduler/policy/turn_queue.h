@@ -54,15 +54,16 @@ class TurnQueue {
   struct Entry {
     VirtualTime turn = 0;           // The key in trusted_.
     std::size_t failure_count = 0;  // In a row.
+    Duration backoff{};
     TimePoint failure_time = kLongAgo;
     TimePoint first_failure_time = kLongAgo;
-    VirtualTime owed_time = 0;  // Of forfeited turns that are still to be repaid.
+    VirtualTime deficit = 0;  // Of forfeited turns that are still to be made up.
     bool is_suspect = false;
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
-  Choice repay_turns(Choice choice, TimePoint now);
+  Choice apply_deficit(Choice choice, TimePoint now);
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
   bool is_trusted(ReceiverId receiver_id, TimePoint now);

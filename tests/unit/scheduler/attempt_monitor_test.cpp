@@ -31,7 +31,7 @@ class AttemptMonitorTest : public testing::Test {
     farm_.record_status({SenderId{0}}, now_ += 1ms);
     save_attempt(begin_attempt(kHealthyReceiver));
     const auto revocations = attempts_.find_failed_attempts(
-        SIZE_MAX, [&](FrameKey, ReceiverId) { return can_retry_; }, now_);
+        SIZE_MAX, [&](FrameKey, ReceiverId, TimePoint) { return can_retry_; }, now_);
     for (const RevokeAttempt& revocation : revocations)
       attempts_.remove_attempt(revocation.attempt);
     return revocations.size();

@@ -7,7 +7,7 @@ namespace {
 
 TEST(LoadMeterTest, TheOfferedRateIsTheCapacityUntilItIsMeasured) {
   const ClusterState state = make_running_cluster(1, {300, 200});
-  LoadMeter meter(state, 0);
+  LoadMeter meter(state, {}, 0);
   EXPECT_EQ(meter.estimate_offered_rate_hz(), 500);
   for (int index = 0; index < 400; ++index) meter.record_arrival(TimePoint(1h + index * 2500us));
   EXPECT_NEAR(meter.get_utilisation(), 0.8, 1e-6);

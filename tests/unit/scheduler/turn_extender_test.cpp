@@ -23,13 +23,13 @@ class TurnExtenderTest : public testing::Test {
                         true, start_);
   }
 
-  std::size_t count_turn_frames(std::uint64_t frame_bytes = 1 << 20) {
-    extender_.begin_turn(kReceiver);
+  std::size_t count_turn_frames(std::size_t max_frame_count = SIZE_MAX) {
+    extender_.begin_turn(kReceiver, max_frame_count);
     std::size_t frame_count = 0;
     do {
-      extender_.record_frame(frame_bytes);
+      extender_.record_frame();
       ++frame_count;
-    } while (extender_.find_extension(frame_bytes));
+    } while (extender_.find_extension(1));
     return frame_count;
   }
 
@@ -37,7 +37,7 @@ class TurnExtenderTest : public testing::Test {
   std::uint64_t sequence_ = 0;
   ClusterState state_;
   FarmMonitor farm_{Timing{}};
-  LoadMeter load_{state_, 0};
+  LoadMeter load_{state_, {}, 0};
   TurnExtender extender_{state_, farm_, load_};
 };
 
@@ -65,16 +65,16 @@ TEST_F(TurnExtenderTest, NeverExtendsATurnBelowOneKilohertz) {
   EXPECT_EQ(count_turn_frames(), 1);
 }
 
-TEST_F(TurnExtenderTest, LimitsTheBytesOfATurn) {
+TEST_F(TurnExtenderTest, LimitsTheLengthOfATurn) {
   run_farm(1400, 3.2, 250us);
-  EXPECT_EQ(count_turn_frames(4 << 20), 2);
-  EXPECT_EQ(count_turn_frames(9 << 20), 1);
+  EXPECT_EQ(count_turn_frames(2), 2);
+  EXPECT_EQ(count_turn_frames(0), 1);
 }
 
 TEST_F(TurnExtenderTest, OffersNoExtensionAfterTheEndOfTheTurn) {
   run_farm(1400, 3.2, 250us);
-  extender_.begin_turn(kReceiver);
-  extender_.record_frame(1);
+  extender_.begin_turn(kReceiver, SIZE_MAX);
+  extender_.record_frame();
   ASSERT_TRUE(extender_.find_extension(1));
   extender_.end_turn();
   EXPECT_FALSE(extender_.find_extension(1));

@@ -66,15 +66,16 @@ class SingleReceiverTest : public testing::Test {
 };
 
 TEST_F(SingleReceiverTest, BackoffGrowsUntilAFrameIsSaved) {
-  for (const Duration expected : {150ms, 150ms, 400ms, 400ms, 1000ms, 2000ms, 2000ms}) {
+  for (const Duration expected :
+       {160ms, 240ms, 360ms, 540ms, 810ms, 1220ms, 1830ms, 2000ms, 2000ms}) {
     EXPECT_EQ(measure_backoff(), expected);
   }
   turns_.end_backoff(kReceiver);
-  EXPECT_EQ(measure_backoff(), 150ms);
+  EXPECT_EQ(measure_backoff(), 160ms);
 }
 
 TEST_F(SingleReceiverTest, BackoffIsLongerWhileTheReceiverReconnects) {
-  EXPECT_EQ(measure_backoff({SenderId{0}}), 400ms);
+  EXPECT_EQ(measure_backoff({SenderId{0}}), 300ms);
 }
 
 TEST_F(SingleReceiverTest, BackoffLastsUntilTheNextReport) {
@@ -104,7 +105,7 @@ TEST_F(SingleReceiverTest, ATurnStaysDueForOneStride) {
   EXPECT_EQ(get_turn_at(5'600'000'000), 6'000'000'000);
 }
 
-TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreRepaidGradually) {
+TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreMadeUpGradually) {
   receiver_.capacity_hz = 1e9 / 600;
   send_report();
   measure_backoff();
@@ -119,14 +120,14 @@ TEST_F(SingleReceiverTest, TurnsForfeitedInABackoffAreRepaidGradually) {
   EXPECT_EQ(get_turn_at(receiver_.next_turn), 12 * 600);
 }
 
-TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotRepaid) {
+TEST_F(SingleReceiverTest, TurnsForfeitedInALongAbsenceAreNotMadeUp) {
   send_report();
   measure_backoff();
   now_ += 3s;
   EXPECT_EQ(get_turn_at(3'000'000'000), 3'000'000'000);
 }
 
-TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotRepaid) {
+TEST_F(SingleReceiverTest, TurnsOfASilentReceiverAreNotMadeUp) {
   send_report();
   is_own_fault_ = true;
   measure_backoff();
@@ -150,7 +151,7 @@ std::size_t count_returned_receivers(std::uint32_t receiver_count, Duration dura
   const TimePoint start_time{1h};
   for (const auto& [name, id] : state.receiver_ids) {
     farm.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, start_time);
-    turns.begin_backoff(id, true, start_time - 100ms);
+    turns.begin_backoff(id, true, start_time - 110ms);
     turns.update_receiver(id, start_time);
   }
   for (Duration time{}; time <= duration; time += 10ms) {
