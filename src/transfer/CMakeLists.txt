@@ -1,1 +1,1 @@
-tfb_add_library(transfer tfb_base tfb_net)
+tfb_add_library(transfer tfb_net tfb_pacing)

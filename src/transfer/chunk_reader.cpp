@@ -7,16 +7,15 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/transport_tuning.h"
+
 namespace tfb {
 
 namespace {
 
-// Each read is checksummed while it is still in the core's level 2 cache.
-constexpr std::uint64_t kMaxReadBytes = 256 << 10;
-
 // Receives discarded payload. Only the event loop's thread discards.
 std::span<std::uint8_t> get_discard_buffer() {
-  thread_local Bytes buffer(64 << 10);
+  thread_local Bytes buffer(kCacheBlockBytes);
   return buffer;
 }
 
@@ -57,7 +56,6 @@ void ChunkReader::begin_piece() {
   attempt_ = header_.attempt;
   piece_bytes_ = header_.piece_bytes;
   received_bytes_ = chunk_end_ = 0;
-  if (header_.kind == ChunkKind::kAnnouncement) drop_header();
 }
 
 void ChunkReader::discard_piece() {
@@ -77,9 +75,9 @@ std::int64_t ChunkReader::read_some() {
   const std::uint64_t rest_bytes = chunk_end_ - received_bytes_;
   std::span<std::uint8_t> payload;
   if (rest_bytes > 0) {
-    payload = destination_ != nullptr
-                  ? std::span(destination_ + received_bytes_, std::min(rest_bytes, kMaxReadBytes))
-                  : get_discard_buffer();
+    payload = destination_ != nullptr ? std::span(destination_ + received_bytes_,
+                                                  std::min(rest_bytes, kCacheBlockBytes))
+                                      : get_discard_buffer();
     payload = payload.first(std::min(rest_bytes, payload.size()));
   }
   const std::size_t header_rest = payload.size() == rest_bytes ? sizeof header_ - header_bytes_ : 0;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/checksum.h"
-#include "transfer/wire.h"
+#include "transfer/pacing/wire.h"
 
 namespace tfb {
 
@@ -35,6 +35,9 @@ class ChunkReader {
   void discard_piece();
 
   std::uint64_t get_received_bytes() const { return received_bytes_; }
+  std::uint64_t get_piece_bytes() const { return piece_bytes_; }
+  // The sender writes these without a further pause.
+  std::uint64_t get_chunk_rest_bytes() const { return chunk_end_ - received_bytes_; }
   // After kPieceEnd: the checksum of the stored bytes, and the one that the sender computed.
   std::uint64_t get_checksum() const { return checksum_; }
   std::uint64_t get_expected_checksum() const { return expected_checksum_; }

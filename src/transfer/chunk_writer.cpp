@@ -30,24 +30,18 @@ ByteView ChunkWriter::Cursor::take_bytes(std::uint64_t max_bytes) {
   return rest;
 }
 
-void ChunkWriter::begin_piece(AttemptId attempt, std::span<const ByteView> segments,
+void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
                               std::uint64_t size_bytes) {
   attempt_ = attempt;
   piece_bytes_ = size_bytes;
   piece_offset_ = 0;
-  cursor_ = {segments};
+  cursor_ = {source.segments};
+  checksum_record_ = source.checksum_record;
   checksum_.reset();
   is_last_chunk_queued_ = false;
 }
 
-void ChunkWriter::queue_announcement() {
-  queue_header(
-      {.attempt = attempt_, .piece_bytes = piece_bytes_, .kind = ChunkKind::kAnnouncement});
-}
-
-void ChunkWriter::queue_notice(ChunkKind kind, AttemptId attempt) {
-  queue_header({.attempt = attempt, .kind = kind});
-}
+void ChunkWriter::queue_tail_probe() { queue_header({.kind = ChunkKind::kTailProbe}); }
 
 WriteResult ChunkWriter::write_piece(std::uint64_t limit_bytes, bool is_corked) {
   while (true) {
@@ -85,10 +79,14 @@ void ChunkWriter::queue_header(const ChunkHeader& header) {
 
 void ChunkWriter::queue_chunk(std::uint64_t chunk_bytes) {
   is_last_chunk_queued_ = piece_offset_ + chunk_bytes == piece_bytes_;
+  std::uint64_t checksum = update_checksum(chunk_bytes);
+  if (is_last_chunk_queued_ && checksum_record_ != nullptr) {
+    checksum = checksum_record_->record_checksum(checksum);
+  }
   queue_header({.attempt = attempt_,
                 .piece_bytes = piece_bytes_,
                 .offset_bytes = piece_offset_,
-                .checksum = update_checksum(chunk_bytes),
+                .checksum = checksum,
                 .chunk_bytes = static_cast<std::uint32_t>(chunk_bytes),
                 .kind = ChunkKind::kPayload});
   piece_offset_ += chunk_bytes;

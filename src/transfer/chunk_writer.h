@@ -6,9 +6,15 @@
 #include <span>
 
 #include "base/checksum.h"
-#include "transfer/wire.h"
+#include "base/checksum_record.h"
+#include "transfer/pacing/wire.h"
 
 namespace tfb {
+
+struct PieceSource {
+  std::span<const ByteView> segments;
+  ChecksumRecord* checksum_record = nullptr;  // Optional.
+};
 
 enum class WriteResult : std::uint8_t { kWritten, kBlocked, kFailed };
 
@@ -17,10 +23,10 @@ class ChunkWriter {
  public:
   explicit ChunkWriter(int socket) : socket_(socket) {}
 
-  // These three require is_between_chunks(). Any unfinished piece is abandoned by the first.
-  void begin_piece(AttemptId attempt, std::span<const ByteView> segments, std::uint64_t size_bytes);
-  void queue_announcement();
-  void queue_notice(ChunkKind kind, AttemptId attempt);
+  // Any unfinished piece is abandoned. No payload may be pending.
+  void begin_piece(AttemptId attempt, const PieceSource& source, std::uint64_t size_bytes);
+  // Requires is_between_chunks().
+  void queue_tail_probe();
 
   // Completes the chunk in progress, then writes the piece up to the offset limit_bytes.
   // With is_corked, the kernel holds the last packet back for the next write.
@@ -32,8 +38,6 @@ class ChunkWriter {
 
   bool is_between_chunks() const { return header_rest_bytes_ == 0 && chunk_rest_bytes_ == 0; }
   bool is_piece_written() const { return is_last_chunk_queued_ && is_between_chunks(); }
-  // The end of the piece's latest chunk.
-  std::uint64_t get_piece_offset() const { return piece_offset_; }
 
  private:
   // A position in a list of segments.
@@ -58,6 +62,7 @@ class ChunkWriter {
   std::uint64_t piece_offset_ = 0;
   Cursor cursor_;                       // At the next payload byte to write.
   std::unique_ptr<Checksum> checksum_;  // Only for a piece of several chunks or segments.
+  ChecksumRecord* checksum_record_ = nullptr;
   bool is_last_chunk_queued_ = false;
 
   ChunkHeader header_;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/transport_tuning.h"
 #include "net/socket.h"
 
 namespace tfb {
@@ -15,13 +16,31 @@ namespace tfb {
 namespace {
 
 constexpr int kTcpDelackMaxUs = 46;  // Linux 6.15; absent from Debian 12's headers.
+constexpr std::chrono::seconds kMaxKeepalivePeriod{32'767};  // The kernel's limit.
+
+tcp_info read_tcp_info(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
 
 }  // namespace
 
 void tune_data_socket(int socket) {
   select_reno(socket);
-  set_socket_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, 8'000);
-  set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1'000);
+  set_socket_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(kQueueDelay / 1us));
+  set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, static_cast<int>(kSynTimeout / 1ms));
+}
+
+void tune_receiving_socket(Duration idle_period, int socket) {
+  tune_data_socket(socket);
+  const auto period_s = static_cast<int>(
+      std::clamp(std::chrono::ceil<std::chrono::seconds>(idle_period), 1s, kMaxKeepalivePeriod) /
+      1s);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, period_s);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, period_s);
 }
 
 void enable_reset_on_close(int socket) {
@@ -35,14 +54,10 @@ std::uint64_t get_unacknowledged_bytes(int socket) {
   return static_cast<std::uint64_t>(byte_count);
 }
 
-RetransmissionState get_retransmission_state(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const std::uint32_t spurious_count = std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans);
-  return {.is_in_backoff = info.tcpi_retransmits >= 2,
-          .lost_segment_count = info.tcpi_total_retrans - spurious_count,
-          .time_since_transmission = std::chrono::milliseconds(info.tcpi_last_data_sent)};
+bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcpi_retransmits > 1; }
+
+std::uint32_t count_out_of_order_packets(int socket) {
+  return read_tcp_info(socket).tcpi_rcv_ooopack;
 }
 
 }  // namespace tfb

@@ -9,19 +9,19 @@ namespace tfb {
 
 // For a socket that does not yet listen or connect.
 void tune_data_socket(int socket);
+// Also sends keepalive probes, so that firewalls remember the connection between runs. Their period
+// is idle_period, or the least that the kernel accepts.
+void tune_receiving_socket(Duration idle_period, int socket);
 // Makes close() discard unsent data and reset the connection, which leaves no kernel state behind.
 void enable_reset_on_close(int socket);
 
 // Bytes that were written and that the peer's kernel has not acknowledged.
 std::uint64_t get_unacknowledged_bytes(int socket);
 
-struct RetransmissionState {
-  // Several retransmission timeouts in a row: a new connection is faster than the next one.
-  bool is_in_backoff = false;
-  std::uint32_t lost_segment_count = 0;  // Since the connection began.
-  Duration time_since_transmission{};
-};
-
-RetransmissionState get_retransmission_state(int socket);
+// Several retransmission timeouts in a row: a new connection is faster than the next one.
+bool is_in_retransmission_backoff(int socket);
+// Packets that arrived behind a gap since the connection began. Unlike the sender's count of
+// retransmissions, it does not rise with delay.
+std::uint32_t count_out_of_order_packets(int socket);
 
 }  // namespace tfb

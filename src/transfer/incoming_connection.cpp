@@ -13,12 +13,6 @@ namespace tfb {
 namespace {
 
 constexpr std::uint32_t kEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
-// These bound the time for which one connection occupies the event loop or a worker.
-constexpr int kMaxReadCount = 8;
-constexpr std::uint64_t kMaxInlineBytes = 1 << 20;
-constexpr std::uint64_t kMaxJobBytes = 4 << 20;
-constexpr std::uint64_t kMinLowWaterBytes = 32 << 10;
-constexpr std::uint64_t kMaxLowWaterBytes = 1 << 20;
 
 }  // namespace
 
@@ -29,19 +23,18 @@ IncomingConnection::IncomingConnection(ReceiverContext& context, SenderId sender
       socket_(std::move(socket)),
       watch_(context.socket_loop, socket_.get(), kEvents,
              [this](std::uint32_t events) { handle_events(events); }),
-      input_time_(context.loop.get_time()),
       reader_(socket_.get()) {
   enable_reset_on_close(socket_.get());
 }
 
 IncomingConnection::~IncomingConnection() {
   if (is_job_pending_) context_.workers.withdraw_job(*this);
-  release_piece();
 }
 
 InputState IncomingConnection::process_input() {
   if (has_failed_) return InputState::kFailed;
-  for (int count = 0; count < kMaxReadCount && !is_job_pending_; ++count) {
+  // The limit lets other connections run.
+  for (std::size_t count = 0; count < kMaxSlotCount && !is_job_pending_; ++count) {
     const ReadResult result = read_input();
     if (is_job_pending_) break;
     record_progress();
@@ -64,54 +57,20 @@ InputState IncomingConnection::process_input() {
 void IncomingConnection::abandon_attempt(AttemptId attempt) {
   if (assembly_ == nullptr || assembly_->frame.get_assembly().attempt != attempt) return;
   if (std::exchange(is_job_pending_, false)) context_.workers.withdraw_job(*this);
-  if (is_announced_) send_feedback({FeedbackKind::kSkip, attempt});
   ++context_.counters.discarded_piece_count;
   reader_.discard_piece();
-  release_piece();
+  assembly_ = nullptr;
   has_event_ = true;
   context_.schedule_input(sender_id_);
 }
 
-void IncomingConnection::send_grant(std::uint64_t limit_bytes) {
-  ++context_.counters.grant_count;
-  granted_bytes_ = limit_bytes;
-  if (!is_job_pending_) update_low_water_mark();
-  send_feedback({FeedbackKind::kGrant, assembly_->frame.get_assembly().attempt, limit_bytes});
-}
-
 // Feedback is never queued: a sender that leaves a whole socket buffer unread is disconnected.
 void IncomingConnection::send_feedback(const Feedback& feedback) {
+  context_.counters.grant_count += feedback.kind == FeedbackKind::kGrant;
+  context_.counters.probe_count += feedback.kind == FeedbackKind::kProbe;
   if (send(socket_.get(), &feedback, sizeof feedback, MSG_NOSIGNAL) == sizeof feedback) return;
   has_failed_ = true;
   context_.schedule_input(sender_id_);
-}
-
-bool IncomingConnection::send_probe(AttemptId attempt, Duration silence, bool is_path_fast) {
-  const TimePoint now = context_.loop.get_time();
-  const bool awaits_grant = assembly_ != nullptr && granted_bytes_ <= received_bytes_;
-  if (awaits_grant || is_job_pending_ || now - input_time_ < silence) return false;
-  ++context_.counters.probe_count;
-  const bool is_unacknowledged = has_unacknowledged_probe({});
-  const bool is_repeat = is_path_fast && probe_time_ != kNever && !is_unacknowledged;
-  if (!is_unacknowledged) unacknowledged_time_ = now;
-  probe_time_ = std::min(probe_time_, now);
-  send_feedback({FeedbackKind::kProbe, attempt, is_repeat});
-  return true;
-}
-
-void IncomingConnection::close_if_in_backoff() {
-  if (probe_time_ == kNever || !get_retransmission_state(socket_.get()).is_in_backoff) return;
-  has_failed_ = true;
-  context_.schedule_input(sender_id_);
-}
-
-bool IncomingConnection::is_stalled(Duration probe_age) const {
-  return probe_time_ <= context_.loop.get_time() - probe_age;
-}
-
-bool IncomingConnection::has_unacknowledged_probe(Duration min_age) const {
-  return probe_time_ != kNever && context_.loop.get_time() - unacknowledged_time_ >= min_age &&
-         has_unacknowledged_feedback();
 }
 
 bool IncomingConnection::has_unacknowledged_feedback() const {
@@ -140,8 +99,8 @@ ReadResult IncomingConnection::read_input() {
   if (job_result_) return *std::exchange(job_result_, std::nullopt);
   if (std::exchange(has_event_, false)) reader_.mark_readable(is_hung_up_);
   if (assembly_ == nullptr || !context_.workers.is_enabled() || reader_.is_drained() ||
-      granted_bytes_ < received_bytes_ + kMinWorkerBytes) {
-    return reader_.read_input(kMaxInlineBytes);
+      reader_.get_piece_bytes() < kCacheBlockBytes) {
+    return reader_.read_input(kMaxChunkBytes);
   }
   watch_.set_events(EPOLLET);
   is_job_pending_ = true;
@@ -153,32 +112,22 @@ void IncomingConnection::record_progress() {
   const std::uint64_t byte_count = reader_.get_received_bytes() - received_bytes_;
   if (byte_count == 0) return;
   received_bytes_ += byte_count;
-  input_time_ = context_.loop.get_time();
-  probe_time_ = kNever;
   if (assembly_ == nullptr) return;
   context_.counters.received_bytes += byte_count;
-  context_.link.record_bytes(byte_count, input_time_);
-  if (is_announced_) context_.grants.record_progress(sender_id_, received_bytes_, input_time_);
-  assembly_->frame.record_progress(sender_id_, received_bytes_);
-  assembly_->progress_time = input_time_;
+  assembly_->frame.record_progress(sender_id_, received_bytes_, context_.loop.get_time());
 }
 
 InputState IncomingConnection::accept_header() {
   const ChunkHeader header = reader_.get_header();
   if (!is_valid_header(header)) return reject_input("the chunk header is invalid");
   if (header.offset_bytes != 0) return reject_input("the chunk does not continue its piece");
-  input_time_ = context_.loop.get_time();
-  probe_time_ = kNever;
-  if (header.kind == ChunkKind::kPayload || header.kind == ChunkKind::kAnnouncement) {
-    return begin_piece(header);
-  }
-  if (header.kind == ChunkKind::kLossReport) context_.link.record_loss(header.attempt);
+  if (header.kind == ChunkKind::kPayload) return begin_piece(header);
   reader_.drop_header();
   return InputState::kMoreInput;
 }
 
 InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
-  release_piece();
+  assembly_ = nullptr;
   const auto entry = context_.assemblies.find(header.attempt);
   const bool is_begun = entry != context_.assemblies.end();
   if (!is_begun && to_integer(header.attempt) > context_.log_position) {
@@ -186,10 +135,8 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   }
   reader_.begin_piece();
   received_bytes_ = 0;
-  const bool is_announced = header.kind == ChunkKind::kAnnouncement;
   if (!is_begun || !entry->second->frame.is_missing(sender_id_)) {
     ++context_.counters.discarded_piece_count;
-    if (is_announced) send_feedback({FeedbackKind::kSkip, header.attempt});
     return InputState::kMoreInput;
   }
   SlotAssembly& assembly = *entry->second;
@@ -197,12 +144,7 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   if (!offset) return reject_input("piece_bytes does not match the frame");
   reader_.store_piece(assembly.slot.data() + *offset);
   assembly_ = &assembly;
-  assembly.progress_time = input_time_;
-  is_announced_ = is_announced;
-  granted_bytes_ = is_announced ? 0 : header.piece_bytes;
-  if (is_announced) {
-    context_.grants.add_piece(sender_id_, assembly.frame.get_assembly().key, header.piece_bytes);
-  }
+  context_.has_large_pieces = context_.has_large_pieces || header.piece_bytes >= kCacheBlockBytes;
   return InputState::kMoreInput;
 }
 
@@ -217,22 +159,23 @@ bool IncomingConnection::complete_piece() {
   }
   ++context_.counters.received_piece_count;
   assembly_->frame.complete_piece(sender_id_, reader_.get_checksum());
-  release_piece();
+  detect_loss();
+  assembly_ = nullptr;
   return true;
 }
 
-void IncomingConnection::release_piece() {
-  if (std::exchange(is_announced_, false)) context_.grants.remove_piece(sender_id_);
-  assembly_ = nullptr;
+void IncomingConnection::detect_loss() {
+  const std::uint32_t count = count_out_of_order_packets(socket_.get());
+  if (std::exchange(out_of_order_count_, count) == count) return;
+  context_.grants.record_loss(assembly_->frame.get_assembly().attempt, context_.loop.get_time());
 }
 
 // A large piece then wakes this process once per chunk instead of once per packet.
 void IncomingConnection::update_low_water_mark() {
-  const bool is_large =
-      assembly_ != nullptr && granted_bytes_ >= received_bytes_ + kMinLowWaterBytes;
-  const int byte_count =
-      is_large ? static_cast<int>(std::min(granted_bytes_ - received_bytes_, kMaxLowWaterBytes))
-               : 1;
+  const std::uint64_t rest_bytes = reader_.get_chunk_rest_bytes();
+  const bool is_large = assembly_ != nullptr && rest_bytes > kInitialWindowBytes;
+  context_.has_partial_chunks = context_.has_partial_chunks || is_large;
+  const int byte_count = is_large ? static_cast<int>(rest_bytes) : 1;
   if (std::exchange(low_water_bytes_, byte_count) == byte_count) return;
   set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, byte_count);
 }

@@ -4,9 +4,8 @@
 #include <map>
 
 #include "transfer/chunk_reader.h"
-#include "transfer/frame_assembly.h"
-#include "transfer/grant_scheduler.h"
-#include "transfer/link_estimator.h"
+#include "transfer/pacing/frame_assembly.h"
+#include "transfer/pacing/grant_scheduler.h"
 #include "transfer/piece_receiver.h"
 #include "transfer/worker_pool.h"
 
@@ -15,15 +14,8 @@ namespace tfb {
 struct SlotAssembly {
   FrameAssembly frame;
   std::span<std::uint8_t> slot;
-  TimePoint begin_time;
-  TimePoint progress_time;
-  TimePoint probe_time;
-  std::uint64_t closed_connection_count = 0;  // The receiver's counter when the assembly began.
-  std::size_t probe_round_count = 0;
-  // Both are of the latest probe round.
-  std::optional<SenderId> dialed_sender;
-  std::optional<SenderId> probed_sender;
-  bool is_path_fast = false;
+  bool is_suspended = false;  // It waits for a sender that is down.
+  std::size_t probe_budget = kProbeBudget;
   bool is_first_piece_reported = false;
   bool is_completion_reported = false;
 };
@@ -32,14 +24,15 @@ struct SlotAssembly {
 struct ReceiverContext {
   EventLoop& loop;
   WorkerPool workers;
-  LinkEstimator link;
+  GrantScheduler grants;
   // The connection has work for process_input.
   std::function<void(SenderId sender_id)> schedule_input;
   EventLoop socket_loop;  // Nested in `loop`, so that all data sockets can be muted at once.
-  GrantScheduler grants;
   std::map<AttemptId, std::shared_ptr<SlotAssembly>> assemblies;
   LogPosition log_position = 0;
   PieceReceiverCounters counters;
+  bool has_large_pieces = false;    // Of kCacheBlockBytes or more, since all frames were complete.
+  bool has_partial_chunks = false;  // A connection may have input below its low-water mark.
 };
 
 enum class InputState : std::uint8_t {
@@ -58,18 +51,8 @@ class IncomingConnection final : private Job {
   InputState process_input();
   // On return, nothing writes to that attempt's slot any longer.
   void abandon_attempt(AttemptId attempt);
-  void send_grant(std::uint64_t limit_bytes);
   void send_feedback(const Feedback& feedback);
-
-  // Asks for an overdue piece. Returns false instead if the connection has just delivered, or waits
-  // for this receiver.
-  bool send_probe(AttemptId attempt, Duration silence, bool is_path_fast);
-  // For a probe that TCP would repeat only after a long time.
-  void close_if_in_backoff();
-  // True if nothing has arrived since a probe that is at least this old.
-  bool is_stalled(Duration probe_age) const;
   bool has_unacknowledged_feedback() const;
-  bool has_unacknowledged_probe(Duration min_age) const;
   // Makes process_input read what has arrived below the socket's low-water mark.
   void poll_partial_chunk();
 
@@ -82,7 +65,7 @@ class IncomingConnection final : private Job {
   InputState accept_header();
   InputState begin_piece(const ChunkHeader& header);
   bool complete_piece();
-  void release_piece();
+  void detect_loss();
   void update_low_water_mark();
   InputState reject_input(std::string_view cause);
 
@@ -94,13 +77,9 @@ class IncomingConnection final : private Job {
   bool is_hung_up_ = false;
   bool has_failed_ = false;
   int low_water_bytes_ = 1;
-  TimePoint input_time_;
-  TimePoint probe_time_ = kNever;             // Of the first probe since input_time_.
-  TimePoint unacknowledged_time_ = kLongAgo;  // Of the oldest probe that may be unacknowledged.
+  std::uint32_t out_of_order_count_ = 0;
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
-  bool is_announced_ = false;
-  std::uint64_t granted_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
 
   // While is_job_pending_, a worker owns the two members that follow it.

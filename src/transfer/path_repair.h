@@ -1,6 +1,6 @@
-// Restores the connections over which a receiver's overdue pieces should come. A sender whose host
-// is only slow looks the same, and hundreds of receivers may wait for it, so every step is sparing.
-// See journal/recovery-traffic.md.
+// Finds the broken connections among those on which a receiver's pieces are overdue. A sender that
+// is only slow looks the same, and hundreds of receivers may wait for it, so probes come from
+// budgets. Lost packets are the senders' concern (SendWindow).
 #pragma once
 
 #include "transfer/sender_connections.h"
@@ -9,26 +9,30 @@ namespace tfb {
 
 class PathRepair {
  public:
-  PathRepair(const ReceiverContext& context, SenderConnections& connections,
-             std::size_t sender_count)
-      : context_(context), connections_(connections), sender_count_(sender_count) {}
+  PathRepair(const ReceiverContext& context, SenderConnections& connections)
+      : context_(context), connections_(connections) {}
 
-  // Call it several times per probe period while the assembly is open.
-  void check_assembly(SlotAssembly& assembly);
-  // Replaces the connections that are to blame for the cancellation of `assembly`.
-  void replace_failed_connections(const SlotAssembly& assembly);
+  // Call it every kOverdueDelay while the assembly is open, and after a connection event.
+  void probe_overdue_senders(SlotAssembly& assembly);
+  void record_connection_event(SenderId sender_id, ConnectionEvent event);
+  void record_completion(const SlotAssembly& assembly);
+  // Call it before the GrantScheduler forgets the attempt.
+  void record_cancellation(SlotAssembly& assembly);
 
  private:
-  void check_probe_answer(SlotAssembly& assembly) const;
-  std::size_t count_probes(const SlotAssembly& assembly) const;
-  void send_probes(SlotAssembly& assembly, std::size_t probe_count);
-  void repeat_dials(SlotAssembly& assembly);
-  bool are_few_missing(const SlotAssembly& assembly) const;
-  bool is_any_probe_unacknowledged(const SlotAssembly& assembly) const;
+  std::vector<SenderId> list_overdue_senders(const SlotAssembly& assembly) const;
+  void send_probe(SlotAssembly& assembly, SenderId sender_id);
+
+  struct Suspect {
+    AttemptId attempt{};     // The latest one in which the sender was overdue.
+    TimePoint overdue_time;  // Since when it is overdue in that attempt.
+    TimePoint probe_time;
+  };
 
   const ReceiverContext& context_;
   SenderConnections& connections_;
-  const std::size_t sender_count_;
+  // The senders that were probed, and have been overdue in every attempt since.
+  std::map<SenderId, Suspect> suspects_;
 };
 
 }  // namespace tfb

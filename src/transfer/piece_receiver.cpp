@@ -9,17 +9,10 @@ namespace tfb {
 
 namespace {
 
-// While input keeps coming and this many pieces are missing, the sockets are polled instead of
-// waking the process.
-constexpr std::size_t kMinPolledPieceCount = 4;
-constexpr Duration kMinPollPeriod = 400us;
-// Without grants, the period grows with the frame's age, so that a slow frame costs few wake-ups.
-constexpr Duration kMaxPollPeriod = 10ms;
-constexpr int kPollsPerAge = 4;
-// On a faster link, polling would delay grants for so long that the link runs idle.
-constexpr double kMaxPolledBytesPerSecond = 50e6;
-// Period at which a building receiver looks for partial chunks and overdue pieces.
-constexpr Duration kCheckPeriod = 5ms;
+ReceiverLink describe_link(const PieceReceiverOptions& options) {
+  return {static_cast<std::uint64_t>(options.link_bytes_per_s), options.link_queue_bytes,
+          static_cast<std::uint32_t>(options.senders.size())};
+}
 
 // With one sender, the event loop reads as fast as a worker would.
 std::size_t choose_thread_count(const PieceReceiverOptions& options) {
@@ -35,23 +28,22 @@ class PieceReceiver::Implementation {
       : credentials_(credentials),
         options_(std::move(options)),
         callbacks_(std::move(callbacks)),
-        context_{loop,
-                 WorkerPool(loop, choose_thread_count(options_)),
-                 {options_.link_bytes_per_s, options_.link_queue_bytes, options_.senders.size()},
+        context_{loop, WorkerPool(loop, choose_thread_count(options_)),
+                 GrantScheduler(describe_link(options_)),
                  [this](SenderId sender_id) {
                    connections_.schedule_input(sender_id);
                    schedule_round();
                  }},
         connections_(context_),
-        repair_(context_, connections_, options_.senders.size()),
+        repair_(context_, connections_),
         socket_watch_(loop, context_.socket_loop.get_descriptor(), EPOLLIN,
                       [this](std::uint32_t) { schedule_round(); }),
         round_timer_(loop, [this] { run_round(); }) {}
 
   void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) {
-    connections_.connect_to_senders(
-        credentials_, options_, {receiver_id, incarnation, context_.link.get_burst_limit_bytes()},
-        [this] { schedule_round(); });
+    connections_.connect_to_senders(credentials_, options_,
+                                    {receiver_id, incarnation, {}, describe_link(options_)},
+                                    [this] { schedule_round(); });
   }
 
   void begin_assembly(const Assembly& assembly, std::span<std::uint8_t> slot) {
@@ -62,13 +54,11 @@ class PieceReceiver::Implementation {
       check_invariant(frame.get_missing_count() == 0, "a slot has one assembly at a time");
       return true;
     });
-    const TimePoint now = context_.loop.get_time();
-    begin_time_ = now;
-    context_.assemblies.emplace(assembly.attempt, std::make_shared<SlotAssembly>(SlotAssembly{
-                                                      FrameAssembly(assembly), slot, now, now, now,
-                                                      context_.counters.closed_connection_count}));
-    // A probe would load a saturated sender, and end the connection to an isolated one.
-    if (assembly.is_incomplete) context_.assemblies.at(assembly.attempt)->probe_time = kNever;
+    begin_time_ = context_.loop.get_time();
+    const auto [entry, is_new] = context_.assemblies.emplace(
+        assembly.attempt, std::make_shared<SlotAssembly>(
+                              SlotAssembly{FrameAssembly(assembly), slot, assembly.is_incomplete}));
+    if (is_new) context_.grants.add_frame(entry->second->frame, begin_time_);
     redial_senders(assembly.senders);
     connections_.schedule_overtaking_input();
     schedule_round();
@@ -77,7 +67,7 @@ class PieceReceiver::Implementation {
   void resume_assembly(AttemptId attempt) {
     const auto entry = context_.assemblies.find(attempt);
     if (entry == context_.assemblies.end()) return;
-    entry->second->probe_time = context_.loop.get_time();
+    entry->second->is_suspended = false;
     redial_senders(entry->second->frame.get_missing_senders());
   }
 
@@ -102,7 +92,8 @@ class PieceReceiver::Implementation {
   void cancel_assembly(AttemptId attempt) {
     const auto node = context_.assemblies.extract(attempt);
     if (node.empty()) return;
-    repair_.replace_failed_connections(*node.mapped());
+    repair_.record_cancellation(*node.mapped());
+    context_.grants.remove_frame(attempt, context_.loop.get_time());
     for (auto* connection : connections_.list_missing_connections(node.mapped()->frame)) {
       connection->abandon_attempt(attempt);
     }
@@ -111,7 +102,8 @@ class PieceReceiver::Implementation {
 
   PieceReceiverCounters get_counters() const {
     PieceReceiverCounters counters = context_.counters;
-    counters.window_bytes = context_.link.get_window_bytes();
+    counters.requires_grants = context_.grants.requires_grants();
+    counters.link_bytes_per_s = context_.grants.get_estimator().get_bytes_per_s();
     return counters;
   }
 
@@ -121,24 +113,37 @@ class PieceReceiver::Implementation {
   // Everything that reads a socket or calls back happens here.
   void run_round() {
     const TimePoint now = context_.loop.get_time();
-    const bool is_check_due = now >= check_time_;
+    // A check that is early shares a wake-up that happens anyway.
+    const bool is_check_due = now + kQueueDelay >= check_time_;
     context_.socket_loop.run_once(now);
-    if (is_check_due) poll_partial_chunks();
+    if (is_check_due && std::exchange(context_.has_partial_chunks, false)) poll_partial_chunks();
     const bool had_input = connections_.has_scheduled_input();
     connections_.process_input();
-    for (const Grant& grant : context_.grants.issue_grants(context_.link.get_window_bytes(), now)) {
-      connections_.find_connection(grant.sender_id)->send_grant(grant.limit_bytes);
-    }
-    if (is_check_due) {
-      for (const auto& entry : context_.assemblies) repair_.check_assembly(*entry.second);
-      check_time_ = now + kCheckPeriod;
-    }
-    if (count_missing_pieces() == 0) {
-      context_.link.record_idle(now);
-      connections_.set_burst_limit(context_.link.get_burst_limit_bytes());
+    send_grants();
+    const SenderConnections::Events events = connections_.take_events();
+    for (const auto& [sender_id, event] : events) repair_.record_connection_event(sender_id, event);
+    if (is_check_due || !events.empty()) {
+      for (const auto& entry : context_.assemblies) repair_.probe_overdue_senders(*entry.second);
+      check_time_ = std::min(now + kOverdueDelay, context_.grants.get_next_overdue_time(now));
     }
     plan_next_round(had_input);
-    report_events();
+    for (const auto& [sender_id, event] : events) callbacks_.on_connection_event(sender_id, event);
+    report_assembly_events();
+  }
+
+  void send_grants() {
+    const TimePoint now = context_.loop.get_time();
+    for (const auto& [attempt, assembly] : context_.assemblies) {
+      if (assembly->frame.get_missing_count() > 0 || assembly->is_completion_reported) continue;
+      repair_.record_completion(*assembly);
+      context_.grants.remove_frame(attempt, now);
+    }
+    connections_.set_grant_mode(context_.grants.requires_grants());
+    for (const Grant& grant : context_.grants.issue_grants(now)) {
+      if (auto* connection = connections_.find_connection(grant.sender_id)) {
+        connection->send_feedback({FeedbackKind::kGrant, grant.attempt, grant.limit_bytes});
+      }
+    }
   }
 
   void poll_partial_chunks() {
@@ -155,32 +160,28 @@ class PieceReceiver::Implementation {
     return count;
   }
 
+  // While many pieces are on their way, the sockets are polled instead of waking the process.
   void plan_next_round(bool had_input) {
     const std::size_t missing_count = count_missing_pieces();
     const TimePoint now = context_.loop.get_time();
-    const Duration poll_period =
-        missing_count > 0 && context_.grants.is_empty()
-            ? std::clamp((now - begin_time_) / kPollsPerAge, kMinPollPeriod, kMaxPollPeriod)
-            : kMinPollPeriod;
-    const bool is_polling =
-        (had_input || poll_period >= kCheckPeriod) &&
-        (missing_count >= kMinPolledPieceCount || connections_.has_overtaking_input()) &&
-        (context_.grants.is_empty() || context_.link.get_bytes_per_s() <= kMaxPolledBytesPerSecond);
+    Duration poll_period = context_.grants.get_min_idle_time() / kPollDivisor;
+    // On an unknown link, a frame that has been slow will probably stay so.
+    if (had_input && !context_.grants.requires_grants() && options_.link_bytes_per_s == 0) {
+      poll_period = missing_count == 0 ? kWakeupRoundTrip
+                                       : std::clamp((now - begin_time_) / kPollDivisor,
+                                                    kWakeupRoundTrip, kQueueDelay);
+    }
+    // Large pieces do not fit in the sockets' buffers.
+    const bool is_polling = poll_period >= kWakeupRoundTrip && !context_.has_large_pieces &&
+                            (missing_count > kPollDivisor || connections_.has_overtaking_input());
     socket_watch_.set_events(is_polling ? 0U : EPOLLIN);
     if (connections_.has_scheduled_input()) return schedule_round();
-    TimePoint deadline = context_.grants.get_next_deadline();
-    if (is_polling) {
-      deadline = std::min(deadline, now + poll_period);
-    } else if (missing_count > 0) {
-      deadline = std::min(deadline, check_time_);
-    }
-    round_timer_.set_deadline(deadline);
+    if (missing_count == 0) context_.has_large_pieces = false;
+    round_timer_.set_deadline(std::min(is_polling ? now + poll_period : kNever,
+                                       missing_count > 0 ? check_time_ : kNever));
   }
 
-  void report_events() {
-    for (const auto& [sender_id, event] : connections_.take_events()) {
-      callbacks_.on_connection_event(sender_id, event);
-    }
+  void report_assembly_events() {
     // A callback may begin or cancel any assembly, so no iterator is kept across it.
     auto& assemblies = context_.assemblies;
     for (auto entry = assemblies.begin(); entry != assemblies.end();) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/transport_tuning.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
@@ -22,13 +23,14 @@ struct SenderAddress {
 struct PieceReceiverOptions {
   std::vector<SenderAddress> senders;  // Indexed by SenderId.
   std::string source_address;          // Empty: the kernel selects it.
-  // The mean delay before a closed connection is dialed again while no frame needs it.
-  Duration idle_redial_delay = 20ms;
+  // The mean delay before a closed connection is dialed again while no frame needs it, and the
+  // period of keepalive probes.
+  Duration idle_redial_delay = kIdleDialGap;
   // The ingress link and the switch queue in front of it; 0 if unknown.
   double link_bytes_per_s = 0;
   std::uint64_t link_queue_bytes = 0;
   // Limit of the threads that receive large pieces. They start with the first large frame.
-  std::size_t max_thread_count = 8;
+  std::size_t max_thread_count = kParallelFlowCount;
 };
 
 enum class ConnectionEvent : std::uint8_t {
@@ -58,7 +60,8 @@ struct PieceReceiverCounters {
   std::uint64_t closed_connection_count = 0;
   std::uint64_t probe_count = 0;
   std::uint64_t grant_count = 0;
-  std::uint64_t window_bytes = 0;  // The current limit of granted bytes in flight.
+  bool requires_grants = false;
+  std::uint64_t link_bytes_per_s = 0;  // Declared, or measured under grants; 0 if unknown.
 };
 
 // Used from the thread of `loop` only. The first six methods are those of ReceiverOutput.

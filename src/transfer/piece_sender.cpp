@@ -13,9 +13,12 @@ namespace tfb {
 
 namespace {
 
-constexpr std::size_t kMinActiveCount = 8;
-// One flush writes about this much on the event loop, then lets other events run.
-constexpr std::uint64_t kMaxFlushBytes = 2 << 20;
+// A transfer between start_transfer and its end.
+struct OutgoingPiece {
+  ReceiverId receiver_id{};
+  PieceSource source;
+  bool was_begun = false;  // On any connection.
+};
 
 }  // namespace
 
@@ -23,7 +26,13 @@ class PieceSender::Implementation {
  public:
   Implementation(EventLoop& loop, const Credentials& credentials, PieceSenderOptions options)
       : context_{loop,
-                 SendScheduler(std::max(kMinActiveCount, 2 * options.max_thread_count)),
+                 SendScheduler(
+                     options.link_bytes_per_s,
+                     // A thread that ends a write finds the next one queued.
+                     kQueueMargin * std::max(kParallelFlowCount, options.max_thread_count),
+                     [this](ReceiverId receiver_id) {
+                       return find_connection(receiver_id)->count_unacknowledged_bytes();
+                     }),
                  WorkerPool(loop, options.max_thread_count),
                  {},
                  [this](ReceiverId receiver_id) { close_connection(receiver_id); }},
@@ -34,51 +43,60 @@ class PieceSender::Implementation {
                     add_connection(std::move(socket), peer);
                   }) {}
 
-  void start_transfer(const Transfer& transfer, std::span<const ByteView> segments) {
-    const auto [entry, is_new] =
-        pieces_.try_emplace(transfer.attempt, OutgoingPiece{transfer, segments});
-    if (!is_new) return;
-    OutgoingPiece& piece = entry->second;
-    for (const ByteView segment : segments) piece.size_bytes += segment.size();
-    if (auto* connection = find_connection(transfer)) connection->add_piece(piece);
+  void start_transfer(const Transfer& transfer, const PieceSource& source) {
+    if (!pieces_.try_emplace(transfer.attempt, OutgoingPiece{transfer.receiver_id, source})
+             .second) {
+      return;
+    }
+    std::uint64_t size_bytes = 0;
+    for (const ByteView segment : source.segments) size_bytes += segment.size();
+    context_.scheduler.add_piece(transfer, size_bytes, context_.loop.get_time());
   }
 
   void end_transfer(AttemptId attempt) {
-    auto node = pieces_.extract(attempt);
+    const auto node = pieces_.extract(attempt);
     if (node.empty()) return;
-    OutgoingPiece& piece = node.mapped();
+    const ReceiverId receiver_id = node.mapped().receiver_id;
     // The connection's memory is cold, and most transfers end without it.
-    if (!piece.needs_connection(context_.loop.get_time())) return;
-    if (auto* connection = find_connection(piece.transfer)) connection->remove_piece(piece);
+    if (context_.scheduler.is_writing(receiver_id)) {
+      find_connection(receiver_id)->abandon_piece(attempt);
+    }
+    context_.scheduler.remove_piece(receiver_id, attempt, context_.loop.get_time());
   }
 
   void flush_transfers() {
-    for (std::uint64_t byte_count = 0; byte_count < kMaxFlushBytes;) {
-      const auto receiver_id = context_.scheduler.begin_turn(context_.loop.get_time());
-      if (!receiver_id) break;
-      byte_count += connections_[to_integer(*receiver_id)]->write_next();
+    // Other events run after each chunk's worth of writes on this thread.
+    for (std::uint64_t byte_count = 0; byte_count < kMaxChunkBytes;) {
+      const auto write = context_.scheduler.begin_write(context_.loop.get_time());
+      if (!write) break;
+      OutgoingPiece& piece = pieces_.at(write->attempt);
+      if (write->offset_bytes == 0 && std::exchange(piece.was_begun, true)) {
+        ++context_.counters.resent_piece_count;
+      }
+      byte_count += find_connection(write->receiver_id)->begin_write(*write, piece.source);
+    }
+    for (const ReceiverId receiver_id : context_.scheduler.take_probe_targets()) {
+      if (auto* connection = find_connection(receiver_id)) connection->send_tail_probe();
     }
     flush_timer_.set_deadline(context_.scheduler.get_next_deadline());
   }
 
   std::uint16_t get_port() const { return listener_.get_port(); }
 
+  SendBacklog get_backlog() const {
+    return context_.scheduler.get_backlog(context_.loop.get_time());
+  }
+
   PieceSenderCounters get_counters() const {
     PieceSenderCounters counters = context_.counters;
-    for (const auto& entry : pieces_) {
-      if (entry.second.write_time == kNever) ++counters.queued_piece_count;
-    }
+    counters.queued_piece_count = context_.scheduler.count_queued_pieces();
     return counters;
   }
 
  private:
-  OutgoingConnection* find_connection(const Transfer& transfer) const {
-    const std::size_t index = to_integer(transfer.receiver_id);
-    OutgoingConnection* connection =
-        index < connections_.size() ? connections_[index].get() : nullptr;
-    return connection != nullptr && connection->get_incarnation() == transfer.receiver_incarnation
-               ? connection
-               : nullptr;
+  OutgoingConnection* find_connection(ReceiverId receiver_id) const {
+    const std::size_t index = to_integer(receiver_id);
+    return index < connections_.size() ? connections_[index].get() : nullptr;
   }
 
   void add_connection(FileDescriptor socket, const Peer& peer) {
@@ -97,19 +115,13 @@ class PieceSender::Implementation {
       close_connection(greeting->receiver_id);
     }
     connection = std::make_unique<OutgoingConnection>(context_, std::move(socket), *greeting);
-    for (auto& [attempt, piece] : pieces_) {
-      if (piece.transfer.receiver_id == greeting->receiver_id && find_connection(piece.transfer)) {
-        connection->add_piece(piece);
-      }
-    }
+    context_.scheduler.connect_receiver(*greeting, context_.loop.get_time());
   }
 
   void close_connection(ReceiverId receiver_id) {
     ++context_.counters.closed_connection_count;
     connections_[to_integer(receiver_id)].reset();
-    for (auto& [attempt, piece] : pieces_) {
-      if (piece.transfer.receiver_id == receiver_id) piece.write_time = kNever;
-    }
+    context_.scheduler.disconnect_receiver(receiver_id);
   }
 
   SenderContext context_;
@@ -127,8 +139,9 @@ PieceSender::PieceSender(EventLoop& loop, const Credentials& credentials,
 
 PieceSender::~PieceSender() = default;
 
-void PieceSender::start_transfer(const Transfer& transfer, std::span<const ByteView> segments) {
-  implementation_->start_transfer(transfer, segments);
+void PieceSender::start_transfer(const Transfer& transfer, std::span<const ByteView> segments,
+                                 ChecksumRecord* checksum_record) {
+  implementation_->start_transfer(transfer, {segments, checksum_record});
 }
 
 void PieceSender::end_transfer(AttemptId attempt) { implementation_->end_transfer(attempt); }
@@ -136,6 +149,8 @@ void PieceSender::end_transfer(AttemptId attempt) { implementation_->end_transfe
 void PieceSender::flush_transfers() { implementation_->flush_transfers(); }
 
 std::uint16_t PieceSender::get_port() const { return implementation_->get_port(); }
+
+SendBacklog PieceSender::get_backlog() const { return implementation_->get_backlog(); }
 
 PieceSenderCounters PieceSender::get_counters() const { return implementation_->get_counters(); }
 

@@ -4,17 +4,20 @@
 #include <memory>
 #include <span>
 
+#include "base/checksum_record.h"
+#include "base/transport_tuning.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
-#include "protocol/attempt.h"
+#include "transfer/pacing/send_scheduler.h"
 
 namespace tfb {
 
 struct PieceSenderOptions {
   Endpoint endpoint;  // Port 0 selects a free port.
   // Limit of the threads that send large pieces. They start with the first large piece.
-  std::size_t max_thread_count = 8;
+  std::size_t max_thread_count = kParallelFlowCount;
+  std::uint64_t link_bytes_per_s = 0;  // Of the egress link; 0 if unknown.
 };
 
 struct PieceSenderCounters {
@@ -23,6 +26,7 @@ struct PieceSenderCounters {
   std::uint64_t sent_piece_count = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t resent_piece_count = 0;
+  std::uint64_t tail_probe_count = 0;
   std::uint64_t closed_connection_count = 0;
   std::uint64_t malformed_input_count = 0;
 };
@@ -35,14 +39,17 @@ class PieceSender {
   ~PieceSender();
 
   // SenderOutput::start_transfer. The piece is the concatenation of `segments`, which stay
-  // valid, like the span, until end_transfer. Nothing is sent before flush_transfers.
-  void start_transfer(const Transfer& transfer, std::span<const ByteView> segments);
+  // valid, like the span and checksum_record, until end_transfer. Nothing is sent before
+  // flush_transfers.
+  void start_transfer(const Transfer& transfer, std::span<const ByteView> segments,
+                      ChecksumRecord* checksum_record = nullptr);
   // SenderOutput::end_transfer. On return, neither a thread nor the kernel reads the piece.
   void end_transfer(AttemptId attempt);
-  // Sends the started transfers, oldest first. Call it at the end of each loop iteration.
+  // Sends the bytes that are due. Call it at the end of each loop iteration.
   void flush_transfers();
 
   std::uint16_t get_port() const;
+  SendBacklog get_backlog() const;
   PieceSenderCounters get_counters() const;
 
  private:

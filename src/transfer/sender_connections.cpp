@@ -13,7 +13,6 @@ namespace {
 // 50%, a sender that returns is always reached within 1 s.
 constexpr int kBackoffGrowthPercent = 25;
 constexpr Duration kMinBackoff = 20ms;
-constexpr Duration kMaxBackoff = 640ms;
 // The kernel repeats the SYN after 1 s. Faster attempts by all receivers keep a slow sender host
 // saturated (journal/scale.md); a receiver that gets a frame dials at once anyway.
 constexpr Duration kConnectTimeout = 2s;
@@ -22,16 +21,15 @@ constexpr Duration kConnectTimeout = 2s;
 
 void SenderConnections::connect_to_senders(const Credentials& credentials,
                                            const PieceReceiverOptions& options,
-                                           const DataGreeting& greeting,
-                                           std::function<void()> on_event) {
+                                           DataGreeting greeting, std::function<void()> on_event) {
   on_event_ = std::move(on_event);
-  greeting_burst_limit_bytes_ = burst_limit_bytes_ = greeting.burst_limit_bytes;
   entries_.resize(options.senders.size());
   for (std::size_t count = 0; count < entries_.size(); ++count) {
     // Each receiver begins with another sender.
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
     entries_[index].host = options.senders[index].endpoint.host;
     const auto sender_id = static_cast<SenderId>(index);
+    greeting.sender_id = sender_id;
     // A restarted sender serves the receivers that have frames before it greets all the others.
     const auto get_min_delay = [this, sender_id, idle_delay = options.idle_redial_delay] {
       const bool is_idle =
@@ -45,17 +43,18 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     };
     entries_[index].dialer = std::make_unique<Dialer>(
         context_.loop, credentials,
-        DialOptions{.endpoint = options.senders[index].endpoint,
-                    .peer_name = options.senders[index].name,
-                    .source_address = options.source_address,
-                    .greeting = encode(greeting),
-                    .tune_socket = tune_data_socket,
-                    .connect_timeout = kConnectTimeout,
-                    .min_backoff = kMinBackoff,
-                    .max_backoff = kMaxBackoff,
-                    .backoff_growth_percent = kBackoffGrowthPercent,
-                    .get_min_delay = get_min_delay,
-                    .on_failure = handle_failure},
+        DialOptions{
+            .endpoint = options.senders[index].endpoint,
+            .peer_name = options.senders[index].name,
+            .source_address = options.source_address,
+            .greeting = encode(greeting),
+            .tune_socket = std::bind_front(tune_receiving_socket, options.idle_redial_delay),
+            .connect_timeout = kConnectTimeout,
+            .min_backoff = kMinBackoff,
+            .max_backoff = kMaxBackoff,
+            .backoff_growth_percent = kBackoffGrowthPercent,
+            .get_min_delay = get_min_delay,
+            .on_failure = handle_failure},
         std::bind_front(&SenderConnections::add_connection, this, sender_id));
     entries_[index].dialer->start_dialing();
   }
@@ -89,19 +88,11 @@ void SenderConnections::replace_connection(SenderId sender_id) {
   request_connection(sender_id);
 }
 
-void SenderConnections::repeat_dial(SenderId sender_id) {
-  if (to_integer(sender_id) < entries_.size())
-    entries_[to_integer(sender_id)].dialer->repeat_attempt();
-}
-
-void SenderConnections::set_burst_limit(std::uint64_t burst_limit_bytes) {
-  const auto [low, high] = std::minmax(burst_limit_bytes, burst_limit_bytes_);
-  const bool is_restored = burst_limit_bytes == greeting_burst_limit_bytes_ && low != high;
-  if ((high < 2 * low || low == high) && !is_restored) return;
-  burst_limit_bytes_ = burst_limit_bytes;
+void SenderConnections::set_grant_mode(bool requires_grants) {
+  if (std::exchange(requires_grants_, requires_grants) == requires_grants) return;
   for (const Entry& entry : entries_) {
     if (!entry.connection) continue;
-    entry.connection->send_feedback({FeedbackKind::kBurstLimit, {}, burst_limit_bytes_});
+    entry.connection->send_feedback({FeedbackKind::kGrantMode, {}, requires_grants});
   }
 }
 
@@ -167,9 +158,7 @@ void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket
   resume_dialers(to_integer(sender_id));
   auto& connection = entries_[to_integer(sender_id)].connection;
   connection = std::make_unique<IncomingConnection>(context_, sender_id, std::move(socket));
-  if (burst_limit_bytes_ != greeting_burst_limit_bytes_) {
-    connection->send_feedback({FeedbackKind::kBurstLimit, {}, burst_limit_bytes_});
-  }
+  if (requires_grants_) connection->send_feedback({FeedbackKind::kGrantMode, {}, 1});
   entries_[to_integer(sender_id)].is_unreachable = false;
   ++context_.counters.connected_sender_count;
   add_event(sender_id, ConnectionEvent::kConnected);

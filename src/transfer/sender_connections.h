@@ -12,7 +12,7 @@ class SenderConnections {
 
   // `on_event` is called when take_events has something new.
   void connect_to_senders(const Credentials& credentials, const PieceReceiverOptions& options,
-                          const DataGreeting& greeting, std::function<void()> on_event);
+                          DataGreeting greeting, std::function<void()> on_event);
   // Null while the sender is disconnected.
   IncomingConnection* find_connection(SenderId sender_id) const;
   // The connections of the senders whose pieces `frame` lacks.
@@ -21,10 +21,8 @@ class SenderConnections {
   void request_connection(SenderId sender_id);
   // Closes any connection, and dials. The sender is unreachable until that succeeds.
   void replace_connection(SenderId sender_id);
-  // Sends another SYN to a sender without a connection.
-  void repeat_dial(SenderId sender_id);
-  // Tells the senders, unless they know a similar limit.
-  void set_burst_limit(std::uint64_t burst_limit_bytes);
+  // Tells the senders of a change.
+  void set_grant_mode(bool requires_grants);
 
   void schedule_input(SenderId sender_id);
   void schedule_overtaking_input();
@@ -61,8 +59,7 @@ class SenderConnections {
   std::vector<SenderId> scheduled_;
   std::vector<SenderId> overtaking_;
   Events events_;
-  std::uint64_t greeting_burst_limit_bytes_ = 0;
-  std::uint64_t burst_limit_bytes_ = 0;
+  bool requires_grants_ = false;
 };
 
 }  // namespace tfb

@@ -87,7 +87,7 @@ void fuzz_piece_stream(FuzzInput& input) {
       if (result != ReadResult::kHeader) continue;
       const ChunkHeader& next = reader.get_header();
       if (!is_valid_header(next) || next.offset_bytes != 0) return;
-      if (next.kind != ChunkKind::kPayload && next.kind != ChunkKind::kAnnouncement) {
+      if (next.kind != ChunkKind::kPayload) {
         reader.drop_header();
         continue;
       }

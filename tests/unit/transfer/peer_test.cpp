@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "net/dialer.h"
 #include "net/listener.h"
-#include "transfer/wire.h"
+#include "transfer/pacing/wire.h"
 #include "transfer_fixture.h"
 
 namespace tfb {
@@ -131,27 +131,10 @@ TEST_F(ScriptedSenderTest, RejectsACorruptedHeader) {
 
 TEST_F(ScriptedSenderTest, ProbesAnOverduePiece) {
   EXPECT_EQ(read_feedback(FeedbackKind::kProbe).attempt, frame_->assembly.attempt);
-  write_header({.attempt = frame_->assembly.attempt, .kind = ChunkKind::kProbeReply});
+  write_header({.kind = ChunkKind::kTailProbe});
   write_header(create_header());
   write_bytes(sockets_.back(), get_payload());
   expect_frame_built(*frame_);
-}
-
-TEST_F(ScriptedSenderTest, SkipsAnAnnouncedPieceOnCancel) {
-  write_header({frame_->assembly.attempt, 300, 0, 0, 0, ChunkKind::kAnnouncement});
-  EXPECT_EQ(read_feedback(FeedbackKind::kGrant).bytes, 300);
-  receiver_->cancel_assembly(frame_->assembly.attempt);
-  EXPECT_EQ(read_feedback(FeedbackKind::kSkip).attempt, frame_->assembly.attempt);
-}
-
-TEST_F(ScriptedSenderTest, LowersTheBurstLimitAfterLossReports) {
-  write_header(create_header());
-  write_bytes(sockets_.back(), get_payload());
-  expect_frame_built(*frame_);
-  for (int count = 0; count < 3; ++count) {
-    write_header({.attempt = frame_->assembly.attempt, .kind = ChunkKind::kLossReport});
-  }
-  EXPECT_LT(read_feedback(FeedbackKind::kBurstLimit).bytes, 10'000);
 }
 
 TEST_F(ScriptedSenderTest, RandomRecordsDamageNoOtherPiece) {
@@ -164,7 +147,7 @@ TEST_F(ScriptedSenderTest, RandomRecordsDamageNoOtherPiece) {
   for (int count = 0; count < 400; ++count) {
     const ChunkHeader header = seal_header({AttemptId{999 + random() % 2}, draw_size(),
                                             random() % 4 == 0 ? draw_size() : 0, random(),
-                                            draw_size(), static_cast<ChunkKind>(1 + random() % 4)});
+                                            draw_size(), static_cast<ChunkKind>(1 + random() % 3)});
     const Bytes payload(header.chunk_bytes, 0x55);
     for (const ByteView bytes : {get_record_bytes(header), ByteView(payload)}) {
       send(sockets_.back().get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -188,7 +171,7 @@ class MalformedHeaderTest : public ScriptedSenderTest,
 
 constexpr std::array<HeaderEdit, 7> kHeaderEdits{
     [](ChunkHeader& header) { header.kind = ChunkKind{9}; },
-    [](ChunkHeader& header) { header.kind = ChunkKind::kAnnouncement; },
+    [](ChunkHeader& header) { header.kind = ChunkKind::kTailProbe; },
     [](ChunkHeader& header) { header.piece_bytes = 641; },  // Exceeds the frame.
     [](ChunkHeader& header) { header.piece_bytes = UINT64_MAX; },
     [](ChunkHeader& header) { header.chunk_bytes = 301; },
@@ -233,7 +216,7 @@ class ScriptedReceiverTest : public PeerTest {
 TEST_F(ScriptedReceiverTest, BlockedConnectionsDelayNoOtherFrame) {
   std::vector<FileDescriptor> sockets;
   for (std::uint32_t id = 100; id < 112; ++id) {
-    sockets.push_back(connect_receiver({ReceiverId{id}, kIncarnation, UINT64_MAX}));
+    sockets.push_back(connect_receiver({ReceiverId{id}, kIncarnation}));
     TestFrame& frame = create_frame({0});
     frame.pieces[0].assign(30, senders_[0]->region);
     send_piece(frame, 0, ReceiverId{id});
@@ -244,7 +227,7 @@ TEST_F(ScriptedReceiverTest, BlockedConnectionsDelayNoOtherFrame) {
 }
 
 TEST_F(ScriptedReceiverTest, NeverReadsAPieceAfterItsTransferEndsInMidChunk) {
-  const FileDescriptor socket = connect_receiver({kScriptedId, kIncarnation, UINT64_MAX});
+  const FileDescriptor socket = connect_receiver({kScriptedId, kIncarnation});
   TestFrame& frame = create_frame({0});
   auto payload = std::make_unique<Bytes>(3'000'000);
   frame.pieces[0].assign(30, *payload);
@@ -259,11 +242,12 @@ TEST_F(ScriptedReceiverTest, NeverReadsAPieceAfterItsTransferEndsInMidChunk) {
 }
 
 TEST_F(ScriptedReceiverTest, SendsExactlyTheGrantedBytes) {
-  const FileDescriptor socket = connect_receiver({kScriptedId, kIncarnation, 0});
+  const FileDescriptor socket = connect_receiver({kScriptedId, kIncarnation});
+  write_bytes(socket, get_record_bytes(Feedback{FeedbackKind::kGrantMode, {}, 1}));
+  expect_real_receiver_served();
   const TestFrame& frame = create_frame({1000});
   const AttemptId attempt = frame.assembly.attempt;
   send_piece(frame, 0, kScriptedId);
-  EXPECT_EQ(read_record<ChunkHeader>(socket).kind, ChunkKind::kAnnouncement);
   write_bytes(socket, get_record_bytes(Feedback{FeedbackKind::kGrant, AttemptId{1}, 900}));
   write_bytes(socket, get_record_bytes(Feedback{FeedbackKind::kGrant, attempt, 8}));
   EXPECT_EQ(read_record<ChunkHeader>(socket).chunk_bytes, 8);
@@ -282,11 +266,11 @@ TEST_F(ScriptedReceiverTest, RefusesAnOlderIncarnation) {
 }
 
 TEST_F(ScriptedReceiverTest, ResendsOnTheConnectionThatReplacesAnother) {
-  const FileDescriptor first = connect_receiver({kScriptedId, kIncarnation, UINT64_MAX});
+  const FileDescriptor first = connect_receiver({kScriptedId, kIncarnation});
   const TestFrame& frame = create_frame({1000});
   send_piece(frame, 0, kScriptedId);
   read_record<ChunkHeader>(first);
-  const FileDescriptor second = connect_receiver({kScriptedId, kIncarnation, UINT64_MAX});
+  const FileDescriptor second = connect_receiver({kScriptedId, kIncarnation});
   EXPECT_EQ(read_record<ChunkHeader>(second).attempt, frame.assembly.attempt);
   wait_until_closed(first);
   EXPECT_EQ(get_sender().get_counters().resent_piece_count, 1);

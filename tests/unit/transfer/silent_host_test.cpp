@@ -65,7 +65,7 @@ TEST_P(IdleSilentHostTest, DialsWithoutTheIdleDelayAfterATimeout) {
   begin_frame(frame);
   run_loop_for(450ms);
   receiver_->cancel_assembly(frame.assembly.attempt);
-  wait_until([&] { return !unreachable_senders_.empty(); });
+  wait_until([&] { return unreachable_senders_.size() == GetParam(); });
   // The overdue attempt, which could still connect, is refused.
   listeners.clear();
   run_loop_for(1500ms);

@@ -168,60 +168,18 @@ TEST_F(TransferTest, SendsNothingToAnotherIncarnation) {
   EXPECT_EQ(senders_[0]->transport->get_counters().queued_piece_count, 1);
 }
 
-TEST_F(TransferTest, UsesGrantsOnlyForFramesAboveTheBurstLimit) {
-  start_cluster(4, {.link_bytes_per_s = 6e6, .link_queue_bytes = 100'000});
-  for (const std::uint64_t size : {12'000, 13'000}) {
-    EXPECT_EQ(receiver_->get_counters().grant_count, 0);
-    TestFrame& frame = create_frame({size, size, size, size});
-    begin_frame(frame);
-    send_frame(frame);
-    expect_frame_built(frame);
+TEST_F(TransferTest, PacesConsecutiveFramesAtTheDeclaredRateWithoutGrants) {
+  start_cluster(4, {.link_bytes_per_s = 4e6, .link_queue_bytes = 40'000});
+  const TimePoint start_time = loop_.get_time();
+  std::vector<TestFrame*> frames;
+  while (frames.size() < 2) {
+    frames.push_back(&create_frame({100'000, 60'000, 40'000, 0}));
+    begin_frame(*frames.back());
+    send_frame(*frames.back());
   }
-  EXPECT_GE(receiver_->get_counters().grant_count, 4);
-}
-
-TEST_F(TransferTest, CountsConsecutiveFramesAsOneBurst) {
-  start_cluster(4, {.link_bytes_per_s = 6e6, .link_queue_bytes = 100'000});
-  for (const std::size_t frame_count : {3, 4}) {
-    EXPECT_EQ(receiver_->get_counters().grant_count, 0);
-    std::vector<TestFrame*> frames;
-    while (frames.size() < frame_count) {
-      frames.push_back(&create_frame({4'000, 4'000, 4'000, 4'000}));
-      begin_frame(*frames.back());
-      send_frame(*frames.back());
-    }
-    for (const TestFrame* frame : frames) expect_frame_built(*frame);
-  }
-  EXPECT_EQ(receiver_->get_counters().grant_count, 4);
-}
-
-TEST_F(TransferTest, ReplacesOnlyTheStalledConnectionOnCancel) {
-  start_cluster(3);
-  TestFrame& frame = create_frame({100, 100, 100});
-  begin_frame(frame);
-  send_piece(frame, 0);
-  send_piece(frame, 2);
-  wait_until([&] { return receiver_->get_counters().received_piece_count == 2; });
-  const std::uint64_t probe_count = receiver_->get_counters().probe_count;
-  wait_until([&] { return receiver_->get_counters().probe_count >= probe_count + 2; });
-  receiver_->cancel_assembly(frame.assembly.attempt);
-  wait_until([&] { return !connected_senders_.contains(SenderId{1}); });
-  wait_until([&] { return connected_senders_.size() == 3; });
-  EXPECT_EQ(receiver_->get_counters().closed_connection_count, 1);
-}
-
-TEST_F(TransferTest, KeepsTheStalledConnectionOfAnAttemptThatIsCancelledLate) {
-  start_cluster(2);
-  TestFrame& stalled = create_frame({100, 100});
-  begin_frame(stalled);
-  send_piece(stalled, 0);
-  run_loop_for(450ms);
-  receiver_->cancel_assembly(stalled.assembly.attempt);
-  TestFrame& frame = create_frame({100, 100});
-  begin_frame(frame);
-  send_frame(frame);
-  expect_frame_built(frame);
-  EXPECT_EQ(receiver_->get_counters().closed_connection_count, 0);
+  for (const TestFrame* frame : frames) expect_frame_built(*frame);
+  EXPECT_GT(loop_.get_time() - start_time, 85ms);
+  EXPECT_EQ(receiver_->get_counters().grant_count, 0);
 }
 
 }  // namespace

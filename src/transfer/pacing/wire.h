@@ -4,7 +4,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "protocol/ids.h"
+#include "transfer/pacing/piece_schedule.h"
 
 namespace tfb {
 
@@ -14,18 +14,15 @@ static_assert(std::endian::native == std::endian::little, "records are sent as t
 struct DataGreeting {
   ReceiverId receiver_id{};
   Incarnation incarnation{};
-  // Pieces of a frame up to this size need no grant.
-  std::uint64_t burst_limit_bytes = 0;
+  SenderId sender_id{};  // Of the addressed sender. It only sets the phase of its schedule.
+  ReceiverLink link{};
 };
 
 inline constexpr std::uint32_t kMaxChunkBytes = 1 << 20;
 
 enum class ChunkKind : std::uint16_t {
-  kPayload = 1,   // chunk_bytes of the piece follow, starting at offset_bytes.
-  kAnnouncement,  // The piece's payload waits for grants.
-  kLossReport,    // The attempt's piece had to be retransmitted by TCP.
-  kProbeReply,    // Has no effect. Its acknowledgement shows the sender's TCP what was lost before
-                  // it.
+  kPayload = 1,  // chunk_bytes of the piece follow, starting at offset_bytes.
+  kTailProbe,    // Its acknowledgement shows the sender's TCP what was lost before it.
 };
 
 // From sender to receiver. A connection carries one piece at a time, in order. A piece may be
@@ -46,11 +43,13 @@ ChunkHeader seal_header(ChunkHeader header);
 // Checks header_checksum, the kind, and that the chunk lies within the piece.
 bool is_valid_header(const ChunkHeader& header);
 
+inline constexpr std::uint64_t kWholePiece = UINT64_MAX;
+
 enum class FeedbackKind : std::uint64_t {
-  kGrant = 1,   // The attempt's piece may be sent up to the offset `bytes`.
-  kSkip,        // The attempt's announced piece is not needed.
-  kProbe,       // The attempt's piece is overdue. `bytes` is 1 if an earlier one arrived promptly.
-  kBurstLimit,  // `bytes` replaces DataGreeting::burst_limit_bytes.
+  // The attempt's piece is due at once up to the offset `bytes`, and so are all earlier pieces.
+  kGrant = 1,
+  kProbe,      // A grant for an overdue piece. A sender in retransmission backoff disconnects.
+  kGrantMode,  // With `bytes` 1, only grants make bytes due. With 0, the PieceSchedule does too.
 };
 
 // From receiver to sender.

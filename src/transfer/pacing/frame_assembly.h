@@ -7,6 +7,13 @@
 
 namespace tfb {
 
+struct PieceProgress {
+  std::optional<std::uint64_t> size_bytes;  // Known from its first header.
+  std::uint64_t received_bytes = 0;
+  TimePoint input_time = kLongAgo;
+  bool is_complete = false;
+};
+
 // Pieces get their offsets in the order of arrival, and keep them if they are sent again.
 class FrameAssembly {
  public:
@@ -21,27 +28,23 @@ class FrameAssembly {
   // or nullopt if size_bytes exceeds the rest of the frame or differs from an earlier call's.
   std::optional<std::uint64_t> allocate_piece(SenderId sender_id, std::uint64_t size_bytes);
   // The first `received_bytes` of the piece are in the slot.
-  void record_progress(SenderId sender_id, std::uint64_t received_bytes);
+  void record_progress(SenderId sender_id, std::uint64_t received_bytes, TimePoint now);
   void complete_piece(SenderId sender_id, std::uint64_t checksum);
 
-  // Each piece adds one byte when it is allocated, so that a frame that is queued behind another
-  // one shows progress. Bytes that arrive twice count once.
+  // Bytes that arrive twice count once. A complete piece counts with its alignment, so a complete
+  // frame has Assembly::frame_bytes.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   std::vector<SenderId> get_missing_senders() const;
   const std::vector<PieceLocation>& get_locations() const { return locations_; }
+  // `index` is a position in Assembly::senders.
+  const PieceProgress& get_piece_progress(std::size_t index) const { return states_[index]; }
 
  private:
-  struct PieceState {
-    std::uint64_t received_bytes = 0;
-    bool is_allocated = false;
-    bool is_complete = false;
-  };
-
   std::size_t find_index(SenderId sender_id) const;
 
   Assembly assembly_;
   std::vector<PieceLocation> locations_;  // Like states_, in the order of Assembly::senders.
-  std::vector<PieceState> states_;
+  std::vector<PieceProgress> states_;
   std::size_t missing_count_;
   std::uint64_t allocated_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;

@@ -1,4 +1,4 @@
-#include "transfer/frame_assembly.h"
+#include "transfer/pacing/frame_assembly.h"
 
 #include <algorithm>
 
@@ -20,21 +20,25 @@ std::optional<std::uint64_t> FrameAssembly::allocate_piece(SenderId sender_id,
                                                            std::uint64_t size_bytes) {
   const std::size_t index = find_index(sender_id);
   PieceLocation& location = locations_[index];
-  if (!states_[index].is_allocated) {
+  if (!states_[index].size_bytes) {
     if (get_aligned_size(size_bytes) > assembly_.frame_bytes - allocated_bytes_) {
       return std::nullopt;
     }
-    location = {.sender_id = sender_id, .offset_bytes = allocated_bytes_, .size_bytes = size_bytes};
-    states_[index].is_allocated = true;
+    location = {
+        .sender_id = assembly_.piece_ids.empty() ? sender_id : assembly_.piece_ids.at(index),
+        .offset_bytes = allocated_bytes_,
+        .size_bytes = size_bytes};
+    states_[index].size_bytes = size_bytes;
     allocated_bytes_ += get_aligned_size(size_bytes);
-    ++received_bytes_;
   }
   if (location.size_bytes != size_bytes) return std::nullopt;
   return location.offset_bytes;
 }
 
-void FrameAssembly::record_progress(SenderId sender_id, std::uint64_t received_bytes) {
-  PieceState& state = states_[find_index(sender_id)];
+void FrameAssembly::record_progress(SenderId sender_id, std::uint64_t received_bytes,
+                                    TimePoint now) {
+  PieceProgress& state = states_[find_index(sender_id)];
+  state.input_time = now;
   if (received_bytes <= state.received_bytes) return;
   received_bytes_ += received_bytes - state.received_bytes;
   state.received_bytes = received_bytes;
@@ -44,6 +48,7 @@ void FrameAssembly::complete_piece(SenderId sender_id, std::uint64_t checksum) {
   const std::size_t index = find_index(sender_id);
   locations_[index].checksum = checksum;
   states_[index].is_complete = true;
+  received_bytes_ += get_aligned_size(locations_[index].size_bytes) - states_[index].received_bytes;
   --missing_count_;
 }
 

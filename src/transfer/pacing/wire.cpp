@@ -1,4 +1,4 @@
-#include "transfer/wire.h"
+#include "transfer/pacing/wire.h"
 
 #include "base/checksum.h"
 
@@ -18,10 +18,8 @@ bool is_valid_header(const ChunkHeader& header) {
     return header.chunk_bytes <= kMaxChunkBytes && header.offset_bytes <= header.piece_bytes &&
            header.chunk_bytes <= header.piece_bytes - header.offset_bytes;
   }
-  const bool is_empty = header.offset_bytes == 0 && header.chunk_bytes == 0;
-  if (header.kind == ChunkKind::kAnnouncement) return is_empty && header.piece_bytes > 0;
-  return is_empty &&
-         (header.kind == ChunkKind::kLossReport || header.kind == ChunkKind::kProbeReply);
+  return header.kind == ChunkKind::kTailProbe && header.offset_bytes == 0 &&
+         header.chunk_bytes == 0;
 }
 
 }  // namespace tfb

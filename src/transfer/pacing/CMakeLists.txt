@@ -1,0 +1,1 @@
+tfb_add_library(pacing tfb_base)

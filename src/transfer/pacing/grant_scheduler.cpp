@@ -1,0 +1,177 @@
+#include "transfer/pacing/grant_scheduler.h"
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+
+void GrantScheduler::add_frame(const FrameAssembly& assembly, TimePoint now) {
+  if (frames_.empty()) {
+    busy_time_ = now;
+    removed_bytes_ = 0;
+  }
+  const Assembly& description = assembly.get_assembly();
+  if (!description.is_incomplete) latest_frame_bytes_ = description.frame_bytes;
+  Frame frame{&assembly, latest_frame_bytes_,
+              reserve_interval(frames_, link_.get_wire_time(latest_frame_bytes_), now)};
+  frame.pieces.reserve(description.senders.size());
+  for (const SenderId sender_id : description.senders) {
+    const PieceSchedule schedule(link_, sender_id, description.key.frame_id, frame.frame_bytes, 0);
+    frame.pieces.push_back({.first_delay = schedule.get_due_delay(0)});
+  }
+  frames_.push_back(std::move(frame));
+}
+
+void GrantScheduler::remove_frame(AttemptId attempt, TimePoint now) {
+  const auto frame = frames_.begin() + static_cast<std::ptrdiff_t>(find_frame(attempt));
+  if (frame == frames_.end()) return;
+  update_estimator(now);
+  if (frames_.size() == 1 && frame->assembly->get_missing_count() == 0) estimator_.record_idle();
+  removed_bytes_ += frame->assembly->get_received_bytes();
+  release_interval(frames_, frame, now);
+}
+
+void GrantScheduler::record_loss(AttemptId attempt, TimePoint now) {
+  const std::size_t index = find_frame(attempt);
+  if (index == frames_.size()) return;
+  Frame& frame = frames_[index];
+  // Rounding up keeps the loss on one sender's path from counting as congestion of this link.
+  const std::size_t tolerated_count = (frame.pieces.size() + kPiecesPerLoss - 1) / kPiecesPerLoss;
+  if (frame.loss_count++ != tolerated_count) return;
+  update_estimator(now);
+  estimator_.record_congestion();
+}
+
+std::vector<Grant> GrantScheduler::issue_grants(TimePoint now) {
+  std::vector<Grant> grants;
+  if (!requires_grants() || frames_.empty()) return grants;
+  update_estimator(now);
+  const std::uint64_t window_bytes = estimator_.get_window_bytes();
+  std::uint64_t in_flight_bytes = count_bytes_in_flight(now);
+  for (Frame& frame : frames_) {
+    const Assembly& description = frame.assembly->get_assembly();
+    const std::size_t flow_count =
+        std::clamp<std::size_t>(frame.assembly->get_missing_count(), 1, kParallelFlowCount);
+    const std::uint64_t share_bytes = std::max(window_bytes / flow_count, kInitialWindowBytes);
+    for (std::size_t count = 0; count < frame.pieces.size(); ++count) {
+      if (in_flight_bytes >= window_bytes) return grants;
+      const std::size_t index =
+          (description.key.frame_id % frame.pieces.size() + count) % frame.pieces.size();
+      const PieceProgress& progress = frame.assembly->get_piece_progress(index);
+      Piece& piece = frame.pieces[index];
+      // A grant is renewed before it is used up, which keeps its connection busy.
+      const bool is_sufficient =
+          piece.granted_bytes >= std::min(progress.size_bytes.value_or(UINT64_MAX),
+                                          progress.received_bytes + share_bytes / kQueueMargin);
+      const SenderId sender_id = description.senders[index];
+      if (progress.is_complete || is_sufficient || is_behind_earlier_piece(frame, sender_id)) {
+        continue;
+      }
+      const std::uint64_t earlier_bytes = get_outstanding_bytes(frame, index);
+      piece.granted_bytes = progress.received_bytes + share_bytes;
+      piece.grant_time = now;
+      in_flight_bytes += get_outstanding_bytes(frame, index) - earlier_bytes;
+      grants.push_back({sender_id, description.attempt, piece.granted_bytes});
+    }
+  }
+  return grants;
+}
+
+std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, TimePoint now) const {
+  std::vector<SenderId> senders;
+  const std::size_t frame_index = find_frame(attempt);
+  if (frame_index == frames_.size()) return senders;
+  const Frame& frame = frames_[frame_index];
+  for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
+    if (get_overdue_time(frame, index) > now) continue;
+    senders.push_back(frame.assembly->get_assembly().senders[index]);
+  }
+  return senders;
+}
+
+bool GrantScheduler::is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const {
+  return std::ranges::binary_search(list_overdue_senders(attempt, now), sender_id);
+}
+
+Duration GrantScheduler::get_min_idle_time() const {
+  if (frames_.empty()) return {};
+  std::uint64_t byte_count = requires_grants() ? estimator_.get_window_bytes() : UINT64_MAX;
+  for (const Frame& frame : frames_) {
+    const std::uint64_t received_bytes = frame.assembly->get_received_bytes();
+    byte_count = std::min(byte_count, std::max(frame.frame_bytes, received_bytes) - received_bytes);
+  }
+  return compute_link_time(byte_count, estimator_.get_bytes_per_s());
+}
+
+TimePoint GrantScheduler::get_next_overdue_time(TimePoint now) const {
+  TimePoint next_time = kNever;
+  for (const Frame& frame : frames_) {
+    for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
+      const TimePoint time = get_overdue_time(frame, index);
+      if (time > now) next_time = std::min(next_time, time);
+    }
+  }
+  return next_time;
+}
+
+// Returns frames_.size() for an unknown attempt.
+std::size_t GrantScheduler::find_frame(AttemptId attempt) const {
+  const auto get_attempt = [](const Frame& frame) {
+    return frame.assembly->get_assembly().attempt;
+  };
+  return std::ranges::find(frames_, attempt, get_attempt) - frames_.begin();
+}
+
+TimePoint GrantScheduler::get_overdue_time(const Frame& frame, std::size_t index) const {
+  const PieceProgress& progress = frame.assembly->get_piece_progress(index);
+  if (progress.is_complete) return kNever;
+  const Piece& piece = frame.pieces[index];
+  TimePoint due_time = piece.grant_time;
+  if (piece.granted_bytes <= progress.received_bytes) {
+    if (requires_grants()) return kNever;
+    const Assembly& description = frame.assembly->get_assembly();
+    due_time = frame.interval.start +
+               (progress.size_bytes
+                    ? PieceSchedule(link_, description.senders[index], description.key.frame_id,
+                                    frame.frame_bytes, *progress.size_bytes)
+                          .get_due_delay(progress.received_bytes)
+                    : piece.first_delay);
+  }
+  return std::max(due_time, progress.input_time) + kOverdueDelay;
+}
+
+// Granted and not yet received. Until its header arrives, a piece is taken to have the mean size.
+std::uint64_t GrantScheduler::get_outstanding_bytes(const Frame& frame, std::size_t index) {
+  const PieceProgress& progress = frame.assembly->get_piece_progress(index);
+  const std::uint64_t mean_bytes = frame.assembly->get_assembly().frame_bytes / frame.pieces.size();
+  const std::uint64_t end_bytes =
+      std::min(frame.pieces[index].granted_bytes, progress.size_bytes.value_or(mean_bytes));
+  return end_bytes - std::min(end_bytes, progress.received_bytes);
+}
+
+// An overdue piece does not count, so that a paused sender does not hold the window.
+std::uint64_t GrantScheduler::count_bytes_in_flight(TimePoint now) const {
+  std::uint64_t byte_count = 0;
+  for (const Frame& frame : frames_) {
+    for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
+      const TimePoint overdue_time = get_overdue_time(frame, index);
+      if (overdue_time > now && overdue_time != kNever) {
+        byte_count += get_outstanding_bytes(frame, index);
+      }
+    }
+  }
+  return byte_count;
+}
+
+// A grant for this piece would release the whole earlier one.
+bool GrantScheduler::is_behind_earlier_piece(const Frame& frame, SenderId sender_id) const {
+  return std::any_of(frames_.data(), &frame,
+                     [&](const Frame& earlier) { return earlier.assembly->is_missing(sender_id); });
+}
+
+void GrantScheduler::update_estimator(TimePoint now) {
+  std::uint64_t byte_count = removed_bytes_;
+  for (const Frame& frame : frames_) byte_count += frame.assembly->get_received_bytes();
+  estimator_.record_delivery(byte_count, now - busy_time_);
+}
+
+}  // namespace tfb

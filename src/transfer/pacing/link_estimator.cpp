@@ -1,0 +1,53 @@
+#include "transfer/pacing/link_estimator.h"
+
+#include <utility>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+
+void LinkEstimator::record_delivery(std::uint64_t payload_bytes, Duration duration) {
+  latest_bytes_per_s_ =
+      static_cast<std::uint64_t>(static_cast<double>(payload_bytes) / kPayloadFraction /
+                                 to_seconds(std::max(duration, kQueueDelay)));
+  if (link_.bytes_per_s > 0) latest_bytes_per_s_ = std::min(latest_bytes_per_s_, link_.bytes_per_s);
+  peak_bytes_per_s_ = std::max(peak_bytes_per_s_, latest_bytes_per_s_);
+}
+
+void LinkEstimator::record_congestion() {
+  if (!requires_grants() && hold_count_ <= UINT32_MAX / kGrantHoldFactor) {
+    hold_count_ *= kGrantHoldFactor;
+  }
+  remaining_hold_count_ = hold_count_;
+  peak_bytes_per_s_ = latest_bytes_per_s_;
+  is_congested_ = true;
+  is_peak_measured_ = false;
+}
+
+void LinkEstimator::record_idle() {
+  if (std::exchange(is_congested_, false)) return;
+  if (!requires_grants()) {
+    if (hold_count_ > 1) --hold_count_;
+    return;
+  }
+  // At a lower rate, the senders' schedules would cause congestion again.
+  if (latest_bytes_per_s_ >= link_.bytes_per_s - link_.bytes_per_s / kPiecesPerLoss) {
+    --remaining_hold_count_;
+  }
+  is_peak_measured_ = requires_grants();
+}
+
+std::uint64_t LinkEstimator::get_window_bytes() const {
+  const auto bytes_per_s = static_cast<double>(peak_bytes_per_s_);
+  double queued_bytes = bytes_per_s * to_seconds(kQueueDelay);
+  if (link_.queue_bytes > 0) {
+    queued_bytes = std::min(queued_bytes, link_.get_queue_bytes() / kQueueMargin);
+  }
+  return 1 + static_cast<std::uint64_t>(queued_bytes + bytes_per_s * to_seconds(kWakeupRoundTrip));
+}
+
+std::uint64_t LinkEstimator::get_bytes_per_s() const {
+  return is_peak_measured_ ? peak_bytes_per_s_ : link_.bytes_per_s;
+}
+
+}  // namespace tfb

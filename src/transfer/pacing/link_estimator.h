@@ -1,0 +1,39 @@
+// Whether a receiver's link behaves as declared, and how many bytes it holds if not.
+// No I/O or clock.
+#pragma once
+
+#include "transfer/pacing/piece_schedule.h"
+
+namespace tfb {
+
+class LinkEstimator {
+ public:
+  explicit LinkEstimator(const ReceiverLink& link) : link_(link) {}
+
+  // The payload that has arrived since the link was last idle, and the time since then.
+  void record_delivery(std::uint64_t payload_bytes, Duration duration);
+  // Many pieces of one frame have lost packets.
+  void record_congestion();
+  // The last frame under construction is complete.
+  void record_idle();
+
+  // True from congestion until several frames have arrived at about the declared rate.
+  bool requires_grants() const { return remaining_hold_count_ > 0; }
+  // The limit of granted bytes in flight; at least 1.
+  std::uint64_t get_window_bytes() const;
+  // Packet headers included. It is the declared rate, which is 0 if there is none, until a whole
+  // frame has arrived under grants; then the highest rate since the latest congestion.
+  std::uint64_t get_bytes_per_s() const;
+
+ private:
+  const ReceiverLink link_;
+  std::uint64_t latest_bytes_per_s_ = 0;
+  std::uint64_t peak_bytes_per_s_ = 0;
+  bool is_congested_ = false;  // Since the link was last idle.
+  bool is_peak_measured_ = false;
+  // Frames that follow a congestion under grants.
+  std::uint32_t hold_count_ = 1;
+  std::uint32_t remaining_hold_count_ = 0;
+};
+
+}  // namespace tfb

@@ -1,0 +1,71 @@
+#include "transfer/pacing/piece_schedule.h"
+
+#include <cmath>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+
+namespace {
+
+// Keeps sums of wire times within the range of Duration.
+constexpr double kMaxWireSeconds = 1e6;
+
+// In [0, 1). Multiples of the golden ratio and of the square root of 2 are spread evenly modulo 1.
+// So are therefore any consecutive senders in one frame, and one sender in consecutive frames.
+double compute_phase(SenderId sender_id, FrameId frame_id) {
+  constexpr std::uint32_t kGoldenRatioFraction = 0x9E3779B9;
+  constexpr std::uint32_t kRootTwoFraction = 0x6A09E667;
+  return std::ldexp(to_integer(sender_id) * kGoldenRatioFraction +
+                        static_cast<std::uint32_t>(frame_id) * kRootTwoFraction,
+                    -32);
+}
+
+}  // namespace
+
+Duration compute_link_time(std::uint64_t payload_bytes, std::uint64_t bytes_per_s) {
+  if (bytes_per_s == 0) return {};
+  const double wire_bytes = static_cast<double>(payload_bytes) / kPayloadFraction;
+  return convert_seconds(std::min(wire_bytes / static_cast<double>(bytes_per_s), kMaxWireSeconds));
+}
+
+double ReceiverLink::get_queue_bytes() const {
+  if (queue_bytes > 0) return static_cast<double>(queue_bytes);
+  return static_cast<double>(bytes_per_s) * to_seconds(kQueueDelay) * kQueueMargin * kQueueMargin;
+}
+
+Duration ReceiverLink::get_slack() const {
+  const auto share_bytes = static_cast<std::uint64_t>(get_queue_bytes() / kQueueMargin);
+  return std::min(kQueueDelay, get_wire_time(share_bytes) / kQueueMargin);
+}
+
+PieceSchedule::PieceSchedule(const ReceiverLink& link, SenderId sender_id, FrameId frame_id,
+                             std::uint64_t frame_bytes, std::uint64_t piece_bytes)
+    : piece_bytes_(piece_bytes), chunk_bytes_(std::max<std::uint64_t>(piece_bytes, 1)) {
+  if (link.bytes_per_s == 0) return;
+  // N sources whose periods differ drift through all phases, and then queue up to twice the square
+  // root of N chunks. Phases stay apart during the first chunks, so those may be larger.
+  const double target_bytes =
+      link.get_queue_bytes() / kQueueMargin / (2 * std::sqrt(std::max(link.sender_count, 1U)));
+  const auto chunk_count = static_cast<std::uint64_t>(
+      std::max(1.0, static_cast<double>(piece_bytes) / std::max(target_bytes, 1.0) - 1));
+  chunk_bytes_ = (chunk_bytes_ + chunk_count - 1) / chunk_count;
+  // The last chunk must also end within the interval.
+  chunk_period_ = link.get_wire_time(frame_bytes - std::min(frame_bytes, chunk_bytes_)) /
+                  static_cast<Duration::rep>(chunk_count);
+  first_delay_ = std::chrono::floor<Duration>(chunk_period_ * compute_phase(sender_id, frame_id));
+}
+
+Duration PieceSchedule::get_due_delay(std::uint64_t offset_bytes) const {
+  return first_delay_ + chunk_period_ * static_cast<Duration::rep>(offset_bytes / chunk_bytes_);
+}
+
+std::uint64_t PieceSchedule::get_due_bytes(std::uint64_t offset_bytes, Duration elapsed) const {
+  if (elapsed >= get_due_delay(piece_bytes_) || chunk_period_ == Duration()) return piece_bytes_;
+  const auto due_index =
+      static_cast<std::uint64_t>(std::max(elapsed - first_delay_, Duration()) / chunk_period_);
+  const std::uint64_t chunk_index = std::max(due_index, offset_bytes / chunk_bytes_);
+  return std::min(piece_bytes_, (chunk_index + 1) * chunk_bytes_);
+}
+
+}  // namespace tfb

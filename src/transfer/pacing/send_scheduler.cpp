@@ -1,0 +1,271 @@
+#include "transfer/pacing/send_scheduler.h"
+
+#include <utility>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+
+namespace {
+
+std::uint64_t compute_max_write_bytes(std::uint64_t bytes_per_s) {
+  if (bytes_per_s == 0) return kMaxJobBytes;
+  const double byte_count = static_cast<double>(bytes_per_s) * to_seconds(kQueueDelay);
+  return std::min(kMaxJobBytes, 1 + static_cast<std::uint64_t>(byte_count));
+}
+
+}  // namespace
+
+SendScheduler::SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
+                             UnacknowledgedBytesReader read_unacknowledged_bytes)
+    : bytes_per_s_(link_bytes_per_s),
+      max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
+      max_write_count_(max_write_count),
+      window_(std::move(read_unacknowledged_bytes)) {}
+
+void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now) {
+  disconnect_receiver(greeting.receiver_id);
+  Flow& flow = obtain_flow(greeting.receiver_id);
+  flow = {FlowState::kIdle, false, greeting, {}, now, std::move(flow.pieces)};
+  // Pieces that were added before the first connection have empty intervals.
+  TimePoint end_time = kLongAgo;
+  for (Piece& piece : flow.pieces) {
+    piece.interval.start = std::max(piece.interval.start, end_time);
+    end_time = piece.interval.end =
+        piece.interval.start + greeting.link.get_wire_time(piece.frame_bytes);
+  }
+  update_flow(flow, now);
+}
+
+void SendScheduler::disconnect_receiver(ReceiverId receiver_id) {
+  Flow* const flow = find_flow(receiver_id);
+  if (flow == nullptr) return;
+  dequeue_flow(*flow);
+  flow->state = FlowState::kDisconnected;
+  for (Piece& piece : flow->pieces) {
+    piece.offset_bytes = 0;
+    piece.is_written = false;
+  }
+  window_.discard_writes(receiver_id);
+}
+
+void SendScheduler::add_piece(const Transfer& transfer, std::uint64_t size_bytes, TimePoint now) {
+  Flow& flow = obtain_flow(transfer.receiver_id);
+  if (transfer.frame_bytes > 0) latest_frame_bytes_ = transfer.frame_bytes;
+  const Duration wire_time = flow.greeting.link.get_wire_time(latest_frame_bytes_);
+  flow.pieces.push_back({transfer.attempt, transfer.receiver_incarnation, transfer.key.frame_id,
+                         latest_frame_bytes_, size_bytes, transfer.publish_time,
+                         reserve_interval(flow.pieces, wire_time, now)});
+  if (flow.grant.attempt >= transfer.attempt) flow.permission_time = now;
+  update_flow(flow, now);
+}
+
+void SendScheduler::remove_piece(ReceiverId receiver_id, AttemptId attempt, TimePoint now) {
+  Flow* const flow = find_flow(receiver_id);
+  if (flow == nullptr) return;
+  const auto piece = std::ranges::find(flow->pieces, attempt, &Piece::attempt);
+  if (piece == flow->pieces.end()) return;
+  release_interval(flow->pieces, piece, now);
+  window_.settle_writes(attempt);
+  update_flow(*flow, now);
+}
+
+bool SendScheduler::apply_feedback(ReceiverId receiver_id, const Feedback& feedback,
+                                   TimePoint now) {
+  Flow* const flow = find_flow(receiver_id);
+  if (flow == nullptr) return true;
+  if (feedback.kind == FeedbackKind::kGrantMode) {
+    flow->requires_grants = feedback.bytes != 0;
+  } else if (feedback.kind != FeedbackKind::kGrant && feedback.kind != FeedbackKind::kProbe) {
+    return false;
+  } else if (std::tie(feedback.attempt, feedback.bytes) >
+             std::tie(flow->grant.attempt, flow->grant.bytes)) {
+    flow->grant = feedback;
+  }
+  // Bytes that are due already keep their due time.
+  if (flow->state == FlowState::kIdle || flow->state == FlowState::kWaiting) {
+    flow->permission_time = now;
+  }
+  update_flow(*flow, now);
+  return true;
+}
+
+std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
+  Flow* const selected_flow = select_flow(now);
+  if (selected_flow == nullptr) return std::nullopt;
+  Flow& flow = *selected_flow;
+  const ReceiverId receiver_id = flow.greeting.receiver_id;
+  dequeue_flow(flow);
+  writing_.push_back({receiver_id, kNever});
+  flow.state = FlowState::kWriting;
+
+  Piece& piece = *find_next_piece(flow);
+  const std::uint64_t byte_count =
+      std::min(get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_);
+  PieceWrite write{receiver_id, piece.attempt, piece.offset_bytes, piece.offset_bytes + byte_count,
+                   piece.size_bytes};
+  piece.offset_bytes = write.end_bytes;
+  piece.is_written = write.end_bytes == piece.size_bytes;
+  const Piece* const next = piece.is_written ? find_next_piece(flow) : nullptr;
+  link_idle_time_ = std::max(link_idle_time_, now) + compute_link_time(byte_count, bytes_per_s_);
+  write.is_followed =
+      next != nullptr && piece.size_bytes < kCacheBlockBytes && get_due_time(flow, *next) <= now;
+  if (write.is_followed) follower_id_ = receiver_id;
+  window_.begin_write(receiver_id, piece.attempt, byte_count, now);
+  return write;
+}
+
+void SendScheduler::mark_blocked(ReceiverId receiver_id, TimePoint now) {
+  const auto entry = std::ranges::find(writing_, receiver_id, &Entry::receiver_id);
+  if (entry != writing_.end()) entry->time = now + kQueueDelay;
+}
+
+void SendScheduler::end_write(ReceiverId receiver_id, TimePoint now) {
+  Flow* const flow = find_flow(receiver_id);
+  if (flow == nullptr || flow->state != FlowState::kWriting) return;
+  window_.end_write(receiver_id, now);
+  dequeue_flow(*flow);
+  update_flow(*flow, now);
+}
+
+bool SendScheduler::is_writing(ReceiverId receiver_id) const {
+  const std::size_t index = to_integer(receiver_id);
+  return index < flows_.size() && flows_[index].state == FlowState::kWriting;
+}
+
+TimePoint SendScheduler::get_next_deadline() const {
+  const TimePoint deadline = std::min(release_time_, window_.get_next_poll_time());
+  if (ready_.empty() || window_.is_full()) return deadline;
+  const TimePoint vacancy_time = writing_.size() < max_write_count_
+                                     ? TimePoint()
+                                     : std::ranges::min(writing_, {}, &Entry::time).time;
+  // The link's queue is refilled well before it is empty.
+  const TimePoint refill_time = link_idle_time_ - kQueueDelay / kQueueMargin;
+  return std::min(deadline, std::max(vacancy_time, refill_time));
+}
+
+SendBacklog SendScheduler::get_backlog(TimePoint now) const {
+  SendBacklog backlog{.delivered_bytes = window_.get_delivered_bytes()};
+  for (const Entry& entry : ready_) {
+    const Flow& flow = flows_[to_integer(entry.receiver_id)];
+    backlog.piece_count += std::ranges::count_if(flow.pieces, [&](const Piece& piece) {
+      return !piece.is_written && get_due_time(flow, piece) <= now;
+    });
+    backlog.longest_wait = std::max(backlog.longest_wait, now - entry.due_time);
+  }
+  return backlog;
+}
+
+std::size_t SendScheduler::count_queued_pieces() const {
+  std::size_t count = 0;
+  for (const Flow& flow : flows_) {
+    count += std::max<std::size_t>(std::ranges::count(flow.pieces, false, &Piece::is_written),
+                                   flow.state == FlowState::kWriting);
+  }
+  return count;
+}
+
+SendScheduler::Flow* SendScheduler::find_flow(ReceiverId receiver_id) {
+  return to_integer(receiver_id) < flows_.size() ? &flows_[to_integer(receiver_id)] : nullptr;
+}
+
+SendScheduler::Flow& SendScheduler::obtain_flow(ReceiverId receiver_id) {
+  if (find_flow(receiver_id) == nullptr) flows_.resize(std::size_t{to_integer(receiver_id)} + 1);
+  return *find_flow(receiver_id);
+}
+
+SendScheduler::Piece* SendScheduler::find_next_piece(Flow& flow) {
+  const auto next = std::ranges::find_if(flow.pieces, [&](const Piece& piece) {
+    return !piece.is_written && piece.incarnation == flow.greeting.incarnation;
+  });
+  return next == flow.pieces.end() ? nullptr : &*next;
+}
+
+PieceSchedule SendScheduler::create_schedule(const Flow& flow, const Piece& piece) {
+  return {flow.greeting.link, flow.greeting.sender_id, piece.frame_id, piece.frame_bytes,
+          piece.size_bytes};
+}
+
+// A grant also covers earlier attempts, and every piece that is ahead of one that it covers.
+std::uint64_t SendScheduler::get_granted_bytes(const Flow& flow, const Piece& piece) {
+  for (const Piece* other = &flow.pieces.back(); other != &piece; --other) {
+    if (other->attempt <= flow.grant.attempt) return kWholePiece;
+  }
+  if (piece.attempt == flow.grant.attempt) return flow.grant.bytes;
+  return piece.attempt < flow.grant.attempt ? kWholePiece : 0;
+}
+
+// Of the piece's next byte.
+TimePoint SendScheduler::get_due_time(const Flow& flow, const Piece& piece) {
+  if (get_granted_bytes(flow, piece) > piece.offset_bytes) return flow.permission_time;
+  if (flow.requires_grants) return kNever;
+  const Duration delay = create_schedule(flow, piece).get_due_delay(piece.offset_bytes);
+  return std::max(flow.permission_time, piece.interval.start + delay);
+}
+
+// For a flow that is ready.
+std::uint64_t SendScheduler::get_due_bytes(const Flow& flow, const Piece& piece, TimePoint now) {
+  const std::uint64_t granted_bytes = get_granted_bytes(flow, piece);
+  if (granted_bytes > piece.offset_bytes) return std::min(granted_bytes, piece.size_bytes);
+  const Duration elapsed = now + flow.greeting.link.get_slack() - piece.interval.start;
+  return create_schedule(flow, piece).get_due_bytes(piece.offset_bytes, elapsed);
+}
+
+SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
+  // The kernel holds the end of the previous write back until this one.
+  if (const auto receiver_id = std::exchange(follower_id_, std::nullopt)) {
+    if (Flow* const flow = find_flow(*receiver_id); flow->state == FlowState::kReady) return flow;
+  }
+  if (now >= release_time_) release_waiting_flows(now);
+  window_.poll_acknowledgements(now);
+  std::erase_if(writing_, [&](const Entry& entry) { return entry.time <= now; });
+  const bool has_capacity = writing_.size() < max_write_count_ &&
+                            link_idle_time_ < now + kQueueDelay && !window_.is_full();
+  return has_capacity && !ready_.empty() ? find_flow(ready_.back().receiver_id) : nullptr;
+}
+
+void SendScheduler::dequeue_flow(Flow& flow) {
+  const auto matches_flow = [&](const Entry& entry) {
+    return entry.receiver_id == flow.greeting.receiver_id;
+  };
+  if (flow.state == FlowState::kWaiting) std::erase_if(waiting_, matches_flow);
+  if (flow.state == FlowState::kReady) std::erase_if(ready_, matches_flow);
+  if (flow.state == FlowState::kWriting) std::erase_if(writing_, matches_flow);
+  flow.state = FlowState::kIdle;
+}
+
+void SendScheduler::update_flow(Flow& flow, TimePoint now) {
+  if (flow.state == FlowState::kDisconnected || flow.state == FlowState::kWriting) return;
+  dequeue_flow(flow);
+  const Piece* const piece = find_next_piece(flow);
+  const TimePoint due_time = piece != nullptr ? get_due_time(flow, *piece) : kNever;
+  if (due_time == kNever) return;
+  if (due_time <= now) return mark_ready(flow, due_time);
+  flow.state = FlowState::kWaiting;
+  waiting_.push_back(
+      {flow.greeting.receiver_id, due_time - flow.greeting.link.get_slack(), due_time});
+  release_time_ = std::min(release_time_, due_time);
+}
+
+void SendScheduler::mark_ready(Flow& flow, TimePoint due_time) {
+  flow.state = FlowState::kReady;
+  const TimePoint publish_time = find_next_piece(flow)->publish_time;
+  ready_.insert(std::ranges::lower_bound(ready_, publish_time, std::greater(), &Entry::time),
+                {flow.greeting.receiver_id, publish_time, due_time});
+}
+
+// Chunks go early only together with one that is due, not at any wake-up: the decision stream wakes
+// all senders at the same moment, which would send each receiver a whole period's bytes at once.
+void SendScheduler::release_waiting_flows(TimePoint now) {
+  release_time_ = kNever;
+  std::erase_if(waiting_, [&](const Entry& entry) {
+    if (entry.time > now) {
+      release_time_ = std::min(release_time_, entry.due_time);
+      return false;
+    }
+    mark_ready(*find_flow(entry.receiver_id), entry.due_time);
+    return true;
+  });
+}
+
+}  // namespace tfb

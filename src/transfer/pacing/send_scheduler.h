@@ -1,0 +1,123 @@
+// Decides which bytes a sender writes next, without I/O or clock.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "protocol/attempt.h"
+#include "transfer/pacing/send_window.h"
+#include "transfer/pacing/wire.h"
+
+namespace tfb {
+
+// The bytes from offset_bytes up to end_bytes of one piece. At offset 0, the piece begins anew.
+struct PieceWrite {
+  ReceiverId receiver_id{};
+  AttemptId attempt{};
+  std::uint64_t offset_bytes = 0;
+  std::uint64_t end_bytes = 0;
+  std::uint64_t piece_bytes = 0;
+  bool is_followed = false;  // The connection's next piece is due too, and may share a packet.
+};
+
+struct SendBacklog {
+  // The pieces with bytes that are due, and that wait for the sender's own link, window or threads.
+  // Those that wait for their receiver's connection do not count.
+  std::size_t piece_count = 0;
+  Duration longest_wait{};
+  std::uint64_t delivered_bytes = 0;  // All payload that receivers have acknowledged so far.
+};
+
+// Bytes are due by their PieceSchedule or by a grant. Of those that are due, the oldest frame's go
+// first, within the declared rate of the sender's link and the SendWindow. A connection carries its
+// pieces one after another, in the order of add_piece. Methods ignore an unknown receiver or
+// attempt.
+class SendScheduler {
+ public:
+  // link_bytes_per_s is 0 if it is not declared. max_write_count limits the writes in progress.
+  SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
+                UnacknowledgedBytesReader read_unacknowledged_bytes);
+
+  // Replaces any earlier connection. Every piece for this incarnation is sent from its start.
+  void connect_receiver(const DataGreeting& greeting, TimePoint now);
+  // Also ends the receiver's write.
+  void disconnect_receiver(ReceiverId receiver_id);
+  // A transfer.frame_bytes of 0 stands for the size of the latest other frame.
+  void add_piece(const Transfer& transfer, std::uint64_t size_bytes, TimePoint now);
+  // A write of this piece that is in progress still needs end_write.
+  void remove_piece(ReceiverId receiver_id, AttemptId attempt, TimePoint now);
+  // Returns false if feedback.kind is invalid.
+  bool apply_feedback(ReceiverId receiver_id, const Feedback& feedback, TimePoint now);
+
+  // Call it after each of the other methods and at get_next_deadline, until it returns nullopt.
+  std::optional<PieceWrite> begin_write(TimePoint now);
+  // The socket is full. If it stays so for kQueueDelay, the write no longer delays others.
+  void mark_blocked(ReceiverId receiver_id, TimePoint now);
+  // The socket has taken the whole write.
+  void end_write(ReceiverId receiver_id, TimePoint now);
+  bool is_writing(ReceiverId receiver_id) const;
+  TimePoint get_next_deadline() const;
+
+  // The connections that need a tail probe. Call it after begin_write has returned nullopt.
+  std::vector<ReceiverId> take_probe_targets() { return window_.take_probe_targets(); }
+  SendBacklog get_backlog(TimePoint now) const;
+  // The pieces that are not completely written.
+  std::size_t count_queued_pieces() const;
+
+ private:
+  struct Piece {
+    AttemptId attempt{};
+    Incarnation incarnation{};
+    FrameId frame_id = 0;
+    std::uint64_t frame_bytes = 0;
+    std::uint64_t size_bytes = 0;
+    TimePoint publish_time;
+    WireInterval interval;
+    std::uint64_t offset_bytes = 0;  // The end of its latest write.
+    bool is_written = false;
+  };
+  enum class FlowState : std::uint8_t { kDisconnected, kIdle, kWaiting, kReady, kWriting };
+  struct Flow {
+    FlowState state = FlowState::kDisconnected;
+    bool requires_grants = false;
+    DataGreeting greeting;
+    Feedback grant;
+    TimePoint permission_time;  // Of the connection or the latest feedback.
+    boost::container::small_vector<Piece, 1> pieces;
+  };
+  struct Entry {
+    ReceiverId receiver_id{};
+    // In waiting_, when it may be released. In ready_, the publish time. In writing_, when it stops
+    // counting against max_write_count.
+    TimePoint time;
+    TimePoint due_time{};
+  };
+
+  Flow* find_flow(ReceiverId receiver_id);
+  Flow& obtain_flow(ReceiverId receiver_id);
+  static Piece* find_next_piece(Flow& flow);
+  static PieceSchedule create_schedule(const Flow& flow, const Piece& piece);
+  static std::uint64_t get_granted_bytes(const Flow& flow, const Piece& piece);
+  static TimePoint get_due_time(const Flow& flow, const Piece& piece);
+  static std::uint64_t get_due_bytes(const Flow& flow, const Piece& piece, TimePoint now);
+  Flow* select_flow(TimePoint now);
+  void dequeue_flow(Flow& flow);
+  void update_flow(Flow& flow, TimePoint now);
+  void mark_ready(Flow& flow, TimePoint due_time);
+  void release_waiting_flows(TimePoint now);
+
+  const std::uint64_t bytes_per_s_;
+  const std::uint64_t max_write_bytes_;
+  const std::size_t max_write_count_;
+  std::vector<Flow> flows_;  // Indexed by ReceiverId.
+  std::vector<Entry> waiting_;
+  std::vector<Entry> ready_;  // Newest first.
+  std::vector<Entry> writing_;
+  TimePoint release_time_ = kNever;      // No due time in waiting_ is earlier.
+  TimePoint link_idle_time_ = kLongAgo;  // When the link will have sent all that was written.
+  SendWindow window_;
+  std::optional<ReceiverId> follower_id_;  // Of the latest write, if it had is_followed.
+  std::uint64_t latest_frame_bytes_ = 0;
+};
+
+}  // namespace tfb

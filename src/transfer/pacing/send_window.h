@@ -1,0 +1,80 @@
+// Tracks which of a sender's writes are acknowledged, and limits the others. No I/O or clock.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/ids.h"
+
+namespace tfb {
+
+// Returns the bytes in the receiver's socket that are unsent or unacknowledged, headers included.
+using UnacknowledgedBytesReader = std::function<std::uint64_t(ReceiverId receiver_id)>;
+
+// The window is kQueueMargin times the bytes that were acknowledged in one period, which is
+// kOverdueDelay plus the path's delay. Behind a slow link of any rate, the queue outside this
+// process is therefore two periods long, and on a fast one the window triples per round trip.
+//
+// A write is *overtaken* once a later one is acknowledged, or after a period without any
+// acknowledgement. It then waits for its own receiver or path, and does not count.
+class SendWindow {
+ public:
+  explicit SendWindow(UnacknowledgedBytesReader read_bytes);
+
+  void begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
+                   TimePoint now);
+  void end_write(ReceiverId receiver_id, TimePoint now);
+  // The attempt has ended, normally with the save. Its complete writes count as delivered.
+  void settle_writes(AttemptId attempt);
+  // The connection has closed.
+  void discard_writes(ReceiverId receiver_id);
+
+  // Reads the sockets with unacknowledged writes, if that is due or nearly so.
+  void poll_acknowledgements(TimePoint now);
+  TimePoint get_next_poll_time() const;
+  bool is_full() const;
+  // The receivers whose overtaken writes have probably lost a packet, within a budget.
+  std::vector<ReceiverId> take_probe_targets();
+
+  std::uint64_t get_delivered_bytes() const { return delivered_bytes_; }
+
+ private:
+  struct Write {
+    ReceiverId receiver_id{};
+    AttemptId attempt{};
+    std::uint64_t pending_bytes = 0;  // Payload that is not yet counted as delivered.
+    TimePoint begin_time;
+    TimePoint probe_time = kNever;  // kNever until end_write.
+
+    bool is_complete() const { return probe_time != kNever; }
+  };
+
+  Duration get_period() const;
+  // Returns the begin_time of the latest write with progress, or kLongAgo.
+  TimePoint collect_acknowledgements(TimePoint now);
+  void select_probe_targets(TimePoint now);
+  void count_pending_writes();
+
+  const UnacknowledgedBytesReader read_bytes_;
+  std::vector<Write> writes_;  // Unacknowledged; by receiver, then newest first.
+  std::uint64_t delivered_bytes_ = 0;
+  TimePoint overtaking_time_ = kLongAgo;  // Writes that began earlier are overtaken.
+  // Of the writes that are not overtaken.
+  std::size_t pending_count_ = 0;
+  std::uint64_t pending_bytes_ = 0;
+  TimePoint oldest_time_ = kNever;
+
+  TimePoint poll_time_ = kLongAgo;
+  bool was_full_at_poll_ = false;
+  TimePoint silence_time_;  // Since when an acknowledgement has been awaited in vain.
+  Duration path_delay_{};   // The longest silence, unless a write has been faster since.
+  TimePoint period_time_ = kLongAgo;
+  std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.
+  std::uint64_t previous_period_bytes_ = 0;
+
+  std::size_t probe_credit_;  // A delivered write adds 1, and a probe costs kPiecesPerLoss.
+  std::vector<ReceiverId> probe_targets_;
+};
+
+}  // namespace tfb

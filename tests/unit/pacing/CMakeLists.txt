@@ -1,0 +1,1 @@
+tfb_add_test(pacing tfb_pacing)

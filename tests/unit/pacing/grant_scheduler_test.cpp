@@ -1,0 +1,147 @@
+#include "transfer/pacing/grant_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr TimePoint kStart(1s);
+
+TEST(FrameAssemblyTest, KeepsTheOffsetOfAResentPieceAndCountsItsBytesOnce) {
+  FrameAssembly frame({.frame_bytes = 192, .senders = {SenderId{2}, SenderId{5}}});
+  EXPECT_FALSE(frame.is_missing(SenderId{3}));
+  EXPECT_FALSE(frame.is_missing(SenderId{6}));
+  EXPECT_EQ(frame.allocate_piece(SenderId{5}, 65), 0);
+  frame.record_progress(SenderId{5}, 40, kStart);
+  EXPECT_EQ(frame.allocate_piece(SenderId{2}, 65), std::nullopt);
+  EXPECT_EQ(frame.allocate_piece(SenderId{2}, 64), 128);
+  EXPECT_EQ(frame.allocate_piece(SenderId{5}, 66), std::nullopt);
+  EXPECT_EQ(frame.allocate_piece(SenderId{5}, 65), 0);
+  frame.record_progress(SenderId{5}, 30, kStart);
+  EXPECT_EQ(frame.get_received_bytes(), 40);
+  frame.complete_piece(SenderId{5}, 7);
+  EXPECT_THAT(frame.get_missing_senders(), ElementsAre(SenderId{2}));
+}
+
+class GrantSchedulerTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kSenderCount = 16;
+  static constexpr std::uint64_t kPieceBytes = 6400;
+  static constexpr ReceiverLink kLink{1'000'000, 64'000, kSenderCount};
+
+  FrameAssembly& add_frame(std::uint64_t piece_bytes = kPieceBytes) {
+    Assembly assembly{.attempt = AttemptId{frames_.size() + 1},
+                      .key = {1, frames_.size()},
+                      .frame_bytes = kSenderCount * piece_bytes};
+    for (std::uint32_t id = 0; id < kSenderCount; ++id) assembly.senders.push_back(SenderId(id));
+    scheduler_.add_frame(frames_.emplace_back(assembly), now_);
+    return frames_.back();
+  }
+
+  AttemptId get_latest_attempt() const { return AttemptId{frames_.size()}; }
+
+  void receive_piece(FrameAssembly& frame, SenderId sender_id) const {
+    frame.allocate_piece(sender_id, kPieceBytes);
+    frame.record_progress(sender_id, kPieceBytes, now_);
+    frame.complete_piece(sender_id, 0);
+  }
+
+  void build_frame(int loss_count, int slowdown_factor = 1) {
+    FrameAssembly& frame = add_frame();
+    now_ += slowdown_factor * kLink.get_wire_time(kSenderCount * kPieceBytes);
+    for (const SenderId sender_id : frame.get_missing_senders()) receive_piece(frame, sender_id);
+    while (loss_count-- > 0) scheduler_.record_loss(get_latest_attempt(), now_);
+    scheduler_.remove_frame(get_latest_attempt(), now_);
+  }
+
+  int count_frames_under_grants() {
+    int count = 0;
+    for (; scheduler_.requires_grants(); ++count) build_frame(0);
+    return count;
+  }
+
+  std::vector<int> list_granted_senders() {
+    std::vector<int> senders;
+    for (const Grant& grant : scheduler_.issue_grants(now_)) {
+      senders.push_back(to_integer(grant.sender_id));
+    }
+    return senders;
+  }
+
+  TimePoint now_ = kStart;
+  std::deque<FrameAssembly> frames_;
+  GrantScheduler scheduler_{kLink};
+};
+
+TEST_F(GrantSchedulerTest, TellsOverduePiecesFromThoseThatAreNotYetDue) {
+  FrameAssembly& first = add_frame();
+  add_frame();
+  const Duration wire_time = kLink.get_wire_time(kSenderCount * kPieceBytes);
+  EXPECT_THAT(scheduler_.issue_grants(now_), IsEmpty());
+  now_ += wire_time / 2 + kOverdueDelay;
+  const std::vector<SenderId> overdue = scheduler_.list_overdue_senders(AttemptId{1}, now_);
+  EXPECT_NEAR(overdue.size(), kSenderCount / 2.0, 1);
+  for (const SenderId sender_id : overdue) receive_piece(first, sender_id);
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{1}, now_), IsEmpty());
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), IsEmpty());
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{1}, scheduler_.get_next_overdue_time(now_)),
+              SizeIs(1));
+}
+
+TEST_F(GrantSchedulerTest, ToleratesRandomLossAndHoldsGrantsLongerAfterEachCongestion) {
+  build_frame(2);
+  EXPECT_FALSE(scheduler_.requires_grants());
+  for (const int expected_count : {4, 16, 64}) {
+    build_frame(3);
+    EXPECT_EQ(count_frames_under_grants(), expected_count);
+  }
+}
+
+TEST_F(GrantSchedulerTest, KeepsGrantsAndLearnsTheRateOfALinkThatIsSlowerThanDeclared) {
+  build_frame(8, 3);
+  for (int count = 0; count < 20; ++count) build_frame(0, 2);
+  EXPECT_TRUE(scheduler_.requires_grants());
+  EXPECT_NEAR(scheduler_.get_estimator().get_bytes_per_s(), 500'000, 1000);
+}
+
+TEST_F(GrantSchedulerTest, LearnsNothingFromDelayWithoutLoss) {
+  build_frame(0, 5);
+  EXPECT_FALSE(scheduler_.requires_grants());
+  EXPECT_EQ(scheduler_.get_estimator().get_bytes_per_s(), kLink.bytes_per_s);
+}
+
+TEST_F(GrantSchedulerTest, GrantsOneWindowInRotatingOrderAndPassesOverSilentSenders) {
+  build_frame(8);
+  FrameAssembly& frame = add_frame();
+  add_frame();
+  EXPECT_THAT(list_granted_senders(), ElementsAre(1, 2));
+  EXPECT_THAT(list_granted_senders(), IsEmpty());
+  now_ += 5ms;
+  receive_piece(frame, SenderId{2});
+  EXPECT_THAT(list_granted_senders(), ElementsAre(3));
+  now_ = scheduler_.get_next_overdue_time(now_);
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), ElementsAre(SenderId{1}));
+  EXPECT_THAT(list_granted_senders(), ElementsAre(4));
+}
+
+TEST_F(GrantSchedulerTest, RenewsTheGrantOfALargePieceAsItArrives) {
+  build_frame(8);
+  FrameAssembly& frame = add_frame(64'000);
+  EXPECT_THAT(scheduler_.issue_grants(now_),
+              ElementsAre(Grant{SenderId{1}, AttemptId{2}, kInitialWindowBytes}));
+  frame.allocate_piece(SenderId{1}, 64'000);
+  frame.record_progress(SenderId{1}, 10'000, now_);
+  EXPECT_THAT(scheduler_.issue_grants(now_),
+              ElementsAre(Grant{SenderId{1}, AttemptId{2}, 10'000 + kInitialWindowBytes}));
+}
+
+}  // namespace
+}  // namespace tfb

@@ -1,0 +1,227 @@
+#include "transfer/pacing/send_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr TimePoint kStart(1s);
+constexpr Incarnation kIncarnation{1};
+
+// A SendScheduler whose sockets feed one first-in, first-out link.
+class ModelSender {
+ public:
+  struct Write : PieceWrite {
+    TimePoint time;
+    TimePoint acknowledgement_time;
+  };
+
+  explicit ModelSender(std::uint64_t declared_bytes_per_s = 0)
+      : scheduler(declared_bytes_per_s, 2,
+                  std::bind_front(&ModelSender::count_unacknowledged_bytes, this)) {}
+
+  // Frame `index` goes to receiver `index`, unless another is given.
+  void add_piece(std::uint32_t index, std::uint64_t piece_bytes, std::uint64_t frame_bytes = 1,
+                 std::optional<ReceiverId> receiver_id = {}) {
+    if (!receiver_id) scheduler.connect_receiver({ReceiverId{index}, kIncarnation}, now);
+    scheduler.add_piece({.attempt = AttemptId{index + 1},
+                         .key = {1, index},
+                         .receiver_id = receiver_id.value_or(ReceiverId{index}),
+                         .receiver_incarnation = kIncarnation,
+                         .frame_bytes = frame_bytes,
+                         .publish_time = kStart + index * 1us},
+                        piece_bytes, now);
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      while (const auto write = scheduler.begin_write(now)) {
+        link_idle_time_ = std::max(link_idle_time_, now) +
+                          compute_link_time(write->end_bytes - write->offset_bytes, bytes_per_s);
+        longest_queue = std::max(longest_queue, link_idle_time_ - now);
+        const bool is_lost = write->receiver_id == dead_receiver_id;
+        writes.push_back({*write, now, is_lost ? kNever : link_idle_time_ + round_trip});
+        scheduler.end_write(write->receiver_id, now);
+      }
+      for (const ReceiverId id : scheduler.take_probe_targets()) probed_receivers.push_back(id);
+      ASSERT_GT(scheduler.get_next_deadline(), now);
+      now = std::min(scheduler.get_next_deadline(), end_time);
+    }
+  }
+
+  // One piece of 4 kB every 2 ms. Returns the longest wait.
+  Duration offer_pieces(std::uint32_t count) {
+    Duration longest_wait{};
+    while (count-- > 0) {
+      add_piece(offered_count_++, 4000);
+      run_for(2ms);
+      longest_wait = std::max(longest_wait, scheduler.get_backlog(now).longest_wait);
+    }
+    return longest_wait;
+  }
+
+  SendScheduler scheduler;
+  TimePoint now = kStart;
+  std::uint64_t bytes_per_s = 0;
+  Duration round_trip = 100us;
+  std::optional<ReceiverId> dead_receiver_id;
+  std::vector<Write> writes;
+  std::vector<ReceiverId> probed_receivers;
+  Duration longest_queue{};
+
+ private:
+  std::uint64_t count_unacknowledged_bytes(ReceiverId receiver_id) const {
+    std::uint64_t byte_count = 0;
+    for (const Write& write : writes) {
+      if (write.receiver_id != receiver_id || write.acknowledgement_time <= now) continue;
+      byte_count += write.end_bytes - write.offset_bytes + sizeof(ChunkHeader);
+    }
+    return byte_count;
+  }
+
+  TimePoint link_idle_time_;
+  std::uint32_t offered_count_ = 0;
+};
+
+struct IncastCase {
+  std::uint32_t sender_count;
+  std::uint64_t piece_bytes;
+  double size_sigma;
+  std::uint64_t bytes_per_s;
+  std::uint64_t queue_bytes;
+};
+
+class IncastTest : public testing::TestWithParam<IncastCase> {};
+INSTANTIATE_TEST_SUITE_P(Links, IncastTest,
+                         testing::Values(IncastCase{240, 4096, 0.3, 5'625'000, 192 << 10},
+                                         IncastCase{240, 4096, 2, 5'625'000, 192 << 10},
+                                         IncastCase{48, 4096, 0.25, 285'000, 38 << 10},
+                                         IncastCase{4, 9'000'000, 1, 12'500'000'000, 4 << 20},
+                                         IncastCase{240, 9'000'000, 0.3, 12'500'000'000, 4 << 20}));
+
+TEST_P(IncastTest, TwoFramesFillTheReceiversLinkAndFitItsQueue) {
+  const IncastCase& parameters = GetParam();
+  const ReceiverLink link{parameters.bytes_per_s, parameters.queue_bytes, parameters.sender_count};
+  std::mt19937 random(1);
+  std::lognormal_distribution<double> factor(0, parameters.size_sigma);
+  std::vector<std::uint64_t> sizes(parameters.sender_count);
+  std::uint64_t frame_bytes = 0;
+  for (std::uint64_t& size : sizes) {
+    size = static_cast<std::uint64_t>(static_cast<double>(parameters.piece_bytes) * factor(random));
+    frame_bytes += size;
+  }
+  std::multimap<TimePoint, std::uint64_t> arrivals;
+  for (std::uint32_t index = 0; index < sizes.size(); ++index) {
+    ModelSender sender;
+    sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation, SenderId(index), link}, kStart);
+    for (const int frame : {0, 1})
+      sender.add_piece(frame, sizes[index], frame_bytes, ReceiverId{0});
+    sender.run_for(10s);
+    for (const auto& write : sender.writes) {
+      arrivals.emplace(write.time, write.end_bytes - write.offset_bytes);
+    }
+    EXPECT_EQ(sender.scheduler.get_backlog(sender.now).delivered_bytes, 2 * sizes[index]);
+  }
+  TimePoint idle_time = kStart;
+  for (const auto& [time, byte_count] : arrivals) {
+    idle_time = std::max(idle_time, time) + link.get_wire_time(byte_count);
+    ASSERT_LT(idle_time - time, link.get_wire_time(link.queue_bytes));
+  }
+  EXPECT_LT(to_seconds(idle_time - kStart), 1.06 * to_seconds(link.get_wire_time(2 * frame_bytes)));
+}
+
+TEST(SendSchedulerTest, WritesAtTheSameTimesIfAllSizesAndRatesAreScaled) {
+  const auto list_write_times = [](std::uint64_t scale) {
+    ModelSender sender(5'000'000 * scale);
+    sender.scheduler.connect_receiver(
+        {ReceiverId{0}, kIncarnation, SenderId{3}, {5'000'000 * scale, 200'000 * scale, 240}},
+        kStart);
+    sender.add_piece(7, 24'000 * scale, 1'000'000 * scale, ReceiverId{0});
+    sender.run_for(1s);
+    std::vector<std::int64_t> times_ms;
+    for (const auto& write : sender.writes) times_ms.push_back((write.time - kStart) / 1ms);
+    return times_ms;
+  };
+  EXPECT_THAT(list_write_times(1), testing::SizeIs(6));
+  EXPECT_EQ(list_write_times(1), list_write_times(2200));
+}
+
+TEST(SendSchedulerTest, GivesTheIntervalOfARevokedAttemptToTheNextFrame) {
+  ModelSender sender;
+  sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation, {}, {1'000'000, 0, 240}}, kStart);
+  for (const int frame : {0, 1}) sender.add_piece(frame, 400, 100'000, ReceiverId{0});
+  sender.scheduler.remove_piece(ReceiverId{0}, AttemptId{1}, kStart);
+  sender.run_for(107ms);
+  EXPECT_EQ(sender.writes.size(), 1);
+}
+
+TEST(SendSchedulerTest, KeepsABacklogInUserSpaceAndASlowLinkBusy) {
+  for (const std::uint64_t declared_bytes_per_s : {0, 1'500'000, 15'000'000}) {
+    ModelSender sender(declared_bytes_per_s);
+    sender.bytes_per_s = 1'500'000;
+    sender.offer_pieces(500);
+    const SendBacklog backlog = sender.scheduler.get_backlog(sender.now);
+    EXPECT_GT(backlog.delivered_bytes, 0.98 * kPayloadFraction * 1'500'000);
+    EXPECT_EQ(backlog.piece_count, 500 - sender.writes.size());
+    EXPECT_GT(backlog.longest_wait, 200ms);
+    EXPECT_LT(sender.longest_queue, declared_bytes_per_s == 1'500'000 ? 12ms : 70ms);
+    EXPECT_TRUE(std::ranges::is_sorted(sender.writes, {}, &PieceWrite::attempt));
+    EXPECT_THAT(sender.probed_receivers, IsEmpty());
+  }
+}
+
+TEST(SendSchedulerTest, KeepsItsRateWhenThePathBecomesLong) {
+  ModelSender sender;
+  EXPECT_LT(sender.offer_pieces(100), 1ms);
+  sender.round_trip = 300ms;
+  EXPECT_LT(sender.offer_pieces(400), 200ms);
+  sender.probed_receivers.clear();
+  sender.offer_pieces(200);
+  EXPECT_LT(sender.offer_pieces(200), 1ms);
+  EXPECT_THAT(sender.probed_receivers, IsEmpty());
+}
+
+TEST(SendSchedulerTest, ProbesADeadReceiverEverMoreRarelyAndServesTheOthers) {
+  ModelSender sender;
+  sender.dead_receiver_id = ReceiverId{20};
+  EXPECT_LT(sender.offer_pieces(38), 1ms);
+  EXPECT_THAT(sender.probed_receivers, ElementsAre(ReceiverId{20}));
+  EXPECT_LT(sender.offer_pieces(500), 1ms);
+  EXPECT_LE(sender.probed_receivers.size(), 6);
+}
+
+TEST(SendSchedulerTest, ServesTheOldestFrameFirstAndPassesOverBlockedConnections) {
+  ModelSender sender;
+  SendScheduler& scheduler = sender.scheduler;
+  for (const int index : {3, 1, 2}) sender.add_piece(index, 1000);
+  for (const ReceiverId receiver_id : {ReceiverId{1}, ReceiverId{2}}) {
+    EXPECT_EQ(scheduler.begin_write(kStart).value().receiver_id, receiver_id);
+    scheduler.mark_blocked(receiver_id, kStart);
+  }
+  EXPECT_FALSE(scheduler.begin_write(kStart));
+  sender.run_for(2 * kOverdueDelay);
+  EXPECT_EQ(sender.writes.size(), 1);
+  EXPECT_EQ(scheduler.get_backlog(sender.now).piece_count, 0);
+}
+
+TEST(SendSchedulerTest, KeepsAGrantThatPrecedesItsAssignment) {
+  ModelSender sender;
+  sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation}, kStart);
+  sender.scheduler.apply_feedback(ReceiverId{0}, {FeedbackKind::kGrantMode, {}, 1}, kStart);
+  sender.scheduler.apply_feedback(ReceiverId{0}, {FeedbackKind::kGrant, AttemptId{1}, 300}, kStart);
+  sender.add_piece(0, 1000, 1000, ReceiverId{0});
+  sender.run_for(1s);
+  ASSERT_EQ(sender.writes.size(), 1);
+  EXPECT_EQ(sender.writes[0].end_bytes, 300);
+}
+
+}  // namespace
+}  // namespace tfb
