@@ -78,6 +78,7 @@ void ReplicaLinks::reschedule_dialers(const Link* excluded_link) {
 }
 
 void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
+  local_host_ = get_local_address(socket.get()).get_endpoint().host;
   set_replica_link_timeout(context_, socket.get());
   links_[replica].connection.emplace(context_.loop, std::move(socket), kLimits,
                                      context_.replica_directory.intercept_addresses(

@@ -20,6 +20,8 @@ class ReplicaLinks {
 
   // Discards the message if the replica is not connected.
   void send_message(ReplicaIndex replica, ByteView message);
+  // This node's address on its latest connection to a replica; empty before the first.
+  const std::string& get_local_host() const { return local_host_; }
   void add_metrics(MetricsPage& page) const;
 
  private:
@@ -40,6 +42,7 @@ class ReplicaLinks {
   Callbacks callbacks_;
   // For receivers, which are numerous. See journal/recovery-traffic.md.
   const bool dials_sparingly_;
+  std::string local_host_;
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
 };
 

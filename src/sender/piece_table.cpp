@@ -188,7 +188,8 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
   piece.is_assigned_early = assignment.payload_bytes == kUnknownBytes;
   piece.is_sent = true;
   output_.start_transfer({assignment.attempt, key, assignment.receiver_id, assignment.incarnation,
-                          piece.published.handle, assignment.frame_bytes,
+                          piece.published.handle,
+                          assignment.payload_bytes == kUnknownBytes ? 0 : assignment.frame_bytes,
                           piece.published.publish_time});
 }
 

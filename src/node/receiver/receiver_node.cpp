@@ -14,14 +14,12 @@ constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
 constexpr Duration kEmptyDrainTimeout = 1s;
 // A faster receiver can get most of its slots filled in the first second of a run.
 constexpr double kMinPrefaultCapacityHz = 1;
-// The mean time between the dials that a sender gets from receivers without a frame.
-constexpr Duration kIdleRedialGap = 4ms;
 
 PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
   PieceReceiverOptions options{
       .source_address = context.node.data_source_address,
-      .idle_redial_delay = kIdleRedialGap * count_nodes(context.config, NodeRole::kReceiver),
+      .idle_redial_delay = kIdleDialGap * count_nodes(context.config, NodeRole::kReceiver),
       .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
       .link_queue_bytes = settings.link_queue_kib * 1024};
   if (settings.io_thread_count != 0) options.max_thread_count = settings.io_thread_count;

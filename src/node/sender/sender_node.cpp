@@ -49,7 +49,9 @@ class SenderNode final : SenderOutput {
 
  private:
   PieceSenderOptions make_transport_options() const {
-    PieceSenderOptions options{.endpoint = context_.node.listen_endpoint};
+    PieceSenderOptions options{.endpoint = context_.node.listen_endpoint,
+                               .link_bytes_per_s = static_cast<std::uint64_t>(
+                                   context_.node.settings.link_mbit_s * 1e6 / 8)};
     if (const auto count = context_.node.settings.io_thread_count) options.max_thread_count = count;
     return options;
   }
@@ -106,7 +108,8 @@ class SenderNode final : SenderOutput {
     links_.send_message(replica, message);
   }
   void start_transfer(const Transfer& transfer) override {
-    transport_.start_transfer(transfer, store_.get_segments(transfer.piece));
+    transport_.start_transfer(transfer, store_.get_segments(transfer.piece),
+                              &store_.get_checksum_record(transfer.piece));
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
