@@ -8,9 +8,6 @@ namespace tfb {
 
 namespace {
 
-// A leader that lasts less does not end an outage: the nodes have not reconnected yet.
-constexpr Duration kMinServiceTime = 500ms;
-
 bool has_valid_ids(const NodeReport& report) {
   if (const auto* handover = std::get_if<HandoverReport>(&report)) {
     return handover->slots.size() <= kMaxSlotCount;
@@ -104,9 +101,11 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   }
   if (const auto* receipt = std::get_if<ForwardReceipt>(&*decoded)) {
     link_.receive_receipt(*receipt, get_state().position, now);
+    committed_.get_stream().set_report_gap_count(link_.get_gap_count());
     return true;
   }
-  if (std::holds_alternative<BatchRound>(*decoded)) {
+  if (const auto* round = std::get_if<BatchRound>(&*decoded)) {
+    farm_.set_estimates(round->estimates);
     committed_.get_stream().note_leader_round(now);
     return true;
   }
@@ -122,9 +121,10 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   for (NodeReport& report : forwarded.reports) {
     if (!receive_report(std::move(report), false)) return false;
   }
-  if (forwarded.needs_receipt && update_term()) {
-    output_.send_to_replica(peer, encode(ReplicaMessage{ForwardReceipt{get_state().position}}));
-  }
+  if (!update_term()) return true;
+  const ForwardReceipt receipt =
+      link_.create_receipt(peer, forwarded.sequence, get_state().position);
+  if (forwarded.needs_receipt) output_.send_to_replica(peer, encode(ReplicaMessage{receipt}));
   return true;
 }
 
@@ -265,12 +265,14 @@ void Replica::serve_nodes() {
     committed_.get_stream().expedite_batches();
     service_start_time_ = now_;
   }
-  if (now_ - service_start_time_ >= kMinServiceTime) service_time_ = now_;
+  // A leader that lasts less does not end an outage: the nodes have not reconnected yet.
+  if (now_ - service_start_time_ >= kReconnectTime + kRegistrationRetryPeriod) service_time_ = now_;
   if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
+  farm_.set_estimates(term_->get_leader().get_estimates(now_));
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer == options_.consensus.replica_index) continue;
-    output_.send_to_replica(peer, encode(ReplicaMessage{BatchRound{}}));
+    output_.send_to_replica(peer, encode(ReplicaMessage{BatchRound{farm_.get_estimates()}}));
   }
 }
 

@@ -185,7 +185,6 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
     return;
   }
   piece.attempt = assignment.attempt;
-  piece.is_assigned_early = assignment.payload_bytes == kUnknownBytes;
   piece.is_sent = true;
   output_.start_transfer({assignment.attempt, key, assignment.receiver_id, assignment.incarnation,
                           piece.published.handle,
@@ -294,8 +293,6 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     if (key.run_id != run_.run_id || entry == pieces_.end()) continue;
     const Piece& piece = entry->second;
     if (piece.published.kind != PieceKind::kData) continue;
-    if (piece.attempt != AttemptId{} && !piece.is_assigned_early && scope != ReportScope::kAll)
-      continue;
     status.pieces.push_back({key.frame_id, piece.published.size_bytes,
                              to_microseconds(now - piece.published.publish_time)});
   }

@@ -35,13 +35,11 @@ class PieceTable {
   TimePoint get_next_expiry_time() const { return next_expiry_time_; }
 
   enum class ReportScope : std::uint8_t {
-    kNew,         // What has not been reported yet.
-    kUnassigned,  // Also what should have led to a decision by now.
-    kAll,         // Everything that a new leader needs.
+    kNew,  // What has not been reported yet.
+    kAll,  // Everything that a new leader needs.
   };
   void fill_status(SenderStatus& status, ReportScope scope, TimePoint now);
 
-  std::int64_t get_undecided_count() const { return std::ssize(undecided_); }
   const RunInfo& get_run() const { return run_; }
   SenderCounters get_counters() const;
   DiscardCounter& get_discard_counter() { return discards_; }
@@ -54,8 +52,7 @@ class PieceTable {
     }
 
     PublishedPiece published;
-    AttemptId attempt{};             // The attempt that the transport serves, or 0.
-    bool is_assigned_early = false;  // The leader may still lack the report of this piece.
+    AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
     bool is_sent = false;  // By this process.
   };

@@ -6,13 +6,6 @@
 
 namespace tfb {
 
-namespace {
-
-// Limits the changes that an unreliable preferred replica causes.
-constexpr Duration kReturnDelay = 1s;
-
-}  // namespace
-
 ReplicaSelector::ReplicaSelector(SenderId sender_id, std::uint32_t replica_count,
                                  SenderOutput& output)
     : sender_id_(sender_id),
@@ -31,7 +24,7 @@ bool ReplicaSelector::note_batch(ReplicaIndex replica, TimePoint now) {
   batch_time_ = now;
   if (!is_change) return false;
   current_ = replica;
-  return_time_ = now + kReturnDelay;
+  return_time_ = now + kReceiverHeartbeatPeriod;  // The preferred replica may be unreliable.
   for (ReplicaIndex other = 0; other < links_.size(); ++other) {
     if (other != replica && std::exchange(links_[other].is_subscribed, false)) {
       output_.send_to_replica(other, encode(NodeMessage{UnsubscribeSender{}}));

@@ -8,26 +8,6 @@
 
 namespace tfb {
 
-namespace {
-
-// Repairs a status that was lost between a follower and the leader.
-constexpr Duration kStatusRepeatPeriod = 50ms;
-// Bounds the rate of repeated piece reports during a backlog.
-constexpr Duration kRepeatPeriodPerPiece = 200us;
-// An empty status tells the leader that the sender is up.
-constexpr Duration kStatusHeartbeatPeriod = 15ms;
-// Without batches to wake it, the sender still takes new pieces this often.
-constexpr Duration kPollPeriod = 20ms;
-// After a start or a pause, the log gets this long to supply outcomes before pieces expire.
-constexpr Duration kCatchUpTime = 60ms;
-// While a replica's batch period is stretched, its timeout is this many periods.
-constexpr int kTimeoutPeriodCount = 4;
-constexpr Duration kPauseThreshold = 500ms;
-// A replica's ledger lags its log by about half of this.
-constexpr Duration kOutcomeRequestPeriod = 100ms;
-
-}  // namespace
-
 // Follows the decision stream, registers, and sends the status.
 class Sender::Implementation {
  public:
@@ -52,11 +32,13 @@ class Sender::Implementation {
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
     is_status_due_ = true;
-    if (is_new_replica || batch.term != term_) {  // Earlier reports may be lost.
+    if (is_new_replica || batch.term != term_ || batch.report_gap_count != report_gap_count_) {
+      // Earlier reports may be lost.
       is_full_status_due_ = true;
       registration_time_ = kLongAgo;
     }
     term_ = batch.term;
+    report_gap_count_ = batch.report_gap_count;
     batch_timestamp_ = batch.timestamp;
     batch_period_ = std::chrono::milliseconds(batch.period_ms);
     return true;
@@ -84,7 +66,9 @@ class Sender::Implementation {
   }
 
   void advance_time(TimePoint now) {
-    if (now - advance_time_ > kPauseThreshold) expiry_start_time_ = now + kCatchUpTime;
+    // After a start or a pause, the log gets time to supply outcomes before pieces expire.
+    if (now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare))
+      expiry_start_time_ = now + options_.timing.get_lag_timeout();
     advance_time_ = now;
     selector_.advance_time(now, needs_snapshot_ ? 0 : position_, get_replica_timeout());
     const auto replica = selector_.get_current_replica();
@@ -104,7 +88,7 @@ class Sender::Implementation {
   }
 
   TimePoint get_next_deadline() const {
-    if (!selector_.get_current_replica()) return advance_time_ + kPollPeriod;
+    if (!selector_.get_current_replica()) return advance_time_ + options_.timing.progress_period;
     return std::min(selector_.get_next_deadline(get_replica_timeout()),
                     std::max(table_.get_next_expiry_time(), expiry_start_time_));
   }
@@ -127,24 +111,22 @@ class Sender::Implementation {
   }
 
   void send_status(ReplicaIndex replica, TimePoint now) {
-    auto scope = PieceTable::ReportScope::kNew;
-    const Duration repeat_period =
-        std::max(kStatusRepeatPeriod, kRepeatPeriodPerPiece * table_.get_undecided_count());
-    if (now - repeat_time_ >= repeat_period) scope = PieceTable::ReportScope::kUnassigned;
-    if (std::exchange(is_full_status_due_, false)) scope = PieceTable::ReportScope::kAll;
-    if (scope != PieceTable::ReportScope::kNew) repeat_time_ = now;
+    const auto scope = std::exchange(is_full_status_due_, false) ? PieceTable::ReportScope::kAll
+                                                                 : PieceTable::ReportScope::kNew;
     SenderStatus status{options_.sender_id, incarnation_};
     status.batch_timestamp = batch_timestamp_;
     table_.fill_status(status, scope, now);
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
-    if (is_empty && now - status_time_ < kStatusHeartbeatPeriod) return;
+    if (is_empty &&
+        now - status_time_ < options_.timing.get_lag_timeout() / (kMissedPeriodCount + 1))
+      return;
     status_time_ = now;
     send_report(replica, std::move(status));
   }
 
   void request_outcomes(ReplicaIndex replica, TimePoint now) {
-    if (now - outcome_request_time_ < kOutcomeRequestPeriod) return;
+    if (now - outcome_request_time_ < kRegistrationRetryPeriod / 2) return;
     if (auto request = table_.make_outcome_request()) {
       request->position = position_;
       outcome_request_time_ = now;
@@ -165,15 +147,16 @@ class Sender::Implementation {
     const Timing& timing = options_.timing;
     if (!(is_registered() ? table_.get_run().is_active() : is_joining_run_)) {
       return kIdlePeriodFactor *
-             std::max(timing.replica_timeout, kTimeoutPeriodCount * timing.batch_period);
+             std::max(timing.replica_timeout, (kMissedPeriodCount + 1) * timing.batch_period);
     }
-    return std::max(timing.replica_timeout, kTimeoutPeriodCount * batch_period_);
+    return std::max(timing.replica_timeout, (kMissedPeriodCount + 1) * batch_period_);
   }
 
   const SenderOptions options_;
   SenderOutput& output_;
   LogPosition position_ = 0;
   std::uint64_t term_ = 0;
+  std::uint64_t report_gap_count_ = 0;
   std::uint16_t batch_timestamp_ = 0;
   Duration batch_period_{};
   Incarnation latest_incarnation_{};  // Of this name, whichever process has it.
@@ -186,7 +169,6 @@ class Sender::Implementation {
   TimePoint registration_time_ = kLongAgo;
   TimePoint status_time_ = kLongAgo;
   TimePoint outcome_request_time_ = kLongAgo;
-  TimePoint repeat_time_ = kLongAgo;
   PieceTable table_;
   ReplicaSelector selector_;
   Incarnation incarnation_{};

@@ -15,8 +15,6 @@ constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxCatchUpBytesPerRound = std::size_t{1} << 20;
 
 constexpr std::size_t kMaxTermGapCount = 16;
-// The part of each batch period that is left for the commit of its entry.
-constexpr Duration kMinCommitTime = 5ms;
 
 bool concerns_senders(const LedgerEvent& event) {
   return std::visit(Overloaded{
@@ -121,7 +119,7 @@ TimePoint DecisionStream::get_next_deadline() const {
 TimePoint DecisionStream::get_collection_end_time() const {
   if (!state_.run.is_active()) return kLongAgo;
   const Duration period = pacer_.get_period(state_.senders.size());
-  return batch_time_ + std::min(period / 2, period - kMinCommitTime);
+  return batch_time_ + std::min(period / 2, period - timing_.batch_period / 2);
 }
 
 TimePoint DecisionStream::get_batch_time() const {
@@ -144,7 +142,8 @@ Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position
                       .from_position = from_position,
                       .to_position = state_.position,
                       .timestamp = BatchPacer::create_timestamp(now),
-                      .period_ms = static_cast<std::uint8_t>(period_ms)};
+                      .period_ms = static_cast<std::uint8_t>(period_ms),
+                      .report_gap_count = report_gap_count_};
   auto chunk = std::partition_point(backlog_.begin(), backlog_.end(), [&](const Chunk& candidate) {
     return candidate.position <= from_position;
   });

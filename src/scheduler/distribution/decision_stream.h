@@ -30,6 +30,9 @@ class DecisionStream {
     pacer_.record_echo(status.batch_timestamp, now);
   }
 
+  // See DecisionBatch::report_gap_count.
+  void set_report_gap_count(std::uint64_t count) { report_gap_count_ = count; }
+
   // Returns true once after a sender has shown that a recovery lost committed decisions.
   bool take_decision_loss() { return std::exchange(has_unreported_loss_, false); }
 
@@ -72,6 +75,7 @@ class DecisionStream {
   LogPosition backlog_position_ = 0;
   LogPosition applied_position_ = 0;
   std::deque<TermGap> term_gaps_;
+  std::uint64_t report_gap_count_ = 0;
   std::size_t backlog_bytes_ = 0;
   TimePoint batch_time_ = kLongAgo;  // Of the latest round.
   TimePoint leader_round_time_ = kLongAgo;

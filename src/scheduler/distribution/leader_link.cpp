@@ -7,32 +7,44 @@
 namespace tfb {
 
 void LeaderLink::forward_report(NodeReport report) {
-  if (!leader_) return;
+  if (!leader_) {
+    ++sequence_;
+    return;
+  }
   if (!std::holds_alternative<ReceiverReport>(report)) has_urgent_report_ = true;
   reports_.push_back(std::move(report));
 }
 
 void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,
                                  TimePoint now) {
+  gap_count_ = receipt.gap_count;
   if (applied_position < std::min(required_position_, receipt.position)) return;
   required_position_ = receipt.position;
   receipt_time_ = now;
 }
 
+ForwardReceipt LeaderLink::create_receipt(ReplicaIndex follower, std::uint64_t sequence,
+                                          LogPosition applied_position) {
+  Follower& known = followers_[follower];
+  known.gap_count += std::exchange(known.sequence, sequence) + 1 != sequence;
+  return {applied_position, known.gap_count};
+}
+
 void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now) {
   if (std::exchange(leader_, leader) != leader) request_time_ = receipt_time_ = kLongAgo;
   // Until the first receipt, the leader may still be committing its first entry.
-  const Duration period = is_working(now) ? timing_.replica_timeout / 4 : 1ms;
+  const Duration period =
+      is_working(now) ? timing_.replica_timeout / (kMissedPeriodCount + 1) : kMinBatchPeriod;
   const bool needs_receipt = now - request_time_ >= period;
   if (!std::exchange(has_urgent_report_, false) && !needs_receipt) return;
-  ForwardedReports message{std::exchange(reports_, {}), needs_receipt};
+  ForwardedReports message{std::exchange(reports_, {}), needs_receipt, ++sequence_};
   if (!leader_) return;
   if (needs_receipt) request_time_ = now;
   output_.send_to_replica(*leader_, encode(ReplicaMessage{std::move(message)}));
 }
 
 TimePoint LeaderLink::get_next_deadline() const {
-  return leader_ ? request_time_ + timing_.replica_timeout / 4 : kNever;
+  return leader_ ? request_time_ + timing_.replica_timeout / (kMissedPeriodCount + 1) : kNever;
 }
 
 }  // namespace tfb

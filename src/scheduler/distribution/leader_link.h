@@ -3,6 +3,7 @@
 #include "protocol/messages.h"
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/distribution/survey_messages.h"
+#include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
 
@@ -13,14 +14,18 @@ struct ConsensusPayload {
 struct ForwardedReports {
   std::vector<NodeReport> reports;
   bool needs_receipt = false;
+  std::uint64_t sequence = 0;
 };
 
 struct ForwardReceipt {
-  LogPosition position = 0;  // What the leader has applied.
+  LogPosition position = 0;     // What the leader has applied.
+  std::uint64_t gap_count = 0;  // In the sequence of that follower's ForwardedReports.
 };
 
 // The leader has just sent a round of batches to its senders.
-struct BatchRound {};
+struct BatchRound {
+  LeaderEstimates estimates;
+};
 
 using ReplicaMessage = std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt,
                                     SurveyRequest, SurveyReply, BatchRound>;
@@ -31,20 +36,32 @@ class LeaderLink {
  public:
   LeaderLink(const Timing& timing, ReplicaOutput& output) : timing_(timing), output_(output) {}
 
-  // Reports are repeated by their nodes, so they are discarded while there is no leader. A
+  // Reports are discarded while there is no leader; the senders repeat theirs after a gap. A
   // receiver's report waits for the next message to the leader, at most replica_timeout / 4: it
   // usually has a link to the leader too.
   void forward_report(NodeReport report);
   void receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position, TimePoint now);
+  // On the leader, for each message of a follower.
+  ForwardReceipt create_receipt(ReplicaIndex follower, std::uint64_t sequence,
+                                LogPosition applied_position);
+  std::uint64_t get_gap_count() const { return gap_count_; }
   void advance_time(std::optional<ReplicaIndex> leader, TimePoint now);
   TimePoint get_next_deadline() const;
   bool is_working(TimePoint now) const { return now - receipt_time_ < timing_.replica_timeout; }
 
  private:
+  struct Follower {
+    std::uint64_t sequence = 0;
+    std::uint64_t gap_count = 0;
+  };
+
   Timing timing_;
   ReplicaOutput& output_;
   std::optional<ReplicaIndex> leader_;
   std::vector<NodeReport> reports_;
+  std::map<ReplicaIndex, Follower> followers_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t gap_count_ = 0;
   bool has_urgent_report_ = false;
   TimePoint request_time_ = kLongAgo;
   TimePoint receipt_time_ = kLongAgo;

@@ -34,6 +34,14 @@ TEST_F(LeaderLinkTest, ForwardsAReceiverReportWithTheNextStatus) {
   EXPECT_EQ(count_forwarded_reports(kStartTime + 2ms), 2);
 }
 
+TEST_F(LeaderLinkTest, TheReceiptCountsTheGapsOfEachFollower) {
+  EXPECT_EQ(link_.create_receipt(1, 1, 0).gap_count, 0);
+  EXPECT_EQ(link_.create_receipt(1, 3, 0).gap_count, 1);
+  EXPECT_EQ(link_.create_receipt(2, 1, 0).gap_count, 0);
+  link_.receive_receipt(link_.create_receipt(1, 4, 0), 0, kStartTime);
+  EXPECT_EQ(link_.get_gap_count(), 1);
+}
+
 TEST_F(LeaderLinkTest, ForwardsAReceiverReportAtItsDeadline) {
   link_.forward_report(ReceiverReport{});
   EXPECT_EQ(link_.get_next_deadline(), kStartTime + Timing().replica_timeout / 4);

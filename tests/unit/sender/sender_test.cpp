@@ -202,10 +202,15 @@ TEST_F(SenderTest, RegistersThroughAnotherReplicaAsSoonAsItsOwnIsSilentInARun) {
   EXPECT_THAT(output_.registrations, ElementsAre(0, 1));
 }
 
-TEST_F(SenderTest, RepeatsUnassignedPiecesEvery50Milliseconds) { EXPECT_EQ(count_repeats(10), 20); }
+TEST_F(SenderTest, DoesNotRepeatPiecesThatWait) { EXPECT_EQ(count_repeats(1000), 0); }
 
-TEST_F(SenderTest, RepeatsAtMost5000PiecesPerSecondDuringABacklog) {
-  EXPECT_EQ(count_repeats(1000), 5);
+TEST_F(SenderTest, RepeatsItsPiecesOnceAfterAGapInTheForwarding) {
+  count_repeats(10);
+  for (int count = 0; count < 3; ++count) {
+    receive_message(DecisionBatch{
+        .term = 1, .from_position = position_, .to_position = position_, .report_gap_count = 1});
+  }
+  EXPECT_EQ(output_.piece_report_count, 10);
 }
 
 TEST_F(SenderTest, StopsActingWhenAnotherProcessRegisters) {
