@@ -264,6 +264,7 @@ class PieceStore::Implementation {
     published.kind = kind.value_or(PieceKind::kSkipped);
     published.is_recovered = is_recovered;
     published.is_corrupt = !kind;
+    published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
     held_segment_count_ += piece.segments.size();
     piece.key = published.key;
