@@ -34,6 +34,12 @@ void add_record(RunProgress& progress, const LedgerRecord& record) {
                           add_frame(progress.releases[released.result], released.key.frame_id,
                                     released.payload_bytes);
                         },
+                        [&](const FrameRecordsLost& loss) {
+                          if (loss.outcome == Outcome::kSaved) {
+                            add_frames(progress.outcomes[Outcome::kSaved].frames, loss.range);
+                          }
+                          add_frames(progress.releases[ReleaseResult::kUnknown].frames, loss.range);
+                        },
                         [](const auto&) {}},
              record.event);
 }

@@ -27,7 +27,7 @@ std::string get_name(RevocationCause cause) {
   return select_name(
       cause, {"receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
               "missing_senders", "slow_transfer", "frame_dropped", "assigned_early",
-              "source_changed", "move_cancelled"});
+              "source_changed", "move_cancelled", "records_lost"});
 }
 
 std::string get_name(BackupDiscardCause cause) {
@@ -38,7 +38,7 @@ std::string get_name(BackupDiscardCause cause) {
 std::string get_name(ReturnCause cause) { return select_name(cause, {"queued", "exhausted"}); }
 
 std::string get_name(ReleaseResult result) {
-  return select_name(result, {"reconstructed", "failed", "lost"});
+  return select_name(result, {"reconstructed", "failed", "lost", "unknown"});
 }
 
 std::string get_name(NodeCondition condition) {
@@ -50,11 +50,12 @@ std::string get_name(NodeCondition condition) {
 
 std::string get_type_name(const LedgerEvent& event) {
   static constexpr const char* kNames[] = {
-      "leader_elected",   "sender_registered", "receiver_registered", "run_changed",
-      "frame_assigned",   "attempt_revoked",   "frame_saved",         "frames_dropped",
-      "frame_released",   "receiver_changed",  "operator_command",    "condition_observed",
-      "senders_listed",   "run_continued",     "backup_assigned",     "backup_saved",
-      "backup_discarded", "pieces_released",   "frame_returned",      "pieces_discarded"};
+      "leader_elected",    "sender_registered", "receiver_registered", "run_changed",
+      "frame_assigned",    "attempt_revoked",   "frame_saved",         "frames_dropped",
+      "frame_released",    "receiver_changed",  "operator_command",    "condition_observed",
+      "senders_listed",    "run_continued",     "backup_assigned",     "backup_saved",
+      "backup_discarded",  "pieces_released",   "frame_returned",      "pieces_discarded",
+      "frame_records_lost"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

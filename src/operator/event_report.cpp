@@ -81,6 +81,12 @@ class EventReader {
             {get_node_id(event.receiver_id)}};
   }
 
+  Event operator()(const FrameRecordsLost& event) {
+    return {fmt::format("the records of frames {} to {} of run {} are lost; outcome: {}",
+                        event.range.first, event.range.last, event.run_id,
+                        get_name(event.outcome))};
+  }
+
   Event operator()(const FrameReleased& event) {
     return {fmt::format("frame {} of run {} is {}", event.key.frame_id, event.key.run_id,
                         get_name(event.result)),

@@ -15,6 +15,7 @@ namespace {
 // Returns nullopt unless the record is a frame's outcome.
 std::optional<Outcome> get_outcome(const LedgerRecord& record) {
   if (const auto* dropped = std::get_if<FramesDropped>(&record.event)) return dropped->reason;
+  if (const auto* loss = std::get_if<FrameRecordsLost>(&record.event)) return loss->outcome;
   const auto* saved = std::get_if<FrameSaved>(&record.event);
   return saved != nullptr && !saved->is_copy ? std::optional(Outcome::kSaved) : std::nullopt;
 }
@@ -26,6 +27,7 @@ Json describe_outcome(const LedgerRecord& record, const NodeDirectory& nodes, Fr
             {"last_frame_id", std::min(range.last, bounds.last)},
             {"outcome", get_name(get_outcome(record).value())},
             {"time", format_unix_time(record.unix_time)}};
+  if (std::holds_alternative<FrameRecordsLost>(record.event)) return json;
   if (const auto* saved = std::get_if<FrameSaved>(&record.event)) {
     json["receiver"] = nodes.get_name(saved->receiver_id);
     json["payload_bytes"] = saved->payload_bytes;
@@ -79,6 +81,7 @@ Json describe_outcomes(LedgerSession& ledger, const NodeDirectory& nodes,
   RecordFilter filter = selection.filter;
   filter.types = name.empty() || name == "saved" ? get_type_mask<FrameSaved>() : 0;
   if (name != "saved") filter.types |= get_type_mask<FramesDropped>();
+  if (name != "dropped") filter.types |= get_type_mask<FrameRecordsLost>();
   const auto is_selected = [&](const LedgerRecord& record) {
     const auto outcome = get_outcome(record);
     return outcome && (name.empty() || name == "dropped" || name == get_name(*outcome));

@@ -20,6 +20,12 @@ struct FieldWriter {
     }
   }
 
+  void add_range_fields(RunId run_id, FrameRange range) {
+    json["run_id"] = run_id;
+    json["first_frame_id"] = range.first;
+    json["last_frame_id"] = range.last;
+  }
+
   void operator()(const LeaderElected& event) {
     json["term"] = event.term;
     json["replica"] = nodes.get_name({NodeRole::kScheduler, event.replica_index});
@@ -88,10 +94,13 @@ struct FieldWriter {
     json["cause"] = get_name(event.cause);
   }
 
+  void operator()(const FrameRecordsLost& event) {
+    add_range_fields(event.run_id, event.range);
+    json["outcome"] = get_name(event.outcome);
+  }
+
   void operator()(const FramesDropped& event) {
-    json["run_id"] = event.run_id;
-    json["first_frame_id"] = event.range.first;
-    json["last_frame_id"] = event.range.last;
+    add_range_fields(event.run_id, event.range);
     json["reason"] = get_name(event.reason);
     json["senders"] = nodes.get_names(event.senders);
     json["receiver"] = event.receiver_id ? Json(nodes.get_name(*event.receiver_id)) : Json();

@@ -108,8 +108,14 @@ class SymptomReader {
     add_drop_symptom(event).cost.drop_count = count_frames(event.range);
   }
 
+  void operator()(const FrameRecordsLost& /*event*/) {
+    add_symptom(FaultCause::kDecisionsLost, {});
+  }
+
   void operator()(const FrameReleased& event) {
-    if (event.result == ReleaseResult::kReconstructed) return;
+    if (event.result == ReleaseResult::kReconstructed || event.result == ReleaseResult::kUnknown) {
+      return;
+    }
     const bool is_lost = event.result == ReleaseResult::kLost;
     add_symptom(is_lost ? FaultCause::kFrameLost : FaultCause::kWorkerLost,
                 {get_node_id(event.receiver_id)})

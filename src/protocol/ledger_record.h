@@ -63,6 +63,7 @@ enum class RevocationCause : std::uint8_t {
   kAssignedEarly,  // The frame was incomplete. A piece then did not come, or did not fit the slot.
   kSourceChanged,  // The frame is saved, and a new attempt copies it from elsewhere.
   kMoveCancelled,  // A returned frame stays with its owner.
+  kRecordsLost,    // A recovery has lost the record of how the attempt ended.
   kCount
 };
 
@@ -96,8 +97,9 @@ struct FramesDropped {
 
 enum class ReleaseResult : std::uint8_t {
   kReconstructed,
-  kFailed,  // Reconstruction exited max_delivery_count times while it held the frame.
-  kLost,    // Both copies are destroyed.
+  kFailed,   // Reconstruction exited max_delivery_count times while it held the frame.
+  kLost,     // Both copies are destroyed.
+  kUnknown,  // No copy is left, and a recovery may have lost the record of the release.
   kCount
 };
 
@@ -208,12 +210,19 @@ struct PiecesReleased {
   FrameKey key;
 };
 
+// The last record of every frame in `range`: a recovery has lost their outcomes or releases.
+struct FrameRecordsLost {
+  RunId run_id = 0;
+  FrameRange range;
+  Outcome outcome{};  // kSaved if a node knows that much, and otherwise kUnknown.
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
                  BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
-                 PiecesDiscarded>;
+                 PiecesDiscarded, FrameRecordsLost>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

@@ -102,11 +102,15 @@ struct OutcomeCounts : std::array<std::uint64_t, static_cast<std::size_t>(Outcom
   static constexpr std::size_t kVersion1FieldCount = 10;
 };
 
+struct ReleaseCounts : std::array<std::uint64_t, static_cast<std::size_t>(ReleaseResult::kCount)> {
+  static constexpr std::size_t kVersion1FieldCount = 3;
+};
+
 struct RunCounters {
   static constexpr std::size_t kVersion1FieldCount = 4;
 
   OutcomeCounts outcome_counts{};
-  std::array<std::uint64_t, static_cast<std::size_t>(ReleaseResult::kCount)> release_counts{};
+  ReleaseCounts release_counts{};
   std::uint64_t saved_bytes = 0;
   std::uint64_t revocation_count = 0;
   DiscardCounts discard_counts{};

@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kRevocationNames[] = {
     "receiver_silent", "receiver_disconnected", "receiver_restarted", "receiver_retired",
     "missing_senders", "slow_transfer",         "frame_dropped",      "assigned_early",
-    "source_changed",  "move_cancelled"};
+    "source_changed",  "move_cancelled",        "records_lost"};
 constexpr std::string_view kReleaseNames[] = {"reconstructed", "failed", "lost"};
 constexpr std::string_view kRunStateNames[] = {"stopped", "running", "stopping"};
 static_assert(std::size(kRevocationNames) == to_integer(RevocationCause::kCount));

@@ -40,6 +40,10 @@ class LedgerChecker {
   void check_event(const BackupAssigned& event);
   void check_event(const BackupSaved& event);
   void check_event(const BackupDiscarded& event);
+  static void check_event(const FrameRecordsLost& event) {
+    require_property(false, "the records of frame {} are lost", event.range.first);
+  }
+  static void check_event(const PiecesDiscarded& /*event*/) {}
   void check_event(const PiecesReleased& event);
   void check_event(const FrameReturned& event);
 

@@ -16,7 +16,7 @@ void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
                      status.counters.outcome_counts[index],
                      {{"outcome", std::string(get_name(outcome))}});
   }
-  constexpr std::array kResultNames = {"reconstructed", "failed", "lost"};
+  constexpr std::array kResultNames = {"reconstructed", "failed", "lost", "unknown"};
   static_assert(kResultNames.size() == to_integer(ReleaseResult::kCount));
   for (std::size_t index = 0; index < kResultNames.size(); ++index) {
     page.add_counter("released_frames_total", "Saved frames of the latest run, by result.",

@@ -79,6 +79,10 @@ struct ClusterState {
   CopySource get_copy_source(ReceiverId id) const {
     return {get_receiver(id).profile.name, get_receiver(id).copy_address};
   }
+  // False if the log has not reached `known_position`, or has skipped it.
+  bool has_position(LogPosition known_position) const {
+    return known_position <= position && decision_loss.find_gap(known_position) == nullptr;
+  }
   bool has_unsaved_frame(ReceiverId id) const {
     return std::ranges::any_of(get_receiver(id).frames,
                                [&](FrameKey key) { return !frames.at(key).is_saved; });
@@ -106,6 +110,7 @@ struct ClusterState {
   std::map<RunId, std::vector<SenderId>> run_piece_ids;
   std::map<FrameKey, FrameMove> moves;
   std::map<FrameKey, FrameFailures> failures;
+  DecisionLoss decision_loss;
 };
 
 struct Effects {

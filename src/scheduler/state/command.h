@@ -4,6 +4,7 @@
 #include "protocol/messages.h"
 #include "protocol/operator_command.h"
 #include "scheduler/state/backup_commands.h"
+#include "scheduler/state/decision_loss.h"
 #include "scheduler/state/frame_moves.h"
 
 namespace tfb {
@@ -101,13 +102,14 @@ struct SetRunStart {
   std::optional<FrameId> first_frame_id;
 };
 
-using Command = std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
-                             RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
-                             ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                             ConditionObserved, MoveReplica, CompleteFrame, ListSenders,
-                             ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup,
-                             ReleasePieces, ChangeSource, AbandonFrame, BeginMove, FinishMove,
-                             CancelMove, AllowQuarantine, SetWorkerFault, DiscardReport>;
+using Command =
+    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
+                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
+                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
+                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
+                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
+                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
+                 DiscardReport, RecordLoss, SettleFrames>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 2;

@@ -25,7 +25,10 @@ bool Transition::operator()(const AssignFrame& command) {
     receiver.next_turn = command.turn + receiver.get_stride();
   receiver.frames.push_back(command.key);
   state_.virtual_time = std::max(state_.virtual_time, command.virtual_time);
-  if (existing == nullptr) state_.newest_frame = command.key;
+  if (existing == nullptr) {
+    state_.newest_frame = command.key;
+    state_.decision_loss.record_new_frame(command.key);
+  }
   FrameRecord& frame = state_.frames[command.key];
   frame.receiver_id = command.receiver_id;
   frame.attempt = AttemptId{position_};
@@ -92,7 +95,12 @@ bool Transition::operator()(const DropFrames& command) {
     const FrameRange in_run{std::max(range.first, run->first_frame_id),
                             std::min(range.last, run->end_frame_id.value_or(kMaxFrameId + 1) - 1)};
     for (const FrameRange hole : state_.history.ranges.find_holes(run_id, in_run)) {
-      drop_range({run_id, hole}, command.reason, senders);
+      if (command.reason == Outcome::kMissingPiece && senders == run->senders &&
+          may_have_lost_outcomes({run_id, hole})) {
+        settle_range({run_id, hole}, Outcome::kUnknown);
+      } else {
+        drop_range({run_id, hole}, command.reason, senders);
+      }
       has_effect = true;
     }
   }

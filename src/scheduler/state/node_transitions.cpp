@@ -8,8 +8,6 @@ namespace tfb {
 
 namespace {
 
-// A term starts above the positions of any earlier log, even one that a forced recovery cut short.
-constexpr unsigned kTermPositionShift = 36;
 constexpr std::size_t kMaxProfileBytes = 4096;
 
 template <typename Profile>
@@ -26,7 +24,7 @@ bool is_successor(const Registration& registration, const Record& record) {
 }  // namespace
 
 bool Transition::operator()(const BeginTerm& command) {
-  state_.position = std::max(state_.position, command.term << kTermPositionShift);
+  skip_positions(command.term << kTermPositionShift);
   return emit_event(LeaderElected{command.term, command.replica_index});
 }
 

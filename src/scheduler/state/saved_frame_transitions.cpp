@@ -36,6 +36,10 @@ void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult 
   const FrameRecord& frame = state_.frames.at(key);
   cancel_move(key);
   attribute_failures(key, owner_id, result);
+  if (result == ReleaseResult::kLost &&
+      frame.copies.save_position < state_.decision_loss.uncertain_position) {
+    result = ReleaseResult::kUnknown;
+  }
   emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
   if (key.run_id == state_.run.run_id) ++state_.counters.release_counts.at(to_integer(result));
   if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);

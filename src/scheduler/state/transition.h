@@ -44,6 +44,8 @@ class Transition {
   bool operator()(const CancelMove& command);
   bool operator()(const AllowQuarantine& command);
   bool operator()(const SetWorkerFault& command);
+  bool operator()(const RecordLoss& command);
+  bool operator()(const SettleFrames& command);
 
  private:
   bool emit_event(LedgerEvent event) {
@@ -84,6 +86,9 @@ class Transition {
   // Those from and to the receiver.
   void cancel_moves(ReceiverId receiver_id);
   void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
+  void skip_positions(LogPosition last_position);
+  bool may_have_lost_outcomes(RunFrames frames) const;
+  void settle_range(RunFrames frames, Outcome outcome);
 
   ClusterState& state_;
   Effects& effects_;

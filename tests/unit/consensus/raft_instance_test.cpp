@@ -96,6 +96,24 @@ TEST_F(RaftInstanceTest, TruncatedMembershipGivesWayToThePreviousOne) {
   EXPECT_EQ(raft_.get_membership(), second);
 }
 
+TEST_F(RaftInstanceTest, ReplayAfterARestartKeepsThePreviousMembership) {
+  std::vector<Membership> memberships(3, raft_.get_membership());
+  for (const std::size_t index : {1, 2}) {
+    memberships[index].push_back({make_raft_id(2, 2 * index)});
+    log_.append_entries(2 + index, {{2, EntryType::kMembership, encode(memberships[index])}});
+  }
+  RaftInstance restarted(kOwnId, /*may_have_voted=*/true, log_, *this, 6ms, clock_);
+  restarted.record_membership_applied(2, memberships[0]);
+  restarted.receive_append(make_header(3), {{2, 3}, 2, {{3}}}, {2, 2});
+  EXPECT_EQ(restarted.get_membership(), memberships[1]);
+}
+
+TEST_F(RaftInstanceTest, SnapshotOfUnsyncedEntriesDoesNotAcknowledgeThem) {
+  raft_.receive_append(make_header(2), {{2, 2}, 0, {{2}, {2}}}, {});
+  raft_.receive_snapshot(make_header(2), {{2, 4}, raft_.get_membership()});
+  EXPECT_EQ(std::get<AppendResult>(last_body_).last_index, 2U);
+}
+
 TEST_F(RaftInstanceTest, CommitNoticeNeedsTheSameEntry) {
   raft_.receive_append(make_header(3), {{2, 2}, 0, {{2}}}, {});
   raft_.receive_commit_notice(make_header(3), {{3, 3}});

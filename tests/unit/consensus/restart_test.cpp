@@ -54,6 +54,7 @@ TEST_F(RestartTest, DiskThatLacksOneAcknowledgedEntryDoesNotVoteAtAnyLaterStart)
     follower_.stop_process();
     follower_.start_process();
     EXPECT_FALSE(cluster_.run_until_commit(1s));
+    EXPECT_FALSE(leader_.consensus->get_members()[1].is_voter);
   }
 }
 

@@ -30,7 +30,7 @@ TEST_F(ReportTest, EveryFrameOfARunHasOneState) {
   const Json report = describe_run_account(make_account(), 8);
   expect_members(report, R"({"total": 20, "reconstructed": 5, "pending": 3, "without_outcome": 1,
       "failed": 1, "lost": 1, "dropped": 10, "is_final": false, "live_fraction": 0.35,
-      "bytes": {"saved": 90, "reconstructed": 50, "failed": 10, "lost": 10, "pending": 20}})");
+      "bytes": {"saved": 90, "reconstructed": 50, "failed": 10, "lost": 10, "unknown": 0, "pending": 20}})");
   expect_members(report["blocks"][0], R"({"last_frame_id": 107, "live_fraction": 0.625})");
   expect_members(report["blocks"][2], R"({"last_frame_id": 119, "live_count": 0})");
   EXPECT_EQ(format_frame_ranges_as_csv(describe_frame_ranges(make_account())),

@@ -1,0 +1,330 @@
+#include "scheduler/restoration_plan.h"
+
+#include <set>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace tfb {
+namespace {
+
+// A receiver has the frame, or a journal has its release.
+struct SavedFrame {
+  ReceiverId receiver_id{};
+  std::uint64_t size_bytes = 0;
+  std::optional<ReleaseResult> result;
+};
+
+// Applies the ordinary commands to a copy of the state, so that every rule is checked.
+class RestorationPlanner {
+ public:
+  RestorationPlanner(ClusterState state, const LossEvidence& evidence)
+      : state_(std::move(state)), evidence_(evidence), replayed_position_(evidence.kept_position) {
+    read_receivers();
+    read_journals();
+  }
+
+  std::vector<Command> create_commands(ReplicaIndex leader_index) {
+    const bool is_node_ahead = evidence_.known_position > state_.position;
+    const std::uint64_t term =
+        std::max(evidence_.forced_recovery_term,
+                 is_node_ahead ? (evidence_.known_position >> kTermPositionShift) + 1 : 0);
+    add_command(RecordLoss{.min_position = term << kTermPositionShift});
+    if (evidence_.known_position != 0) {
+      add_command(
+          ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
+    }
+    replay_journals();
+    for (const auto& [key, frame] : saved_frames_) restore_saved_frame(key, frame);
+    settle_open_frames();
+    RecordLoss loss{.known_position = evidence_.known_position,
+                    .is_uncertain = has_journal_gap_ || !evidence_.has_running_sender};
+    for (const JournalReport& journal : evidence_.journals) {
+      loss.restored_position = std::max(loss.restored_position, journal.position);
+    }
+    add_command(loss);
+    return std::move(commands_);
+  }
+
+ private:
+  void add_command(const Command& command) {
+    Effects effects;
+    if (apply_command(state_, command, effects)) commands_.push_back(command);
+  }
+
+  void read_receivers() {
+    for (const auto& [name, knowledge] : evidence_.receivers) {
+      if (!state_.receiver_ids.contains(name)) continue;
+      for (const KnownFrame& frame : knowledge.frames) {
+        if (frame.is_saved)
+          saved_frames_[frame.key] = {state_.receiver_ids.at(name), frame.frame_bytes};
+      }
+    }
+  }
+
+  void read_journals() {
+    for (const JournalReport& journal : evidence_.journals) {
+      for (const JournalSegment& segment : journal.segments) {
+        checkpoints_[segment.checkpoint.position] = &segment.checkpoint;
+        Decoder decoder(segment.decisions);
+        for (Decisions decisions; decoder.read_value(decisions);) {
+          if (decisions.position > evidence_.kept_position) read_decisions(decisions);
+        }
+      }
+    }
+  }
+
+  void read_decisions(const Decisions& decisions) {
+    events_[decisions.position] = decisions.events;
+    for (const LedgerEvent& event : decisions.events) {
+      const auto* release = std::get_if<FrameReleased>(&event);
+      if (release == nullptr || !is_original_receiver(release->receiver_id)) continue;
+      saved_frames_[release->key] = {release->receiver_id, release->payload_bytes, release->result};
+    }
+  }
+
+  // The lost log may have given a later id to another name.
+  bool is_original_receiver(ReceiverId receiver_id) const {
+    const PositionGap* gap = state_.decision_loss.find_gap(evidence_.kept_position + 1);
+    return to_integer(receiver_id) <
+           (gap != nullptr ? gap->receiver_count : state_.receivers.size());
+  }
+
+  const NodeKnowledge* find_knowledge(ReceiverId receiver_id) const {
+    const auto entry = evidence_.receivers.find(state_.get_receiver(receiver_id).profile.name);
+    return entry == evidence_.receivers.end() ? nullptr : &entry->second;
+  }
+
+  void replay_journals() {
+    for (const auto& [position, checkpoint] : checkpoints_) {
+      replay_events_until(position);
+      journal_run_ids_.insert(checkpoint->run.run_id);
+      if (position > replayed_position_) restore_checkpoint(*checkpoint);
+    }
+    replay_events_until(UINT64_MAX);
+  }
+
+  void replay_events_until(LogPosition last_position) {
+    for (auto entry = events_.upper_bound(replayed_position_);
+         entry != events_.end() && entry->first <= last_position; ++entry) {
+      replayed_position_ = entry->first;
+      for (const LedgerEvent& event : entry->second) replay_event(event);
+    }
+  }
+
+  // Backups and moves of saved frames are not repeated: the leader makes them again if needed.
+  void replay_event(const LedgerEvent& event) {
+    std::visit(
+        Overloaded{
+            [&](const FrameAssigned& assignment) {
+              if (assignment.is_saved) return;
+              replayed_frames_.insert(assignment.key);
+              if (is_original_receiver(assignment.receiver_id)) assign_frame(assignment);
+            },
+            [&](const AttemptRevoked& revocation) { revoke_attempt(revocation); },
+            [&](const FrameSaved& save) {
+              if (save.is_copy) return;
+              if (is_original_receiver(save.receiver_id)) save_frame(save);
+              settle_frames({save.key.run_id, {save.key.frame_id, save.key.frame_id}},
+                            Outcome::kSaved);
+            },
+            [&](const FrameReleased& release) { release_frame(release.key, release.result); },
+            [&](const FramesDropped& drop) {
+              add_command(DropFrames{drop.run_id, drop.range, drop.reason, drop.senders});
+            },
+            [&](const FrameRecordsLost& loss) {
+              settle_frames({loss.run_id, loss.range}, loss.outcome);
+            },
+            [&](const RunContinued& change) {
+              if (has_senders(change.run)) {
+                add_command(ContinueRun{change.previous_run_id, change.run, change.is_automatic});
+              }
+            },
+            [&](const RunChanged& change) {
+              start_run(change.run);
+              update_run(change.run);
+            },
+            [](const auto&) {},
+        },
+        event);
+  }
+
+  // The decisions before the checkpoint are gone, and only their outcomes are known.
+  void restore_checkpoint(const JournalCheckpoint& checkpoint) {
+    const std::size_t command_count = commands_.size();
+    replayed_position_ = checkpoint.position;
+    release_absent_frames();
+    // First for the runs that the start of the checkpoint's run ends, then for that run.
+    restore_outcomes(checkpoint.outcomes);
+    start_run(checkpoint.run);
+    restore_outcomes(checkpoint.outcomes);
+    update_run(checkpoint.run);
+    has_journal_gap_ |= commands_.size() > command_count;
+  }
+
+  // Frees the slots of the saved frames that their receivers no longer had.
+  void release_absent_frames() {
+    for (const auto& [key, frame] : std::map(state_.frames)) {
+      if (!frame.is_saved || !frame.receiver_id || saved_frames_.contains(key) ||
+          frame.copies.save_position > evidence_.kept_position) {
+        continue;
+      }
+      const NodeKnowledge* owner = find_knowledge(*frame.receiver_id);
+      if (owner != nullptr && owner->position > evidence_.kept_position) {
+        release_frame(key, ReleaseResult::kUnknown);
+      }
+    }
+  }
+
+  void restore_outcomes(const OutcomeRanges& outcomes) {
+    for (const auto& [first, span] : outcomes.spans) {
+      settle_frames({first.run_id, {first.frame_id, span.last}}, span.outcome);
+    }
+  }
+
+  void settle_frames(RunFrames frames, Outcome outcome) {
+    const auto [run_id, range] = frames;
+    if (is_drop(outcome)) return add_command(DropFrames{run_id, range, outcome});
+    for (auto entry = saved_frames_.lower_bound({run_id, range.first});
+         entry != saved_frames_.end() && entry->first <= FrameKey{run_id, range.last}; ++entry) {
+      restore_saved_frame(entry->first, entry->second);
+    }
+    add_command(SettleFrames{run_id, range, outcome == Outcome::kSaved});
+  }
+
+  void restore_saved_frame(FrameKey key, const SavedFrame& frame) {
+    save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes});
+    if (frame.result) release_frame(key, *frame.result);
+    // This applies only if a rule has refused the save.
+    add_command(SettleFrames{key.run_id, {key.frame_id, key.frame_id}, /*is_saved=*/true});
+  }
+
+  void assign_frame(const FrameAssigned& assignment) {
+    const ReceiverRecord& receiver = state_.get_receiver(assignment.receiver_id);
+    const std::uint64_t number = receiver.assignment_count + 1;
+    add_command(AssignFrame{assignment.key, assignment.receiver_id, receiver.incarnation, number,
+                            std::max(number, assignment.credit_limit), assignment.frame_bytes,
+                            assignment.payload_bytes, receiver.next_turn, receiver.next_turn,
+                            assignment.age});
+  }
+
+  void revoke_attempt(const AttemptRevoked& revocation) {
+    const FrameRecord* frame = state_.find_frame(revocation.key);
+    if (frame == nullptr || frame->is_saved) return;
+    add_command(RevokeAttempt{revocation.key, frame->attempt, revocation.cause,
+                              revocation.missing_senders});
+  }
+
+  void save_frame(const FrameSaved& save) {
+    if (state_.history.find_outcome(save.key)) return;
+    const FrameRecord* frame = state_.find_frame(save.key);
+    if (frame == nullptr || frame->receiver_id != save.receiver_id) {
+      revoke_attempt({.key = save.key, .cause = RevocationCause::kRecordsLost});
+      assign_frame({.key = save.key,
+                    .receiver_id = save.receiver_id,
+                    .frame_bytes = save.payload_bytes,
+                    .payload_bytes = save.payload_bytes});
+      frame = state_.find_frame(save.key);
+      if (frame == nullptr) return;
+    }
+    add_command(CompleteFrame{save.key, frame->frame_bytes, save.payload_bytes});
+    add_command(SaveFrame{save.key, frame->attempt, save.age});
+  }
+
+  void release_frame(FrameKey key, ReleaseResult result) {
+    const FrameRecord* frame = state_.find_frame(key);
+    if (frame == nullptr || !frame->receiver_id) return;
+    add_command(ReleaseFrame{key, state_.get_receiver(*frame->receiver_id).incarnation, result});
+  }
+
+  // A receiver learns of a save before the senders do.
+  bool is_known_to_be_unsaved(FrameKey key) const {
+    const FrameRecord* frame = state_.find_frame(key);
+    if (frame == nullptr || !evidence_.has_running_sender) return false;
+    if (!frame->receiver_id) return true;
+    const NodeKnowledge* receiver = find_knowledge(*frame->receiver_id);
+    return receiver != nullptr && !receiver->is_stored &&
+           (receiver->position <= replayed_position_ ||
+            std::ranges::count(receiver->frames, key, &KnownFrame::key) > 0);
+  }
+
+  // A frame that was in transfer may have been saved and delivered, so a drop could be false.
+  void settle_open_frames() {
+    std::set<FrameKey> keys = replayed_frames_;
+    if (evidence_.forced_recovery_term != 0) {
+      for (const auto& entry : state_.frames) keys.insert(entry.first);
+    }
+    for (const FrameKey key : keys) {
+      if (!is_known_to_be_unsaved(key))
+        add_command(SettleFrames{key.run_id, {key.frame_id, key.frame_id}});
+    }
+  }
+
+  bool has_senders(const RunInfo& run) const {
+    return std::ranges::all_of(run.senders,
+                               [&](SenderId id) { return to_integer(id) < state_.senders.size(); });
+  }
+
+  void start_run(RunInfo run) {
+    journal_run_ids_.insert(run.run_id);
+    // A run that the journals do not mention may have started after the recovery.
+    const bool may_end_active_run =
+        evidence_.forced_recovery_term != 0 || journal_run_ids_.contains(state_.run.run_id);
+    if (state_.run_catalog.has_started(run.run_id) || !has_senders(run) ||
+        (state_.run.is_active() && !may_end_active_run)) {
+      return;
+    }
+    for (const RunInfo& stopping : std::vector(state_.run_catalog.stopping_runs)) end_run(stopping);
+    if (state_.run.is_active()) end_run(state_.run);
+    run.state = RunState::kRunning;
+    add_command(RunChanged{std::move(run)});
+  }
+
+  void update_run(const RunInfo& run) {
+    if (run.run_id == state_.run.run_id && run.first_frame_id > state_.run.first_frame_id) {
+      add_command(SetRunStart{run.run_id});
+      add_command(SetRunStart{run.run_id, run.first_frame_id});
+    }
+    if (run.state == RunState::kStopping) add_command(RunChanged{run});
+    if (run.state == RunState::kStopped) end_run(run);
+  }
+
+  // Without an end, the run ends after its last known frame.
+  void end_run(RunInfo run) {
+    FrameId end = run.first_frame_id;
+    for (const auto& [first, span] : state_.history.ranges.spans) {
+      if (first.run_id == run.run_id && span.outcome == Outcome::kSaved) end = span.last + 1;
+    }
+    for (const auto& [key, frame] : state_.frames) {
+      if (key.run_id == run.run_id) end = std::max(end, key.frame_id + 1);
+    }
+    end = run.end_frame_id.value_or(end);
+    if (end > run.first_frame_id)
+      settle_frames({run.run_id, {run.first_frame_id, end - 1}}, Outcome::kUnknown);
+    run.end_frame_id = end;
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      run.state = state;
+      add_command(RunChanged{run});
+    }
+  }
+
+  ClusterState state_;
+  const LossEvidence& evidence_;
+  std::map<LogPosition, const JournalCheckpoint*> checkpoints_;
+  std::map<LogPosition, std::vector<LedgerEvent>> events_;
+  std::map<FrameKey, SavedFrame> saved_frames_;
+  LogPosition replayed_position_;
+  std::set<FrameKey> replayed_frames_;
+  std::set<RunId> journal_run_ids_;
+  bool has_journal_gap_ = false;
+  std::vector<Command> commands_;
+};
+
+}  // namespace
+
+std::vector<Command> plan_restoration(ClusterState state, const LossEvidence& evidence,
+                                      ReplicaIndex leader_index) {
+  return RestorationPlanner(std::move(state), evidence).create_commands(leader_index);
+}
+
+}  // namespace tfb

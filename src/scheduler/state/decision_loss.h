@@ -1,0 +1,55 @@
+// The replicated state and the commands that concern decisions which a recovery has lost.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/ids.h"
+
+namespace tfb {
+
+// A term starts above the positions of any earlier log, even one that a recovery cut short.
+inline constexpr unsigned kTermPositionShift = 36;
+
+// Positions that this log has skipped. A node that knows one has acted on lost decisions.
+struct PositionGap {
+  LogPosition before = 0;  // The last position that the log has, or has restored.
+  LogPosition last = 0;
+  std::size_t receiver_count = 0;  // Registered before the gap.
+  bool is_loss_recorded = false;
+};
+
+struct DecisionLoss {
+  const PositionGap* find_gap(LogPosition position) const {
+    const auto gap = std::ranges::lower_bound(gaps, position, {}, &PositionGap::last);
+    return gap != gaps.end() && position > gap->before ? &*gap : nullptr;
+  }
+  // Every sender has its piece, so the lost decisions ended before it.
+  void record_new_frame(FrameKey key) {
+    if (key.run_id == uncertain_end.run_id) uncertain_end = std::min(uncertain_end, key);
+  }
+
+  // The latest ones, ascending. A snapshot of version 1 has none, so no rule may depend on them.
+  std::vector<PositionGap> gaps;
+  // Decisions that no node knows may have released the frames that were saved before this position,
+  // and decided those of this run below this id.
+  LogPosition uncertain_position = 0;
+  FrameKey uncertain_end;
+};
+
+// Precedes and follows the commands that restore lost decisions.
+struct RecordLoss {
+  LogPosition min_position = 0;       // The log continues above it.
+  LogPosition known_position = 0;     // The highest of any node.
+  LogPosition restored_position = 0;  // The highest of a sender's journal.
+  bool is_uncertain = false;          // There may have been decisions that no node knows.
+};
+
+// Ends the frames in `range` that have no outcome, because their records are lost.
+struct SettleFrames {
+  RunId run_id = 0;
+  FrameRange range;
+  bool is_saved = false;  // Otherwise nobody knows.
+};
+
+}  // namespace tfb

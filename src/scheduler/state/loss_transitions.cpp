@@ -1,0 +1,64 @@
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+namespace {
+
+// A node that misses more elections than this can return with lost decisions unnoticed.
+constexpr std::size_t kMaxGapCount = 1024;
+
+}  // namespace
+
+bool Transition::operator()(const RecordLoss& command) {
+  skip_positions(command.min_position);
+  DecisionLoss& loss = state_.decision_loss;
+  for (PositionGap& gap : loss.gaps) {
+    gap.is_loss_recorded |= gap.before < command.known_position;
+    gap.before = std::clamp(command.restored_position, gap.before, gap.last);
+  }
+  if (command.is_uncertain) {
+    loss.uncertain_position = position_;
+    loss.uncertain_end = {state_.run.run_id, kMaxFrameId};
+  }
+  return true;
+}
+
+bool Transition::operator()(const SettleFrames& command) {
+  if (find_active_run(command.run_id) == nullptr || command.range.last > kMaxFrameId) return false;
+  const Outcome outcome = command.is_saved ? Outcome::kSaved : Outcome::kUnknown;
+  const auto holes = state_.history.ranges.find_holes(command.run_id, command.range);
+  for (const FrameRange hole : holes) settle_range({command.run_id, hole}, outcome);
+  return !holes.empty();
+}
+
+void Transition::skip_positions(LogPosition last_position) {
+  if (last_position <= state_.position) return;
+  std::vector<PositionGap>& gaps = state_.decision_loss.gaps;
+  if (gaps.size() == kMaxGapCount) gaps.erase(gaps.begin());
+  gaps.push_back(
+      {std::exchange(state_.position, last_position), last_position, state_.receivers.size()});
+}
+
+// The senders may lack the pieces because they have released them.
+bool Transition::may_have_lost_outcomes(RunFrames frames) const {
+  const FrameKey end = state_.decision_loss.uncertain_end;
+  if (frames.run_id != end.run_id || frames.range.first >= end.frame_id) return false;
+  return state_.frames.lower_bound({frames.run_id, frames.range.first}) ==
+         state_.frames.upper_bound({frames.run_id, frames.range.last});
+}
+
+// None of `frames` has an outcome.
+void Transition::settle_range(RunFrames frames, Outcome outcome) {
+  for (const FrameKey key : list_unsaved_frames(frames.run_id, frames.range.first)) {
+    if (key.frame_id > frames.range.last) break;
+    end_attempt(key, RevocationCause::kRecordsLost, {});
+    state_.frames.erase(key);
+  }
+  record_outcome(frames, outcome);
+  if (outcome == Outcome::kSaved && frames.run_id == state_.run.run_id) {
+    state_.counters.release_counts[to_integer(ReleaseResult::kUnknown)] +=
+        frames.range.last - frames.range.first + 1;
+  }
+  emit_event(FrameRecordsLost{frames.run_id, frames.range, outcome});
+}
+
+}  // namespace tfb

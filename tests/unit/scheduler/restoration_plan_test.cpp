@@ -1,0 +1,192 @@
+#include "scheduler/restoration_plan.h"
+
+#include <random>
+
+#include "base/codec.h"
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+constexpr std::size_t kReceiverCount = 4;
+
+// A log that continues in `lost`, while a recovery keeps only `kept`.
+struct DivergedLog {
+  void commit_command(const Command& command) {
+    Effects effects;
+    if (!apply_command(lost, command, effects)) return;
+    append_encoded(Decisions{lost.position, effects.events}, journal.decisions);
+  }
+
+  void assign_frame(FrameId frame_id, std::size_t receiver_index) {
+    const ReceiverRecord& receiver = lost.receivers[receiver_index];
+    commit_command(AssignFrame{{lost.run.run_id, frame_id},
+                               static_cast<ReceiverId>(receiver_index),
+                               receiver.incarnation,
+                               receiver.assignment_count + 1,
+                               UINT64_MAX,
+                               128,
+                               100});
+  }
+
+  void save_frame(FrameId frame_id) {
+    const FrameKey key{lost.run.run_id, frame_id};
+    if (const FrameRecord* frame = lost.find_frame(key))
+      commit_command(SaveFrame{key, frame->attempt});
+  }
+
+  void release_frame(FrameId frame_id, std::size_t receiver_index) {
+    commit_command(
+        ReleaseFrame{{lost.run.run_id, frame_id}, lost.receivers[receiver_index].incarnation});
+  }
+
+  void begin_journal_segment() { journal = {{lost.position, lost.run, lost.history.ranges}}; }
+
+  void add_running_sender() {
+    evidence.journals.push_back({lost.position, {journal}});
+    evidence.has_running_sender = true;
+    evidence.known_position = lost.position;
+  }
+
+  void add_receiver(std::size_t index) {
+    NodeKnowledge& knowledge = evidence.receivers[lost.receivers[index].profile.name];
+    evidence.known_position = knowledge.position = lost.position;
+    for (const FrameKey key : lost.receivers[index].frames) {
+      knowledge.frames.push_back({key, lost.frames.at(key).is_saved, 128});
+    }
+  }
+
+  void force_recovery() {
+    evidence.kept_position = kept.position;
+    for (const Command& command : plan_restoration(kept, evidence, 0)) apply_to_kept(command);
+  }
+
+  void apply_to_kept(const Command& command) {
+    Effects effects;
+    EXPECT_TRUE(apply_command(kept, command, effects));
+  }
+
+  std::optional<Outcome> find_outcome(FrameId frame_id, RunId run_id = kRunId) const {
+    return kept.history.find_outcome({run_id, frame_id});
+  }
+
+  std::uint64_t count_releases(ReleaseResult result) const {
+    return kept.counters.release_counts[to_integer(result)];
+  }
+
+  ClusterState kept = make_running_cluster(2, std::vector(kReceiverCount, 1.0));
+  ClusterState lost = kept;
+  JournalSegment journal{{lost.position, lost.run}};
+  LossEvidence evidence{.forced_recovery_term = 1 << 20};
+};
+
+void commit_random_command(DivergedLog& log, FrameId frame_id, std::mt19937_64& random) {
+  const FrameKey key{kRunId, frame_id};
+  const std::uint64_t choice = random() % 20;
+  if (choice < 5) return log.assign_frame(frame_id, random() % kReceiverCount);
+  if (choice < 9) return log.save_frame(frame_id);
+  if (choice == 9)
+    return log.commit_command(DropFrames{kRunId, {frame_id, frame_id}, Outcome::kNoCredit});
+  if (const FrameRecord* frame = log.lost.find_frame(key); frame != nullptr && choice == 10) {
+    return log.commit_command(RevokeAttempt{key, frame->attempt});
+  }
+  const std::size_t index = random() % kReceiverCount;
+  const std::vector<FrameKey>& frames = log.lost.receivers[index].frames;
+  if (!frames.empty()) log.release_frame(frames.front().frame_id, index);
+}
+
+TEST(RestorationPlan, CompleteKnowledgeRestoresEveryFrameAndCredit) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    std::mt19937_64 random(seed);
+    DivergedLog log;
+    for (std::uint64_t step = 0; step < 300; ++step) {
+      if (step == seed) log.kept = log.lost;
+      commit_random_command(log, step / 15 + random() % 3, random);
+    }
+    log.add_running_sender();
+    for (std::size_t index = 0; index < kReceiverCount; ++index) log.add_receiver(index);
+    log.force_recovery();
+    ASSERT_TRUE(log.kept.has_position(log.lost.position));
+    ASSERT_EQ(encode(log.kept.history), encode(log.lost.history));
+    ASSERT_EQ(encode(log.kept.counters), encode(log.lost.counters));
+    for (std::size_t index = 0; index < kReceiverCount; ++index) {
+      ASSERT_EQ(log.kept.receivers[index].frames, log.lost.receivers[index].frames);
+      ASSERT_EQ(log.kept.receivers[index].assignment_count,
+                log.lost.receivers[index].assignment_count);
+    }
+  }
+}
+
+TEST(RestorationPlan, ReceiversDecideTheFramesThatTheSendersSawInTransfer) {
+  DivergedLog log;
+  for (std::size_t index = 0; index < kReceiverCount; ++index) log.assign_frame(index, index);
+  log.add_running_sender();
+  log.save_frame(0);
+  log.save_frame(1);
+  log.release_frame(1, 1);
+  for (const std::size_t index : {0, 1, 2}) log.add_receiver(index);
+  log.force_recovery();
+  EXPECT_TRUE(log.kept.frames.at({kRunId, 0}).is_saved);
+  EXPECT_EQ(log.find_outcome(1), Outcome::kUnknown);
+  EXPECT_EQ(log.find_outcome(2), std::nullopt);
+  EXPECT_EQ(log.find_outcome(3), Outcome::kUnknown);
+}
+
+TEST(RestorationPlan, WithoutKnowledgeAbsentPiecesProveNoDropAndNoLoss) {
+  DivergedLog log;
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.kept = log.lost;
+  log.force_recovery();
+  const std::vector<ReceiverRecord>& receivers = log.kept.receivers;
+  log.apply_to_kept(AssignFrame{{kRunId, 50}, ReceiverId{1}, receivers[1].incarnation, 1, 1});
+  for (const FrameRange gap : {FrameRange{1, 49}, FrameRange{51, 60}}) {
+    log.apply_to_kept(DropFrames{kRunId, gap, Outcome::kMissingPiece, log.kept.run.senders});
+  }
+  log.apply_to_kept(ReleaseFrame{{kRunId, 0}, receivers[0].incarnation, ReleaseResult::kLost});
+  EXPECT_EQ(log.find_outcome(49), Outcome::kUnknown);
+  EXPECT_EQ(log.find_outcome(51), Outcome::kMissingPiece);
+  EXPECT_EQ(log.count_releases(ReleaseResult::kLost), 0);
+  EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 1);
+}
+
+TEST(RestorationPlan, ACheckpointRestoresTheOutcomesBeforeItsSegment) {
+  DivergedLog log;
+  for (FrameId frame_id = 0; frame_id < 10; ++frame_id) {
+    if (frame_id == kSlotCount) log.kept = log.lost;  // The receiver is full there.
+    if (frame_id >= kSlotCount) log.release_frame(frame_id - kSlotCount, 0);
+    log.assign_frame(frame_id, 0);
+    log.save_frame(frame_id);
+  }
+  log.begin_journal_segment();
+  log.release_frame(8, 0);
+  log.add_running_sender();
+  log.add_receiver(0);
+  log.force_recovery();
+  EXPECT_EQ(encode(log.kept.history), encode(log.lost.history));
+  EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 8);
+  EXPECT_EQ(log.count_releases(ReleaseResult::kReconstructed), 1);
+  EXPECT_EQ(log.kept.receivers[0].frames, log.lost.receivers[0].frames);
+}
+
+TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
+  for (const bool has_start_in_journal : {true, false}) {
+    DivergedLog log;
+    RunInfo run = log.lost.run;
+    log.commit_command(RunChanged{{kRunId, RunState::kStopping, 0, 0}});
+    log.commit_command(RunChanged{{kRunId, RunState::kStopped}});
+    ++run.run_id;
+    log.commit_command(RunChanged{run});
+    log.assign_frame(0, 0);
+    log.save_frame(0);
+    if (!has_start_in_journal) log.begin_journal_segment();
+    log.add_running_sender();
+    log.force_recovery();
+    EXPECT_EQ(encode(log.kept.run), encode(run));
+    EXPECT_EQ(log.find_outcome(0, run.run_id), Outcome::kSaved);
+  }
+}
+
+}  // namespace
+}  // namespace tfb
