@@ -1,5 +1,5 @@
 // tfb-path-emulator: returns the packets of a TUN device after a delay, or at a limited rate.
-// tfb-cluster uses it for the actions `delay` and `limit_link`.
+// tfb-cluster uses it for the actions `delay`, `limit_link` and `limit_packet_rate`.
 #include <fcntl.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>
@@ -36,6 +36,7 @@ struct PathOptions {
   std::string device;
   double delay_ms = 0;
   double link_mbit_s = 0;
+  double packets_per_s = 0;
   std::string link_per = "source";
 };
 
@@ -44,27 +45,33 @@ class PathModel {
  public:
   explicit PathModel(const PathOptions& options)
       : delay_(static_cast<std::int64_t>(options.delay_ms * 1e6)),
-        link_mbit_s_(options.link_mbit_s),
-        has_link_per_source_(options.link_per == "source") {}
+        byte_time_ns_(options.link_mbit_s > 0 ? 8e3 / options.link_mbit_s : 0),
+        packet_time_ns_(options.packets_per_s > 0 ? 1e9 / options.packets_per_s : 0),
+        source_mask_(options.link_per == "source" ? UINT32_MAX : 0),
+        destination_mask_(options.link_per == "destination" ? UINT32_MAX : 0) {}
 
-  // Returns nothing if the queue of the packet's link is full.
+  // Returns nothing if the queue of the packet's link is full. A packet rate stands for a busy
+  // host, which delays packets and drops none.
   std::optional<SteadyTime> schedule_packet(const iphdr& header, std::size_t size_bytes,
                                             SteadyTime now) {
-    if (link_mbit_s_ == 0) return now + delay_;
+    if (byte_time_ns_ == 0 && packet_time_ns_ == 0) return now + delay_;
     const std::scoped_lock lock(mutex_);
-    SteadyTime& idle_time = link_idle_times_[has_link_per_source_ ? header.saddr : header.daddr];
-    if (idle_time > now + kLinkQueueTime) return std::nullopt;
-    const double wire_time_ns = static_cast<double>(size_bytes) * 8e3 / link_mbit_s_;
-    idle_time = std::max(idle_time, now) + nanoseconds(static_cast<std::int64_t>(wire_time_ns));
+    SteadyTime& idle_time =
+        link_idle_times_[(header.saddr & source_mask_) | (header.daddr & destination_mask_)];
+    if (byte_time_ns_ > 0 && idle_time > now + kLinkQueueTime) return std::nullopt;
+    const double busy_ns = packet_time_ns_ + static_cast<double>(size_bytes) * byte_time_ns_;
+    idle_time = std::max(idle_time, now) + nanoseconds(static_cast<std::int64_t>(busy_ns));
     return idle_time + delay_;
   }
 
  private:
   nanoseconds delay_;
-  double link_mbit_s_;
-  bool has_link_per_source_;
+  double byte_time_ns_;
+  double packet_time_ns_;
+  std::uint32_t source_mask_;
+  std::uint32_t destination_mask_;
   std::mutex mutex_;
-  std::unordered_map<std::uint32_t, SteadyTime> link_idle_times_;  // By node address.
+  std::unordered_map<std::uint32_t, SteadyTime> link_idle_times_;  // By masked node address.
 };
 
 // Serves one queue of the device. The kernel keeps each connection on one queue, and so in order.
@@ -150,8 +157,10 @@ int main(int argc, char** argv) try {
   application.add_option("--delay-ms", options.delay_ms)->check(CLI::NonNegativeNumber);
   application.add_option("--link-mbit-s", options.link_mbit_s, "0 means unlimited")
       ->check(CLI::NonNegativeNumber);
-  application.add_option("--link-per", options.link_per, "The address that selects a link")
-      ->check(CLI::IsMember({"source", "destination"}));
+  application.add_option("--packets-per-s", options.packets_per_s, "0 means unlimited")
+      ->check(CLI::NonNegativeNumber);
+  application.add_option("--link-per", options.link_per, "What has one link each")
+      ->check(CLI::IsMember({"source", "destination", "device"}));
   CLI11_PARSE(application, argc, argv);
   tfb::emulate_path(options);
 } catch (const std::exception& error) {

@@ -66,7 +66,11 @@ SYNTAX_BY_ACTION = {
     Action.PARTITION: ActionSyntax(NODE_ROLES, ("peer",), ("duration_s", "one_way")),
     Action.DELAY: ActionSyntax(NODE_ROLES, ("delay_ms",), _PATH_KEYS),
     Action.LOSS: ActionSyntax(NODE_ROLES, ("loss_percent",), _PATH_KEYS),
-    Action.LIMIT_LINK: ActionSyntax(NODE_ROLES, ("link_mbit_s",), _PATH_KEYS),
+    Action.LIMIT_LINK: ActionSyntax(NODE_ROLES, ("link_mbit_s",), (*_PATH_KEYS, "shared")),
+    Action.LIMIT_PACKET_RATE: ActionSyntax(
+        NODE_ROLES, ("packets_per_s",), (*_PATH_KEYS, "capacity_hz")
+    ),
+    Action.LIMIT_CPU: ActionSyntax(NODE_ROLES, ("core_count",), ("duration_s", "capacity_hz")),
     Action.RESET_CONNECTIONS: ActionSyntax(NODE_ROLES, (), ("peer",)),
     Action.DRAIN: ActionSyntax((Role.RECEIVER,)),
     Action.SET_SPEED: ActionSyntax(_RECONSTRUCTION, ("factor",)),
@@ -89,6 +93,10 @@ _CONVERTERS: dict[str, Converter] = {
     "jitter_ms": DELAY_MS,
     "loss_percent": Number(0, 100),
     "link_mbit_s": LINK_MBIT_S,
+    "shared": Choice([True, False]),
+    "packets_per_s": Integer(1, 10**9),
+    "core_count": Integer(1, 4096),
+    "capacity_hz": Number(0.001, 1e6),
     "factor": Number(0, 1000),
     "ramp_s": Number(0, MAX_DURATION_S),
     "fraction": FRACTION,

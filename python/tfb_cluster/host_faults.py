@@ -88,14 +88,17 @@ class _FaultConverter:
         values = convert_table(location, table, self._converters, required_keys)
         hosts, peer_hosts = values.pop("hosts"), values.pop("peer_hosts", [])
         values["action"] = action
-        event = Event(**values)
+        event = Event(**values, shared=action == Action.LIMIT_LINK)  # By the nodes of each host.
         if action == Action.KILL:
             return [self._convert_host_exit(event, host, tuple(Role)) for host in hosts]
         if action == Action.WIPE:
             return [self._convert_host_exit(event, host, NODE_ROLES) for host in hosts]
         roles: tuple[Role, ...] = tuple(Role) if action == Action.PAUSE else NODE_ROLES
-        targets, peers = self._list_processes(hosts, roles), self._list_processes(peer_hosts, roles)
-        return [Fault(event, targets, peers, event.at_s, _omit_infinity(event.end_s))]
+        peers, end_s = self._list_processes(peer_hosts, roles), _omit_infinity(event.end_s)
+        return [
+            Fault(event, self._list_processes(group, roles), peers, event.at_s, end_s)
+            for group in ([[host] for host in hosts] if event.shared else [hosts])
+        ]
 
     def _convert_host_exit(self, event: Event, host: int, roles: tuple[Role, ...]) -> Fault:
         """The fault ends when the host's manifest says that its processes ran again."""

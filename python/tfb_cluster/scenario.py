@@ -56,6 +56,8 @@ class Action(StrEnum):
     DELAY = "delay"
     LOSS = "loss"
     LIMIT_LINK = "limit_link"
+    LIMIT_PACKET_RATE = "limit_packet_rate"
+    LIMIT_CPU = "limit_cpu"
     RESET_CONNECTIONS = "reset_connections"
     DRAIN = "drain"
     SET_SPEED = "set_speed"
@@ -74,6 +76,7 @@ NETWORK_ACTIONS = frozenset(
         Action.DELAY,
         Action.LOSS,
         Action.LIMIT_LINK,
+        Action.LIMIT_PACKET_RATE,
         Action.RESET_CONNECTIONS,
     }
 )
@@ -134,6 +137,10 @@ class Event:
     jitter_ms: float = 0.0
     loss_percent: float = 0.0
     link_mbit_s: float = 0.0
+    shared: bool = False
+    packets_per_s: int = 0
+    core_count: int = 0
+    capacity_hz: float | None = None  # The frame rate that a packet rate or CPU limit carries.
     factor: float = 1.0
     ramp_s: float = 0.0
     fraction: float = 1.0
@@ -231,6 +238,10 @@ class Scenario:
     def receivers(self) -> list[ReceiverGroup]:
         """The group of each receiver, by index."""
         return [group for group in self.receiver_groups for _ in range(group.count)]
+
+    @cached_property
+    def luminosity_events(self) -> list[Event]:
+        return [event for event in self.events if event.action == Action.SET_LUMINOSITY]
 
     def count_processes(self, role: Role) -> int:
         if role == Role.SCHEDULER:

@@ -127,6 +127,7 @@ class SyntheticRun:
         self.external_faults = []
         self.registrations = [(-1.0, index) for index in range(RECEIVER_COUNT)]
         self.readout_error_count = 0
+        self.sender_keys = self.scenario_suffix = ""  # Further lines of the scenario file.
 
     def add_fault(self, *arguments, **keys):
         self.faults.append(make_fault(*arguments, **keys))
@@ -137,9 +138,9 @@ class SyntheticRun:
     def _format_scenario(self):
         return (
             f"seed = 1\nduration_s = {self.duration_s}\nframe_period_ms = {PERIOD_S * 1000}\n"
-            f"[[sender_group]]\ncount = {SENDER_COUNT}\npiece_bytes = 1000\n"
+            f"[[sender_group]]\ncount = {SENDER_COUNT}\npiece_bytes = 1000\n{self.sender_keys}\n"
             f"[[receiver_group]]\ncount = {RECEIVER_COUNT}\nslot_count = {SLOT_COUNT}\n"
-            f"processing_time_s = {PROCESSING_TIME_S}\n"
+            f"processing_time_s = {PROCESSING_TIME_S}\n{self.scenario_suffix}\n"
         )
 
     def format_ledger(self):

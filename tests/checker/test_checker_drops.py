@@ -113,8 +113,9 @@ def test_building_must_resume_after_overload(run):
         ([("partition", [0], 4.9, 9, SCHEDULERS[1:2])], False),
         ([("kill", [0, 1], 4.9, 9)], True),
         ([("kill", [0], 1, 2), ("kill", [1], 4.9, 9)], False),
-        ([("wipe", [0], 1, 4.5), ("pause", [1], 4.9, 9)], True),  # Replica 0 is recovering.
-        ([("kill", [0], 1, 9), ("kill", [1], 2, 3)], True),  # Replica 1 waits for replica 0.
+        ([("wipe", [0], 1, 4.8), ("pause", [1], 4.9, 9)], True),  # Replica 0 is recovering.
+        ([("kill", [0], 1, 9), ("kill", [1], 2, 3)], False),
+        ([("kill", [0], 1, 9), ("wipe", [1], 2, 3)], True),  # Replica 1 waits for replica 0.
         ([("kill", [0], 1, 9), ("pause", [1], 2, 3)], False),
         ([("partition", [0], 4.9, 9, SCHEDULERS[1:]), ("kill", [1], 4.9, 9)], True),
     ],
@@ -140,3 +141,23 @@ def test_drop_without_majority_must_not_name_a_healthy_sender(run):
     assert get_failures(run.check_promises()) == {"outcome": 1}
     run.add_fault("pause", ["sender-1"], 6.4, 6.8)
     assert get_failures(run.check_promises()) == {}
+
+
+@pytest.mark.parametrize(
+    ("faults", "is_forced"),
+    [
+        ([("pause", ["sender-1"], 5.29, 9)], True),
+        ([("pause", ["sender-1"], 5.31, 9)], False),  # The frame had 0.3 s to be saved.
+        ([("wipe", ["sender-1"], 5.31, 9)], False),
+        ([("pause", SCHEDULERS, 5.31, 9)], False),
+        ([("pause", SCHEDULERS, 4, 6.19)], False),
+        ([("kill", SCHEDULERS, 4, 6.01)], True),
+        ([("rollback", SCHEDULERS[1:], 4, 5.99)], False),
+        ([("pause", SCHEDULERS, 4, 5.6), ("pause", ["sender-1"], 5.5, 9)], True),
+    ],
+)
+def test_outage_forces_drop_only_if_it_covers_the_time_to_send(run, faults, is_forced):
+    for fault in faults:
+        run.add_fault(*fault)
+    run.frames[FRAME_ID].drop_frame(Outcome.SCHEDULER_UNAVAILABLE, latency_s=1.9)
+    assert run.check_promises()["avoidable_drop_count"] == (0 if is_forced else 1)

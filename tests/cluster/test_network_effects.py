@@ -263,3 +263,23 @@ async def test_receivers_share_one_ingress_link():
     links.reset_counters()
     assert count_arrivals(PEER, TARGET) == count_arrivals(PEER, SECOND_TARGET) == 20
     assert [counters.sent_packet_count for counters in links.read_counters()] == [40]
+
+
+@run_in_namespaces
+async def test_shared_limit_bounds_the_sum_of_the_targets():
+    async with apply_events(Event(0, Action.LIMIT_LINK, link_mbit_s=16, shared=True)):
+        start_time = time.monotonic()
+        await asyncio.gather(*(measure_transfer_s(n, PEER, 10**6) for n in (TARGET, SECOND_TARGET)))
+        assert time.monotonic() - start_time >= 1
+
+
+@run_in_namespaces
+async def test_packet_rate_counts_both_directions_and_drops_nothing():
+    async with apply_events(Event(0, Action.LIMIT_PACKET_RATE, packets_per_s=100)):
+        start_time = time.monotonic()
+        paths = ((TARGET, PEER), (PEER, SECOND_TARGET))
+        delays = await asyncio.gather(
+            *(asyncio.to_thread(send_datagrams, *path, 50, timeout_s=5) for path in paths)
+        )
+        assert time.monotonic() - start_time >= 1
+        assert list(map(len, delays)) == [50, 50]

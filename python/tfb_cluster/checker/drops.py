@@ -1,13 +1,15 @@
-"""Decides whether the fault timeline forced each drop: avoidable drops, P3, P6 and P8."""
+"""Decides whether the fault timeline forced each drop: avoidable drops, P3, P6, P8 and P9."""
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from tfb_cluster.checker.columns import find_rows, intersect_masks, select_values
 from tfb_cluster.checker.findings import Findings, Promise
+from tfb_cluster.checker.goodput import OverloadResult, check_goodput
 from tfb_cluster.checker.history import History
-from tfb_cluster.checker.limits import CREDIT_DELAY_S, INJECTION_DELAY_S, SEND_LIMIT_S
+from tfb_cluster.checker.limits import CREDIT_DELAY_S, SEND_LIMIT_S
 from tfb_cluster.checker.occupancy import Occupancy
+from tfb_cluster.checker.outages import DropTimes, Outages
 from tfb_cluster.checker.records import DROP_REASONS, Outcome, PieceKind
 from tfb_cluster.checker.timeline import STOP_ACTIONS
 from tfb_cluster.scenario import Action, ProcessId, Role
@@ -24,6 +26,7 @@ _WITHHELD_KINDS = (PieceKind.NOT_PUBLISHED, PieceKind.OMITTED, PieceKind.SKIPPED
 class DropAnalysis:
     avoidable_rows: list[int] = field(default_factory=list)
     forced_count_by_cause: Counter[str] = field(default_factory=Counter)
+    overloads: list[OverloadResult] = field(default_factory=list)
 
 
 def _find_withheld_pieces(history: History, dropped_mask: bytes) -> dict[int, set[int]]:
@@ -55,29 +58,25 @@ class _DropChecker:
         outcomes = bytes(frame.outcome for frame in history.ledger.frames)
         self.dropped_mask = select_values(outcomes, DROP_REASONS)
         self._withheld_pieces = _find_withheld_pieces(history, self.dropped_mask)
-        timeline = history.timeline
-        # Senders with the same outages are tested once.
-        self._senders_by_outage: dict[tuple[float, float], set[int]] = defaultdict(set)
-        self._senders_by_buffer_loss: dict[tuple[float, float], set[int]] = defaultdict(set)
-        for index, outages in enumerate(timeline.sender_outages):
-            for outage in outages:
-                self._senders_by_outage[outage].add(index)
-            for fault in timeline.list_buffer_losses(ProcessId(Role.SENDER, index)):
-                self._senders_by_buffer_loss[fault.start_s, fault.end_s].add(index)
+        self._outages = Outages(history.scenario, history.timeline)
+        groups = history.scenario.sender_groups
+        self._piece_spread_ms = max(group.delay_ms + group.jitter_ms for group in groups) - min(
+            group.delay_ms for group in groups
+        )
 
-    def _find_blocked_senders(self, row: int) -> set[int]:
-        """Returns the senders whose piece was destroyed or could not be sent in time."""
+    def _get_drop_times(self, row: int) -> DropTimes:
+        """The last piece is as late as the scenario and the faults of the readouts can make it."""
         due_s = self._history.due_times_s[row]
-        decision_s = self._history.get_decision_time_s(row)
-        limit_s = due_s + SEND_LIMIT_S
-        senders = set(self._withheld_pieces.get(row, ()))
-        for (start_s, end_s), indexes in self._senders_by_outage.items():
-            if start_s <= min(limit_s, decision_s) and end_s >= limit_s:
-                senders |= indexes
-        for (start_s, end_s), indexes in self._senders_by_buffer_loss.items():
-            if start_s <= decision_s and due_s <= max(end_s, start_s + INJECTION_DELAY_S):
-                senders |= indexes
-        return senders
+        last_piece_s = due_s + self._piece_spread_ms / 1000
+        for fault in self._history.timeline.faults:
+            if fault.start_s <= last_piece_s and due_s <= fault.end_s:
+                if fault.event.action == Action.DELAY_PIECES:
+                    last_piece_s += (fault.event.delay_ms + fault.event.jitter_ms) / 1000
+                elif fault.event.action == Action.PAUSE and any(
+                    target.role == Role.READOUT for target in fault.targets
+                ):
+                    last_piece_s = max(last_piece_s, fault.end_s)
+        return DropTimes(due_s, last_piece_s, self._history.get_decision_time_s(row))
 
     def _find_late_senders(self, row: int) -> set[int]:
         """Returns the senders that any fault may have delayed, however briefly."""
@@ -103,11 +102,16 @@ class _DropChecker:
         reason = frame.outcome.name.lower()
         free_receiver = self._find_free_receiver(row)
         interval = (history.due_times_s[row], history.get_decision_time_s(row))
-        if frame.outcome in _REASONS_THAT_NAME_NODES and not frame.responsible_nodes:
+        if (
+            frame.outcome in (*_REASONS_THAT_NAME_NODES, Outcome.NO_BANDWIDTH)
+            and not frame.responsible_nodes
+        ):
             self._findings.add_violation(Promise.OUTCOME, f"{reason} names no node", row=row)
-        if history.timeline.majority_outages.overlaps(*interval):
-            if frame.outcome == Outcome.MISSING_PIECE:
-                self._check_named_senders(row, self._find_late_senders(row))
+        times = self._get_drop_times(row)
+        is_recovering = history.timeline.majority_outages.overlaps(*interval)
+        if is_recovering and frame.outcome == Outcome.MISSING_PIECE:
+            self._check_named_senders(row, self._find_late_senders(row))
+        if self._outages.is_majority_lost(times):
             return "no_majority"
         if frame.outcome == Outcome.NO_CREDIT and free_receiver is not None:
             message = "refused, though this healthy receiver had a free slot"
@@ -117,8 +121,10 @@ class _DropChecker:
             return "stray_piece"
         if free_receiver is None and frame.outcome in (Outcome.NO_CREDIT, Outcome.TRANSFER_TIMEOUT):
             return "receivers_full"
-        if blocked_senders := self._find_blocked_senders(row):
-            self._check_named_senders(row, blocked_senders)
+        blocked_senders = self._outages.find_blocked_senders(times)
+        if blocked_senders := blocked_senders.union(self._withheld_pieces.get(row, ())):
+            if not is_recovering:
+                self._check_named_senders(row, blocked_senders)
             return "piece_unavailable"
         return None
 
@@ -156,8 +162,10 @@ class _DropChecker:
 def check_drops(history: History, occupancy: Occupancy, findings: Findings) -> DropAnalysis:
     checker = _DropChecker(history, occupancy, findings)
     analysis = DropAnalysis()
-    for row in find_rows(checker.dropped_mask):
-        cause = checker.find_forcing_cause(row)
+    causes = {row: checker.find_forcing_cause(row) for row in find_rows(checker.dropped_mask)}
+    analysis.overloads = check_goodput(history, causes, findings)
+    causes |= {row: "overload" for result in analysis.overloads for row in result.forced_rows}
+    for row, cause in causes.items():
         if cause is None:
             analysis.avoidable_rows.append(row)
             checker.attribute_avoidable_drop(row)

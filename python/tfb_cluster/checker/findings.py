@@ -16,6 +16,7 @@ class Promise(StrEnum):
     REFUSAL = "refusal"
     DURABILITY = "durability"
     FAILOVER = "failover"
+    GOODPUT = "goodput"
 
 
 @dataclass(frozen=True)

@@ -7,9 +7,17 @@ BACKUP_DEADLINE_S = 10.0  # From the loss of a saved frame's owner to the frame'
 BALANCE_WINDOW_S = 60.0
 BALANCE_FRACTION = 0.1
 BALANCE_FLOOR_FRAME_COUNT = 1.1
+# The shares of an overloaded resource's capacity that must become saved frames.
+LINK_EFFICIENCY = 0.95
+CPU_EFFICIENCY = 0.85
 
-# A restarted replica counts as lost for this long, and an outage of all receivers lasts this much
-# longer than its fault.
+# An outage can force a drop only if it begins within this time, plus the frame's wire time, after
+# the frame's last piece.
+IN_FLIGHT_S = 0.3
+# A restarted replica can force drops for this long.
+REPLICA_RESTART_S = 0.2
+# A restarted replica can delay outcomes and releases for this long, and an outage of all receivers
+# lasts this much longer than its fault.
 RECOVERY_S = 1.0
 # A fault can take effect this long after its recorded start.
 INJECTION_DELAY_S = 0.25

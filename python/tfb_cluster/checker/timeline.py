@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -116,6 +116,9 @@ class Timeline:
             for fault in self.faults
             if any(process.role == Role.SCHEDULER for process in fault.targets | fault.peers)
         )
+        # The first can force drops. The second, longer one can delay outcomes and releases.
+        self.majority_losses = self._find_majority_outages(limits.REPLICA_RESTART_S)
+        self.majority_outages = self._find_majority_outages(limits.RECOVERY_S)
         self._sweep_connectivity()
 
     def get_faults(self, process: ProcessId, actions: Collection[Action]) -> list[TimedFault]:
@@ -171,22 +174,14 @@ class Timeline:
         }
 
     def _sweep_connectivity(self) -> None:
-        """Sets majority_outages, receiver_outages, sender_disconnections and sender_outages."""
+        """Sets receiver_outages, sender_disconnections and sender_outages."""
         replicas = self._scenario.list_processes(Role.SCHEDULER)
         senders = self._scenario.list_processes(Role.SENDER)
         quorum = len(replicas) // 2 + 1
-        majority_outages: list[Interval] = []
         receiver_outages: list[Interval] = []
         disconnections: list[list[Interval]] = [[] for _ in senders]
-        outages: list[list[Interval]] = [self._list_link_overloads(sender) for sender in senders]
-        recovering: set[ProcessId] = set()
-        for start_s, end_s in pairwise(self._list_breakpoints()):
-            state = _Connectivity(
-                [fault for fault in self.faults if fault.start_s <= start_s < fault.end_s]
-            )
-            recovering = self._update_recovering(recovering, state, start_s)
-            if not state.find_majority(set(replicas) - recovering, quorum):
-                majority_outages.append((start_s, end_s))
+        outages: list[list[Interval]] = [[] for _ in senders]
+        for start_s, end_s, state in self._list_states(0):
             serving = state.find_majority(replicas, quorum) or set(replicas)
             if not any(state.can_reach_any(receiver, serving) for receiver in self._receivers):
                 receiver_outages.append((start_s, end_s + limits.RECOVERY_S))
@@ -196,43 +191,45 @@ class Timeline:
                     disconnections[sender.index].append((start_s, end_s))
                 if not is_connected or not state.can_reach_any(sender, self._receivers):
                     outages[sender.index].append((start_s, end_s))
-        self.majority_outages = IntervalSet(majority_outages)
         self.receiver_outages = IntervalSet(receiver_outages)  # No receiver can take a frame.
         # By sender: it reaches no replica of the majority; it can send no piece.
         self.sender_disconnections = [IntervalSet(intervals) for intervals in disconnections]
         self.sender_outages = [IntervalSet(intervals) for intervals in outages]
 
-    def _list_breakpoints(self) -> list[float]:
+    def _list_states(self, restart_s: float) -> Iterator[tuple[float, float, _Connectivity]]:
+        """Yields intervals in which no fault starts, ends, or has ended `restart_s` before."""
         times = {math.inf}
         for fault in self.faults:
-            times |= {fault.start_s, fault.end_s, fault.end_s + limits.RECOVERY_S}
-        return sorted(times)
+            times |= {fault.start_s, fault.end_s, fault.end_s + restart_s}
+        for start_s, end_s in pairwise(sorted(times)):
+            faults = [fault for fault in self.faults if fault.start_s <= start_s < fault.end_s]
+            yield start_s, end_s, _Connectivity(faults)
 
-    def _update_recovering(
-        self, recovering: set[ProcessId], state: _Connectivity, time_s: float
-    ) -> set[ProcessId]:
-        """A restarted replica recovers from a majority of others, or by hearing from all."""
+    def _find_majority_outages(self, restart_s: float) -> IntervalSet:
+        """A replica votes again `restart_s` after its restart. If its disk may be old, it must also
+        reach a majority of others, or all of them.
+        """
         replicas = set(self._scenario.list_processes(Role.SCHEDULER))
-        restarting = {
-            replica
-            for replica in replicas
-            for fault in self.get_faults(replica, EXIT_ACTIONS)
-            if fault.start_s <= time_s < fault.end_s + limits.RECOVERY_S
-        }
-        majority = state.find_majority(replicas - recovering - restarting, len(replicas) // 2 + 1)
-        return restarting | {
-            replica
-            for replica in recovering
-            if not state.can_reach_any(replica, majority)
-            and not all(state.can_communicate(replica, other) for other in replicas)
-        }
-
-    def _list_link_overloads(self, sender: ProcessId) -> list[Interval]:
-        """Returns when a limited link is slower than the sender's mean data rate."""
-        piece_bits = self._scenario.senders[sender.index].piece_bytes * 8
-        rate_mbit_s = piece_bits / self._scenario.frame_period_ms / 1000
-        return [
-            (fault.start_s, fault.end_s + limits.SEND_LIMIT_S)
-            for fault in self.get_faults(sender, {Action.LIMIT_LINK})
-            if not fault.peers and fault.event.link_mbit_s < rate_mbit_s
+        quorum = len(replicas) // 2 + 1
+        exits = [
+            (node, fault) for node in replicas for fault in self.get_faults(node, EXIT_ACTIONS)
         ]
+        outages: list[Interval] = []
+        recovering: set[ProcessId] = set()
+        for start_s, end_s, state in self._list_states(restart_s):
+            restarting = set()
+            for replica, fault in exits:
+                if fault.start_s <= start_s < fault.end_s + restart_s:
+                    restarting.add(replica)
+                    if fault.is_external or fault.event.action in DISK_LOSS_ACTIONS:
+                        recovering.add(replica)
+            majority = state.find_majority(replicas - recovering - restarting, quorum)
+            recovering -= {
+                replica
+                for replica in recovering - restarting
+                if state.can_reach_any(replica, majority)
+                or all(state.can_communicate(replica, other) for other in replicas)
+            }
+            if not state.find_majority(replicas - recovering - restarting, quorum):
+                outages.append((start_s, end_s))
+        return IntervalSet(outages)

@@ -65,6 +65,7 @@ def build_report(analysis: Analysis) -> Report:
         "redelivery_count": sum(len(deliveries[1:]) for deliveries in history.deliveries),
         "avoidable_drop_count": len(avoidable_rows),
         "forced_drop_counts": dict(analysis.drops.forced_count_by_cause),
+        "overloads": [result.build_summary() for result in analysis.drops.overloads],
         "violations": {promise.value: findings.counts[promise] for promise in Promise},
         "errors": findings.errors,
         "balance": _describe_balance(analysis),
@@ -133,6 +134,11 @@ def format_verdict(report: Report) -> str:
             f"{report['frames_reconstructed']} reconstructed",
             f"drops       {format_counts(report['frames_dropped'])}; "
             f"{report['avoidable_drop_count']} avoidable",
+            *(
+                f"overload    {entry['start_s']:.1f} to {entry['end_s']:.1f} s: "
+                f"{entry['drop_count']} drops, of at most {entry['max_drop_count']}"
+                for entry in report["overloads"]
+            ),
             f"latency     {latency} ms",
             f"balance     {_format_balance(report['balance'])}",
             f"cpu         {report['cpu_us_per_piece']:.1f} us per piece",

@@ -7,6 +7,7 @@ from dataclasses import replace
 from tfb_cluster.errors import SetupError
 from tfb_cluster.faults import process_faults
 from tfb_cluster.faults.active_fault import ActiveFault
+from tfb_cluster.faults.cpu_limit import limit_cpus
 from tfb_cluster.faults.drain import drain_receivers
 from tfb_cluster.faults.targets import TargetResolver
 from tfb_cluster.faults.trigger_file import TriggerFile
@@ -44,6 +45,8 @@ class Injector:
             Action.DELAY: self._packet_faults.apply_fault,
             Action.LOSS: self._packet_faults.apply_fault,
             Action.LIMIT_LINK: self._packet_faults.apply_fault,
+            Action.LIMIT_PACKET_RATE: self._packet_faults.apply_fault,
+            Action.LIMIT_CPU: limit_cpus,
             Action.RESET_CONNECTIONS: reset_connections,
         }
 

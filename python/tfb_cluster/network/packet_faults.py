@@ -14,7 +14,7 @@ from tfb_cluster.network.nftables import Nftables
 from tfb_cluster.scenario import NETWORK_ACTIONS, Action, Event, ProcessId
 
 _TABLE = "ip tfb"
-_DIVERTED_ACTIONS = (Action.DELAY, Action.LIMIT_LINK)
+_DIVERTED_ACTIONS = (Action.DELAY, Action.LIMIT_LINK, Action.LIMIT_PACKET_RATE)
 # The address of a packet that belongs to the target, for packets from it and packets to it.
 _TARGET_SIDES = ("source", "destination")
 _LOSS_RESOLUTION = 1_000_000
@@ -45,7 +45,8 @@ class PacketFaults:
         )
         for index, event in self._events.items():
             if event.action in _DIVERTED_ACTIONS:
-                for side in _TARGET_SIDES:
+                side_by_device = {_get_device_name(index, event, s): s for s in _TARGET_SIDES}
+                for side in side_by_device.values():
                     await self._start_path_emulator(index, event, side)
 
     async def apply_fault(self, fault: ActiveFault) -> None:
@@ -69,7 +70,7 @@ class PacketFaults:
         self._nftables.run_commands([*commands, f"flush chain {_TABLE} input", *jumps])
 
     async def _start_path_emulator(self, index: int, event: Event, side: str) -> None:
-        device = _get_device_name(index, side)
+        device = _get_device_name(index, event, side)
         devices.allow_routed_loopback()
         devices.run_batch(
             "ip",
@@ -83,12 +84,14 @@ class PacketFaults:
         await self._cluster.start_helper(
             "tfb-path-emulator",
             *("--device", device, "--delay-ms", event.delay_ms),
-            *("--link-mbit-s", event.link_mbit_s, "--link-per", side),
+            *("--link-mbit-s", event.link_mbit_s, "--packets-per-s", event.packets_per_s),
+            *("--link-per", "device" if event.shared or event.packets_per_s else side),
         )
 
 
-def _get_device_name(event_index: int, side: str) -> str:
-    return f"path{event_index}{side[0]}"
+def _get_device_name(event_index: int, event: Event, side: str) -> str:
+    """Both directions share a packet rate, and so a device."""
+    return f"path{event_index}{'' if event.packets_per_s else side[0]}"
 
 
 def _list_rules(fault: ActiveFault) -> list[str]:
@@ -111,7 +114,8 @@ def _format_match(field: str, nodes: list[ProcessId]) -> str:
 def _format_statement(fault: ActiveFault, side: str) -> str:
     event = fault.record.event
     if event.action in _DIVERTED_ACTIONS:
-        return f'dup to {_NEXT_HOP} device "{_get_device_name(fault.event_index, side)}" drop'
+        device = _get_device_name(fault.event_index, event, side)
+        return f'dup to {_NEXT_HOP} device "{device}" drop'
     if event.action == Action.LOSS and event.loss_percent < 100:
         threshold = round(event.loss_percent / 100 * _LOSS_RESOLUTION)
         return f"numgen random mod {_LOSS_RESOLUTION} < {threshold} drop"
