@@ -5,6 +5,11 @@
 
 namespace tfb {
 
+bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count) {
+  const auto is_listed = [&](SenderId id) { return to_integer(id) < sender_count; };
+  return frame.source || std::ranges::all_of(frame.senders, is_listed);
+}
+
 BackupTable::BackupTable(const std::vector<AttemptKey>& stored_backups, std::uint32_t sender_count,
                          BackupOutput& output)
     : sender_count_(sender_count), output_(output) {
@@ -27,11 +32,7 @@ void BackupTable::apply_view(const std::vector<ListedFrame>& listed_backups) {
 }
 
 void BackupTable::add_backup(const ListedFrame& listed) {
-  // The frame's run may have a sender that this process's cluster file lacks.
-  const bool can_build = listed.source || std::ranges::all_of(listed.senders, [&](SenderId id) {
-                           return to_integer(id) < sender_count_;
-                         });
-  if (listed.is_saved || !can_build) {
+  if (listed.is_saved || !can_reach_source(listed, sender_count_)) {
     backups_[listed.attempt] = {listed.key,
                                 listed.is_saved ? SlotStatus::kMissing : SlotStatus::kFailed};
     is_changed_ = true;

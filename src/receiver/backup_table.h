@@ -7,6 +7,9 @@
 
 namespace tfb {
 
+// False if the frame needs a sender beyond the `sender_count` of this process's cluster file.
+bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count);
+
 // Methods never call back.
 class BackupOutput {
  public:

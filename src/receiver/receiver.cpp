@@ -53,6 +53,7 @@ class Receiver::Implementation {
     if (!is_registered()) return;
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
+    backups_.apply_view(view_.backups);
     output_.set_log_position(view_.position);
     forecaster_.apply_view(view_.frames, now);
     if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
@@ -91,6 +92,7 @@ class Receiver::Implementation {
       report_time_ = std::min(report_time_, now + delay);
     }
     if (table_.take_change()) report_time_ = kLongAgo;
+    if (backups_.take_change()) report_time_ = kLongAgo;
     if (now >= forecaster_.get_next_deadline() &&
         forecaster_.check_progress(table_.create_reports(), now)) {
       report_time_ = std::min(report_time_, now);
@@ -105,8 +107,8 @@ class Receiver::Implementation {
     if (is_registered()) return send_report(now);
     report_time_ = now + kRegistrationRetryPeriod;
     if (view_.position != 0) {
-      send_to_replicas(
-          RegisterReceiver{options_.profile, options_.process_token, view_.incarnation});
+      send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
+                                        copy_address_});
     }
   }
 
@@ -134,7 +136,9 @@ class Receiver::Implementation {
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
         .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
         .is_worker_absent = is_worker_absent_,
-        .link_bytes_per_s = options_.link_bytes_per_s});
+        .link_bytes_per_s = options_.link_bytes_per_s,
+        .view_position = view_.position,
+        .backups = backups_.create_reports()});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -170,6 +174,8 @@ class Receiver::Implementation {
   TimePoint change_time_ = kLongAgo;
   ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
   SlotTable table_;
+  BackupTable backups_{options_.stored_backups, options_.sender_count, output_};
+  std::string copy_address_;
   ReceiverView view_;
   bool is_superseded_ = false;
 };
@@ -178,6 +184,10 @@ Receiver::Receiver(ReceiverOptions options, ReceiverOutput& output)
     : implementation_(std::make_unique<Implementation>(std::move(options), output)) {}
 
 Receiver::~Receiver() = default;
+
+void Receiver::set_copy_address(std::string address) {
+  implementation_->copy_address_ = std::move(address);
+}
 
 void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
   implementation_->set_replica_connected(replica, is_connected);
@@ -222,6 +232,10 @@ void Receiver::complete_quarantine(SlotIndex slot_index) {
 }
 
 void Receiver::set_worker_absent(bool is_absent) { implementation_->set_worker_absent(is_absent); }
+
+void Receiver::set_backup_status(AttemptId attempt, SlotStatus status) {
+  implementation_->backups_.set_status(attempt, status);
+}
 
 void Receiver::begin_shutdown() { implementation_->begin_shutdown(); }
 

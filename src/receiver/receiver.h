@@ -7,6 +7,7 @@
 #include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
+#include "receiver/backup_table.h"
 
 namespace tfb {
 
@@ -17,9 +18,8 @@ inline constexpr Duration kRedeliveryDelay = 500ms;
 enum class FaultPoint : std::uint8_t { kBuilding, kBeforeAck, kAfterSave };
 
 // Implemented by the receiver node and by the simulator. Methods never call back.
-class ReceiverOutput {
+class ReceiverOutput : public BackupOutput {
  public:
-  virtual ~ReceiverOutput() = default;
   // Discards the message if the replica is not connected.
   virtual void send_to_replica(ReplicaIndex replica, ByteView message) = 0;
   // Called once, after the registration. The transport keeps a connection to every sender.
@@ -29,7 +29,6 @@ class ReceiverOutput {
   // of the last set_log_position are discarded; those above it wait.
   virtual void begin_assembly(const Assembly& assembly) = 0;
   virtual void set_log_position(LogPosition position) = 0;
-  virtual AssemblyProgress get_progress(AttemptId attempt) = 0;
   // The missing senders of an incomplete frame have returned: dial them without a backoff.
   virtual void resume_assembly(AttemptId attempt) = 0;
   // On return, nothing writes to the slot any longer. The transport replaces its connections to
@@ -57,6 +56,7 @@ struct ReceiverOptions {
   Timing timing;
   std::vector<StoredSlot> stored_slots;
   std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
+  std::vector<AttemptKey> stored_backups;
 };
 
 struct ReceiverCounters {
@@ -75,6 +75,8 @@ class Receiver {
   Receiver(ReceiverOptions options, ReceiverOutput& output);
   ~Receiver();
 
+  // Where other receivers fetch frames from this one. Call it before the first message.
+  void set_copy_address(std::string address);
   void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_message(ByteView message, TimePoint now);
@@ -87,6 +89,8 @@ class Receiver {
   // The worker exited while it held the slot, which is sealed again and not offered.
   void note_worker_lost(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
+  // See BackupTable::set_status.
+  void set_backup_status(AttemptId attempt, SlotStatus status);
   // For diagnosis, and for the start of kRedeliveryDelay.
   void set_worker_absent(bool is_absent);
   // Asks for no more frames, until the process exits.

@@ -99,7 +99,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     slot.attempt = frame.attempt;
     counters_.refetched_count += frame.is_saved ? 1 : 0;
     output_.begin_assembly({frame.attempt, frame.key, slot_index, frame.frame_bytes, frame.senders,
-                            frame.is_incomplete});
+                            frame.is_incomplete, frame.piece_ids, frame.source});
     output_.reach_fault_point(FaultPoint::kBuilding);
   } else if (slot.state == State::kComplete && !has_open_attempt) {
     ++counters_.saved_count;
@@ -114,9 +114,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
 // slots, or for the receiver's retirement.
 bool SlotTable::can_build(const ListedFrame& frame) const {
   return frame.frame_bytes <= options_.profile.slot_bytes &&
-         std::all_of(frame.senders.begin(), frame.senders.end(), [&](SenderId sender_id) {
-           return to_integer(sender_id) < options_.sender_count;
-         });
+         can_reach_source(frame, options_.sender_count);
 }
 
 bool SlotTable::is_last_delivery(const Slot& slot) const {

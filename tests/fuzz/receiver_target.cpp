@@ -36,6 +36,8 @@ struct CheckedOutput : ReceiverOutput {
   bool withdraw_slot(SlotIndex slot_index) override { return slot_index == 0; }
   void clear_slot(SlotIndex slot_index) override { is_slot_used.at(slot_index) = false; }
   void quarantine_slot(SlotIndex /*slot_index*/) override {}
+  void begin_backup(const Assembly& /*assembly*/) override {}
+  void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   std::array<bool, kSlotCount> is_slot_used{};

@@ -19,6 +19,7 @@ struct ClusterContext {
   std::vector<ReplicaHost*> replicas;
   std::vector<SenderHost*> senders;
   std::vector<ReceiverHost*> receivers;
+  std::map<std::string, const ReceiverHost*> receivers_by_address;  // Duplicates too.
 
   Random& get_random() const { return environment.get_random(); }
   Duration draw_sync_time(const Host& host) const {

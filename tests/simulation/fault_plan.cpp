@@ -57,6 +57,9 @@ constexpr std::array<FaultType, to_integer(FaultKind::kCount)> kFaultTypes{{
     {"silence", 1, kNoRole},
     {"overload", 1, kNoRole},
     {"restart_run", 3, kNoRole},
+    {"lose_machine", 0, kReceiver},
+    {"fill_backup_disk", 0, kReceiver},
+    {"delete_backups", 0, kReceiver},
 }};
 
 // A frame may be dropped if a piece cannot be sent within 1.2 s. Outages can hit the same frame
@@ -103,6 +106,7 @@ class FaultPlanner {
  private:
   // The balance check needs receivers that are never full, and constant shares.
   bool is_allowed(FaultKind kind) const {
+    if (kFaultTypes[to_integer(kind)].weight == 0) return false;
     if (scenario_.links && kind == FaultKind::kOverload) return false;  // See Bottleneck.
     return !scenario_.has_balance_check() ||
            (kind != FaultKind::kOverload && kind != FaultKind::kSetCapacity);

@@ -88,6 +88,8 @@ FaultInjector::Undo FaultInjector::start_duplicate(const Node& node) {
     context_.senders[node.index]->expect_duplicate();
     duplicate_hosts_.push_back(std::move(duplicate));
   } else {
+    // Nobody would retire the name again.
+    if (context_.receivers[node.index]->is_destroyed()) return nullptr;
     history.receivers[node.index].has_had_duplicate = true;
     for (const FrameKey key : history.receivers[node.index].frames) {
       history.frames[key].is_copy_destroyed = true;
@@ -140,6 +142,17 @@ FaultInjector::Undo FaultInjector::begin_receiver_fault(const Fault& fault,
       return nullptr;
     case FaultKind::kRetire:
       return retire_receiver(receiver);
+    case FaultKind::kLoseMachine:
+      receiver.destroy_machine();
+      return [=, &receiver] {
+        run_command({"retire", RetireRequest{select_receiver(receiver)}}, [] {});
+      };
+    case FaultKind::kFillBackupDisk:
+      ++receiver.full_disk_count;
+      return [&receiver] { --receiver.full_disk_count; };
+    case FaultKind::kDeleteBackups:
+      receiver.replace_backups({});
+      return nullptr;
     default:
       return arm_fault_point(fault.kind, receiver);
   }

@@ -11,7 +11,9 @@ ReceiverHost::ReceiverHost(ClusterContext& context, std::size_t index, std::stri
       index_(index),
       shape_(context.scenario.receivers[index]),
       slots_(shape_.slot_count),
-      slots_copy_(slots_) {}
+      slots_copy_(slots_) {
+  context.receivers_by_address[get_name()] = this;
+}
 
 ReceiverProfile ReceiverHost::get_profile() const {
   return {.name = make_receiver_name(index_),
@@ -37,6 +39,14 @@ void ReceiverHost::check_assignment(const FrameAssigned& assignment) const {
   }
   require_property(frames.size() <= slots_.size(),
                    "P4: {} is assigned to {}, which has no free slot", assignment.key, get_name());
+}
+
+void ReceiverHost::destroy_machine() {
+  is_destroyed_ = true;
+  cut_power();
+  wipe_disk();
+  context_.history.receivers[index_].fault_intervals.push_back(
+      {context_.environment.get_time(), Duration::max()});
 }
 
 void ReceiverHost::stop_workers() {

@@ -23,9 +23,29 @@ class ReceiverHost : public Host {
  public:
   ReceiverHost(ClusterContext& context, std::size_t index, std::string_view name_suffix = "");
 
-  void wipe_disk() override { replace_slots(std::vector<Slot>(slots_.size())); }
-  void restore_disk_copy() override { replace_slots(slots_copy_); }
-  void save_disk_copy() override { slots_copy_ = slots_; }
+  void wipe_disk() override {
+    replace_slots(std::vector<Slot>(slots_.size()));
+    replace_backups({});
+  }
+  void restore_disk_copy() override {
+    replace_slots(slots_copy_);
+    replace_backups(backups_copy_);
+  }
+  void save_disk_copy() override {
+    slots_copy_ = slots_;
+    backups_copy_ = backups_;
+  }
+
+  void destroy_machine();
+  bool is_destroyed() const { return is_destroyed_; }
+
+  using Backups = std::map<AttemptId, FrameKey>;
+  void replace_backups(Backups backups);
+  std::vector<AttemptKey> list_backups() const;
+  bool has_backup(FrameKey key) const;
+  bool has_sealed_slot(FrameKey key) const;
+  // While it is positive, no backup can be written.
+  std::uint32_t full_disk_count = 0;
 
   ReceiverProfile get_profile() const;
   const std::vector<Slot>& get_slots() const { return slots_; }
@@ -59,6 +79,9 @@ class ReceiverHost : public Host {
   const ReceiverShape& shape_;
   std::vector<Slot> slots_;
   std::vector<Slot> slots_copy_;
+  Backups backups_;
+  Backups backups_copy_;
+  bool is_destroyed_ = false;
   std::deque<SlotIndex> offered_slots_;
   std::uint32_t worker_stop_count_ = 0;
   std::uint32_t busy_worker_count_ = 0;

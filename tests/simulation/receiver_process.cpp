@@ -19,7 +19,8 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                  .link_bytes_per_s = static_cast<std::uint64_t>(
                      context_.scenario.links
                          ? context_.scenario.links->get_declared_bytes_per_s(host.index_)
-                         : 0)},
+                         : 0),
+                 .stored_backups = host.list_backups()},
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {
@@ -30,7 +31,8 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                     }
                     receiver_.set_sender_reachable(sender_id, is_connected);
                   },
-                  [this](const Assembly& assembly) { sync_slot(assembly); }}) {
+                  [this](const Assembly& assembly) { complete_transfer(assembly); }}) {
+  receiver_.set_copy_address(host.get_name());
   dial_replicas(
       context_, *this, MessageKind::kToReceiver, dialers_,
       [this](ReplicaIndex replica, bool is_connected) {
@@ -76,7 +78,8 @@ TimePoint ReceiverProcess::advance_state_machine() {
   return receiver_.get_next_deadline();
 }
 
-void ReceiverProcess::sync_slot(const Assembly& assembly) {
+void ReceiverProcess::complete_transfer(const Assembly& assembly) {
+  if (assembly.slot_index >= kMaxSlotCount) return write_backup({assembly.key, assembly.attempt});
   post_input_after(context_.draw_sync_time(host_), [this, attempt = assembly.attempt] {
     if (const auto building = building_slots_.extract(attempt)) {
       get_slot(building.mapped(), {SlotState::kBuilding}, "seals").state = SlotState::kSealed;
@@ -127,6 +130,13 @@ void ReceiverProcess::connect_to_senders(ReceiverId receiver_id, Incarnation inc
 
 void ReceiverProcess::begin_assembly(const Assembly& assembly) {
   if (!begin_output()) return;
+  get_slot(assembly.slot_index, {SlotState::kEmpty}, "builds in") = {SlotState::kBuilding,
+                                                                     assembly.key};
+  building_slots_.emplace(assembly.attempt, assembly.slot_index);
+  begin_transfer(assembly);
+}
+
+void ReceiverProcess::begin_transfer(const Assembly& assembly) {
   const History& history = context_.history;
   const auto assignment = history.attempts.find(assembly.attempt);
   require_property(assignment != history.attempts.end() && assignment->second.key == assembly.key &&
@@ -137,10 +147,7 @@ void ReceiverProcess::begin_assembly(const Assembly& assembly) {
                        assembly.frame_bytes <= context_.scenario.get_slot_bytes(),
                    "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
                    assembly.key);
-  get_slot(assembly.slot_index, {SlotState::kEmpty}, "builds in") = {SlotState::kBuilding,
-                                                                     assembly.key};
-  building_slots_.emplace(assembly.attempt, assembly.slot_index);
-  assembler_.begin_assembly(assembly);
+  assembly.source ? copies_.begin_assembly(assembly) : assembler_.begin_assembly(assembly);
 }
 
 void ReceiverProcess::set_log_position(LogPosition position) {
@@ -148,7 +155,8 @@ void ReceiverProcess::set_log_position(LogPosition position) {
 }
 
 AssemblyProgress ReceiverProcess::get_progress(AttemptId attempt) {
-  return assembler_.get_progress(attempt);
+  const auto progress = copies_.find_progress(attempt);
+  return progress ? *progress : assembler_.get_progress(attempt);
 }
 
 void ReceiverProcess::cancel_assembly(AttemptId attempt) {
@@ -156,6 +164,7 @@ void ReceiverProcess::cancel_assembly(AttemptId attempt) {
   if (const auto building = building_slots_.extract(attempt)) {
     get_slot(building.mapped(), {SlotState::kBuilding}, "cancels") = {};
   }
+  copies_.cancel_assembly(attempt);
   assembler_.cancel_assembly(attempt);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "copy_transport.h"
 #include "piece_assembler.h"
 #include "receiver_host.h"
 #include "replica_host.h"
@@ -15,10 +16,16 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   bool is_ready() const;
   void notify_worker_done(SlotIndex slot_index, bool is_worker_lost);
   void request_shutdown() override;
+  void notify_backup_lost(AttemptId attempt);
+  void accept_connection(Socket& socket, ByteView hello) override {
+    CopyTransport::serve_connection(host_, socket, hello);
+  }
 
  private:
   TimePoint advance_state_machine() override;
-  void sync_slot(const Assembly& assembly);
+  void begin_transfer(const Assembly& assembly);
+  void complete_transfer(const Assembly& assembly);
+  void write_backup(const AttemptKey& backup);
   void record_credit(ByteView message);
   // Throws unless the slot's state is one of `expected_states`.
   Slot& get_slot(SlotIndex slot_index, std::initializer_list<SlotState> expected_states,
@@ -35,6 +42,8 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   bool withdraw_slot(SlotIndex slot_index) override;
   void clear_slot(SlotIndex slot_index) override;
   void quarantine_slot(SlotIndex slot_index) override;
+  void begin_backup(const Assembly& assembly) override;
+  void delete_backup(const AttemptKey& backup) override;
   void reach_fault_point(FaultPoint point) override;
 
   ClusterContext& context_;
@@ -42,6 +51,9 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   Receiver receiver_;
   std::set<SenderId> reachable_senders_;
   PieceAssembler assembler_;
+  CopyTransport copies_{context_, *this,
+                        std::bind_front(&ReceiverProcess::complete_transfer, this)};
+  std::set<AttemptId> building_backups_;
   ReplicaDialers dialers_;
   Incarnation incarnation_{};
   std::map<AttemptId, SlotIndex> building_slots_;

@@ -1,6 +1,7 @@
 #include "scenario.h"
 
 #include "farm_scenario.h"
+#include "permanent_faults.h"
 
 namespace tfb::simulation {
 
@@ -99,7 +100,11 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
   Scenario scenario = selected_profile == Profile::kFullShape
                           ? make_full_shape()
                           : draw_small_shape(selected_profile, is_high_rate, random);
-  scenario.faults = draw_faults(scenario, random);
+  if (selected_profile == Profile::kPermanent) {
+    draw_permanent_faults(scenario, random);
+  } else {
+    scenario.faults = draw_faults(scenario, random);
+  }
   return scenario;
 }
 

@@ -12,6 +12,7 @@ enum class Profile : std::uint8_t {
   kBalance,    // As kTolerated, for longer than one balance window.
   kFullShape,  // As kBalance, with 240 senders and 1,400 receivers at 357 Hz.
   kSlowHosts,  // No faults, but slow hosts and stalls, whose receivers count as healthy.
+  kPermanent,  // As kSevere, with receivers that stay away long enough for backups, or for good.
   // With finite links.
   kRealSize,    // As kTolerated, with frames or pieces of the real size.
   kRealFarm,    // As kFullShape, at 6 Tb/s.
@@ -20,9 +21,9 @@ enum class Profile : std::uint8_t {
 };
 
 // Indexed by Profile.
-inline constexpr std::string_view kProfileNames[] = {"tolerated",  "severe",     "balance",
-                                                     "full-shape", "slow-hosts", "real-size",
-                                                     "real-farm",  "overloaded", "custom"};
+inline constexpr std::string_view kProfileNames[] = {
+    "tolerated", "severe",    "balance",   "full-shape", "slow-hosts",
+    "permanent", "real-size", "real-farm", "overloaded", "custom"};
 
 enum class FaultKind : std::uint8_t {
   // Processes and machines.
@@ -68,6 +69,10 @@ enum class FaultKind : std::uint8_t {
   kSilence,
   kOverload,
   kRestartRun,
+  // Receivers, only in Profile::kPermanent.
+  kLoseMachine,  // It never returns, and is retired when the fault ends.
+  kFillBackupDisk,
+  kDeleteBackups,
   kCount
 };
 
@@ -128,6 +133,8 @@ struct Scenario {
 
   Duration fault_period{};  // Every fault begins within it.
   std::vector<Fault> faults;
+  // From the first frame. No fault begins or ends in the 10 s before each.
+  std::vector<Duration> backup_check_times;
   // Otherwise a fault that would replace the disks of a majority of the replicas is skipped.
   bool may_replace_all_disks = false;
 
@@ -137,8 +144,10 @@ struct Scenario {
   // A replica's real CPU time also passes as simulated time, so the result is not deterministic.
   bool measures_replica_cpu = false;
 
-  bool has_balance_check() const { return fault_period > 60s; }
-  bool is_tolerated() const { return profile != Profile::kSevere; }
+  bool has_balance_check() const { return is_tolerated() && fault_period > 60s; }
+  bool is_tolerated() const {
+    return profile != Profile::kSevere && profile != Profile::kPermanent;
+  }
 
   double get_mean_piece_bytes() const {
     return (1 - empty_piece_probability) * (min_piece_bytes / 2.0 + max_piece_bytes / 2.0);

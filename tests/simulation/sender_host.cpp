@@ -122,7 +122,8 @@ void SenderHost::check_release(const BufferedPiece& buffered, Outcome outcome) c
   context_.environment.write_trace(TraceLevel::kPieces, "{}: {} released", get_name(), key);
   const FrameHistory& frame = context_.history.frames[key];
   if (buffered.is_duplicate || !context_.history.is_run_sender(key.run_id, sender_id_)) return;
-  require_property(!frame.owner_index || frame.is_released || context_.scenario.release_on_saved,
+  require_property(!frame.owner_index || frame.is_released || frame.are_pieces_released ||
+                       context_.scenario.release_on_saved,
                    "P3: {} releases its piece of {}, with outcome {}, before reconstruction does",
                    get_name(), key, tfb::get_name(outcome));
 }

@@ -4,6 +4,7 @@
 
 #include "bandwidth_checker.h"
 #include "fault_injector.h"
+#include "permanent_faults.h"
 #include "replica_host.h"
 #include "service_checker.h"
 #include "topology.h"
@@ -135,6 +136,9 @@ class Simulation {
 
   void run_faults() {
     injector_.schedule_faults();
+    for (const Duration time : scenario_.backup_check_times) {
+      environment_.schedule_after(time, [this] { check_backups(context_); });
+    }
     topology_.schedule_bottleneck();
     environment_.run_for(scenario_.fault_period);
     wait_until_resolved([this] {
@@ -172,7 +176,8 @@ class Simulation {
       if (!sender->is_registered()) return sender->get_name() + " is not registered";
     }
     for (const ReceiverHost* receiver : context_.receivers) {
-      if (!receiver->is_ready()) return receiver->get_name() + " is not ready";
+      if (!receiver->is_ready() && !receiver->is_destroyed())
+        return receiver->get_name() + " is not ready";
     }
     for (const ReplicaHost* replica : context_.replicas) {
       if (!replica->is_voter()) return replica->get_name() + " is not a voter";
@@ -190,6 +195,8 @@ class Simulation {
       }
     }
     for (const ReceiverHost* receiver : context_.receivers) {
+      if (receiver->is_destroyed()) continue;
+      if (!receiver->list_backups().empty()) return receiver->get_name() + " has a backup";
       for (const Slot& slot : receiver->get_slots()) {
         if (slot.state == SlotState::kEmpty) continue;
         return fmt::format("{} has a slot with {}", receiver->get_name(), slot.key);

@@ -32,6 +32,7 @@ class FrameCopier {
 
   // `pieces` have the sender ids of the frame's run.
   void complete_assembly(const Assembly& assembly, const std::vector<PieceLocation>& pieces);
+  std::vector<AttemptKey> list_backups() const { return backups_.list_backups(); }
   void add_metrics(MetricsPage& page) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/receiver/fault_injector.h"
+#include "node/receiver/frame_copier.h"
 #include "node/receiver/receiver_metrics.h"
 #include "node/receiver/slot_writer.h"
 #include "node/replica_links.h"
@@ -42,14 +43,24 @@ std::filesystem::path get_state_directory() {
   return "/var/lib";
 }
 
-// A failed frame's file becomes its only copy, so the default is never a data_directory on tmpfs.
+// A file may become its frame's only copy, so this is never in a data_directory on tmpfs.
+std::filesystem::path get_disk_directory(const NodeContext& context, const FrameStore& store) {
+  if (store.is_sync_required()) return context.node.data_directory;
+  return get_state_directory() / "tfb" / context.config.cluster_id / context.node.name;
+}
+
 std::filesystem::path choose_quarantine_directory(const NodeContext& context,
                                                   const ReceiverNodeOptions& options,
                                                   const FrameStore& store) {
   if (!options.quarantine_directory.empty()) return options.quarantine_directory;
-  if (store.is_sync_required()) return context.node.data_directory / "quarantine";
-  return get_state_directory() /
-         fmt::format("tfb/{}/{}/quarantine", context.config.cluster_id, context.node.name);
+  return get_disk_directory(context, store) / "quarantine";
+}
+
+std::filesystem::path choose_backup_directory(const NodeContext& context,
+                                              const ReceiverNodeOptions& options,
+                                              const FrameStore& store) {
+  if (options.backup_directory.empty()) return get_disk_directory(context, store) / "backups";
+  return options.backup_directory / context.config.cluster_id / context.node.name;
 }
 
 class ReceiverNode final : ReceiverOutput {
@@ -68,12 +79,15 @@ class ReceiverNode final : ReceiverOutput {
                      [this](std::uint32_t) { poll_workers(); }),
         slot_writer_(loop_, store_, context.node.settings.slot_count,
                      choose_quarantine_directory(context, options, store_)),
+        copier_(context, store_, transport_, choose_backup_directory(context, options, store_),
+                make_copier_callbacks()),
         transport_(loop_, context.credentials, make_transport_options(context),
                    make_transport_callbacks()),
         links_(context, make_link_callbacks()),
         receiver_(make_receiver_options(), *this),
         metrics_server_(context.start_metrics_server(loop_, [this](MetricsPage& page) {
           links_.add_metrics(page);
+          copier_.add_metrics(page);
           add_receiver_metrics(context_.node.settings, receiver_, transport_, page);
         })) {}
 
@@ -155,17 +169,23 @@ class ReceiverNode final : ReceiverOutput {
                 return receiver_.note_connection_closed(sender_id);
               receiver_.set_sender_reachable(sender_id, event == ConnectionEvent::kConnected);
             },
-            [this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
+            std::bind_front(&FrameCopier::complete_assembly, &copier_),
+            [this](AttemptId) { fault_injector_.reach_point(FaultPoint::kBuilding); }};
+  }
+
+  FrameCopier::Callbacks make_copier_callbacks() {
+    return {[this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
               store_.seal_slot(assembly.slot_index, assembly.key, pieces);
               slot_writer_.sync_slot(assembly.slot_index, [this, attempt = assembly.attempt] {
                 receiver_.complete_assembly(attempt);
               });
             },
-            [this](AttemptId) { fault_injector_.reach_point(FaultPoint::kBuilding); }};
+            std::bind_front(&Receiver::set_backup_status, &receiver_)};
   }
 
   ReplicaLinks::Callbacks make_link_callbacks() {
     return {[this](ReplicaIndex replica, bool is_connected) {
+              receiver_.set_copy_address(copier_.start_server(links_.get_local_host()));
               receiver_.set_replica_connected(replica, is_connected);
             },
             [this](ReplicaIndex, ByteView message) {
@@ -182,7 +202,8 @@ class ReceiverNode final : ReceiverOutput {
             .timing = context_.config.timing,
             .stored_slots = store_.get_stored_slots(),
             .link_bytes_per_s =
-                static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8)};
+                static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8),
+            .stored_backups = copier_.list_backups()};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {
@@ -192,15 +213,13 @@ class ReceiverNode final : ReceiverOutput {
     log_info("registered", {{"incarnation", to_integer(incarnation)}});
     transport_.connect_to_senders(receiver_id, incarnation);
   }
-  void begin_assembly(const Assembly& assembly) override {
-    transport_.begin_assembly(assembly, store_.get_slot_memory(assembly.slot_index));
-  }
+  void begin_assembly(const Assembly& assembly) override { copier_.begin_assembly(assembly); }
   void set_log_position(LogPosition position) override { transport_.set_log_position(position); }
   AssemblyProgress get_progress(AttemptId attempt) override {
-    return transport_.get_progress(attempt);
+    return copier_.get_progress(attempt);
   }
   void resume_assembly(AttemptId attempt) override { transport_.resume_assembly(attempt); }
-  void cancel_assembly(AttemptId attempt) override { transport_.cancel_assembly(attempt); }
+  void cancel_assembly(AttemptId attempt) override { copier_.cancel_assembly(attempt); }
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override {
     store_.offer_slot(slot_index, is_possible_redelivery);
   }
@@ -213,6 +232,8 @@ class ReceiverNode final : ReceiverOutput {
     slot_writer_.quarantine_slot(slot_index,
                                  [this, slot_index] { receiver_.complete_quarantine(slot_index); });
   }
+  void begin_backup(const Assembly& assembly) override { copier_.begin_backup(assembly); }
+  void delete_backup(const AttemptKey& backup) override { copier_.delete_backup(backup); }
   void reach_fault_point(FaultPoint point) override { fault_injector_.reach_point(point); }
 
   NodeContext& context_;
@@ -224,6 +245,7 @@ class ReceiverNode final : ReceiverOutput {
   TimePoint file_check_time_;
   bool has_deleted_file_ = false;
   SlotWriter slot_writer_;
+  FrameCopier copier_;
   PieceReceiver transport_;
   ReplicaLinks links_;
   Receiver receiver_;

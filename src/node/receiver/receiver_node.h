@@ -9,6 +9,7 @@ struct ReceiverNodeOptions {
   // After a stop signal, how long reconstruction has to release the saved frames.
   std::uint32_t drain_timeout_s = 30;
   std::filesystem::path quarantine_directory;  // Empty: a default that is not on tmpfs.
+  std::filesystem::path backup_directory;      // Likewise. Several receivers can share it.
   std::filesystem::path fault_file;            // Empty: no fault injection.
 };
 

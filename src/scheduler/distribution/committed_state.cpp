@@ -41,6 +41,7 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     }
   }
   stream_.append_events(effects.events);
+  farm_.record_position(state_.position, now);
   for (const ReceiverId receiver_id : effects.changed_receivers) views_.note_change(receiver_id);
   std::vector<LedgerRecord> records;
   for (LedgerEvent& event : effects.events) {

@@ -2,6 +2,7 @@
 
 #include "protocol/timing.h"
 #include "scheduler/policy/admission_controller.h"
+#include "scheduler/policy/position_clock.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -52,6 +53,11 @@ class FarmMonitor {
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
 
+  void record_position(LogPosition position, TimePoint now) {
+    position_clock_.record_position(position, now);
+  }
+  const PositionClock& get_position_clock() const { return position_clock_; }
+
   void set_estimates(const LeaderEstimates& estimates) { estimates_ = estimates; }
   const LeaderEstimates& get_estimates() const { return estimates_; }
 
@@ -81,6 +87,7 @@ class FarmMonitor {
 
   Timing timing_;
   LeaderEstimates estimates_;
+  PositionClock position_clock_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
   TimePoint stall_start_time_ = kLongAgo;

@@ -38,6 +38,7 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       expiry_(context_, attempts_),
       assigner_(context_, {admission_, attempts_, expiry_, load_, turns_, prober_},
                 std::bind_front(&Leader::propose_command, this)),
+      backups_(state_, farm, std::bind_front(&Leader::propose_command, this)),
       check_time_(now),
       probe_time_(now) {
   tracker_.begin_run(now);
@@ -113,6 +114,11 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     tracker_.remove_frames(drop.range);
     assigner_.remove_frames(drop.run_id, drop.range);
   };
+  const auto handle_release = [&](const FrameReleased& release) {
+    const FrameKey key = release.key;
+    if (release.result == ReleaseResult::kLost)
+      assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
+  };
   const auto handle_run_change = [&](const RunChanged& change) {
     const RunInfo& run = change.run;
     if (run.state == RunState::kRunning) {
@@ -128,7 +134,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     if (change.is_retired) assigner_.queue_unassigned_frames(now);
   };
   std::visit(Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop,
-                        handle_run_change, handle_retirement, [](const auto&) {}},
+                        handle_release, handle_run_change, handle_retirement, [](const auto&) {}},
              event);
 }
 
@@ -147,6 +153,7 @@ void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
   }
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {
+    backups_.record_missing_piece(status.sender_id, unserved);
     handle_unserved_attempt(status.sender_id, unserved, now);
   }
 }
@@ -160,7 +167,13 @@ void Leader::handle_unserved_attempt(SenderId sender_id, const AttemptKey& unser
   const std::vector<SenderId>& senders = state_.run_senders.at(key.run_id);
   if (!std::binary_search(senders.begin(), senders.end(), sender_id)) return;
   if (frame->is_saved) {
-    if (!losses_.record_missing_piece(key, now)) return;
+    if (frame->copies.source_id ||
+        std::ranges::any_of(frame->copies.backups, &BackupRecord::is_saved) ||
+        !losses_.record_missing_piece(key, now) ||
+        !losses_.is_confirmed_by_owner(unserved, sender_id,
+                                       farm_.get_receiver(*frame->receiver_id))) {
+      return;
+    }
     const Incarnation owner = state_.get_receiver(*frame->receiver_id).incarnation;
     propose_command(ReleaseFrame{key, owner, ReleaseResult::kLost}, now);
   } else if (!tracker_.get_frames().at(key.frame_id).has_piece[to_integer(sender_id)]) {
@@ -184,6 +197,7 @@ void Leader::handle_receiver_change(ReceiverId receiver_id, TimePoint now) {
   if (to_integer(receiver_id) >= state_.receivers.size()) return;
   if (const ReceiverReport* report = farm_.find_report(state_, receiver_id)) {
     for (const SlotReport& slot : report->slots) handle_slot_report(*report, slot, now);
+    backups_.handle_report(*report, now);
     if (report->is_shutting_down) {
       propose_command(ShutDownReceiver{receiver_id, report->incarnation}, now);
     }
@@ -203,7 +217,7 @@ void Leader::handle_slot_report(const ReceiverReport& report, const SlotReport& 
       propose_command(SaveFrame{slot.key, slot.attempt, tracker_.get_age(slot.key, now)}, now);
       break;
     case SlotStatus::kMissing:
-      propose_command(RefetchFrame{slot.key, report.incarnation}, now);
+      propose_command(RefetchFrame{slot.key, report.incarnation, report.view_position}, now);
       break;
     case SlotStatus::kReleased:
       propose_command(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kReconstructed},
@@ -231,6 +245,7 @@ void Leader::advance_time(TimePoint now) {
   }
   assigner_.assign_frames(now);
   if (is_check_due) assigner_.assign_blocked_frames(now);
+  backups_.advance_time(now, is_congested());
   was_credit_scarce_ = turns_.get_trusted_count() <= 1;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scheduler/policy/backup_planner.h"
 #include "scheduler/policy/frame_assigner.h"
 #include "scheduler/policy/frame_expiry.h"
 #include "scheduler/policy/loss_monitor.h"
@@ -54,6 +55,7 @@ class Leader {
   FrameExpiry expiry_;
   FrameAssigner assigner_;
   LossMonitor losses_;
+  BackupPlanner backups_;
   std::deque<Command> commands_;
   TimePoint submit_time_ = kNever;
   TimePoint check_time_;

@@ -24,7 +24,18 @@ bool LossMonitor::record_missing_piece(FrameKey key, TimePoint now) {
   Frame& frame = frames_[key];
   frame.unclaimed_time += std::min(now - std::min(frame.report_time, now), kMaxCountedGap);
   frame.report_time = now;
+  frame.first_report_time = std::min(frame.first_report_time, now);
   return frame.unclaimed_time >= kHandoverTimeout;
+}
+
+bool LossMonitor::is_confirmed_by_owner(const AttemptKey& unserved, SenderId sender_id,
+                                        const ReceiverHealth& owner) const {
+  const auto lacks_piece = [&](const SlotReport& slot) {
+    return slot.attempt == unserved.attempt &&
+           std::ranges::count(slot.missing_senders, sender_id) > 0;
+  };
+  return owner.report_time - frames_.at(unserved.key).first_report_time >= kMaxCountedGap &&
+         std::ranges::any_of(owner.report.slots, lacks_piece);
 }
 
 std::vector<ReleaseFrame> LossMonitor::record_handover(const HandoverReport& report,

@@ -15,6 +15,10 @@ class LossMonitor {
   // Returns true if no process has reported a copy for kHandoverTimeout. The copy of a retired
   // receiver is not awaited, because the frame would meanwhile block a healthy receiver's slot.
   bool record_missing_piece(FrameKey key, TimePoint now);
+  // The owner may have received the piece before the sender lost it. Returns true if a later report
+  // of the owner shows that it has not. Requires an earlier record_missing_piece.
+  bool is_confirmed_by_owner(const AttemptKey& unserved, SenderId sender_id,
+                             const ReceiverHealth& owner) const;
   // Returns the releases of the frames that the superseded process has finished for their owner.
   std::vector<ReleaseFrame> record_handover(const HandoverReport& report,
                                             const ClusterState& state);
@@ -25,6 +29,7 @@ class LossMonitor {
   struct Frame {
     TimePoint report_time = kNever;  // Of the latest record_missing_piece.
     Duration unclaimed_time{};       // Since a process last reported a copy.
+    TimePoint first_report_time = kNever;
   };
 
   std::map<FrameKey, Frame> frames_;

@@ -37,6 +37,8 @@ struct RecordedOutput : ReceiverOutput {
   bool withdraw_slot(SlotIndex /*slot_index*/) override { return is_withdrawable; }
   void clear_slot(SlotIndex /*slot_index*/) override {}
   void quarantine_slot(SlotIndex slot_index) override { quarantined_slots.push_back(slot_index); }
+  void begin_backup(const Assembly& /*assembly*/) override {}
+  void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   bool is_withdrawable = false;

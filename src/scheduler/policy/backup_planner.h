@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+
+#include "scheduler/policy/backup_trigger.h"
+#include "scheduler/policy/holder_selector.h"
+
+namespace tfb {
+
+// The leader's policy for the copies of saved frames. It keeps two backups of each frame that is
+// due, and lets the senders release that frame. It never changes a frame's owner.
+class BackupPlanner {
+ public:
+  // The owner may be dead, so its slot does not count as one of the two copies.
+  static constexpr std::size_t kBackupCount = 2;
+  // With 60 to 250 frames in transfer, this adds 3 to 13% to the senders' load, and copies the
+  // frames of a rack within 3 s.
+  static constexpr std::size_t kMaxTransferCount = 8;
+
+  // It applies the command to `state` at once.
+  using ProposeCommand = std::function<bool(const Command& command, TimePoint now)>;
+
+  BackupPlanner(const ClusterState& state, const FarmMonitor& farm, ProposeCommand propose_command);
+
+  void handle_report(const ReceiverReport& report, TimePoint now);
+  // `sender_id` lacks the piece that `unserved` asks for.
+  void record_missing_piece(SenderId sender_id, const AttemptKey& unserved);
+  // While new frames wait for bandwidth (`is_congested`), one backup is in transfer at a time.
+  void advance_time(TimePoint now, bool is_congested);
+
+ private:
+  struct Plan {
+    int failure_count = 0;
+    TimePoint retry_time = kLongAgo;
+    TimePoint first_backup_time = kNever;
+    bool is_piece_missing = false;
+  };
+  struct Progress {
+    std::uint64_t received_bytes = 0;
+    bool is_writing = false;
+    TimePoint change_time;
+  };
+  using Source = std::optional<ReceiverId>;  // Empty: the senders.
+
+  void update_plans(TimePoint now);
+  bool is_stalled(FrameKey key, AttemptId attempt, ReceiverId target_id, TimePoint now);
+  void discard_failed_backup(const DiscardBackup& discard, ReceiverId holder_id, TimePoint now);
+  void discard_stalled_backups(FrameKey key, TimePoint now);
+  void replace_stalled_source(FrameKey key, TimePoint now);
+  void release_pieces(FrameKey key, TimePoint now);
+  void discard_surplus_backups(FrameKey key, TimePoint now);
+  void assign_backups(std::size_t max_transfer_count, TimePoint now);
+  bool is_in_service(ReceiverId holder_id, TimePoint now) const;
+  std::vector<Source> list_receiver_sources(const FrameRecord& frame, TimePoint now) const;
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  ProposeCommand propose_command_;
+  BackupTrigger trigger_;
+  HolderSelector selector_;
+  std::map<FrameKey, Plan> plans_;
+  // Of the open attempts, at this check and at the previous one.
+  std::map<AttemptId, Progress> progress_;
+  std::map<AttemptId, Progress> previous_progress_;
+  TimePoint check_time_ = kLongAgo;  // Of the latest check.
+  bool has_finished_transfer_ = false;
+};
+
+}  // namespace tfb

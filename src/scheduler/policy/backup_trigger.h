@@ -1,0 +1,32 @@
+#pragma once
+
+#include "scheduler/policy/farm_monitor.h"
+
+namespace tfb {
+
+// A receiver that is back within this time causes no backup. It leaves 7 of the promised 10 s for
+// the copies.
+inline constexpr Duration kBackupDelay = 3s;
+
+// Decides which saved frames need backups.
+class BackupTrigger {
+ public:
+  BackupTrigger(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
+
+  // Returns them in ascending order. A frame that has a backup stays due until its release.
+  std::vector<FrameKey> find_due_frames(TimePoint now);
+
+ private:
+  Duration get_hold_time(const FrameRecord& frame, TimePoint now) const;
+  void update_typical_hold_time(TimePoint now);
+  bool is_held_too_long(const FrameRecord& frame, TimePoint now) const;
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  // Since when no running receiver is known to have the frame in a slot.
+  std::map<FrameKey, TimePoint> exposure_times_;
+  Duration typical_hold_time_{};
+  TimePoint update_time_ = kLongAgo;
+};
+
+}  // namespace tfb

@@ -1,0 +1,63 @@
+#include "scheduler/waiting_frames.h"
+
+namespace tfb {
+
+namespace {
+
+constexpr std::size_t kMaxNamedSenderCount = 4;
+
+// `down_sender_names` are those of the frame's run.
+WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, FrameKey key,
+                           const std::vector<std::string>& down_sender_names, TimePoint now) {
+  const FrameRecord& frame = state.frames.at(key);
+  WaitingFrame wait{.key = key, .are_pieces_released = frame.copies.are_pieces_released};
+  bool is_holder_up = false;
+  for (const BackupRecord& backup : frame.copies.backups) {
+    if (!backup.is_saved) continue;
+    wait.holder_names.push_back(state.get_receiver(backup.holder_id).profile.name);
+    is_holder_up = is_holder_up || farm.is_receiver_up(state, backup.holder_id, now);
+  }
+  if (frame.receiver_id) wait.owner_name = state.get_receiver(*frame.receiver_id).profile.name;
+  if (!frame.receiver_id) {
+    wait.cause = WaitCause::kSlot;
+  } else if (!farm.is_receiver_up(state, *frame.receiver_id, now)) {
+    wait.cause = WaitCause::kOwner;
+    wait.down_node_names = {*wait.owner_name};
+  } else if (frame.attempt == AttemptId{}) {
+    wait.cause = WaitCause::kWorker;
+  } else if (!wait.holder_names.empty() && !is_holder_up) {
+    wait.cause = WaitCause::kHolders;
+    wait.down_node_names = wait.holder_names;
+  } else if (wait.holder_names.empty() && !down_sender_names.empty()) {
+    wait.cause = WaitCause::kSenders;
+    wait.down_node_names = down_sender_names;
+  } else {
+    wait.cause = WaitCause::kTransfer;
+  }
+  return wait;
+}
+
+}  // namespace
+
+std::vector<WaitingFrame> list_waiting_frames(const ClusterState& state, const FarmMonitor& farm,
+                                              TimePoint now) {
+  std::map<RunId, std::vector<std::string>> down_sender_names;
+  for (const auto& [run_id, senders] : state.run_senders) {
+    std::vector<std::string>& names = down_sender_names[run_id];
+    for (const SenderId id : senders) {
+      if (names.size() == kMaxNamedSenderCount || farm.is_sender_up(id, now)) continue;
+      names.push_back(state.senders.at(to_integer(id)).profile.name);
+    }
+  }
+  std::vector<WaitingFrame> waits;
+  for (const auto& [key, frame] : state.frames) {
+    if (frame.is_saved) {
+      waits.push_back(describe_wait(state, farm, key, down_sender_names[key.run_id], now));
+    }
+  }
+  std::stable_partition(waits.begin(), waits.end(),
+                        [](const WaitingFrame& wait) { return wait.cause != WaitCause::kWorker; });
+  return waits;
+}
+
+}  // namespace tfb

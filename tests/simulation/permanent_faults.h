@@ -1,0 +1,14 @@
+// The profile whose faults last, and the check that saved frames get their backups in time.
+#pragma once
+
+#include "cluster_context.h"
+
+namespace tfb::simulation {
+
+// Replaces the receivers, the load and the faults of a small scenario.
+void draw_permanent_faults(Scenario& scenario, Random& random);
+
+// Call at one of Scenario::backup_check_times.
+void check_backups(const ClusterContext& context);
+
+}  // namespace tfb::simulation

@@ -1,0 +1,67 @@
+// The methods of ReceiverProcess and ReceiverHost for backup files.
+#include <algorithm>
+
+#include "receiver_process.h"
+
+namespace tfb::simulation {
+
+std::vector<AttemptKey> ReceiverHost::list_backups() const {
+  std::vector<AttemptKey> backups;
+  for (const auto& [attempt, key] : backups_) backups.push_back({key, attempt});
+  return backups;
+}
+
+bool ReceiverHost::has_backup(FrameKey key) const {
+  return std::ranges::any_of(backups_, [&](const auto& entry) { return entry.second == key; });
+}
+
+bool ReceiverHost::has_sealed_slot(FrameKey key) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.state >= SlotState::kSealed && slot.key == key;
+  });
+}
+
+void ReceiverHost::replace_backups(Backups backups) {
+  for (const auto& [attempt, key] : std::exchange(backups_, std::move(backups))) {
+    if (backups_.contains(attempt)) continue;
+    context_.history.destroyed_backups.insert(attempt);
+    if (ReceiverProcess* process = get_receiver_process()) process->notify_backup_lost(attempt);
+  }
+}
+
+void ReceiverProcess::notify_backup_lost(AttemptId attempt) {
+  post_input_after(context_.get_random().draw_duration(0s, 2s),
+                   [this, attempt] { receiver_.set_backup_status(attempt, SlotStatus::kMissing); });
+}
+
+void ReceiverProcess::begin_backup(const Assembly& assembly) {
+  if (!begin_output()) return;
+  building_backups_.insert(assembly.attempt);
+  begin_transfer(assembly);
+}
+
+void ReceiverProcess::write_backup(const AttemptKey& backup) {
+  receiver_.set_backup_status(backup.attempt, SlotStatus::kWriting);
+  post_input_after(context_.draw_sync_time(host_), [this, backup] {
+    if (building_backups_.erase(backup.attempt) == 0) return;
+    if (host_.full_disk_count > 0) {
+      return receiver_.set_backup_status(backup.attempt, SlotStatus::kFailed);
+    }
+    host_.backups_[backup.attempt] = backup.key;
+    context_.history.completed_attempts.insert(backup.attempt);
+    receiver_.set_backup_status(backup.attempt, SlotStatus::kComplete);
+  });
+}
+
+void ReceiverProcess::delete_backup(const AttemptKey& backup) {
+  if (!begin_output()) return;
+  const FrameHistory& frame = context_.history.frames[backup.key];
+  require_property(frame.is_released || !frame.backups.contains(backup.attempt),
+                   "P7: {} deletes a backup of {} that the ledger lists", host_.get_name(),
+                   backup.key);
+  building_backups_.erase(backup.attempt);
+  host_.backups_.erase(backup.attempt);
+  cancel_assembly(backup.attempt);
+}
+
+}  // namespace tfb::simulation
