@@ -58,9 +58,15 @@ inline constexpr std::uint64_t kMaxJobBytes = 16 << 20;
 
 // Dialing.
 
+// The delay between two dials starts at kOverdueDelay, and grows by this part after each failure.
+// It is then about that part of the outage so far, by which it prolongs the outage.
+inline constexpr int kBackoffDivisor = 4;
 // The longest mean delay between two dials or probes of a peer that is needed. With its jitter, a
 // peer that returns is reached within kSynTimeout.
 inline constexpr Duration kMaxBackoff = 640ms;
+// Outlasts the kernel's first two repeats of a SYN, after 1 and 3 s, and a listener that has to
+// greet a whole farm first.
+inline constexpr Duration kHandshakeTimeout = 5s;
 // A sender gets one dial or keepalive probe per this time from all receivers without a frame
 // together. A handshake has 8 packets, so that is about the packet rate of 4 KiB pieces at 357 Hz.
 inline constexpr Duration kIdleDialGap = 4ms;

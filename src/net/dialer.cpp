@@ -13,8 +13,6 @@
 namespace tfb {
 namespace {
 
-// A connection that lasted this long resets the backoff.
-constexpr Duration kStableConnectionAge = 1s;
 // While attempts fail, a host name is looked up again this often.
 constexpr Duration kLookupPeriod = 2s;
 
@@ -46,16 +44,9 @@ class Dialer::Implementation {
 
   void restart_dialing() {
     if (is_handshake_in_progress()) return;
-    stop_dialing();
+    retire_attempt();
     is_dialing_ = true;
     backoff_ = options_.min_backoff;
-    timer_.set_timeout({});
-  }
-
-  void repeat_attempt() {
-    if (!is_dialing_ || is_handshake_in_progress()) return;
-    if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
-    attempt_.reset();
     timer_.set_timeout({});
   }
 
@@ -90,7 +81,7 @@ class Dialer::Implementation {
   }
 
   Duration take_backoff() {
-    const Duration growth = backoff_ * options_.backoff_growth_percent / 100;
+    const Duration growth = backoff_ / kBackoffDivisor;
     const Duration next = std::clamp(backoff_ + growth, options_.min_backoff, options_.max_backoff);
     return add_jitter(std::max(std::exchange(backoff_, next), options_.get_min_delay()));
   }
@@ -101,7 +92,7 @@ class Dialer::Implementation {
     lookup_callback_ = std::make_shared<RouteCallback>(
         [this](const std::optional<Route>& route, const std::string& error) {
           next_lookup_time_ = loop_.get_time() + kLookupPeriod;
-          if (!route) return note_error(error);
+          if (!route) return record_error(error);
           if (!std::exchange(route_, route) && is_dialing_) restart_dialing();
         });
     resolve_route(loop_, options_.endpoint, options_.source_address, lookup_callback_);
@@ -129,11 +120,14 @@ class Dialer::Implementation {
     }
   }
 
-  // A new attempt replaces a lost SYN sooner than the kernel does. One old attempt continues, so
-  // that a path with a round trip above connect_timeout still connects.
+  void retire_attempt() {
+    if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
+    attempt_.reset();
+  }
+
   void handle_connect_timeout() {
     if (attempt_->is_connected()) return;
-    if (!overdue_attempt_) overdue_attempt_ = std::move(attempt_);
+    retire_attempt();
     retry_after_error("the connection timed out", true);
   }
 
@@ -144,20 +138,20 @@ class Dialer::Implementation {
     }
     stop_dialing();
     last_error_.clear();
-    stable_time_ = loop_.get_time() + kStableConnectionAge;
+    stable_time_ = loop_.get_time() + kMaxBackoff;
     on_connected_(std::move(socket));
   }
 
   void retry_after_error(const std::string& error, bool is_timeout = false) {
     ++get_network_counters().failed_dial_count;
-    note_error(error);
+    record_error(error);
     attempt_.reset();
     if (options_.on_failure) options_.on_failure(is_timeout);
     const Duration delay = take_backoff();  // The backoff also grows for a stopped dialer.
     if (is_dialing_) timer_.set_timeout(delay);
   }
 
-  void note_error(const std::string& error) {
+  void record_error(const std::string& error) {
     if (error == last_error_) return;
     last_error_ = error;
     log_warning("dial_failed", {{"peer", options_.peer_name},
@@ -175,7 +169,7 @@ class Dialer::Implementation {
   TimePoint next_lookup_time_;
   std::shared_ptr<RouteCallback> lookup_callback_;
   Duration backoff_{};
-  TimePoint stable_time_;
+  TimePoint stable_time_;  // A connection that lasts until then resets the backoff.
   std::string last_error_;
   std::unique_ptr<DialAttempt> attempt_;
   std::unique_ptr<DialAttempt> overdue_attempt_;
@@ -191,7 +185,6 @@ Dialer::~Dialer() = default;
 
 void Dialer::start_dialing() { implementation_->start_dialing(); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
-void Dialer::repeat_attempt() { implementation_->repeat_attempt(); }
 void Dialer::reschedule_dialing() { implementation_->reschedule_dialing(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
 void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }

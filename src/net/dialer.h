@@ -1,6 +1,7 @@
 // Connects to one node and completes the handshake, retrying until it succeeds.
 #pragma once
 
+#include "base/transport_tuning.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
 #include "net/socket.h"
@@ -13,15 +14,14 @@ struct DialOptions {
   std::string source_address;  // Empty: the kernel selects it.
   Bytes greeting;              // For the listener; at most kMaxGreetingBytes.
   SocketTuner tune_socket = tune_control_socket;
-  // For the TCP connection. It is below the kernel's SYN retransmission timeout of 1 s.
-  Duration connect_timeout = 250ms;
-  Duration handshake_timeout = 5s;  // For the whole attempt.
+  // After this long without an answer to its SYN, an attempt has failed. One such attempt stays
+  // open for a late answer, so that a path with a longer round trip still connects.
+  Duration connect_timeout = kSynTimeout / kBackoffDivisor;
+  Duration handshake_timeout = kHandshakeTimeout;  // For the whole attempt.
   // The delay after a failure grows between these bounds, and is jittered by 50%.
-  Duration min_backoff = 10ms;
-  Duration max_backoff = 400ms;
-  int backoff_growth_percent = 100;
-  // The least delay before the next attempt, also jittered. Only restart_dialing and repeat_attempt
-  // ignore it.
+  Duration min_backoff = kOverdueDelay;
+  Duration max_backoff = kMaxBackoff;
+  // The least delay before the next attempt, also jittered. Only restart_dialing ignores it.
   std::function<Duration()> get_min_delay = [] { return Duration(); };
   // Called when an attempt has failed, before the next one is scheduled. It may stop the dialer.
   std::function<void(bool is_timeout)> on_failure{};
@@ -40,10 +40,8 @@ class Dialer {
   // Leads to one on_connected, never within this call. Call it again when that connection ends:
   // if it was short-lived, the backoff applies. It does nothing while the dialer is dialing.
   void start_dialing();
-  // Dials now, unless a handshake is in progress: the peer is known to be back.
+  // Dials now and resets the backoff, unless a handshake is in progress.
   void restart_dialing();
-  // The same for a peer that may be back: the oldest unanswered attempt and the backoff stay.
-  void repeat_attempt();
   // Dials after the current backoff, whatever was planned, unless an attempt is in progress.
   void reschedule_dialing();
   void stop_dialing();

@@ -1,6 +1,7 @@
 // Accepts TCP connections and passes on those that complete the handshake.
 #pragma once
 
+#include "base/transport_tuning.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
 #include "net/socket.h"
@@ -10,7 +11,7 @@ namespace tfb {
 struct ListenOptions {
   Endpoint endpoint;  // Port 0 selects a free port.
   SocketTuner tune_socket = tune_control_socket;
-  Duration handshake_timeout = 5s;
+  Duration handshake_timeout = kHandshakeTimeout;
   // At this many unauthenticated connections, or a quarter of the descriptor limit, a new one
   // replaces the oldest.
   std::size_t max_handshake_count = 2048;

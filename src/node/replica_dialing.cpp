@@ -9,27 +9,33 @@ namespace tfb {
 // Every frame waits for an absent sender or majority, and none for an absent receiver. Receivers
 // are also the most numerous, so they retry least often.
 DialOptions make_replica_dial_options(const NodeContext& context, ReplicaIndex replica) {
-  constexpr Duration kRetryPeriods[] = {50ms, 80ms, kReceiverRedialPeriod};  // Indexed by NodeRole.
-  const Duration retry_period = kRetryPeriods[to_integer(context.node.role)];
+  const bool is_receiver = context.node.role == NodeRole::kReceiver;
+  // The time in which a sender would otherwise follow a new leader through another replica.
+  const Timing& timing = context.config.timing;
+  const Duration retry_period = is_receiver
+                                    ? kReceiverRedialPeriod
+                                    : std::clamp(timing.election_timeout + timing.replica_timeout,
+                                                 kOverdueDelay, kReceiverRedialPeriod);
   return {.endpoint = context.replica_directory.get_endpoint(replica),
           .peer_name = get_node(context.config, NodeRole::kScheduler, replica).name,
           .source_address = context.node.control_source_address,
           .tune_socket =
-              [role = context.node.role](int socket) {
+              [is_receiver](int socket) {
                 tune_control_socket(socket);
                 // A receiver's messages travel over all its links at once.
-                if (role != NodeRole::kReceiver) shorten_retransmission_timeout(socket);
+                if (!is_receiver) shorten_retransmission_timeout(socket);
               },
           .connect_timeout = retry_period,
-          .min_backoff = context.node.role == NodeRole::kReceiver ? retry_period / 3 : 10ms,
+          .min_backoff = retry_period / kBackoffDivisor,
           .max_backoff = retry_period};
 }
 
 // The retransmission backoff cannot be capped below 1 s, so a connection without acknowledgements
-// is replaced instead. The longest gap between its retransmissions is about half of this timeout.
+// is replaced instead. That happens after the time that a frame's deadline reserves for a failover.
 void set_replica_link_timeout(const NodeContext& context, int socket) {
   if (context.node.role == NodeRole::kReceiver) return;
-  const Duration timeout = 10 * context.config.timing.election_timeout;
+  const Timing& timing = context.config.timing;
+  const Duration timeout = std::max(timing.drop_margin, timing.election_timeout);
   set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
 }
 

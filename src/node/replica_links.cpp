@@ -17,12 +17,12 @@ constexpr MessageLimits kLimits{.max_input_bytes = 64 << 20};
 ReplicaLinks::ReplicaLinks(NodeContext& context, Callbacks callbacks)
     : context_(context),
       callbacks_(std::move(callbacks)),
-      dials_sparingly_(context.node.role == NodeRole::kReceiver),
+      is_dial_rate_limited_(context.node.role == NodeRole::kReceiver),
       links_(count_nodes(context.config, NodeRole::kScheduler)) {
   for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
     Link& link = links_[replica];
     DialOptions options = make_replica_dial_options(context, replica);
-    if (dials_sparingly_) {
+    if (is_dial_rate_limited_) {
       options.get_min_delay = std::bind_front(&ReplicaLinks::get_min_dial_delay, this);
       options.on_failure = std::bind_front(&ReplicaLinks::handle_dial_failure, this, replica);
     }
@@ -71,7 +71,7 @@ void ReplicaLinks::handle_dial_failure(ReplicaIndex replica, bool is_timeout) {
 
 // The delay depends on the number of links, which has changed.
 void ReplicaLinks::reschedule_dialers(const Link* excluded_link) {
-  if (!dials_sparingly_) return;
+  if (!is_dial_rate_limited_) return;
   for (Link& link : links_) {
     if (!link.connection && &link != excluded_link) link.dialer->reschedule_dialing();
   }

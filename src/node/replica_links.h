@@ -40,8 +40,9 @@ class ReplicaLinks {
 
   NodeContext& context_;
   Callbacks callbacks_;
-  // For receivers, which are numerous. See journal/recovery-traffic.md.
-  const bool dials_sparingly_;
+  // Receivers are numerous, so they dial one replica at a time, and spare links slowly. See
+  // journal/recovery-traffic.md.
+  const bool is_dial_rate_limited_;
   std::string local_host_;
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
 };

@@ -7,18 +7,6 @@
 
 namespace tfb {
 
-namespace {
-
-// The delay between attempts is about a quarter of the outage so far. With the dialer's jitter of
-// 50%, a sender that returns is always reached within 1 s.
-constexpr int kBackoffGrowthPercent = 25;
-constexpr Duration kMinBackoff = 20ms;
-// The kernel repeats the SYN after 1 s. Faster attempts by all receivers keep a slow sender host
-// saturated (journal/scale.md); a receiver that gets a frame dials at once anyway.
-constexpr Duration kConnectTimeout = 2s;
-
-}  // namespace
-
 void SenderConnections::connect_to_senders(const Credentials& credentials,
                                            const PieceReceiverOptions& options,
                                            DataGreeting greeting, std::function<void()> on_event) {
@@ -49,10 +37,8 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
             .source_address = options.source_address,
             .greeting = encode(greeting),
             .tune_socket = std::bind_front(tune_receiving_socket, options.idle_redial_delay),
-            .connect_timeout = kConnectTimeout,
-            .min_backoff = kMinBackoff,
-            .max_backoff = kMaxBackoff,
-            .backoff_growth_percent = kBackoffGrowthPercent,
+            // The kernel repeats the SYN once. More would keep a slow host saturated.
+            .connect_timeout = kSynTimeout + kMaxBackoff,
             .get_min_delay = get_min_delay,
             .on_failure = handle_failure},
         std::bind_front(&SenderConnections::add_connection, this, sender_id));

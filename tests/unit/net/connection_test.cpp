@@ -121,8 +121,8 @@ TEST_F(ConnectionTest, BackoffBoundsTheAttemptRate) {
   const std::uint64_t failed_count = get_network_counters().failed_dial_count;
   const TimePoint start_time = loop_.get_time();
   start_dialer();
-  wait_until(loop_, [&] { return get_network_counters().failed_dial_count == failed_count + 5; });
-  EXPECT_GE(loop_.get_time() - start_time, (10ms + 20ms + 40ms + 80ms) / 2);
+  wait_until(loop_, [&] { return get_network_counters().failed_dial_count == failed_count + 6; });
+  EXPECT_GE(loop_.get_time() - start_time, (20ms + 25ms + 31ms + 39ms + 48ms) / 2);
 }
 
 TEST_F(ConnectionTest, AbandonsAListenerThatNeverAnswersForANewEndpoint) {
@@ -152,7 +152,7 @@ TEST_F(ConnectionTest, RestartKeepsAHandshakeInProgress) {
   EXPECT_EQ(errno, EAGAIN);
 }
 
-TEST_F(ConnectionTest, RepeatAddsAnAttemptAndKeepsTheUnansweredOne) {
+TEST_F(ConnectionTest, RestartAddsAnAttemptAndKeepsTheUnansweredOne) {
   // The kernel discards a SYN while the accept queue is full.
   const FileDescriptor full = create_listening_socket(resolve_address({"127.0.0.1"}), {});
   ASSERT_EQ(listen(full.get(), 0), 0);
@@ -163,14 +163,14 @@ TEST_F(ConnectionTest, RepeatAddsAnAttemptAndKeepsTheUnansweredOne) {
   start_dialer();
   loop_.run_once(loop_.get_time());
   ASSERT_EQ(listen(full.get(), 8), 0);
-  dialer_->repeat_attempt();
+  dialer_->restart_dialing();
   std::vector<FileDescriptor> accepted;
   wait_until(loop_, [&] {
     FileDescriptor socket(accept(full.get(), nullptr, nullptr));
     if (socket.is_open()) accepted.push_back(std::move(socket));
     return accepted.size() == 3;
   });
-  dialer_->repeat_attempt();
+  dialer_->restart_dialing();
   loop_.run_once(loop_.get_time());
   EXPECT_EQ(accept(full.get(), nullptr, nullptr), -1);
 }
