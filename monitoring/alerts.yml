@@ -117,6 +117,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Frames are dropped as {{ $labels.outcome }}'
+      - alert: TfbPiecesDiscarded
+        expr: increase(tfb_sender_discarded_pieces_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.node }} discards pieces as {{ $labels.cause }}'
       - alert: TfbFramesNotReconstructed
         expr: max by (cluster, result) (increase(tfb_released_frames_total{result!="reconstructed"}[5m])) > 0
         labels: {severity: critical}

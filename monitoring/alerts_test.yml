@@ -190,3 +190,15 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, result: lost, severity: critical}
             exp_annotations: {summary: 'Saved frames are recorded as lost'}
+  - name: A readout's frame counter wraps at 10 s
+    interval: 1s
+    input_series:
+      - {series: 'tfb_sender_discarded_pieces_total{node="s1", cause="duplicate_piece"}', values: 0x10 357+357x10}
+      - {series: 'tfb_sender_discarded_pieces_total{node="s2", cause="duplicate_piece"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: TfbPiecesDiscarded, eval_time: 10s}
+      - alertname: TfbPiecesDiscarded
+        eval_time: 11s
+        exp_alerts:
+          - exp_labels: {node: s1, cause: duplicate_piece, severity: critical}
+            exp_annotations: {summary: 's1 discards pieces as duplicate_piece'}

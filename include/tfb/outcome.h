@@ -19,7 +19,7 @@ enum class Outcome : std::uint8_t {
   // The piece is rejected; this says nothing about its frame.
   kDuplicatePiece,  // The sender already had a piece, or a skip, for this frame.
   kOutsideRun,      // The run, the frame id or the sender is not part of an active run.
-  // The frame has an outcome that is too old for the scheduler's memory; the ledger has it.
+  // The part of the ledger that had the frame's outcome was archived or lost.
   kUnknown,
   kNoBandwidth,  // The frame is dropped: a link or a CPU cannot carry the load.
   kCount

@@ -85,6 +85,9 @@ class PieceLoan {
 // event still arrives once. A restarted producer inherits the pieces that are not released, and
 // receives both events of each.
 //
+// If the buffer is deleted or resized, publishing and waiting throw std::runtime_error as soon as
+// a sender has noticed. Destroy the producer then, and create a new one.
+//
 // A program either manages the region itself (publish_piece) or uses loans (loan_buffer,
 // publish_loan). Using one while memory of the other is held throws std::logic_error.
 class PieceProducer {

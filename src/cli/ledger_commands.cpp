@@ -59,11 +59,20 @@ ExitStatus show_run_report(const QueryOptions& options) {
   LedgerAccess access(options);
   LedgerSession& ledger = access.get_ledger();
   const RunInfo run = ledger.find_run(options.run_id);
-  const RunAccount account = make_run_account(run, ledger.summarize_run(run.run_id));
+  RunAccount account = make_run_account(run, ledger.summarize_run(run.run_id));
   if (options.prints_csv) {
     options.print_report(describe_frame_ranges(account), format_frame_ranges_as_csv);
     return access.check_answer();
   }
+  ledger.visit_records(
+      {.types = get_type_mask<PiecesDiscarded>()}, [&](const IndexedRecord& entry) {
+        const auto& discard = std::get<PiecesDiscarded>(entry.record.event);
+        if (discard.run_id == run.run_id) {
+          account.discard_counts[discard.sender_id].at(to_integer(discard.cause)) +=
+              discard.piece_count;
+        }
+        return true;
+      });
   Json report = describe_run_account(account, options.block_frame_count);
   report["senders"] = access.get_nodes().get_names(run.senders);
   if (options.lists_ranges) report["ranges"] = describe_frame_ranges(account);

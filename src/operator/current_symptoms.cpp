@@ -66,6 +66,9 @@ class StatusReader {
     };
     for (std::uint32_t index = 0; index < status_.senders.size(); ++index) {
       check_node({NodeRole::kSender, index}, status_.senders[index].condition);
+      if (status_.senders[index].is_discarding) {
+        add_symptom(FaultCause::kPiecesDiscarded, {{NodeRole::kSender, index}}, now_);
+      }
     }
     for (std::uint32_t index = 0; index < status_.receivers.size(); ++index) {
       const ReceiverSummary& receiver = status_.receivers[index];

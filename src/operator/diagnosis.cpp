@@ -35,6 +35,11 @@ constexpr CauseText kCauseTexts[] = {
     {"network", "connections_reset", "The sender stayed up, but its connections were reset."},
     {"network", "broken_path", "Both ends are up, but pieces do not arrive."},
     {"network", "slow_transfer", "Pieces arrive too slowly. Check the receiver's link and load."},
+    {"readout", "pieces_corrupt",
+     "Pieces changed before their release. The readout overwrote them, or the sender's buffer was "
+     "damaged or restored."},
+    {"readout", "pieces_discarded",
+     "The readout repeats frame ids, as after a counter wrap, or its ids are outside the run."},
     {"readout", "missing_pieces",
      "The sender is up, but its readout publishes late or not at all."},
     {"readout", "frame_too_large", "Frames exceed slot_bytes on every receiver."},

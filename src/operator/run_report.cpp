@@ -50,6 +50,37 @@ Json describe_blocks(const RunAccount& account, std::uint64_t block_size) {
   return blocks;
 }
 
+// A frame of which any sender accepts a piece has an outcome. The others have no id in the run.
+std::uint64_t count_discarded_frames(const RunAccount& account) {
+  std::optional<std::uint64_t> min_count;
+  for (const SenderId sender_id : account.run.senders) {
+    const auto entry = account.discard_counts.find(sender_id);
+    if (entry == account.discard_counts.end()) return 0;
+    min_count = std::min(min_count.value_or(UINT64_MAX),
+                         entry->second[to_integer(DiscardCause::kDuplicate)] +
+                             entry->second[to_integer(DiscardCause::kOutsideRun)]);
+  }
+  return min_count.value_or(0);
+}
+
+Json describe_discarded_pieces(const RunAccount& account) {
+  Json by_cause;
+  for (std::uint8_t index = 0; index < to_integer(DiscardCause::kCount); ++index) {
+    std::uint64_t count = 0;
+    for (const auto& [sender_id, counts] : account.discard_counts) count += counts.at(index);
+    by_cause[std::string(get_name(DiscardCause{index}))] = count;
+  }
+  return by_cause;
+}
+
+Json compute_live_fraction(const RunAccount& account) {
+  const double frame_count = static_cast<double>(count_frame_ids(account)) +
+                             static_cast<double>(count_discarded_frames(account));
+  if (frame_count == 0) return {};
+  const Json whole_run = describe_blocks(account, UINT64_MAX);
+  return whole_run.empty() ? 0 : whole_run.front()["live_count"].get<double>() / frame_count;
+}
+
 }  // namespace
 
 RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
@@ -114,8 +145,9 @@ Json describe_run_account(const RunAccount& account,
   report["dropped_beyond_end"] = account.beyond_end_drop_count;
   report["total"] = released_count + pending_count + dropped_count;
   report["bytes"] = bytes;
-  const Json whole_run = describe_blocks(account, UINT64_MAX);
-  report["live_fraction"] = whole_run.empty() ? Json() : whole_run.front()["live_fraction"];
+  report["discarded_frames"] = count_discarded_frames(account);
+  report["discarded_pieces"] = describe_discarded_pieces(account);
+  report["live_fraction"] = compute_live_fraction(account);
   report["blocks"] =
       describe_blocks(account, choose_block_size(count_frame_ids(account), block_frame_count));
   return report;
@@ -134,7 +166,8 @@ std::string format_run_account(const Json& report) {
       {{"state", "total"}, {"frames", report["total"]}, {"bytes", report["bytes"]["saved"]}});
   return fill_template(
              "Run {run_id}, {state}; final: {is_final}; live fraction {live_fraction}\n"
-             "Senders: {senders}\n\n",
+             "Senders: {senders}\n"
+             "Discarded: {discarded_frames} whole frames; pieces: {discarded_pieces}\n\n",
              report) +
          format_objects(rows, {"state", "frames", "bytes"}) + "\n" +
          format_objects(report["blocks"],

@@ -3,6 +3,7 @@
 
 #include "ledger/run_progress.h"
 #include "operator/json.h"
+#include "protocol/discards.h"
 
 namespace tfb {
 
@@ -15,6 +16,7 @@ struct RunAccount {
   std::uint64_t beyond_end_drop_count = 0;
   FrameSet unreleased;       // Saved, and waiting for reconstruction.
   FrameSet without_outcome;  // In flight, or recorded only in missing records.
+  std::map<SenderId, DiscardCounts> discard_counts;
 };
 
 RunAccount make_run_account(const RunInfo& run, RunProgress progress);

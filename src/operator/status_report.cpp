@@ -55,14 +55,17 @@ Json describe_senders(const ClusterConfig& config, const ClusterStatus& status) 
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   std::vector<std::string> down_names;
+  std::vector<std::string> discarding_names;
   for (const SenderSummary& sender : status.senders) {
     held_piece_count += sender.held_piece_count;
     held_bytes += sender.held_bytes;
     if (!sender.is_up) down_names.push_back(sender.profile.name);
+    if (sender.is_discarding) discarding_names.push_back(sender.profile.name);
   }
   return {{"total", count_nodes(config, NodeRole::kSender)},
           {"up", status.senders.size() - down_names.size()},
           {"down_nodes", down_names},
+          {"discarding_nodes", discarding_names},
           {"held_piece_count", held_piece_count},
           {"held_bytes", held_bytes}};
 }
@@ -150,6 +153,10 @@ Json describe_frames(const ClusterStatus& status) {
     pending_count -= std::min(pending_count, counters.release_counts[index]);
   }
   frames["pending"] = pending_count;
+  for (std::size_t index = 0; index < counters.discard_counts.size(); ++index) {
+    frames["discarded_pieces"][std::string(get_name(static_cast<DiscardCause>(index)))] =
+        counters.discard_counts[index];
+  }
   frames["saved_bytes"] = counters.saved_bytes;
   frames["retries"] = counters.revocation_count;
   return frames;

@@ -78,10 +78,12 @@ std::string format_status(const Json& status) {
       "{frames/retries} retries\n",
       status);
   text += format_details("dropped as ", status["frames"]["dropped_by_reason"]);
+  text += format_details("pieces discarded as ", status["frames"]["discarded_pieces"]);
   text += format_rates(status["rates"]);
   text += fill_template("Senders     {up} of {total} up; {held_piece_count} pieces held\n",
                         status["senders"]);
-  text += format_details("", {{"down", status["senders"]["down_nodes"]}});
+  text += format_details("", {{"down", status["senders"]["down_nodes"]},
+                              {"DISCARDING PIECES", status["senders"]["discarding_nodes"]}});
   text += fill_template(
       "Receivers   {up} of {total} up, {ready} ready, {full} full, {draining} draining, {retired} "
       "retired\n",

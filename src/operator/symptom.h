@@ -21,6 +21,8 @@ enum class FaultCause : std::uint8_t {
   kConnectionsReset,
   kBrokenPath,
   kSlowTransfer,
+  kPiecesCorrupt,
+  kPiecesDiscarded,
   kMissingPieces,
   kFrameTooLarge,
   kSenderOverflow,

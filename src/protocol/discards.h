@@ -35,7 +35,7 @@ struct DiscardReport {
   Incarnation incarnation{};
   RunId run_id = 0;
   std::array<DiscardTotal, to_integer(DiscardCause::kCount)> totals{};
-  bool is_discarding = false;  // A total has grown since the previous report.
+  bool is_discarding = false;  // Since the previous report, for a cause other than kCorrupt.
 };
 
 // A sender repeats its report this often, which bounds its ledger records.

@@ -24,7 +24,7 @@ void DiscardCounter::record_discard(DiscardCause cause, FrameKey key) {
   ++counts_.at(to_integer(cause));
   DiscardTotal& total = report_.totals.at(to_integer(cause));
   total = {total.piece_count + 1, key};
-  report_.is_discarding = true;
+  report_.is_discarding |= cause != DiscardCause::kCorrupt;
   if (report_time_ == kNever) report_time_ = kLongAgo;
 }
 

@@ -11,9 +11,6 @@
 namespace tfb {
 namespace {
 
-// The kernel clears this much in about 25 ms, in pages of 4 KiB.
-constexpr std::uint64_t kMaxMappedBytes = 512 << 20;
-
 // The file keeps the pages, and the next read maps them again.
 void unmap_blocks(ByteView region, const std::set<std::uintptr_t>& blocks) {
   const auto region_address = reinterpret_cast<std::uintptr_t>(region.data());
@@ -33,7 +30,7 @@ void unmap_blocks(ByteView region, const std::set<std::uintptr_t>& blocks) {
 }  // namespace
 
 void MappingLimiter::record_read(std::span<const ByteView> segments) {
-  if (region_.size() <= kMaxMappedBytes) return;
+  if (region_.size() <= max_mapped_bytes_) return;
   for (const ByteView segment : segments) {
     const auto address = reinterpret_cast<std::uintptr_t>(segment.data());
     for (auto block = address / kHugePageBytes; block * kHugePageBytes < address + segment.size();
@@ -41,7 +38,7 @@ void MappingLimiter::record_read(std::span<const ByteView> segments) {
       mapped_blocks_.insert(block);
     }
   }
-  if (mapped_blocks_.size() * kHugePageBytes < kMaxMappedBytes) return;
+  if (mapped_blocks_.size() * kHugePageBytes < max_mapped_bytes_) return;
   if (unmapping_.valid() && unmapping_.wait_for(0s) != std::future_status::ready) return;
   unmapping_ =
       std::async(std::launch::async, unmap_blocks, region_, std::exchange(mapped_blocks_, {}));

@@ -220,5 +220,56 @@ TEST_F(SenderTest, StopsActingWhenAnotherProcessRegisters) {
   EXPECT_THAT(output_.transfers, IsEmpty());
 }
 
+TEST_F(SenderTest, HoldsPiecesAfterTheLossOfItsStateUntilItKnowsTheSavedFrames) {
+  for (const bool may_have_lost_state : {true, false}) {  // The second process inherits the loss.
+    sender_.emplace(SenderOptions{.stored_state = output_.stored_state,
+                                  .may_have_lost_state = may_have_lost_state},
+                    output_);
+    publish_piece();
+    advance_by(3s);
+    EXPECT_THAT(output_.outcomes, IsEmpty());
+  }
+  start_sender({});
+  sender_.emplace(SenderOptions{.stored_state = output_.stored_state}, output_);
+  publish_piece();
+  advance_by(3s);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSchedulerUnavailable));
+}
+
+TEST_F(SenderTest, StopsSendingACorruptPieceAndStillReportsTheLogsOutcome) {
+  publish_piece();
+  receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt}});
+  sender_->mark_piece_corrupt(kKey);
+  EXPECT_THAT(output_.ended_transfers, ElementsAre(kAttempt));
+  advance_by(3s);
+  receive_events(
+      {FrameSaved{kKey, kAttempt}, FrameAssigned{.key = kKey, .attempt = AttemptId{12}}});
+  EXPECT_THAT(output_.transfers, ElementsAre(kAttempt));
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+}
+
+TEST_F(SenderTest, NeverSendsARecoveredPieceOfASavedFrameWithoutItsChecksum) {
+  start_sender({{.handle = kHandle,
+                 .key = kKey,
+                 .publish_time = now_,
+                 .is_recovered = true,
+                 .is_checksum_missing = true}});
+  receive_events({FrameSaved{kKey}, FrameAssigned{.key = kKey, .attempt = kAttempt}});
+  EXPECT_THAT(output_.transfers, IsEmpty());
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+}
+
+TEST_F(SenderTest, CountsPiecesOutsideTheRunOnceTheReadoutHadTimeToFollowIt) {
+  const auto publish_without_run_id = [&] {
+    sender_->add_piece({kHandle, {0, 5}, PieceKind::kData, 100, now_}, now_);
+    return sender_->get_counters().discard_counts;
+  };
+  EXPECT_EQ(publish_without_run_id(), DiscardCounts{});
+  advance_by(3s);
+  EXPECT_EQ(publish_without_run_id()[to_integer(DiscardCause::kBeforeRun)], 1);
+  receive_events({FrameSaved{{1, 0}}});
+  EXPECT_EQ(publish_without_run_id()[to_integer(DiscardCause::kOutsideRun)], 1);
+}
+
 }  // namespace
 }  // namespace tfb

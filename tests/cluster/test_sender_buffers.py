@@ -1,0 +1,178 @@
+"""What readouts, operators and hosts do to a sender and its files."""
+
+import shutil
+
+import pytest
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+
+import tfb
+
+
+def make_payload(frame_id):
+    return f"payload of frame {frame_id:08}".encode()
+
+
+def open_producer(cluster, name):
+    return tfb.PieceProducer(cluster.get_data_directory(name))
+
+
+def start_run(cluster, names=SENDERS):
+    cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
+    return [open_producer(cluster, name) for name in names]
+
+
+def publish_pieces(producers, frame_ids):
+    for frame_id in frame_ids:
+        for producer in producers:
+            loan = producer.loan_buffer(len(make_payload(frame_id)))
+            loan.payload[:] = list(make_payload(frame_id))
+            assert producer.publish_loan(1, frame_id, loan)
+
+
+def wait_for_outcomes(producer, count):
+    outcomes = {}
+
+    def has_all_outcomes():
+        events = producer.poll_events()
+        outcomes.update((event.frame_id, event.outcome) for event in events if not event.is_release)
+        return len(outcomes) == count
+
+    wait_until(has_all_outcomes)
+    return outcomes
+
+
+def publish_frames(producers, frame_ids, expected_outcome="saved"):
+    publish_pieces(producers, frame_ids)
+    for producer in producers:
+        outcomes = wait_for_outcomes(producer, len(frame_ids))
+        assert outcomes == dict.fromkeys(frame_ids, expected_outcome)
+
+
+def restart_nodes(cluster, names, wipes_disk=False):
+    for name in names:
+        cluster.kill_node(name, wipes_disk)
+    for name in names:
+        cluster.start_node(name)
+
+
+def consume_until_final(cluster):
+    """Stops the run. Returns the ids of the delivered frames, whose bytes it verifies."""
+    consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
+    frame_ids = []
+
+    def consume_frames(report):
+        for consumer in consumers:
+            while frame := consumer.acquire_frame(timeout_s=0):
+                payloads = {bytes(piece) for piece in frame.pieces.values()}
+                assert payloads == {make_payload(frame.frame_id)}
+                frame_ids.append(frame.frame_id)
+                frame.release_frame()
+        return report["is_final"]
+
+    cluster.run_json("run", "stop", "--wait")
+    cluster.wait_for_output(["run", "report"], consume_frames)
+    return sorted(frame_ids)
+
+
+def test_wrapped_frame_ids_are_counted_and_diagnosed(operator_cluster):
+    producers = start_run(operator_cluster)
+    publish_frames(producers, range(10))
+    repeated_ids = []
+
+    def find_active_finding():
+        publish_frames(producers, range(10), "duplicate_piece")
+        repeated_ids.extend(range(10))
+        findings = operator_cluster.run_json("diagnose", exit_status=None)["findings"]
+        active_findings = {item["cause"]: item for item in findings if item["is_active"]}
+        return active_findings.get("pieces_discarded", {}).get("nodes") == SENDERS
+
+    wait_until(find_active_finding)
+    report = operator_cluster.wait_for_output(
+        ["run", "report"], lambda report: report["discarded_frames"] == len(repeated_ids)
+    )
+    assert report["live_fraction"] == pytest.approx(10 / (10 + len(repeated_ids)))
+    status = operator_cluster.wait_for_status(lambda item: not item["senders"]["discarding_nodes"])
+    assert status["frames"]["discarded_pieces"]["duplicate_piece"] == 2 * len(repeated_ids)
+
+
+def test_readout_gets_the_ledgers_outcome_after_17000_stray_ids(operator_cluster):
+    first, second = start_run(operator_cluster)
+    publish_frames([first, second], [0, 1])
+    second.report_overflow(1, 2)
+    second.skip_frame(1, 3)
+    wait_for_outcomes(second, 2)
+    for first_id in range(10**6, 10**6 + 34_000, 2000):
+        for frame_id in range(first_id, first_id + 2000, 2):
+            second.skip_frame(1, frame_id)
+        wait_for_outcomes(second, 1000)
+    operator_cluster.kill_node(SENDERS[0], wipes_disk=True)
+    operator_cluster.start_node(SENDERS[0])
+    first = open_producer(operator_cluster, SENDERS[0])
+
+    publish_pieces([first], [2, 3])
+
+    assert wait_for_outcomes(first, 2) == {2: "sender_overflow", 3: "missing_piece"}
+    publish_frames([first], [0], "duplicate_piece")
+
+
+def test_piece_that_changes_in_a_stopped_senders_file_is_never_delivered(operator_cluster):
+    publish_frames(start_run(operator_cluster), range(4))
+    operator_cluster.kill_node(SENDERS[0])
+    with (operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer").open("r+b") as file:
+        file.seek(file.read().index(make_payload(2)))
+        file.write(make_payload(7))
+    restart_nodes(operator_cluster, RECEIVERS, wipes_disk=True)
+    operator_cluster.start_node(SENDERS[0])
+
+    assert consume_until_final(operator_cluster) == [0, 1, 3]
+    report = operator_cluster.run_json("run", "report")
+    assert (report["lost"], report["discarded_pieces"]["corrupt"]) == (1, 1)
+
+
+def test_deleted_data_directory_is_restored_with_its_pieces(operator_cluster):
+    producers = start_run(operator_cluster)
+    publish_frames(producers, range(4))
+    shutil.rmtree(operator_cluster.get_data_directory(SENDERS[0]))
+    old_producer, producers[0] = producers[0], open_producer(operator_cluster, SENDERS[0])
+    with pytest.raises(tfb.TfbError, match="deleted or replaced"):
+        publish_pieces([old_producer], [4])
+    assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "saved")
+    restart_nodes(operator_cluster, RECEIVERS, wipes_disk=True)
+
+    assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
+
+
+def test_successor_starts_while_the_killed_sender_still_has_its_lock(operator_cluster):
+    producers = start_run(operator_cluster)
+    predecessor = operator_cluster.nodes[SENDERS[0]]
+    operator_cluster.start_node(SENDERS[0])
+    publish_frames(producers, range(4))
+    predecessor.kill()
+    publish_frames(producers, range(4, 8))
+
+
+def test_readouts_in_containers_with_another_clock_and_no_boot_id(operator_cluster):
+    operator_cluster.run_json("run", "start", "--exclude-senders", SENDERS[1], "--wait")
+    container = ["unshare", "--time", "--monotonic=-10", "--mount", "--pid", "--kill-child"]
+    script = 'mount -t tmpfs tmpfs /proc/sys/kernel && exec "$@"'
+    command = [*container, "sh", "-c", script, "sh", PROGRAM_DIRECTORY / "example-readout"]
+    directory = operator_cluster.get_data_directory(SENDERS[0])
+    assert operator_cluster.start_program(*command, directory, 20).wait(timeout=60) == 0
+
+
+def test_slot_bytes_is_raised_and_a_sender_appended_while_workers_run(operator_cluster):
+    consumers = [tfb.FrameConsumer(operator_cluster.get_data_directory(name)) for name in RECEIVERS]
+    text = operator_cluster.cluster_file.read_text().replace(
+        "slot_bytes = 4096", "slot_bytes = 8192"
+    )
+    group = text[text.index("[[sender_group]]") : text.index("[[receiver_group]]")]
+    group = group.replace("[0-1]", "2").replace("[14-15]", "20")
+    operator_cluster.cluster_file.write_text(text + group)
+    restart_nodes(operator_cluster, SCHEDULERS + RECEIVERS)
+    operator_cluster.start_node("sender-2")
+
+    publish_frames(start_run(operator_cluster, [*SENDERS, "sender-2"]), range(4))
+
+    consumers.clear()
+    assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
