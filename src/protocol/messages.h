@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "protocol/attempt.h"
 #include "protocol/ledger_record.h"
+#include "protocol/node_knowledge.h"
 #include "protocol/outcome_ranges.h"
 #include "protocol/run_catalog.h"
 #include "protocol/tuning.h"
@@ -125,6 +126,7 @@ using NodeReport = std::variant<RegisterSender, RegisterReceiver, SenderStatus, 
 struct SubscribeSender {
   SenderId sender_id{};
   LogPosition position = 0;
+  NodeKnowledge knowledge;
 };
 
 struct UnsubscribeSender {};
@@ -132,6 +134,7 @@ struct UnsubscribeSender {};
 // Asks for the receiver's view now and after each change.
 struct SubscribeReceiver {
   std::string name;
+  NodeKnowledge knowledge;
 };
 
 // Before a recovery, the replicas ask each node for the highest position that it has seen.
@@ -142,6 +145,7 @@ struct PositionRequest {
 struct KnownPosition {
   std::uint64_t survey_id = 0;
   LogPosition position = 0;
+  bool is_stored = false;  // See NodeKnowledge.
 };
 
 // Asks for the ledger's outcomes of frames that the OutcomeHistory has forgotten.
@@ -158,7 +162,7 @@ struct OutcomeReply {
 };
 
 using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver,
-                                 KnownPosition, OutcomeRequest>;
+                                 KnownPosition, OutcomeRequest, JournalReport>;
 
 // The events of one log entry that concern the senders.
 struct Decisions {
@@ -193,8 +197,8 @@ struct SenderSnapshot {
 // The process that has this name is alive, so the one that asked for it must exit.
 struct RegistrationRefused {};
 
-using SenderMessage =
-    std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused, OutcomeReply>;
+using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest,
+                                   RegistrationRefused, OutcomeReply, JournalRequest>;
 
 struct ListedFrame {
   FrameKey key;

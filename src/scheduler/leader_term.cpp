@@ -44,17 +44,10 @@ void LeaderTerm::note_commit(LogPosition position, TimePoint now) {
   }
 }
 
-void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time,
-                              bool is_decision_lost) {
+void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   leader_.advance_time(now);
   for (const ConditionObserved& change : observer_.find_changes(consensus_, now)) {
     leader_.propose_command(change, now);
-  }
-  if (is_decision_lost) {
-    leader_.propose_command(
-        ConditionObserved{NodeRole::kScheduler, options_.consensus.replica_index,
-                          NodeCondition::kDecisionsLost},
-        now);
   }
   while (now >= get_submit_time() && consensus_.is_leader()) {
     consensus_.submit_entry(

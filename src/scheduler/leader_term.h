@@ -20,8 +20,7 @@ class LeaderTerm {
                       double frame_rate_hz, TimePoint now);
   // Call after each applied entry.
   void note_commit(LogPosition position, TimePoint now);
-  // `is_decision_lost` records NodeCondition::kDecisionsLost.
-  void advance_time(TimePoint now, std::chrono::microseconds unix_time, bool is_decision_lost);
+  void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
   // Commands wait until `time`, so that they share one entry.
   void defer_submission(TimePoint time) { min_submit_time_ = time; }

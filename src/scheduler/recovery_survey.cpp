@@ -63,7 +63,8 @@ void RecoverySurvey::receive_answer(ConnectionId connection, const KnownPosition
   unreachable_receivers_.erase(node->second);
   if (!is_active(now) || answer.survey_id != reply_.survey_id) return;
   reply_.known_extent.position = std::max(reply_.known_extent.position, answer.position);
-  reply_.has_sender_position |= node->second.role == NodeRole::kSender && answer.position != 0;
+  reply_.has_sender_position |=
+      node->second.role == NodeRole::kSender && answer.position != 0 && !answer.is_stored;
   reply_.nodes.push_back(node->second);
 }
 

@@ -47,12 +47,16 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           if (const auto* handover = std::get_if<HandoverReport>(&report)) {
                             answer_handover(connection, *handover);
                           }
+                          if (const auto* own = std::get_if<ReceiverReport>(&report)) {
+                            restorer_.record_position(connection, own->view_position);
+                          }
                           return receive_report(std::move(report), true);
                         },
                         [&](const SubscribeSender& subscription) {
                           committed_.get_stream().add_subscriber(connection, subscription);
                           sender_ids_[connection] = subscription.sender_id;
                           survey_.add_sender(connection, subscription.sender_id, now);
+                          restorer_.add_node(connection, {}, subscription.knowledge);
                           return true;
                         },
                         [&](const OutcomeRequest& request) {
@@ -69,10 +73,16 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         [&](const SubscribeReceiver& subscription) {
                           committed_.get_views().add_subscriber(connection, subscription.name);
                           survey_.add_receiver(connection, subscription.name, now);
+                          restorer_.add_node(connection, subscription.name, subscription.knowledge);
                           return true;
                         },
                         [&](const KnownPosition& answer) {
                           survey_.receive_answer(connection, answer, now);
+                          restorer_.record_position(connection, answer.position);
+                          return true;
+                        },
+                        [&](JournalReport& journal) {
+                          restorer_.receive_journal(connection, std::move(journal));
                           return true;
                         },
                     },
@@ -83,6 +93,7 @@ void Replica::note_node_disconnected(ConnectionId connection, TimePoint now) {
   set_time(now);
   committed_.get_stream().remove_subscriber(connection);
   survey_.remove_node(connection, now);
+  restorer_.remove_node(connection);
   if (const auto sender = sender_ids_.extract(connection); sender && update_term()) {
     farm_.note_sender_disconnected(sender.mapped());
   }
@@ -158,9 +169,10 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   set_time(now);
   consensus_.advance_time(now);
   committed_.advance_time(now);
+  restorer_.advance_time(consensus_, now, unix_time);
   if (update_term()) {
     term_->defer_submission(committed_.get_stream().get_collection_end_time());
-    term_->advance_time(now, unix_time, committed_.get_stream().take_decision_loss());
+    term_->advance_time(now, unix_time);
   }
   const auto leader_index = consensus_.get_leader_index();
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
@@ -201,11 +213,12 @@ void Replica::set_time(TimePoint now) {
 }
 
 bool Replica::update_term() {
-  if (term_ && !term_->is_current()) {
+  const bool is_restoring = restorer_.update_restoration(consensus_, now_);
+  if (term_ && (is_restoring || !term_->is_current())) {
     term_->redirect_pending_commands();
     term_.reset();
   }
-  if (!term_ && consensus_.is_leader()) {
+  if (!term_ && !is_restoring && consensus_.is_leader()) {
     // Probes that the old leader committed just before it failed may never have been sent.
     farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
     term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_);

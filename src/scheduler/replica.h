@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "scheduler/decision_restorer.h"
 #include "scheduler/distribution/committed_state.h"
 #include "scheduler/distribution/leader_link.h"
 #include "scheduler/leader_term.h"
@@ -40,9 +41,14 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   TimePoint get_next_deadline() const;
 
   bool is_leader() const { return consensus_.is_leader(); }
-  bool is_caught_up() const { return consensus_.is_caught_up(); }
+  bool is_caught_up() const {
+    return consensus_.is_caught_up() && !restorer_.is_state_incomplete(consensus_);
+  }
   std::optional<ReplicaIndex> get_leader_index() const { return consensus_.get_leader_index(); }
-  RecoveryObstacle get_recovery_obstacle() const { return survey_.get_obstacle(now_); }
+  RecoveryObstacle get_recovery_obstacle() const {
+    const bool is_restoring = get_leader_index() && restorer_.is_state_incomplete(consensus_);
+    return is_restoring ? RecoveryObstacle::kSurveying : survey_.get_obstacle(now_);
+  }
   std::uint64_t get_term() const { return consensus_.get_term(); }
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
   ClusterStatus get_status(TimePoint now) const;
@@ -57,7 +63,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void serve_nodes();
   // Nodes take position 0 for the absence of an answer.
   bool has_current_state() const {
-    return consensus_.has_current_state() && get_state().position != 0;
+    return consensus_.has_current_state() && get_state().position != 0 &&
+           !restorer_.is_state_incomplete(consensus_);
   }
   // Evidence for a recovery. A replica that has joined the cluster has every record in its log.
   std::uint64_t get_known_record_count() const {
@@ -88,6 +95,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   CommittedState committed_;
   LeaderLink link_;
   RecoverySurvey survey_{options_, output_};
+  DecisionRestorer restorer_{get_state(), options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;

@@ -124,6 +124,9 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                    save_piece(save.key);
                  },
                  [&](const FramesDropped& drop) { drop_pieces(drop); },
+                 [&](const FrameRecordsLost& loss) {
+                   drop_pieces({loss.run_id, loss.range, loss.outcome});
+                 },
                  [&](const FrameReleased& release) { remove_piece(release.key, Outcome::kSaved); },
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
                  [&](const BackupSaved& backup) { end_backup(backup.attempt); },

@@ -41,6 +41,7 @@ class PieceTable {
   void fill_status(SenderStatus& status, ReportScope scope, TimePoint now);
 
   const RunInfo& get_run() const { return run_; }
+  const OutcomeHistory& get_history() const { return history_; }
   SenderCounters get_counters() const;
   DiscardCounter& get_discard_counter() { return discards_; }
 

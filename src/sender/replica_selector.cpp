@@ -37,14 +37,16 @@ void ReplicaSelector::renew_subscriptions() {
   for (Link& link : links_) link.is_subscribed = false;
 }
 
-void ReplicaSelector::advance_time(TimePoint now, LogPosition position, Duration timeout) {
+void ReplicaSelector::advance_time(TimePoint now, LogPosition position,
+                                   const NodeKnowledge& knowledge, Duration timeout) {
   if (now >= get_next_deadline(timeout)) current_.reset();
   for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
     Link& link = links_[replica];
     const bool is_needed =
         !current_ || replica == current_ || (replica == preferred_ && now >= return_time_);
     if (is_needed && link.is_connected && !std::exchange(link.is_subscribed, true)) {
-      output_.send_to_replica(replica, encode(NodeMessage{SubscribeSender{sender_id_, position}}));
+      output_.send_to_replica(
+          replica, encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge}}));
     }
   }
 }

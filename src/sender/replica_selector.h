@@ -20,7 +20,8 @@ class ReplicaSelector {
   bool note_batch(ReplicaIndex replica, TimePoint now);
   // Subscribes again at the next advance_time, with the position that is passed there.
   void renew_subscriptions();
-  void advance_time(TimePoint now, LogPosition position, Duration timeout);
+  void advance_time(TimePoint now, LogPosition position, const NodeKnowledge& knowledge,
+                    Duration timeout);
   TimePoint get_next_deadline(Duration timeout) const;
 
   std::optional<ReplicaIndex> get_current_replica() const { return current_; }

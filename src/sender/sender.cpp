@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "sender/decision_journal.h"
 #include "sender/piece_table.h"
 #include "sender/replica_selector.h"
 
@@ -19,6 +20,7 @@ class Sender::Implementation {
 
   bool receive_batch(ReplicaIndex replica, const DecisionBatch& batch, TimePoint now) {
     if (position_ == 0 || batch.from_position > position_) return true;
+    if (is_registered()) journal_.record_batch(batch, table_.get_run(), table_.get_history());
     Decoder decoder(batch.decisions);
     for (Decisions decisions; !decoder.get_remaining_bytes().empty();) {
       if (!decoder.read_value(decisions)) return false;
@@ -56,6 +58,7 @@ class Sender::Implementation {
     if (snapshot.process_token == options_.process_token) {
       incarnation_ = snapshot.incarnation;
       is_full_status_due_ = true;
+      journal_.record_snapshot(snapshot);
       table_.apply_snapshot(snapshot, now);
     } else if (is_registered()) {
       is_superseded_ = true;
@@ -70,7 +73,8 @@ class Sender::Implementation {
     if (now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare))
       expiry_start_time_ = now + options_.timing.get_lag_timeout();
     advance_time_ = now;
-    selector_.advance_time(now, needs_snapshot_ ? 0 : position_, get_replica_timeout());
+    selector_.advance_time(now, needs_snapshot_ ? 0 : position_, journal_.get_knowledge(),
+                           get_replica_timeout());
     const auto replica = selector_.get_current_replica();
     if (now >= expiry_start_time_) table_.expire_pieces(now, replica && is_registered());
     if (!std::exchange(is_status_due_, false) || !replica) return;
@@ -171,6 +175,7 @@ class Sender::Implementation {
   TimePoint outcome_request_time_ = kLongAgo;
   PieceTable table_;
   ReplicaSelector selector_;
+  DecisionJournal journal_{options_.journal_memory};
   Incarnation incarnation_{};
   bool is_superseded_ = false;
   std::uint64_t replica_change_count_ = 0;
@@ -205,9 +210,16 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
     return implementation_->receive_batch(replica, *batch, now);
   }
   if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
+    const NodeKnowledge& knowledge = implementation_->journal_.get_knowledge();
+    const KnownPosition answer{request->survey_id,
+                               std::max(implementation_->position_, knowledge.position),
+                               knowledge.is_stored};
+    implementation_->output_.send_to_replica(replica, encode(NodeMessage{answer}));
+    return true;
+  }
+  if (std::holds_alternative<JournalRequest>(*decoded)) {
     implementation_->output_.send_to_replica(
-        replica,
-        encode(NodeMessage{KnownPosition{request->survey_id, implementation_->position_}}));
+        replica, encode(NodeMessage{implementation_->journal_.create_report()}));
     return true;
   }
   if (const auto* reply = std::get_if<OutcomeReply>(&*decoded)) {

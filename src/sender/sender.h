@@ -42,6 +42,7 @@ struct SenderOptions {
   Bytes stored_state;
   // stored_state may be absent or old, so any frame may be saved already.
   bool may_have_lost_state = false;
+  std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
 };
 
 struct SenderCounters {

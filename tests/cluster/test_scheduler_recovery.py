@@ -137,7 +137,7 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
     run_between_copies(cluster, tmp_path)
     other_nodes = [name for name in cluster.nodes if name not in SCHEDULERS]
     for name in other_nodes:
-        cluster.kill_node(name)
+        cluster.kill_node(name, wipes_disk=True)
     for name in SCHEDULERS:
         shutil.copy(tmp_path / "old" / name / "consensus.log", cluster.get_data_directory(name))
     start_schedulers(cluster)

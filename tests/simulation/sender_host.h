@@ -15,6 +15,7 @@ struct BufferedPiece {
 struct SenderDisk {
   std::map<PieceHandle, BufferedPiece> pieces;
   Bytes stored_state;
+  Bytes journal = Bytes(64 << 10);
 };
 
 class SenderHost : public Host {

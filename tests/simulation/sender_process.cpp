@@ -14,7 +14,8 @@ SenderProcess::SenderProcess(SenderHost& host)
                .replica_count = context_.scenario.replica_count,
                .process_token = context_.get_random().draw_bits() | 1,
                .release_on_saved = context_.scenario.release_on_saved,
-               .stored_state = host.disk_.stored_state},
+               .stored_state = host.disk_.stored_state,
+               .journal_memory = host.disk_.journal},
               *this) {
   post_input([this] { read_published_pieces(); });
   dial_replicas(

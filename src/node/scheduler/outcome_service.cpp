@@ -28,11 +28,14 @@ OutcomeRanges find_ledger_outcomes(Ledger& ledger, const OutcomeRequest& request
     }
   };
   const RunFrames frames{request.run_id, {*frame_ids.begin(), *frame_ids.rbegin()}};
-  session.visit_records({get_type_mask<FrameSaved, FramesDropped>(), frames},
+  session.visit_records({get_type_mask<FrameSaved, FramesDropped, FrameRecordsLost>(), frames},
                         [&](const IndexedRecord& entry) {
-                          const auto* drop = std::get_if<FramesDropped>(&entry.record.event);
-                          add_outcomes(get_record_frames(entry.record).value().range,
-                                       drop != nullptr ? drop->reason : Outcome::kSaved);
+                          Outcome outcome = Outcome::kSaved;
+                          if (const auto* drop = std::get_if<FramesDropped>(&entry.record.event))
+                            outcome = drop->reason;
+                          if (const auto* loss = std::get_if<FrameRecordsLost>(&entry.record.event))
+                            outcome = loss->outcome;
+                          add_outcomes(get_record_frames(entry.record).value().range, outcome);
                           return true;
                         });
   if (session.count_missing_records() == 0) {

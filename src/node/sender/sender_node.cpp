@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/replica_links.h"
 #include "node/sender/sender_metrics.h"
+#include "shm/journal_file.h"
 
 namespace tfb {
 namespace {
@@ -73,7 +74,8 @@ class SenderNode final : SenderOutput {
             .release_on_saved = context_.config.release_on_saved,
             .timing = context_.config.timing,
             .stored_state = store_.load_state(),
-            .may_have_lost_state = store_.may_have_lost_state()};
+            .may_have_lost_state = store_.may_have_lost_state(),
+            .journal_memory = journal_file_.get_memory()};
   }
 
   // Two checks must agree, so that a recursive deletion can finish first.
@@ -125,6 +127,7 @@ class SenderNode final : SenderOutput {
   EventLoop& loop_;
   PieceStore store_;
   PieceSender transport_;
+  JournalFile journal_file_{context_.node.data_directory, kSenderJournalBytes};
   ReplicaLinks links_;
   Sender sender_;
   std::unique_ptr<MetricsServer> metrics_server_;

@@ -14,8 +14,6 @@ constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
 // Keeps one round short enough for the Raft timers.
 constexpr std::size_t kMaxCatchUpBytesPerRound = std::size_t{1} << 20;
 
-constexpr std::size_t kMaxTermGapCount = 16;
-
 bool concerns_senders(const LedgerEvent& event) {
   return std::visit(Overloaded{
                         [](const LeaderElected&) { return false; },
@@ -37,18 +35,18 @@ DecisionStream::DecisionStream(const ClusterState& state, const Timing& timing,
     : state_(state), timing_(timing), output_(output), pacer_(timing.batch_period) {}
 
 void DecisionStream::add_subscriber(ConnectionId connection, const SubscribeSender& subscription) {
-  subscribers_[connection] = {subscription.sender_id, subscription.position};
+  subscribers_[connection] = {subscription.sender_id, subscription.position,
+                              std::max(subscription.position, subscription.knowledge.position)};
   has_new_subscriber_ = true;
 }
 
 void DecisionStream::remove_subscriber(ConnectionId connection) { subscribers_.erase(connection); }
 
 void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
-  if (!events.empty() && std::holds_alternative<LeaderElected>(events.front())) {
-    term_gaps_.push_back({applied_position_, state_.position});
-    if (term_gaps_.size() > kMaxTermGapCount) term_gaps_.pop_front();
-  }
-  applied_position_ = state_.position;
+  // Restored decisions reach the senders as a snapshot, because some have acted on them.
+  const std::uint64_t loss_command_count = state_.decision_loss.command_count;
+  if (std::exchange(loss_command_count_, loss_command_count) != loss_command_count)
+    return clear_backlog();
   Decisions decisions{state_.position};
   bool is_move = false;  // The assignment of a returned frame needs no piece from a sender.
   for (const LedgerEvent& event : events) {
@@ -69,7 +67,7 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
 void DecisionStream::clear_backlog() {
   backlog_.clear();
   backlog_bytes_ = 0;
-  backlog_position_ = applied_position_ = state_.position;
+  backlog_position_ = state_.position;
 }
 
 bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
@@ -83,8 +81,10 @@ bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
   std::size_t catch_up_bytes = 0;
   std::map<LogPosition, Bytes> batches;  // Most subscribers share one position.
   for (auto& [connection, subscriber] : subscribers_) {
-    if ((!is_round_due && !subscriber.is_new) || subscriber.position > state_.position) continue;
-    const bool needs_snapshot = !try_resume_from(subscriber.position);
+    if ((!is_round_due && !subscriber.is_new) || !state_.has_position(subscriber.known_position)) {
+      continue;
+    }
+    const bool needs_snapshot = subscriber.position == 0 || subscriber.position < backlog_position_;
     if ((subscriber.is_new || needs_snapshot) && catch_up_bytes > kMaxCatchUpBytesPerRound)
       continue;
     if (needs_snapshot) {
@@ -101,15 +101,6 @@ bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
     subscriber.is_new = false;
   }
   return is_round_due;
-}
-
-bool DecisionStream::try_resume_from(LogPosition position) {
-  for (TermGap& gap : term_gaps_) {
-    if (position <= gap.before || position >= gap.after) continue;
-    if (!std::exchange(gap.is_noticed, true)) has_unreported_loss_ = true;
-    return false;
-  }
-  return position != 0 && position >= backlog_position_;
 }
 
 TimePoint DecisionStream::get_next_deadline() const {

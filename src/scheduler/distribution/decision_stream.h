@@ -33,9 +33,6 @@ class DecisionStream {
   // See DecisionBatch::report_gap_count.
   void set_report_gap_count(std::uint64_t count) { report_gap_count_ = count; }
 
-  // Returns true once after a sender has shown that a recovery lost committed decisions.
-  bool take_decision_loss() { return std::exchange(has_unreported_loss_, false); }
-
   // Returns true if a round was due.
   bool send_batches(std::uint64_t term, TimePoint now);
   TimePoint get_next_deadline() const;
@@ -48,20 +45,13 @@ class DecisionStream {
     LogPosition position = 0;
     Bytes decisions;
   };
-  // The unused positions between two terms. A sender is inside only if a recovery has lost the
-  // decisions that it acted on.
-  struct TermGap {
-    LogPosition before = 0;
-    LogPosition after = 0;
-    bool is_noticed = false;
-  };
   struct Subscriber {
     SenderId sender_id{};
     LogPosition position = 0;
+    LogPosition known_position = 0;  // The sender is served once the log has it.
     bool is_new = true;
   };
 
-  bool try_resume_from(LogPosition position);
   Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
   Bytes encode_snapshot(SenderId sender_id) const;
   TimePoint get_batch_time() const;
@@ -73,13 +63,11 @@ class DecisionStream {
   std::map<ConnectionId, Subscriber> subscribers_;
   std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
   LogPosition backlog_position_ = 0;
-  LogPosition applied_position_ = 0;
-  std::deque<TermGap> term_gaps_;
+  std::uint64_t loss_command_count_ = 0;
   std::uint64_t report_gap_count_ = 0;
   std::size_t backlog_bytes_ = 0;
   TimePoint batch_time_ = kLongAgo;  // Of the latest round.
   TimePoint leader_round_time_ = kLongAgo;
-  bool has_unreported_loss_ = false;
   bool has_new_decisions_ = false;
   bool has_new_subscriber_ = false;
 };

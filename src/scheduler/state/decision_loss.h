@@ -35,6 +35,7 @@ struct DecisionLoss {
   // and decided those of this run below this id.
   LogPosition uncertain_position = 0;
   FrameKey uncertain_end;
+  std::uint64_t command_count = 0;  // Of RecordLoss.
 };
 
 // Precedes and follows the commands that restore lost decisions.

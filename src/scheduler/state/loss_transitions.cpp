@@ -11,6 +11,7 @@ constexpr std::size_t kMaxGapCount = 1024;
 bool Transition::operator()(const RecordLoss& command) {
   skip_positions(command.min_position);
   DecisionLoss& loss = state_.decision_loss;
+  ++loss.command_count;
   for (PositionGap& gap : loss.gaps) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);

@@ -12,19 +12,24 @@ bool is_snapshot_sent(LogPosition offset) {
   RecordedOutput output;
   DecisionStream stream(state, Timing(), output);
   stream.clear_backlog();
-  stream.add_subscriber(ConnectionId{1}, {SenderId{0}, state.position + offset});
+  const LogPosition known_position = state.position + offset;
+  stream.add_subscriber(ConnectionId{1}, {SenderId{0}, known_position});
   Effects effects;
   apply_command(state, BeginTerm{2}, effects);
   stream.append_events(effects.events);
   stream.send_batches(2, TimePoint(1h));
-  const bool is_snapshot = std::holds_alternative<SenderSnapshot>(output.messages.at(0));
-  EXPECT_EQ(stream.take_decision_loss(), is_snapshot);
-  return is_snapshot;
+  if (offset > 0) {
+    EXPECT_TRUE(output.messages.empty());
+    apply_command(state, RecordLoss{.restored_position = known_position}, effects);
+    stream.append_events({});
+    stream.send_batches(2, TimePoint(2h));
+  }
+  return std::holds_alternative<SenderSnapshot>(output.messages.at(0));
 }
 
 TEST(DecisionStream, ResumesAcrossTerms) { EXPECT_FALSE(is_snapshot_sent(0)); }
 
-TEST(DecisionStream, SendsASnapshotToASenderThatKnowsLostDecisions) {
+TEST(DecisionStream, SendsASnapshotOnceTheLostDecisionsOfASenderAreRestored) {
   EXPECT_TRUE(is_snapshot_sent(1));
 }
 

@@ -50,6 +50,14 @@ TEST(RecoverySurveyTest, ReceiversAloneStopTheRecovery) {
   expect_result({kReplicaLag, kMajorityWipe, {FaultKind::kKill, 2s, 100ms, kAllSenders}}, kRefusal);
 }
 
+TEST(RecoverySurveyTest, RestartedNodesStopTheRecovery) {
+  expect_result({kReplicaLag,
+                 kMajorityWipe,
+                 {FaultKind::kKill, 2s, 100ms, kAllSenders},
+                 {FaultKind::kKill, 2s, 100ms, kAllReceivers}},
+                kRefusal);
+}
+
 TEST(RecoverySurveyTest, RecoveryWaitsForNodesThatAreCutOff) {
   const Fault senders_cut{FaultKind::kIsolate, 2s, 4s, kAllSenders};
   const Fault receivers_cut{FaultKind::kIsolate, 2s, 4s, kAllReceivers};

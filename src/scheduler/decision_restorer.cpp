@@ -1,0 +1,147 @@
+#include "scheduler/decision_restorer.h"
+
+#include <utility>
+
+#include "base/codec.h"
+
+namespace tfb {
+namespace {
+
+// A running node that can reach the leader has connected by then.
+constexpr Duration kConnectTimeout = 3 * kReceiverRedialPeriod;
+// A journal that arrives later starts another restoration.
+constexpr Duration kJournalTimeout = 500ms;
+
+}  // namespace
+
+void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_name,
+                                NodeKnowledge knowledge) {
+  is_check_due_ |= is_lost(knowledge.position);
+  Node& node = nodes_[connection];
+  node.receiver_name = std::move(receiver_name);
+  node.knowledge = std::move(knowledge);
+  node.has_frames = true;
+}
+
+void DecisionRestorer::record_position(ConnectionId connection, LogPosition position) {
+  if (!is_lost(position)) return;
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end() || position <= node->second.knowledge.position) return;
+  node->second.has_frames = false;
+  node->second.knowledge.position = position;
+  is_check_due_ = true;
+}
+
+void DecisionRestorer::receive_journal(ConnectionId connection, JournalReport journal) {
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end() || !std::exchange(node->second.is_journal_requested, false)) return;
+  // The sender may have followed this log since.
+  journal.position = node->second.knowledge.position;
+  journals_.push_back(std::move(journal));
+  journal_deadline_ = kLongAgo;
+  is_check_due_ = true;
+}
+
+bool DecisionRestorer::is_state_incomplete(const Consensus& consensus) const {
+  return consensus.get_forced_recovery_term() > state_.position >> kTermPositionShift;
+}
+
+bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint now) {
+  const std::uint64_t leader_term = consensus.is_leader() ? consensus.get_term() : 0;
+  const bool is_committed =
+      phase_ == Phase::kCommitting && consensus.get_uncommitted_entry_count() == 0;
+  if (std::exchange(leader_term_, leader_term) != leader_term || is_committed) {
+    phase_ = Phase::kIdle;
+    is_check_due_ = true;
+  }
+  if (leader_term == 0) {
+    journals_.clear();
+  } else if (phase_ == Phase::kIdle && std::exchange(is_check_due_, false)) {
+    std::erase_if(journals_,
+                  [&](const JournalReport& journal) { return !is_lost(journal.position); });
+    if (is_state_incomplete(consensus) || std::ranges::any_of(nodes_, [&](const auto& entry) {
+          return needs_restoration(entry.second);
+        })) {
+      phase_ = Phase::kCollecting;
+      connect_deadline_ = now + kConnectTimeout;
+    }
+  }
+  return phase_ != Phase::kIdle;
+}
+
+void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
+                                    std::chrono::microseconds unix_time) {
+  if (!update_restoration(consensus, now) || phase_ != Phase::kCollecting ||
+      now < connect_deadline_ || now < journal_deadline_) {
+    return;
+  }
+  if (request_next_journal()) {
+    journal_deadline_ = now + kJournalTimeout;
+  } else if (consensus.get_uncommitted_entry_count() == 0) {
+    LossEvidence evidence = collect_evidence();
+    evidence.journals = std::exchange(journals_, {});
+    if (is_state_incomplete(consensus))
+      evidence.forced_recovery_term = consensus.get_forced_recovery_term();
+    const CommandBatch batch{
+        .unix_time = unix_time,
+        .commands = plan_restoration(state_, evidence, options_.consensus.replica_index)};
+    consensus.submit_entry(encode(batch), now);
+    phase_ = Phase::kCommitting;
+  }
+}
+
+// A position beyond the last term is from no log.
+bool DecisionRestorer::is_lost(LogPosition position) const {
+  return position < (kTermLimit - 1) << kTermPositionShift && !state_.has_position(position);
+}
+
+bool DecisionRestorer::needs_restoration(const Node& node) const {
+  if (!is_lost(node.knowledge.position)) return false;
+  if (node.receiver_name.empty()) return !node.is_journal_requested;
+  const PositionGap* gap = state_.decision_loss.find_gap(node.knowledge.position);
+  return gap == nullptr || !gap->is_loss_recorded;
+}
+
+// The best journal continues what is known without a gap, and reaches furthest.
+bool DecisionRestorer::request_next_journal() {
+  LogPosition covered_position = collect_evidence().kept_position;
+  for (const JournalReport& journal : journals_)
+    covered_position = std::max(covered_position, journal.position);
+  std::map<std::pair<LogPosition, LogPosition>, ConnectionId> candidates;
+  for (const auto& [connection, node] : nodes_) {
+    const NodeKnowledge& knowledge = node.knowledge;
+    if (node.receiver_name.empty() && needs_restoration(node) &&
+        knowledge.position > covered_position) {
+      candidates[{std::max(knowledge.journal_position, covered_position), ~knowledge.position}] =
+          connection;
+    }
+  }
+  if (candidates.empty()) return false;
+  const ConnectionId connection = candidates.begin()->second;
+  nodes_.at(connection).is_journal_requested = true;
+  output_.send_to_node(connection, encode(SenderMessage{JournalRequest{}}));
+  return true;
+}
+
+LossEvidence DecisionRestorer::collect_evidence() const {
+  LossEvidence evidence{.kept_position = state_.position};
+  const auto add_position = [&](LogPosition position) {
+    if (!is_lost(position)) return;
+    evidence.known_position = std::max(evidence.known_position, position);
+    if (const PositionGap* gap = state_.decision_loss.find_gap(position)) {
+      evidence.kept_position = std::min(evidence.kept_position, gap->before);
+    }
+  };
+  for (const JournalReport& journal : journals_) add_position(journal.position);
+  for (const auto& [connection, node] : nodes_) {
+    add_position(node.knowledge.position);
+    if (node.receiver_name.empty()) {
+      evidence.has_running_sender |= !node.knowledge.is_stored;
+    } else if (node.has_frames) {
+      evidence.receivers[node.receiver_name] = node.knowledge;
+    }
+  }
+  return evidence;
+}
+
+}  // namespace tfb

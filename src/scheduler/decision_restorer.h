@@ -1,0 +1,58 @@
+// Notices that nodes have acted on decisions which the log lacks, and collects what they know.
+#pragma once
+
+#include "scheduler/distribution/replica_interface.h"
+#include "scheduler/restoration_plan.h"
+
+namespace tfb {
+
+// Every replica records the nodes' knowledge. The leader restores after a forced recovery, and when
+// a node that missed a recovery returns. It decides nothing else until that entry is committed.
+class DecisionRestorer {
+ public:
+  DecisionRestorer(const ClusterState& committed_state, const ReplicaOptions& options,
+                   ReplicaOutput& output)
+      : state_(committed_state), options_(options), output_(output) {}
+
+  // `receiver_name` is empty for a sender.
+  void add_node(ConnectionId connection, std::string receiver_name, NodeKnowledge knowledge);
+  void remove_node(ConnectionId connection) { nodes_.erase(connection); }
+  void record_position(ConnectionId connection, LogPosition position);
+  void receive_journal(ConnectionId connection, JournalReport journal);
+
+  // True until the entry that follows a forced recovery is applied. No node may be served before,
+  // because it would discard the saved frames that the log lacks.
+  bool is_state_incomplete(const Consensus& consensus) const;
+  // Begins or ends a restoration. Returns true while one is in progress.
+  bool update_restoration(const Consensus& consensus, TimePoint now);
+  void advance_time(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
+
+ private:
+  struct Node {
+    std::string receiver_name;
+    NodeKnowledge knowledge;
+    bool has_frames = true;  // knowledge.frames is of knowledge.position.
+    bool is_journal_requested = false;
+  };
+
+  bool is_lost(LogPosition position) const;
+  bool needs_restoration(const Node& node) const;
+  // Returns false if no sender can add to the journals.
+  bool request_next_journal();
+  LossEvidence collect_evidence() const;
+
+  const ClusterState& state_;
+  const ReplicaOptions& options_;
+  ReplicaOutput& output_;
+  std::map<ConnectionId, Node> nodes_;
+  bool is_check_due_ = false;
+  std::uint64_t leader_term_ = 0;  // 0 unless this replica leads.
+
+  enum class Phase : std::uint8_t { kIdle, kCollecting, kCommitting };
+  Phase phase_ = Phase::kIdle;
+  TimePoint connect_deadline_;
+  TimePoint journal_deadline_ = kLongAgo;
+  std::vector<JournalReport> journals_;
+};
+
+}  // namespace tfb
