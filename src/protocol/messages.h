@@ -116,6 +116,7 @@ struct ReceiverReport {
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
 struct HandoverReport {
   std::vector<SlotReport> slots;
+  std::vector<FrameKey> held_frames;  // By workers that are not hung.
 };
 
 // What a follower forwards to the leader.
@@ -209,8 +210,9 @@ struct ListedFrame {
   bool is_incomplete = false;        // The attempt waits for a sender that is down.
   std::vector<SenderId> piece_ids;   // See Assembly.
   std::optional<CopySource> source;  // Of the open attempt. Empty: the senders.
-  // Of an open move. Its target lists the frame as unsaved, with this value as `attempt` too.
-  AttemptId move_attempt{};
+  // Identifies an open move or deferral, during which the frame is not offered. The target of a
+  // move lists the frame as unsaved.
+  AttemptId fence{};
   bool is_quarantine_allowed = false;
 };
 

@@ -38,8 +38,8 @@ struct WorkerReport {
   std::vector<HungWorker> hung_workers;
   std::vector<FrameKey> queued_frames;     // Offered and not acquired. Only with a WorkerFault.
   std::vector<FrameKey> exhausted_frames;  // They have ended max_delivery_count workers here.
-  // The moves whose frame this process neither has with a worker, nor offers while they are open.
-  std::vector<AttemptId> confirmed_moves;
+  // Each ListedFrame::fence whose frame no worker of this receiver holds, or can acquire.
+  std::vector<AttemptId> confirmed_fences;
 };
 
 // Why a receiver that is up gets no frames, and gives back those that no worker holds.

@@ -24,7 +24,9 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
   view.worker_fault = state.get_receiver(view.receiver_id).worker_fault;
   for (ListedFrame& frame : view.frames) {
     const auto move = state.moves.find(frame.key);
-    if (move != state.moves.end()) frame.move_attempt = move->second.attempt;
+    if (move != state.moves.end()) frame.fence = move->second.attempt;
+    const auto deferral = state.deferrals.find(frame.key);
+    if (deferral != state.deferrals.end()) frame.fence = deferral->second;
     const auto failures = state.failures.find(frame.key);
     frame.is_quarantine_allowed =
         failures != state.failures.end() && failures->second.is_quarantine_allowed;
@@ -35,7 +37,7 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
     view.frames.push_back({.key = key,
                            .attempt = move.attempt,
                            .frame_bytes = frame.frame_bytes,
-                           .move_attempt = move.attempt});
+                           .fence = move.attempt});
     describe_attempt(state, frame.receiver_id, view.frames.back());
   }
 }

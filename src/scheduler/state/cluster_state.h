@@ -110,6 +110,7 @@ struct ClusterState {
   std::map<RunId, std::vector<SenderId>> run_piece_ids;
   std::map<FrameKey, FrameMove> moves;
   std::map<FrameKey, FrameFailures> failures;
+  std::map<FrameKey, AttemptId> deferrals;  // The position of each DeferDelivery in force.
   DecisionLoss decision_loss;
 };
 

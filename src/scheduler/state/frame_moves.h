@@ -30,6 +30,12 @@ struct AllowQuarantine {
   FrameKey key;
 };
 
+// While a worker of a superseded process holds the frame, its owner does not offer it.
+struct DeferDelivery {
+  FrameKey key;
+  bool is_deferred = false;
+};
+
 struct SetWorkerFault {
   ReceiverId receiver_id{};
   Incarnation incarnation{};

@@ -6,7 +6,7 @@ bool Transition::operator()(const BeginMove& command) {
   const FrameRecord* frame = state_.find_frame(command.key);
   if (frame == nullptr || !frame->is_saved || frame->attempt != AttemptId{} ||
       !frame->receiver_id || frame->receiver_id == command.receiver_id ||
-      state_.moves.contains(command.key) ||
+      state_.moves.contains(command.key) || state_.deferrals.contains(command.key) ||
       !has_incarnation(command.receiver_id, command.incarnation)) {
     return false;
   }
@@ -56,6 +56,21 @@ bool Transition::operator()(const AllowQuarantine& command) {
     return false;
   }
   change_receiver(*frame->receiver_id);
+  return true;
+}
+
+bool Transition::operator()(const DeferDelivery& command) {
+  const FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || state_.deferrals.contains(command.key) == command.is_deferred) {
+    return false;
+  }
+  cancel_move(command.key);
+  if (command.is_deferred) {
+    state_.deferrals[command.key] = AttemptId{position_};
+  } else {
+    state_.deferrals.erase(command.key);
+  }
+  if (frame->receiver_id) change_receiver(*frame->receiver_id);
   return true;
 }
 

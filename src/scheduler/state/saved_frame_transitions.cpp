@@ -35,6 +35,7 @@ bool Transition::operator()(const ReleaseFrame& command) {
 void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
   const FrameRecord& frame = state_.frames.at(key);
   cancel_move(key);
+  state_.deferrals.erase(key);
   attribute_failures(key, owner_id, result);
   if (result == ReleaseResult::kLost &&
       frame.copies.save_position < state_.decision_loss.uncertain_position) {

@@ -48,7 +48,7 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
     const auto slot = std::ranges::find(target->slots, move.attempt, &SlotReport::attempt);
     const bool is_reported = slot != target->slots.end();
     if (is_reported && slot->status == SlotStatus::kComplete &&
-        contains_element(owner->workers.confirmed_moves, move.attempt) &&
+        contains_element(owner->workers.confirmed_fences, move.attempt) &&
         farm_.is_receiver_up(state_, move.receiver_id, now) &&
         propose_command_(FinishMove{key, move.attempt}, now)) {
       exhaustion_times_.erase(key);
@@ -70,13 +70,14 @@ void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimeP
       state_.get_receiver(owner_id).failed_healthy_count == 0 &&
       std::ranges::any_of(get_failures(key).receivers,
                           [&](ReceiverId receiver_id) { return receiver_id != owner_id; });
-  const bool has_possible_target = std::ranges::any_of(possible_targets_, [&](ReceiverId id) {
-    return id != owner_id && !contains_element(get_failures(key).receivers, id);
-  });
+  const bool has_possible_target =
+      has_usable_slot_ && std::ranges::any_of(possible_targets_, [&](ReceiverId id) {
+        return id != owner_id && !contains_element(get_failures(key).receivers, id);
+      });
   const TimePoint exhaustion_time = exhaustion_times_.try_emplace(key, now).first->second;
   if (has_failed_twice || !has_possible_target || now - exhaustion_time >= kSecondReceiverTimeout) {
     propose_command_(AllowQuarantine{key}, now);
-    possible_targets_.insert(owner_id);
+    has_usable_slot_ = true;
   } else {
     try_move(key, owner_id, ReturnCause::kExhausted, now);
   }
@@ -106,7 +107,7 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
 bool FrameMover::is_waiting(FrameKey key, ReceiverId owner_id) const {
   const FrameRecord* frame = state_.find_frame(key);
   return frame != nullptr && frame->receiver_id == owner_id && !state_.moves.contains(key) &&
-         !get_failures(key).is_quarantine_allowed;
+         !state_.deferrals.contains(key) && !get_failures(key).is_quarantine_allowed;
 }
 
 const FrameFailures& FrameMover::get_failures(FrameKey key) const {
@@ -119,6 +120,7 @@ void FrameMover::list_targets(TimePoint now) {
   if (targets_) return;
   targets_.emplace();
   possible_targets_.clear();
+  has_usable_slot_ = false;
   std::set<ReceiverId> busy_receivers;
   for (const auto& entry : state_.moves) busy_receivers.insert(entry.second.receiver_id);
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
@@ -126,10 +128,10 @@ void FrameMover::list_targets(TimePoint now) {
     const ReceiverRecord& receiver = state_.receivers[index];
     if (!receiver.is_selected || receiver.is_retired) continue;
     const ReceiverReport& report = farm_.get_receiver(id).report;
-    // If exhausted frames fill every slot of the farm, one must fail before any can move.
+    possible_targets_.push_back(id);
     const auto waiting_count = std::ranges::count_if(
         report.workers.exhausted_frames, [&](FrameKey key) { return is_waiting(key, id); });
-    if (waiting_count < receiver.profile.slot_count) possible_targets_.insert(id);
+    has_usable_slot_ |= waiting_count < receiver.profile.slot_count;
     if (!receiver.accepts_frames() || !farm_.is_receiver_up(state_, id, now) ||
         report.workers.stall_duration > report.workers.timeout / 2) {
       continue;

@@ -59,7 +59,9 @@ class FrameMover {
   // These are valid within one advance_time.
   std::set<ReceiverId> moving_owners_;
   std::optional<std::set<Target>> targets_;
-  std::set<ReceiverId> possible_targets_;  // Those that have or may get a free slot.
+  std::vector<ReceiverId> possible_targets_;  // Those of the run, also if they are down.
+  // If exhausted frames fill every slot of the farm, one must fail before any can move.
+  bool has_usable_slot_ = false;
 };
 
 }  // namespace tfb

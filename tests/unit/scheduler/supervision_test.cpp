@@ -1,0 +1,188 @@
+#include <gmock/gmock.h>
+
+#include "cluster_fixture.h"
+#include "scheduler/supervision/delivery_deferrer.h"
+#include "scheduler/supervision/frame_mover.h"
+#include "scheduler/supervision/takeover_guard.h"
+#include "scheduler/supervision/worker_monitor.h"
+
+namespace tfb {
+namespace {
+
+using testing::IsEmpty;
+using Verdict = TakeoverGuard::Verdict;
+
+constexpr FrameKey kKey{kRunId, 0};
+
+// Three receivers of 10 Hz. The first has saved kKey.
+class SupervisionTest : public testing::Test {
+ protected:
+  SupervisionTest() {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      reports_.push_back({.receiver_id = ReceiverId{index},
+                          .incarnation = state_.receivers[index].incarnation,
+                          .credit_limit = kSlotCount});
+    }
+    save_frame(kKey, 0);
+    advance_time(0s);
+  }
+
+  bool try_apply(const Command& command) {
+    Effects effects;
+    return apply_command(state_, command, effects);
+  }
+
+  void apply_commands(const auto& commands) {
+    for (const auto& command : commands) EXPECT_TRUE(try_apply(command));
+  }
+
+  void save_frame(FrameKey key, std::uint32_t index) {
+    const ReceiverRecord& receiver = state_.receivers[index];
+    EXPECT_TRUE(try_apply(AssignFrame{key, ReceiverId{index}, receiver.incarnation,
+                                      receiver.assignment_count + 1, kSlotCount}));
+    EXPECT_TRUE(try_apply(SaveFrame{key, state_.frames.at(key).attempt}));
+  }
+
+  void advance_time(Duration duration) {
+    now_ += duration;
+    for (ReceiverReport& report : reports_) {
+      ++report.sequence;
+      farm_.record_report(report, true, now_);
+    }
+    mover_.advance_time(now_);
+  }
+
+  ReceiverReport& get_owner_report() {
+    return reports_[to_integer(*state_.frames.at(kKey).receiver_id)];
+  }
+
+  FrameMove begin_move() {
+    get_owner_report().workers.exhausted_frames = {kKey};
+    advance_time(1ms);
+    const FrameMove move = state_.moves.at(kKey);
+    reports_[to_integer(move.receiver_id)].slots = {{kKey, move.attempt, SlotStatus::kComplete}};
+    return move;
+  }
+
+  bool is_quarantine_allowed() { return state_.failures[kKey].is_quarantine_allowed; }
+
+  // The incumbent's last status is `silence` old.
+  Verdict request_sender_name(SenderActivity activity, Duration silence = 0s) {
+    farm_.record_status(incumbent_status_, now_ += 250ms);
+    guard_.record_status(incumbent_status_);
+    return guard_.check_registration(RegisterSender{.process_token = 2, .activity = activity},
+                                     now_ += silence);
+  }
+
+  TimePoint now_{1h};
+  ClusterState state_ = make_running_cluster(1, {10, 10, 10});
+  FarmMonitor farm_{{}};
+  std::vector<ReceiverReport> reports_;
+  SenderStatus incumbent_status_{.activity = SenderActivity::kPublishing};
+  FrameMover mover_{
+      state_, farm_, {}, [this](const Command& command, TimePoint) { return try_apply(command); }};
+  TakeoverGuard guard_{state_, farm_, {}};
+};
+
+TEST_F(SupervisionTest, MoveNeedsTheOwnersConfirmationOfThatAttempt) {
+  const FrameMove first = begin_move();
+  advance_time(1ms);
+  advance_time(Timing{}.frame_deadline);
+  const FrameMove second = begin_move();
+  EXPECT_NE(second.receiver_id, first.receiver_id);
+  reports_[0].workers.confirmed_fences = {first.attempt};
+  advance_time(1ms);
+  EXPECT_EQ(state_.frames.at(kKey).receiver_id, ReceiverId{0});
+  reports_[0].workers.confirmed_fences = {second.attempt};
+  advance_time(1ms);
+  EXPECT_EQ(state_.frames.at(kKey).receiver_id, second.receiver_id);
+  EXPECT_THAT(state_.receivers[0].frames, IsEmpty());
+}
+
+TEST_F(SupervisionTest, RestartOfTheOwnerCancelsAMove) {
+  const FrameMove move = begin_move();
+  RegisterReceiver registration = make_registration(0);
+  registration.process_token = 2;
+  registration.previous_incarnation = state_.receivers[0].incarnation;
+  ASSERT_TRUE(try_apply(registration));
+  EXPECT_FALSE(try_apply(FinishMove{kKey, move.attempt}));
+}
+
+TEST_F(SupervisionTest, FrameFailsOnASecondReceiverWhoseWorkersWork) {
+  reports_[1].workers.has_last_delivery_failed = true;
+  const FrameMove move = begin_move();
+  EXPECT_EQ(move.receiver_id, ReceiverId{2});
+  reports_[0].workers.confirmed_fences = {move.attempt};
+  advance_time(1ms);
+  EXPECT_FALSE(is_quarantine_allowed());
+  reports_[2].workers.exhausted_frames = {kKey};
+  advance_time(1ms);
+  EXPECT_TRUE(is_quarantine_allowed());
+}
+
+TEST_F(SupervisionTest, FrameWaitsForASecondReceiverUntilItsTimeout) {
+  reports_[1].credit_limit = reports_[2].credit_limit = 0;
+  reports_[0].workers.exhausted_frames = {kKey};
+  advance_time(1ms);
+  advance_time(FrameMover::kSecondReceiverTimeout - 1ms);
+  EXPECT_FALSE(is_quarantine_allowed());
+  advance_time(1ms);
+  EXPECT_TRUE(is_quarantine_allowed());
+}
+
+TEST_F(SupervisionTest, OneFrameFailsWhenExhaustedFramesFillTheFarm) {
+  for (std::uint32_t frame_id = 0; frame_id < 3 * kSlotCount; ++frame_id) {
+    if (frame_id > 0) save_frame({kRunId, frame_id}, frame_id % 3);
+    reports_[frame_id % 3].workers.exhausted_frames.push_back({kRunId, frame_id});
+  }
+  advance_time(1ms);
+  advance_time(1ms);
+  EXPECT_EQ(state_.failures.size(), 1);
+}
+
+TEST_F(SupervisionTest, AutomaticDrainEndsWhenTheFarmNeedsTheCapacity) {
+  WorkerMonitor monitor(state_, farm_, now_);
+  state_.receivers[0].failed_healthy_count = state_.receivers[1].failed_healthy_count = 2;
+  advance_time(10s);
+  apply_commands(monitor.find_changes(15, now_));
+  EXPECT_FALSE(state_.receivers[0].accepts_frames());
+  EXPECT_TRUE(state_.receivers[1].accepts_frames());
+  reports_.pop_back();
+  advance_time(10s);
+  apply_commands(monitor.find_changes(15, now_));
+  EXPECT_TRUE(state_.receivers[0].accepts_frames());
+}
+
+TEST_F(SupervisionTest, DeliveryIsDeferredWhileTheHolderIsReported) {
+  DeliveryDeferrer deferrer(state_, farm_);
+  const HandoverReport report{{{kKey, {}, SlotStatus::kComplete}}, {kKey}};
+  for (int count = 0; count < 3; ++count) {
+    apply_commands(deferrer.record_handover(report, now_));
+    apply_commands(deferrer.find_expired_deferrals(now_ += DeliveryDeferrer::kHolderTimeout - 1ms));
+    EXPECT_TRUE(state_.deferrals.contains(kKey));
+  }
+  apply_commands(deferrer.find_expired_deferrals(now_ + 1ms));
+  EXPECT_THAT(state_.deferrals, IsEmpty());
+}
+
+TEST_F(SupervisionTest, SenderWithoutPiecesDoesNotDisplaceAPausedOne) {
+  EXPECT_EQ(request_sender_name(SenderActivity::kNoPieces, 1500ms), Verdict::kWait);
+  EXPECT_EQ(request_sender_name(SenderActivity::kPublishing, 300ms), Verdict::kWait);
+  EXPECT_EQ(request_sender_name(SenderActivity::kPublishing, 600ms), Verdict::kAdmit);
+}
+
+TEST_F(SupervisionTest, PublishingSenderDisplacesOnlyOneWithoutAReadout) {
+  EXPECT_EQ(request_sender_name(SenderActivity::kPublishing), Verdict::kWait);
+  Verdict verdict = Verdict::kWait;
+  const TimePoint deadline = now_ + TakeoverGuard::kRefusalDelay;
+  while (now_ <= deadline) {
+    EXPECT_EQ(std::exchange(verdict, request_sender_name(SenderActivity::kPublishing)),
+              Verdict::kWait);
+  }
+  EXPECT_EQ(verdict, Verdict::kRefuse);
+  incumbent_status_.activity = SenderActivity::kRecoveredPieces;
+  EXPECT_EQ(request_sender_name(SenderActivity::kPublishing), Verdict::kAdmit);
+}
+
+}  // namespace
+}  // namespace tfb
