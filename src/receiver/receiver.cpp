@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "receiver/progress_forecaster.h"
 #include "receiver/slot_table.h"
+#include "receiver/view_journal.h"
 
 namespace tfb {
 
@@ -31,7 +32,9 @@ class Receiver::Implementation {
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     // If the leader has seen the close, it sends a probe through the other replicas.
     if (!is_connected) return;
-    output_.send_to_replica(replica, encode(NodeMessage{SubscribeReceiver{options_.profile.name}}));
+    output_.send_to_replica(
+        replica,
+        encode(NodeMessage{SubscribeReceiver{options_.profile.name, journal_.get_knowledge()}}));
     report_time_ = kLongAgo;
   }
 
@@ -51,6 +54,7 @@ class Receiver::Implementation {
       return table_.begin_handover();
     }
     if (!is_registered()) return;
+    journal_.record_view(view_);
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
     backups_.apply_view(view_.backups);
@@ -177,6 +181,7 @@ class Receiver::Implementation {
   BackupTable backups_{options_.stored_backups, options_.sender_count, output_};
   std::string copy_address_;
   ReceiverView view_;
+  ViewJournal journal_{options_.journal_memory};
   bool is_superseded_ = false;
 };
 
@@ -199,8 +204,9 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   if (auto* view = std::get_if<ReceiverView>(&*decoded)) {
     implementation_->receive_view(std::move(*view), now);
   } else if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
-    implementation_->send_to_replicas(
-        KnownPosition{request->survey_id, implementation_->view_.position});
+    implementation_->send_to_replicas(KnownPosition{
+        request->survey_id, std::max(implementation_->view_.position,
+                                     implementation_->journal_.get_knowledge().position)});
   } else {
     implementation_->receive_handover_reply(std::get<HandoverReply>(*decoded));
   }

@@ -57,6 +57,7 @@ struct ReceiverOptions {
   std::vector<StoredSlot> stored_slots;
   std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
   std::vector<AttemptKey> stored_backups;
+  std::span<std::uint8_t> journal_memory;  // It outlives the process; see kReceiverJournalBytes.
 };
 
 struct ReceiverCounters {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster_context.h"
+#include "protocol/node_knowledge.h"
 #include "receiver/receiver.h"
 
 namespace tfb::simulation {
@@ -26,6 +27,7 @@ class ReceiverHost : public Host {
   void wipe_disk() override {
     replace_slots(std::vector<Slot>(slots_.size()));
     replace_backups({});
+    std::ranges::fill(journal_, 0);
   }
   void restore_disk_copy() override {
     replace_slots(slots_copy_);
@@ -81,6 +83,7 @@ class ReceiverHost : public Host {
   std::vector<Slot> slots_copy_;
   Backups backups_;
   Backups backups_copy_;
+  Bytes journal_ = Bytes(kReceiverJournalBytes);
   bool is_destroyed_ = false;
   std::deque<SlotIndex> offered_slots_;
   std::uint32_t worker_stop_count_ = 0;

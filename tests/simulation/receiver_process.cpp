@@ -20,7 +20,8 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                      context_.scenario.links
                          ? context_.scenario.links->get_declared_bytes_per_s(host.index_)
                          : 0),
-                 .stored_backups = host.list_backups()},
+                 .stored_backups = host.list_backups(),
+                 .journal_memory = host.journal_},
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {

@@ -6,6 +6,7 @@
 #include "node/receiver/receiver_metrics.h"
 #include "node/receiver/slot_writer.h"
 #include "node/replica_links.h"
+#include "shm/journal_file.h"
 
 namespace tfb {
 namespace {
@@ -203,7 +204,8 @@ class ReceiverNode final : ReceiverOutput {
             .stored_slots = store_.get_stored_slots(),
             .link_bytes_per_s =
                 static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8),
-            .stored_backups = copier_.list_backups()};
+            .stored_backups = copier_.list_backups(),
+            .journal_memory = journal_file_.get_memory()};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {
@@ -247,6 +249,7 @@ class ReceiverNode final : ReceiverOutput {
   SlotWriter slot_writer_;
   FrameCopier copier_;
   PieceReceiver transport_;
+  JournalFile journal_file_{context_.node.data_directory, kReceiverJournalBytes};
   ReplicaLinks links_;
   Receiver receiver_;
   std::unique_ptr<MetricsServer> metrics_server_;
