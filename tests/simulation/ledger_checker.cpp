@@ -212,12 +212,14 @@ void LedgerChecker::check_event(const FrameReleased& event) {
   FrameHistory& frame = history_.frames[event.key];
   require_property(frame.owner_index && !std::exchange(frame.is_released, true),
                    "P1: {} is released twice, or was never saved", event.key);
-  const bool is_sender_copy_gone = frame.is_piece_destroyed || scenario_.release_on_saved;
+  const bool is_sender_copy_gone =
+      frame.is_piece_destroyed || frame.are_pieces_released || scenario_.release_on_saved;
   const std::uint32_t max_count = ReceiverOptions{}.max_delivery_count;
-  const bool is_justified[] = {frame.is_reconstructed,
-                               frame.is_quarantined && (frame.worker_crash_count >= max_count ||
-                                                        frame.delivery_count >= 4 * max_count),
-                               frame.is_copy_destroyed && is_sender_copy_gone};
+  const bool is_justified[] = {
+      frame.is_reconstructed,
+      frame.is_quarantined &&
+          (frame.worker_crash_count >= max_count || frame.delivery_count >= 4 * max_count),
+      frame.is_copy_destroyed && is_sender_copy_gone && frame.backups.empty()};
   require_property(is_justified[to_integer(event.result)],
                    "P7: {} is released as {}, against the evidence", event.key, result);
   frame.current_attempt = {};

@@ -10,6 +10,7 @@ namespace {
 Profile draw_profile(Random& random) {
   const double value = random.draw_real(0, 1);
   if (value < 0.01) return Profile::kBalance;
+  if (value > 0.95) return Profile::kPermanent;
   return value < 0.45 ? Profile::kTolerated : Profile::kSevere;
 }
 
