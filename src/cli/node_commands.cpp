@@ -55,6 +55,11 @@ void add_node_commands(CLI::App& app) {
           "Where failed frames are written. Default: DATA_DIRECTORY/quarantine, or for tmpfs "
           "~/.local/state/tfb/CLUSTER_ID/NAME/quarantine")
       ->envname("TFB_QUARANTINE_DIRECTORY");
+  receiver
+      .add_option("--backup-directory", options->backup_directory,
+                  "Backups are written to CLUSTER_ID/NAME in it. Default: 'backups', beside the "
+                  "default quarantine directory")
+      ->envname("TFB_BACKUP_DIRECTORY");
   receiver.add_option("--fault-file", options->fault_file, "For tests: arms the fault points");
 }
 

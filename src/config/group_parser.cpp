@@ -94,8 +94,8 @@ NodeSettings parse_settings(TableReader& table, NodeRole role) {
 }
 
 std::set<std::string_view> list_known_keys(NodeRole role) {
-  std::set<std::string_view> keys{"names", "hosts", "addresses", "metrics_port", "data_directory"};
-  if (role != NodeRole::kReceiver) keys.insert("port");
+  std::set<std::string_view> keys{"names", "hosts",        "addresses",
+                                  "port",  "metrics_port", "data_directory"};
   if (role != NodeRole::kScheduler) {
     keys.insert({"data_addresses", "labels", "link_mbit_s", "io_thread_count"});
   }
@@ -114,10 +114,8 @@ NodeGroup parse_group(TableReader& table, NodeRole role, const std::filesystem::
                   .addresses = parse_hosts(table, "addresses"),
                   .data_addresses = parse_hosts(table, "data_addresses")};
   if (group.names.empty()) table.reject_value("names", "expected node names, such as \"n-[1-3]\"");
-  if (role != NodeRole::kReceiver) {
-    group.port =
-        table.get_integer("port", {1, UINT16_MAX}, role == NodeRole::kSender ? 7500 : 7400);
-  }
+  constexpr std::uint16_t kDefaultPorts[] = {7400, 7500, 0};  // By role. 0: the kernel selects it.
+  group.port = table.get_integer("port", {1, UINT16_MAX}, kDefaultPorts[to_integer(role)]);
   group.metrics_port = table.get_integer("metrics_port", {1, UINT16_MAX}, 0);
   const std::string directory = table.get_string("data_directory");
   if (directory.starts_with('~') ||

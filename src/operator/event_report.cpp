@@ -93,6 +93,14 @@ class EventReader {
             {get_node_id(event.receiver_id)}};
   }
 
+  Event operator()(const BackupSaved& event) {
+    return {"saved a backup", {get_node_id(event.receiver_id)}};
+  }
+
+  Event operator()(const BackupDiscarded& event) {
+    return {"discarded a backup: " + get_name(event.cause), {get_node_id(event.receiver_id)}};
+  }
+
   // The filter excludes the other records about frames.
   Event operator()(const auto&) { return {}; }
 
@@ -129,7 +137,8 @@ std::vector<Event> merge_events(const std::vector<IndexedRecord>& records, Event
 
 Json describe_events(LedgerSession& ledger, const NodeDirectory& nodes, RecordFilter filter,
                      std::size_t limit) {
-  filter.types = ~(get_routine_type_mask() | get_type_mask<AttemptRevoked, FramesDropped>());
+  filter.types = ~(get_routine_type_mask() |
+                   get_type_mask<AttemptRevoked, FramesDropped, BackupAssigned, PiecesReleased>());
   const std::vector<IndexedRecord> records = ledger.find_last_records(filter, kMaxRecordCount);
   EventReader reader(nodes, ledger.find_context_before(records));
   std::vector<Event> events = merge_events(records, reader);

@@ -93,7 +93,7 @@ TEST(ClusterConfigTest, ErrorsNameFileLineKeyAndValue) {
       {"= 40", "= 40\nlabels = { rack = 7 }", ":18: rack = 7: expected a non-empty string"},
       {"= 40", "= 40\nlabels = { \"a b\" = \"c\" }",
        ":18: a b = \"c\": expected at most 16 labels"},
-      {"= 40", "= 40\nport = 1", ":18: port = 1: unknown key"},
+      {"= 40", "= 40\nbuffer_bytes = 1", ":18: buffer_bytes = 1: unknown key"},
       {"= 40", "= 40\nmetrics_port = 7495",
        ":18: metrics_port = 7495: node proc-6 repeats address"},
       {"= 40", "= 40\nmetrics_port = 65530",
