@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import SCHEDULERS, SENDERS
+from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+
+NODES = SENDERS + RECEIVERS
 
 
 def kill_schedulers(cluster):
@@ -135,8 +137,7 @@ def test_old_disks_wait_until_newer_ones_are_restored(operator_cluster, tmp_path
 def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_cluster, tmp_path):
     cluster = operator_cluster
     run_between_copies(cluster, tmp_path)
-    other_nodes = [name for name in cluster.nodes if name not in SCHEDULERS]
-    for name in other_nodes:
+    for name in NODES:
         cluster.kill_node(name, wipes_disk=True)
     for name in SCHEDULERS:
         shutil.copy(tmp_path / "old" / name / "consensus.log", cluster.get_data_directory(name))
@@ -150,11 +151,107 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
     assert wait_for_recovery(cluster)["run"]["run_id"] == 0
 
 
+def lose_first_frames(cluster, copy_directory, is_run_start_lost=False):
+    """Builds frames 0 to 59, and leaves the schedulers stopped, with disks from before them.
+
+    Receiver 3 has no worker, so it still has its frames.
+    """
+    cluster.write_plan(len(SENDERS), len(RECEIVERS), 60, [])
+    if not is_run_start_lost:
+        cluster.run_json("run", "start", "--wait")
+    leader = cluster.get_status()["leader"]
+    kill_schedulers(cluster)
+    shutil.copy(cluster.get_data_directory(leader) / "consensus.log", copy_directory)
+    start_schedulers(cluster)
+    wait_for_recovery(cluster)
+    if is_run_start_lost:
+        cluster.run_json("run", "start", "--wait")
+    for index, name in enumerate(SENDERS):
+        cluster.start_emulator("readout", index, cluster.get_data_directory(name))
+    for index in range(3):
+        cluster.start_consumer(index)
+    cluster.release_emulators()
+    cluster.wait_for_output(["run", "report"], lambda report: report["saved"] == 60)
+    queued_count = len(cluster.select_records("frame_saved", receiver=RECEIVERS[3]))
+    assert queued_count > 0
+    cluster.wait_for_status(
+        lambda status: all(
+            sender["held_piece_count"] == queued_count for sender in status["sender_nodes"]
+        )
+    )
+    for name in SCHEDULERS:
+        cluster.kill_node(name, wipes_disk=True)
+        cluster.get_data_directory(name).mkdir()
+        shutil.copy(copy_directory / "consensus.log", cluster.get_data_directory(name))
+
+
+def force_recovery(cluster):
+    cluster.run_json("replica", "recover", "--name", SCHEDULERS[0], "--force")
+    start_schedulers(cluster)
+
+
+def expect_restored_frames(cluster):
+    cluster.wait_for_output(["run", "report"], lambda report: report["saved"] == 60)
+    cluster.start_consumer(3)
+    assert cluster.finish_run(60)["reconstructed"] == 60
+    assert cluster.select_records("condition_observed", condition="decisions_lost")
+
+
+def test_forced_recovery_restores_what_running_nodes_know(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    lose_first_frames(cluster, tmp_path)
+    force_recovery(cluster)
+    expect_restored_frames(cluster)
+    assert not cluster.select_records("frame_saved", is_copy=True)
+
+
+@pytest.mark.parametrize("witnesses", [SENDERS, RECEIVERS], ids=["senders", "receivers"])
+def test_restarted_nodes_reveal_old_disks(operator_cluster, tmp_path, witnesses):
+    cluster = operator_cluster
+    lose_first_frames(cluster, tmp_path)
+    for name in NODES:
+        cluster.kill_node(name)
+    for name in witnesses + SCHEDULERS:
+        cluster.start_node(name)
+    wait_for_obstacle(cluster, "log_incomplete")
+    kill_schedulers(cluster)
+    for name in set(NODES) - set(witnesses):
+        cluster.start_node(name)
+    force_recovery(cluster)
+    expect_restored_frames(cluster)
+
+
+def test_nodes_that_missed_the_survey_restore_a_lost_run(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    lose_first_frames(cluster, tmp_path, is_run_start_lost=True)
+    for name in NODES:
+        cluster.kill_node(name)
+    start_schedulers(cluster)
+    assert wait_for_recovery(cluster)["run"]["run_id"] == 0
+    for name in NODES:
+        cluster.start_node(name)
+    expect_restored_frames(cluster)
+
+
+def test_frames_that_no_node_knows_are_not_recorded_as_dropped(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    lose_first_frames(cluster, tmp_path)
+    for name in NODES:
+        cluster.kill_node(name, wipes_disk=True)
+        cluster.start_node(name)
+    force_recovery(cluster)
+    wait_for_recovery(cluster)
+    cluster.run_json("run", "stop", "--last-frame-id", 59, "--wait")
+    report = cluster.wait_for_output(["run", "report"], lambda report: report["is_final"])
+    assert (report["total"], report["unknown"], report["dropped"]) == (60, 60, 0)
+    assert cluster.run_json("frames", "--id", 30)["outcome"] == "unknown"
+
+
 def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
     cluster = operator_cluster
     for name in SCHEDULERS:
         reboot_scheduler(cluster, name)
-    for name in [name for name in cluster.nodes if name not in SCHEDULERS]:
+    for name in NODES:
         cluster.kill_node(name)
     start_schedulers(cluster)
     status = cluster.wait_for_status(
