@@ -112,6 +112,12 @@ class SymptomReader {
     add_symptom(FaultCause::kDecisionsLost, {});
   }
 
+  void operator()(const PiecesDiscarded& event) {
+    add_symptom(event.cause == DiscardCause::kCorrupt ? FaultCause::kPiecesCorrupt
+                                                      : FaultCause::kPiecesDiscarded,
+                {get_node_id(event.sender_id)});
+  }
+
   void operator()(const FrameReleased& event) {
     if (event.result == ReleaseResult::kReconstructed || event.result == ReleaseResult::kUnknown) {
       return;

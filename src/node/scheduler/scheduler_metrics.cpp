@@ -22,6 +22,11 @@ void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
     page.add_counter("released_frames_total", "Saved frames of the latest run, by result.",
                      status.counters.release_counts[index], {{"result", kResultNames[index]}});
   }
+  for (std::size_t index = 0; index < status.counters.discard_counts.size(); ++index) {
+    page.add_counter("discarded_pieces_total", "Pieces discarded in the latest run, by cause.",
+                     status.counters.discard_counts[index],
+                     {{"cause", std::string(get_name(static_cast<DiscardCause>(index)))}});
+  }
   page.add_counter("saved_bytes_total", "Payload saved in the latest run.",
                    status.counters.saved_bytes);
   page.add_counter("revocations_total", "Attempts revoked in the latest run.",
