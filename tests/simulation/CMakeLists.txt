@@ -1,6 +1,6 @@
 find_package(Threads REQUIRED)
 
-tfb_add_library(simulation tfb_scheduler tfb_sender tfb_receiver)
+tfb_add_library(simulation tfb_scheduler tfb_sender tfb_receiver tfb_pacing)
 target_include_directories(tfb_simulation PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(tfb_simulation PUBLIC FMT_HEADER_ONLY PRIVATE XXH_INLINE_ALL)
 

@@ -58,7 +58,7 @@ Duration get_min_wire_time(const History& history, const Scenario& scenario,
       bytes_per_s = std::max(bytes_per_s, scenario.links->get_receiver_bytes_per_s(index));
     }
   }
-  return convert_seconds(static_cast<double>(frame.payload_bytes) / bytes_per_s);
+  return convert_seconds(get_wire_bytes(static_cast<double>(frame.payload_bytes)) / bytes_per_s);
 }
 
 bool had_time_for_transfer(const History& history, const Scenario& scenario,

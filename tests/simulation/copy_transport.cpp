@@ -30,7 +30,9 @@ std::optional<AssemblyProgress> CopyTransport::find_progress(AttemptId attempt) 
   const auto entry = fetches_.find(attempt);
   if (entry == fetches_.end()) return std::nullopt;
   const Socket* socket = entry->second.socket;
-  return AssemblyProgress{socket == nullptr ? 0 : socket->get_received_bytes(attempt)};
+  const Socket::Payload* payload = socket != nullptr ? socket->get_incoming_payload() : nullptr;
+  if (payload == nullptr) return AssemblyProgress{};
+  return AssemblyProgress{payload->size_bytes - payload->get_remaining_bytes()};
 }
 
 void CopyTransport::cancel_assembly(AttemptId attempt) {
@@ -43,7 +45,7 @@ void CopyTransport::serve_connection(const ReceiverHost& host, Socket& socket, B
   if (!host.has_backup(request.key) && !host.has_sealed_slot(request.key)) {
     return socket.close_connection();
   }
-  socket.send_payload(request.attempt, request.frame_bytes, encode(request.key));
+  socket.send_payload(request.frame_bytes, encode(request.key));
 }
 
 void CopyTransport::dial_source(AttemptId attempt) {

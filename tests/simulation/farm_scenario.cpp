@@ -32,21 +32,26 @@ void draw_links(FarmOptions& options, Random& random) {
         static_cast<std::uint32_t>(std::ranges::min(options.receiver_gbit_s) / 25);
   }
   options.declared_ratio = random.draw_element({1.0, 1.0, 1.0, 0.0, 0.0, 0.5, 4.0});
-  options.queue_kib = random.draw_element({1024, 4096, 16384});
+  options.queue_kib = random.draw_element({2048, 4096, 16384});
   options.uplink_ratio = random.draw_element({0, 0, 2, 4});
   // The real sender at 100 and at 50 Gb/s, and the least headroom that must cost no frame.
-  options.sender_load = random.draw_element({0.257, 0.257, 0.514, 0.8});
+  options.sender_load = random.draw_element({0.273, 0.273, 0.546, 0.8});
 }
 
 // Most shapes keep the real frame size, and thus the real wire time: each sender then stands for
-// several real ones, with the sum of their pieces and links. The others keep the real piece size.
+// several real ones, with the sum of their pieces and links. The others keep the real piece size,
+// with enough senders to overflow a queue.
 void draw_small_shape(FarmOptions& options, Duration max_frame_period, Random& random) {
   constexpr double kMinReceiverCount = 24;
   constexpr double kMaxReceiverCount = 240;
   const double real_frame_bytes = options.piece_bytes * options.sender_count;
   options.replica_count = random.draw_bool(0.25) ? 5 : 3;
-  options.sender_count = random.draw_element({4U, 6U, 8U, 12U});
-  if (random.draw_bool(0.85)) options.piece_bytes = real_frame_bytes / options.sender_count;
+  if (random.draw_bool(0.85)) {
+    options.sender_count = random.draw_element({4U, 6U, 8U, 12U});
+    options.piece_bytes = real_frame_bytes / options.sender_count;
+  } else {
+    options.sender_count = random.draw_element({24U, 48U});
+  }
   options.utilisation = random.draw_real(0.6, 0.893);
 
   const double link_time_s = options.piece_bytes * options.sender_count *
@@ -83,9 +88,11 @@ Scenario make_farm_scenario(const FarmOptions& options) {
                                .processing_time = convert_seconds(
                                    options.utilisation * options.receiver_count / options.rate_hz)};
   LinkPlan links{
-      .sender_bytes_per_s = options.sender_load
-                                ? options.piece_bytes * options.rate_hz / *options.sender_load
-                                : options.sender_gbit_s * kBytesPerGigabit,
+      .sender_bytes_per_s = options.sender_load ? get_wire_bytes(options.piece_bytes) *
+                                                      options.rate_hz / *options.sender_load
+                                                : options.sender_gbit_s * kBytesPerGigabit,
+      .machines_per_sender =
+          static_cast<std::uint32_t>(std::ceil(options.piece_bytes / FarmOptions{}.piece_bytes)),
       .receivers_per_link = options.receivers_per_link,
       .declared_ratio = options.declared_ratio,
       .queue_bytes = options.queue_kib * 1024,

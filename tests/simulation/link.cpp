@@ -6,11 +6,18 @@ namespace tfb::simulation {
 
 namespace {
 
-constexpr double kHeaderBytes = 70;
 // What one TCP connection keeps in the queue of a link that it shares with others.
 constexpr double kWindowBytes = 128 << 10;
 
+double count_packets(double payload_bytes) {
+  return std::max(std::ceil(payload_bytes / kPacketPayloadBytes), 1.0);
+}
+
 }  // namespace
+
+double get_wire_bytes(double payload_bytes) {
+  return payload_bytes + count_packets(payload_bytes) * kPacketHeaderBytes;
+}
 
 void Link::set_bytes_per_s(double bytes_per_s) {
   update_served_bytes();
@@ -20,7 +27,7 @@ void Link::set_bytes_per_s(double bytes_per_s) {
 
 Duration Link::transmit_message(std::size_t size_bytes) {
   update_served_bytes();
-  const double cost_bytes = get_cost_bytes(static_cast<double>(size_bytes) + kHeaderBytes);
+  const double cost_bytes = get_cost_bytes(static_cast<double>(size_bytes));
   service_time_ += convert_seconds(cost_bytes / shape_.bytes_per_s);
   const double queued_bytes = std::min(get_queued_flow_bytes(), shape_.queue_bytes);
   return service_time_ - environment_.get_time() +
@@ -36,7 +43,8 @@ double Link::get_overflow_fraction() const {
 }
 
 double Link::get_cost_bytes(double size_bytes) const {
-  return shape_.is_packet_limit ? std::ceil(size_bytes / kPacketBytes) * kPacketBytes : size_bytes;
+  return get_wire_bytes(shape_.is_packet_limit ? count_packets(size_bytes) * kPacketPayloadBytes
+                                               : size_bytes);
 }
 
 // One flow's window is on the wire.
@@ -95,10 +103,9 @@ void Link::finish_due_flows() {
 
 Flow::Flow(const HostLinks& source, const HostLinks& destination, std::uint64_t size_bytes,
            Callback handle_end)
-    : size_bytes_(static_cast<double>(size_bytes) + kHeaderBytes),
-      handle_end_(std::move(handle_end)) {
+    : size_bytes_(static_cast<double>(size_bytes)), handle_end_(std::move(handle_end)) {
   hops_.reserve(source.egress.size() + destination.ingress.size());
-  for (const auto* links : {&source.egress, &destination.ingress}) {
+  for (const auto* links : {&source.egress, &destination.ingress, &destination.payload_ingress}) {
     for (Link* link : *links) hops_.push_back({link, link->get_cost_bytes(size_bytes_)});
   }
 }
@@ -117,6 +124,10 @@ void Flow::suspend_transfer() {
     hop.remaining_bytes = std::max(hop.get_remaining_bytes(), 1.0);  // Only finish_hop ends a hop.
     hop.link->remove_flow(*std::exchange(hop.entry, std::nullopt));
   }
+}
+
+bool Flow::is_finished() const {
+  return std::ranges::all_of(hops_, [](const Hop& hop) { return hop.remaining_bytes == 0; });
 }
 
 double Flow::get_transferred_fraction() const {
@@ -138,9 +149,7 @@ void Flow::finish_hop(Link& link) {
   Hop& hop = *std::ranges::find(hops_, &link, &Hop::link);
   hop.remaining_bytes = 0;
   link.remove_flow(*std::exchange(hop.entry, std::nullopt));
-  if (std::ranges::all_of(hops_, [](const Hop& other) { return other.remaining_bytes == 0; })) {
-    std::exchange(handle_end_, nullptr)();
-  }
+  if (is_finished()) std::exchange(handle_end_, nullptr)();
 }
 
 }  // namespace tfb::simulation

@@ -9,12 +9,17 @@
 namespace tfb::simulation {
 
 inline constexpr double kBytesPerGigabit = 1e9 / 8;
-inline constexpr double kPacketBytes = 9000;
+inline constexpr double kUnlimitedBytesPerSecond = 1e14;
+// TCP over Ethernet with an MTU of 1,500.
+inline constexpr double kPacketPayloadBytes = 1448;
+inline constexpr double kPacketHeaderBytes = 90;
+
+double get_wire_bytes(double payload_bytes);
 
 struct LinkShape {
   double bytes_per_s = 0;
   double queue_bytes = 0;
-  bool is_packet_limit = false;    // Every packet costs kPacketBytes, whatever its size.
+  bool is_packet_limit = false;    // Every packet costs as much as a full one.
   bool has_back_pressure = false;  // A full queue blocks its writers and loses nothing.
 };
 
@@ -62,12 +67,14 @@ class Link {
 struct HostLinks {
   std::vector<Link*> egress;
   std::vector<Link*> ingress;
+  std::vector<Link*> payload_ingress;  // Control messages bypass these.
 };
 
 // A payload on its path. Each link serves it independently, and the slowest sets its progress.
 class Flow {
  public:
-  // The flow is suspended at first. `handle_end` may destroy it. The path must have a link.
+  // The flow is suspended at first. `handle_end` may destroy it. Without a link on its path, it is
+  // finished from the start and never calls `handle_end`.
   Flow(const HostLinks& source, const HostLinks& destination, std::uint64_t size_bytes,
        Callback handle_end);
   Flow(const Flow&) = delete;
@@ -75,6 +82,7 @@ class Flow {
 
   void resume_transfer();
   void suspend_transfer();
+  bool is_finished() const;
   double get_transferred_fraction() const;
   // The highest overflow fraction that the flow met when it entered a link.
   double get_loss_probability() const { return loss_probability_; }

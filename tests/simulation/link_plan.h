@@ -24,6 +24,7 @@ struct Bottleneck {
 // Rates apply to each direction.
 struct LinkPlan {
   double sender_bytes_per_s = 0;
+  std::uint32_t machines_per_sender = 1;  // The real senders that a simulated one stands for.
   // Consecutive receiver links take these rates in rotation.
   std::vector<double> receiver_bytes_per_s;
   std::uint32_t receivers_per_link = 1;

@@ -22,30 +22,39 @@ void Socket::send_message(ByteView message) {
       network_.transmit_message(process_.get_host(), peer_->process_.get_host(), message.size()));
 }
 
-void Socket::send_payload(AttemptId attempt, std::uint64_t size_bytes, Bytes message) {
+std::uint64_t Socket::Payload::get_remaining_bytes() const {
+  return static_cast<std::uint64_t>((1 - flow->get_transferred_fraction()) *
+                                    static_cast<double>(size_bytes));
+}
+
+void Socket::send_payload(std::uint64_t size_bytes, Bytes message) {
   if (!is_open_ || is_aborted_) return;
   const HostLinks& source = process_.get_host().links;
   const HostLinks& destination = get_remote_host().links;
-  if (source.egress.empty() && destination.ingress.empty()) {
-    return queue_segment(std::move(message));
-  }
   payloads_.push_back(
-      {attempt, size_bytes, std::move(message),
+      {size_bytes, std::move(message),
        std::make_unique<Flow>(source, destination, size_bytes, [this] { finish_payload(); })});
   update_flow();
 }
 
-void Socket::cancel_payloads(AttemptId attempt) {
-  std::erase_if(payloads_, [&](const Payload& payload) { return payload.attempt == attempt; });
-  update_flow();
+// Of a payload that has crossed the links, only the message is outstanding.
+std::uint64_t Socket::count_unacknowledged_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const Segment& segment : segments_)
+    byte_count += segment.message ? segment.message->size() : 0;
+  for (const Payload& payload : payloads_) {
+    byte_count += payload.message.size() + payload.get_remaining_bytes();
+  }
+  return byte_count;
 }
 
-std::uint64_t Socket::get_received_bytes(AttemptId attempt) const {
-  const std::uint64_t bytes = peer_->sent_attempt_ == attempt ? peer_->sent_bytes_ : 0;
-  if (peer_->payloads_.empty() || peer_->payloads_.front().attempt != attempt) return bytes;
-  const Payload& payload = peer_->payloads_.front();
-  return bytes + static_cast<std::uint64_t>(payload.flow->get_transferred_fraction() *
-                                            static_cast<double>(payload.size_bytes));
+const Socket::Payload* Socket::get_incoming_payload() const {
+  return peer_->payloads_.empty() ? nullptr : &peer_->payloads_.front();
+}
+
+bool Socket::is_stalled() const {
+  return peer_->is_aborted_ || peer_->blocked_duration_ > 0s ||
+         !network_.is_reachable(process_.get_host(), get_remote_host());
 }
 
 void Socket::update_flows() {
@@ -56,7 +65,9 @@ void Socket::update_flows() {
 void Socket::update_flow() {
   if (payloads_.empty() || is_flow_retry_scheduled_) return;
   Flow& flow = *payloads_.front().flow;
-  if (!network_.is_reachable(process_.get_host(), get_remote_host())) {
+  if (flow.is_finished()) {
+    finish_payload();
+  } else if (!network_.is_reachable(process_.get_host(), get_remote_host())) {
     flow.suspend_transfer();
     is_flow_retry_scheduled_ = true;
     schedule_retransmission([this] {
@@ -75,12 +86,18 @@ void Socket::update_flow() {
 void Socket::finish_payload() {
   Payload payload = std::move(payloads_.front());
   payloads_.erase(payloads_.begin());
-  if (std::exchange(sent_attempt_, payload.attempt) != payload.attempt) sent_bytes_ = 0;
-  sent_bytes_ += payload.size_bytes;
-  const bool is_retransmitted =
+  const bool has_loss =
       network_.environment_.get_random().draw_bool(payload.flow->get_loss_probability());
+  peer_->has_incoming_loss_ |= has_loss;
+  // The packets of a following payload trigger a fast retransmission.
+  const bool has_timeout = has_loss && payloads_.empty();
   queue_segment(std::move(payload.message),
-                is_retransmitted ? network_.options_.min_retransmission_timeout : 0s);
+                has_timeout ? network_.options_.min_retransmission_timeout : 0s);
+  if (payloads_.size() == 1) {
+    process_.post_input([this] {
+      if (is_open_) handle_writable();
+    });
+  }
   update_flow();
 }
 
@@ -181,6 +198,16 @@ Network::RuleHandle Network::add_rule(PathRule rule) {
   const auto handle = rules_.insert(rules_.end(), std::move(rule));
   for (Socket& socket : sockets_) socket.update_flow();
   return handle;
+}
+
+Callback Network::limit_payload_rate(Host& host, double bytes_per_s) {
+  Link& link = payload_limits_.emplace_back(
+      environment_, LinkShape{.bytes_per_s = bytes_per_s, .has_back_pressure = true});
+  host.links.payload_ingress.push_back(&link);
+  return [&host, &link] {
+    std::erase(host.links.payload_ingress, &link);
+    link.set_bytes_per_s(kUnlimitedBytesPerSecond);
+  };
 }
 
 bool Network::is_reachable(const Host& first, const Host& second) const {

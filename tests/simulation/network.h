@@ -29,6 +29,14 @@ class Network;
 // One end of a connection. The handlers run as inputs of the owning process.
 class Socket {
  public:
+  struct Payload {
+    std::uint64_t size_bytes = 0;
+    Bytes message;
+    std::unique_ptr<Flow> flow;
+
+    std::uint64_t get_remaining_bytes() const;
+  };
+
   Socket(Network& network, Process& process) : network_(network), process_(process) {}
 
   bool is_open() const { return is_open_; }
@@ -36,10 +44,16 @@ class Socket {
   void send_message(ByteView message);
   // Delivers `message` after `size_bytes` have crossed the links, which they do only while both
   // processes run. Payloads keep their order, but send_message may overtake them.
-  void send_payload(AttemptId attempt, std::uint64_t size_bytes, Bytes message);
-  void cancel_payloads(AttemptId attempt);
-  // The payload bytes of `attempt` that have crossed the links towards this end.
-  std::uint64_t get_received_bytes(AttemptId attempt) const;
+  void send_payload(std::uint64_t size_bytes, Bytes message);
+  // The send buffer holds one payload. handle_writable follows when a second one has entered it.
+  bool is_writable() const { return payloads_.size() <= 1; }
+  std::uint64_t count_unacknowledged_bytes() const;
+  // The payload that is crossing the links towards this end, or null.
+  const Payload* get_incoming_payload() const;
+  // True if a payload towards this end has lost a packet since the previous call.
+  bool take_loss_flag() { return std::exchange(has_incoming_loss_, false); }
+  // True if the path or the peer is gone, or the peer waits for a retransmission timeout.
+  bool is_stalled() const;
   // Suspends or resumes the payloads of both ends, after a change of the path or of a process.
   void update_flows();
   // Does not call handle_close of this end.
@@ -49,6 +63,7 @@ class Socket {
 
   std::function<void(ByteView)> handle_message;
   Callback handle_close;
+  Callback handle_writable;
 
  private:
   friend class Network;
@@ -56,13 +71,6 @@ class Socket {
   struct Segment {
     Duration arrival_time;
     std::optional<Bytes> message;  // Absent for the FIN.
-  };
-
-  struct Payload {
-    AttemptId attempt{};
-    std::uint64_t size_bytes = 0;
-    Bytes message;
-    std::unique_ptr<Flow> flow;
   };
 
   void update_flow();
@@ -80,13 +88,12 @@ class Socket {
   bool is_open_ = true;
   bool is_aborted_ = false;
   bool is_delivery_scheduled_ = false;
+  bool has_incoming_loss_ = false;
   bool is_flow_retry_scheduled_ = false;
   Duration blocked_duration_{};
   Duration unacknowledged_time_ = Duration::max();
   std::vector<Segment> segments_;
   std::vector<Payload> payloads_;  // Only the first is in transfer.
-  AttemptId sent_attempt_{};       // Of the latest payload that has crossed the links.
-  std::uint64_t sent_bytes_ = 0;   // Of all such payloads of sent_attempt_.
 };
 
 struct NetworkOptions {
@@ -106,6 +113,8 @@ class Network {
 
   RuleHandle add_rule(PathRule rule);
   void remove_rule(RuleHandle rule) { rules_.erase(rule); }
+  // Limits the payloads towards `host`. Returns the callback that ends the limit.
+  Callback limit_payload_rate(Host& host, double bytes_per_s);
   // True if packets pass in both directions.
   bool is_reachable(const Host& first, const Host& second) const;
   // Returns the client's end. The server's accept_connection gets the first message.
@@ -122,6 +131,7 @@ class Network {
   Environment& environment_;
   NetworkOptions options_;
   std::list<PathRule> rules_;
+  std::deque<Link> payload_limits_;
   std::deque<Socket> sockets_;
 };
 
@@ -139,9 +149,8 @@ class Dialer {
   // Discards the message unless connected.
   void send_message(ByteView message);
   void replace_connection();
-  std::uint64_t get_received_bytes(AttemptId attempt) const {
-    return is_connected_ ? socket_->get_received_bytes(attempt) : 0;
-  }
+  // Null unless connected.
+  Socket* get_socket() const { return is_connected_ ? socket_ : nullptr; }
 
  private:
   void dial_server();

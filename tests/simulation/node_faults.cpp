@@ -117,8 +117,11 @@ FaultInjector::Undo FaultInjector::begin_receiver_fault(const Fault& fault,
     });
   };
   switch (fault.kind) {
-    case FaultKind::kLimitLink:
-      return add_temporarily(receiver.ingress_delay, random.draw_log_duration(100us, 200ms));
+    case FaultKind::kLimitLink: {
+      const Duration max_piece_time = random.draw_log_duration(800us, 1600ms);
+      return context_.network.limit_payload_rate(
+          receiver, context_.scenario.max_piece_bytes / to_seconds(max_piece_time));
+    }
     case FaultKind::kKillWorkers:
       receiver.stop_workers();
       return [&receiver] { receiver.restart_workers(); };

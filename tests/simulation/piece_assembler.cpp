@@ -1,7 +1,5 @@
 #include "piece_assembler.h"
 
-#include <algorithm>
-
 #include "base/codec.h"
 #include "sender_host.h"
 
@@ -17,118 +15,180 @@ PieceAssembler::PieceAssembler(ClusterContext& context, Process& process, Handle
   });
 }
 
-void PieceAssembler::connect_to_senders(const ReceiverHello& hello) {
-  if (!context_.scenario.has_piece_transport) return;
+void PieceAssembler::connect_to_senders(DataGreeting greeting) {
+  const Scenario& scenario = context_.scenario;
+  if (!scenario.has_piece_transport) return;
+  // The queue's size is not declared: that would split a real piece into about 70 writes.
+  greeting.link.sender_count = scenario.sender_count;
+  if (scenario.links) {
+    const std::size_t index = context_.history.receiver_indexes.at(greeting.receiver_id);
+    greeting.link.bytes_per_s =
+        static_cast<std::uint64_t>(scenario.links->get_declared_bytes_per_s(index));
+  }
+  grants_.emplace(greeting.link);
   for (std::size_t index = 0; index < context_.senders.size(); ++index) {
-    const auto sender_id = static_cast<SenderId>(index);
+    const SenderId sender_id = greeting.sender_id = static_cast<SenderId>(index);
     const auto set_connected = [this, sender_id](bool is_connected) {
-      std::erase_if(waiting_pieces_, [&](const auto& piece) { return piece.first == sender_id; });
-      handlers_.set_sender_connected(sender_id, is_connected);
+      set_sender_connected(sender_id, is_connected);
     };
     const auto handle_message = [this, sender_id](ByteView message) {
-      receive_piece(sender_id, decode<PieceMessage>(message).value());
+      unread_chunks_.emplace_back(sender_id, decode<ChunkMessage>(message).value());
+      process_chunks();
     };
-    dialers_.emplace_back(context_.network, process_, *context_.senders[index], encode(hello),
+    dialers_.emplace_back(context_.network, process_, *context_.senders[index], encode(greeting),
                           Dialer::Handlers{set_connected, handle_message});
   }
 }
 
+// The chunks are processed in a later step, because the methods of ReceiverOutput never call back.
 void PieceAssembler::begin_assembly(const Assembly& assembly) {
   if (!context_.scenario.has_piece_transport) {
     return process_.post_input_after(1ms,
                                      [this, assembly] { handlers_.handle_complete(assembly); });
   }
-  std::erase_if(assemblies_, [&](const auto& entry) {
-    return entry.second.assembly.slot_index == assembly.slot_index;
+  std::erase_if(frames_, [&](const auto& entry) {
+    return entry.second.get_assembly().slot_index == assembly.slot_index &&
+           entry.second.get_missing_count() == 0;
   });
-  assemblies_.emplace(assembly.attempt, OpenAssembly{assembly});
-  receive_waiting_pieces();
+  const auto [entry, is_new] = frames_.emplace(assembly.attempt, assembly);
+  if (is_new) grants_->add_frame(entry->second, process_.get_local_time());
+  if (requires_grants_ || !unread_chunks_.empty()) {
+    process_.post_input([this] { process_chunks(); });
+  }
 }
 
 void PieceAssembler::set_log_position(LogPosition position) {
   log_position_ = position;
-  receive_waiting_pieces();
+  if (!unread_chunks_.empty()) process_.post_input([this] { process_chunks(); });
 }
 
-AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) const {
-  AssemblyProgress progress;
-  const auto entry = assemblies_.find(attempt);
-  if (entry == assemblies_.end()) return progress;
-  const Duration time = context_.environment.get_time();
-  for (const SenderId sender_id : entry->second.assembly.senders) {
-    const auto arrival = entry->second.arrivals.find(sender_id);
-    const bool has_arrived = arrival != entry->second.arrivals.end();
-    if (!has_arrived || !arrival->second.is_complete) progress.missing_senders.push_back(sender_id);
-    if (!has_arrived) {
-      progress.received_bytes += dialers_.at(to_integer(sender_id)).get_received_bytes(attempt);
-      continue;
-    }
-    const auto [begin, end] = arrival->second.interval;
-    const double fraction =
-        time >= end ? 1 : std::max(0.0, to_seconds(time - begin)) / to_seconds(end - begin + 1ns);
-    progress.received_bytes +=
-        static_cast<std::uint64_t>(fraction * static_cast<double>(arrival->second.size_bytes));
-  }
-  return progress;
+AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) {
+  const auto entry = frames_.find(attempt);
+  if (entry == frames_.end()) return {};
+  poll_partial_chunks(entry->second);
+  return {entry->second.get_received_bytes(), entry->second.get_missing_senders()};
 }
 
 void PieceAssembler::cancel_assembly(AttemptId attempt) {
-  for (const SenderId sender_id : get_progress(attempt).missing_senders) {
-    Dialer& dialer = dialers_.at(to_integer(sender_id));
-    if (dialer.get_received_bytes(attempt) == 0) dialer.replace_connection();
-    link_idle_time_ = {};
+  const auto entry = frames_.find(attempt);
+  if (entry == frames_.end()) return;
+  for (const SenderId sender_id : entry->second.get_missing_senders()) {
+    const Socket* socket = get_dialer(sender_id).get_socket();
+    if (socket != nullptr && socket->is_stalled()) get_dialer(sender_id).replace_connection();
   }
-  assemblies_.erase(attempt);
+  grants_->remove_frame(attempt, process_.get_local_time());
+  frames_.erase(entry);
 }
 
-void PieceAssembler::receive_piece(SenderId sender_id, const PieceMessage& piece) {
-  const auto entry = assemblies_.find(piece.attempt);
-  if (entry == assemblies_.end()) {
-    if (to_integer(piece.attempt) > log_position_) waiting_pieces_.emplace_back(sender_id, piece);
-    return;
-  }
-  const Assembly& assembly = entry->second.assembly;
-  if (!std::ranges::binary_search(assembly.senders, sender_id)) return;
-  require_property(piece.payload_key == assembly.key, "P2: sender-{} sends a piece of {} for {}",
-                   to_integer(sender_id), piece.payload_key, assembly.key);
-  if (entry->second.arrivals.contains(sender_id)) return;
-  const Duration time = context_.environment.get_time();
-  const Duration begin = std::max(time, link_idle_time_);
-  link_idle_time_ = begin + scale_duration(process_.get_host().ingress_delay,
-                                           8.0 * static_cast<double>(piece.size_bytes) /
-                                               context_.scenario.max_piece_bytes);
-  entry->second.arrivals.emplace(sender_id, Arrival{{begin, link_idle_time_}, piece.size_bytes});
-  if (link_idle_time_ == time) return complete_piece(piece.attempt, sender_id);
-  process_.post_input_after(link_idle_time_ - time, [this, attempt = piece.attempt, sender_id] {
-    complete_piece(attempt, sender_id);
-  });
-}
-
-// In a later step, because the methods of ReceiverOutput never call back.
-void PieceAssembler::receive_waiting_pieces() {
-  if (waiting_pieces_.empty()) return;
-  process_.post_input([this] {
-    for (const auto& [sender_id, piece] : std::exchange(waiting_pieces_, {})) {
-      receive_piece(sender_id, piece);
+void PieceAssembler::set_sender_connected(SenderId sender_id, bool is_connected) {
+  std::erase_if(unread_chunks_, [&](const auto& entry) { return entry.first == sender_id; });
+  handlers_.set_sender_connected(sender_id, is_connected);
+  if (!is_connected) return;
+  if (requires_grants_) send_feedback(sender_id, {FeedbackKind::kGrantMode, {}, 1});
+  // As in PathRepair::record_connection_event.
+  for (const auto& [attempt, frame] : frames_) {
+    if (frame.is_missing(sender_id) &&
+        (requires_grants_ || grants_->is_overdue(attempt, sender_id, process_.get_local_time()))) {
+      send_feedback(sender_id, {FeedbackKind::kGrant, attempt, kWholePiece});
     }
+  }
+}
+
+void PieceAssembler::process_chunks() {
+  std::erase_if(unread_chunks_,
+                [this](const auto& entry) { return receive_chunk(entry.first, entry.second); });
+  send_grants();
+}
+
+bool PieceAssembler::receive_chunk(SenderId sender_id, const ChunkMessage& chunk) {
+  const auto entry = frames_.find(chunk.attempt);
+  if (entry == frames_.end()) return to_integer(chunk.attempt) <= log_position_;
+  if (record_chunk(entry->second, sender_id, chunk) && chunk.end_bytes == chunk.piece_bytes) {
+    complete_piece(entry->second, sender_id);
+  }
+  return true;
+}
+
+bool PieceAssembler::record_chunk(FrameAssembly& frame, SenderId sender_id,
+                                  const ChunkMessage& chunk) const {
+  if (!frame.is_missing(sender_id)) return false;
+  const Assembly& assembly = frame.get_assembly();
+  require_property(chunk.payload_key == assembly.key, "P2: sender-{} sends a piece of {} for {}",
+                   to_integer(sender_id), chunk.payload_key, assembly.key);
+  if (!frame.allocate_piece(sender_id, chunk.piece_bytes)) {
+    require_property(!has_known_size(assembly),
+                     "P2: the pieces of {} exceed the frame_bytes={} of its assignment",
+                     assembly.key, assembly.frame_bytes);
+    return false;
+  }
+  const auto index =
+      std::ranges::lower_bound(assembly.senders, sender_id) - assembly.senders.begin();
+  if (chunk.offset_bytes > frame.get_piece_progress(index).received_bytes) return false;
+  frame.record_progress(sender_id, chunk.end_bytes, process_.get_local_time());
+  return true;
+}
+
+void PieceAssembler::poll_partial_chunks(FrameAssembly& frame) {
+  const Assembly& assembly = frame.get_assembly();
+  for (std::size_t index = 0; index < assembly.senders.size(); ++index) {
+    const PieceProgress& progress = frame.get_piece_progress(index);
+    if (progress.is_complete) continue;
+    const Socket* socket = get_dialer(assembly.senders[index]).get_socket();
+    const Socket::Payload* payload = socket != nullptr ? socket->get_incoming_payload() : nullptr;
+    if (payload == nullptr) continue;
+    auto chunk = decode<ChunkMessage>(payload->message).value();
+    chunk.end_bytes -= payload->get_remaining_bytes();
+    if (chunk.attempt == assembly.attempt && chunk.end_bytes > progress.received_bytes) {
+      record_chunk(frame, assembly.senders[index], chunk);
+    }
+  }
+}
+
+void PieceAssembler::complete_piece(FrameAssembly& frame, SenderId sender_id) {
+  const Assembly& assembly = frame.get_assembly();
+  frame.complete_piece(sender_id, 0);
+  Socket* socket = get_dialer(sender_id).get_socket();
+  if (socket != nullptr && socket->take_loss_flag()) {
+    grants_->record_loss(assembly.attempt, process_.get_local_time());
+  }
+  if (frame.get_missing_count() > 0) return;
+  require_property(!has_known_size(assembly) || frame.get_received_bytes() == assembly.frame_bytes,
+                   "P2: the pieces of {} have {} bytes, but its assignment says {}", assembly.key,
+                   frame.get_received_bytes(), assembly.frame_bytes);
+  if (requires_grants_) ++context_.history.event_counts["built_under_grants"];
+  grants_->remove_frame(assembly.attempt, process_.get_local_time());
+  handlers_.handle_complete(assembly);
+}
+
+bool PieceAssembler::has_known_size(const Assembly& assembly) const {
+  return context_.history.attempts.at(assembly.attempt).payload_bytes != kUnknownBytes;
+}
+
+void PieceAssembler::send_grants() {
+  if (std::exchange(requires_grants_, grants_->requires_grants()) != grants_->requires_grants()) {
+    for (std::size_t index = 0; index < dialers_.size(); ++index) {
+      send_feedback(static_cast<SenderId>(index), {FeedbackKind::kGrantMode, {}, requires_grants_});
+    }
+  }
+  if (!requires_grants_) return;
+  const TimePoint now = process_.get_local_time();
+  for (const Grant& grant : grants_->issue_grants(now)) {
+    send_feedback(grant.sender_id, {FeedbackKind::kGrant, grant.attempt, grant.limit_bytes});
+  }
+  // Later grants become overdue later, so a pending check is early enough.
+  if (overdue_check_time_ != kNever) return;
+  overdue_check_time_ = grants_->get_next_overdue_time(now);
+  if (overdue_check_time_ == kNever) return;
+  process_.post_input_after(overdue_check_time_ - now, [this] {
+    overdue_check_time_ = kNever;
+    for (auto& [attempt, frame] : frames_) poll_partial_chunks(frame);
+    send_grants();
   });
 }
 
-void PieceAssembler::complete_piece(AttemptId attempt, SenderId sender_id) {
-  const auto entry = assemblies_.find(attempt);
-  if (entry == assemblies_.end()) return;
-  OpenAssembly& open = entry->second;
-  open.arrivals.at(sender_id).is_complete = true;
-  if (++open.complete_count < open.assembly.senders.size()) return;
-  std::uint64_t frame_bytes = 0;
-  for (const auto& [id, arrival] : open.arrivals)
-    frame_bytes += get_aligned_size(arrival.size_bytes);
-  const bool is_early = context_.history.attempts.at(attempt).payload_bytes == kUnknownBytes;
-  if (is_early && frame_bytes > open.assembly.frame_bytes) return;  // The transport refuses these.
-  require_property(is_early || frame_bytes == open.assembly.frame_bytes,
-                   "P2: the pieces of {} have {} bytes, but its assignment says {}",
-                   open.assembly.key, frame_bytes, open.assembly.frame_bytes);
-  handlers_.handle_complete(open.assembly);
+void PieceAssembler::send_feedback(SenderId sender_id, const Feedback& feedback) {
+  get_dialer(sender_id).send_message(
+      std::bit_cast<std::array<std::uint8_t, sizeof feedback>>(feedback));
 }
 
 }  // namespace tfb::simulation

@@ -1,9 +1,10 @@
-// The receiving side of the simulated piece transport.
+// The receiving side of the simulated piece transport, around the production GrantScheduler.
 #pragma once
 
 #include "cluster_context.h"
 #include "piece_message.h"
-#include "protocol/attempt.h"
+#include "transfer/pacing/grant_scheduler.h"
+#include "transfer/pacing/wire.h"
 
 namespace tfb::simulation {
 
@@ -16,39 +17,37 @@ class PieceAssembler {
 
   PieceAssembler(ClusterContext& context, Process& process, Handlers handlers);
 
-  // As in ReceiverOutput.
-  void connect_to_senders(const ReceiverHello& hello);
+  // As in ReceiverOutput. `greeting` needs only its receiver_id and incarnation.
+  void connect_to_senders(DataGreeting greeting);
   void begin_assembly(const Assembly& assembly);
   void set_log_position(LogPosition position);
-  AssemblyProgress get_progress(AttemptId attempt) const;
+  AssemblyProgress get_progress(AttemptId attempt);
   void cancel_assembly(AttemptId attempt);
 
  private:
-  // A piece crosses the ingress link during `interval`.
-  struct Arrival {
-    TimeInterval interval;
-    std::uint64_t size_bytes = 0;
-    bool is_complete = false;
-  };
-
-  struct OpenAssembly {
-    Assembly assembly;
-    std::map<SenderId, Arrival> arrivals;
-    std::size_t complete_count = 0;
-  };
-
-  void receive_piece(SenderId sender_id, const PieceMessage& piece);
-  void receive_waiting_pieces();
-  void complete_piece(AttemptId attempt, SenderId sender_id);
+  Dialer& get_dialer(SenderId sender_id) { return dialers_.at(to_integer(sender_id)); }
+  void set_sender_connected(SenderId sender_id, bool is_connected);
+  void process_chunks();
+  // Returns false if the chunk must wait for its assignment.
+  bool receive_chunk(SenderId sender_id, const ChunkMessage& chunk);
+  // Returns false if the transport discards the chunk.
+  bool record_chunk(FrameAssembly& frame, SenderId sender_id, const ChunkMessage& chunk) const;
+  void poll_partial_chunks(FrameAssembly& frame);
+  void complete_piece(FrameAssembly& frame, SenderId sender_id);
+  bool has_known_size(const Assembly& assembly) const;
+  void send_grants();
+  void send_feedback(SenderId sender_id, const Feedback& feedback);
 
   ClusterContext& context_;
   Process& process_;
   Handlers handlers_;
   std::deque<Dialer> dialers_;
-  std::map<AttemptId, OpenAssembly> assemblies_;
-  std::vector<std::pair<SenderId, PieceMessage>> waiting_pieces_;
+  std::map<AttemptId, FrameAssembly> frames_;
+  std::optional<GrantScheduler> grants_;  // Present from connect_to_senders on.
+  bool requires_grants_ = false;          // What the senders have been told.
+  TimePoint overdue_check_time_ = kNever;
+  std::vector<std::pair<SenderId, ChunkMessage>> unread_chunks_;
   LogPosition log_position_ = 0;
-  Duration link_idle_time_{};
 };
 
 }  // namespace tfb::simulation

@@ -104,8 +104,6 @@ class Host {
 
   // How much longer than normal a disk sync takes.
   Duration disk_delay{};
-  // The time that the ingress link needs for an eighth of the largest piece.
-  Duration ingress_delay{};
   Duration wall_clock_offset{};
   HostLinks links;
   std::uint64_t message_count = 0;  // Sent and received, without payloads.

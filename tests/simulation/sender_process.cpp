@@ -1,14 +1,12 @@
 #include "sender_process.h"
 
-#include "base/codec.h"
-#include "piece_message.h"
-
 namespace tfb::simulation {
 
 SenderProcess::SenderProcess(SenderHost& host)
     : Process(host),
       context_(host.context_),
       host_(host),
+      transmitter_(context_.scenario, *this),
       sender_({.sender_id = host.sender_id_,
                .profile = host.get_profile(),
                .replica_count = context_.scenario.replica_count,
@@ -29,14 +27,7 @@ SenderProcess::SenderProcess(SenderHost& host)
 }
 
 void SenderProcess::accept_connection(Socket& socket, ByteView hello) {
-  const auto receiver = decode<ReceiverHello>(hello).value();
-  ReceiverConnection& connection = receivers_[receiver.receiver_id];
-  if (receiver.incarnation < connection.incarnation) return socket.close_connection();
-  if (connection.socket != nullptr) connection.socket->close_connection();
-  connection = {receiver.incarnation, &socket};
-  for (const auto& [attempt, transfer] : transfers_) {
-    if (transfer.receiver_id == receiver.receiver_id) send_piece(transfer);
-  }
+  transmitter_.accept_connection(socket, hello);
 }
 
 TimePoint SenderProcess::advance_state_machine() {
@@ -47,7 +38,7 @@ TimePoint SenderProcess::advance_state_machine() {
                      host_.get_name());
     exit_process();
   }
-  return sender_.get_next_deadline();
+  return std::min(sender_.get_next_deadline(), transmitter_.flush_transfers());
 }
 
 void SenderProcess::read_published_pieces() {
@@ -58,15 +49,6 @@ void SenderProcess::read_published_pieces() {
   for (const FrameKey key : std::exchange(host_.unread_overflows_, {})) {
     sender_.add_overflow_range(key.run_id, {key.frame_id, key.frame_id});
   }
-}
-
-void SenderProcess::send_piece(const Transfer& transfer) {
-  const ReceiverConnection& connection = receivers_[transfer.receiver_id];
-  if (connection.incarnation != transfer.receiver_incarnation) return;
-  const PublishedPiece& piece = host_.disk_.pieces.at(transfer.piece).piece;
-  connection.socket->send_payload(
-      transfer.attempt, piece.size_bytes,
-      encode(PieceMessage{transfer.attempt, piece.key, piece.size_bytes}));
 }
 
 SenderProcess::PieceUse& SenderProcess::get_piece_use(PieceHandle piece) {
@@ -95,7 +77,8 @@ void SenderProcess::start_transfer(const Transfer& transfer) {
                    "P2: {} sends a piece of {} that has no data", host_.get_name(), transfer.key);
   require_property(transfers_.emplace(transfer.attempt, transfer).second,
                    "{} starts the transfer of {} twice", host_.get_name(), transfer.key);
-  send_piece(transfer);
+  const PublishedPiece& piece = host_.disk_.pieces.at(transfer.piece).piece;
+  transmitter_.start_transfer(transfer, piece.key, piece.size_bytes);
 }
 
 void SenderProcess::end_transfer(AttemptId attempt) {
@@ -103,9 +86,7 @@ void SenderProcess::end_transfer(AttemptId attempt) {
   const auto transfer = transfers_.extract(attempt);
   if (!transfer) return;
   --get_piece_use(transfer.mapped().piece).transfer_count;
-  if (Socket* socket = receivers_[transfer.mapped().receiver_id].socket) {
-    socket->cancel_payloads(attempt);
-  }
+  transmitter_.end_transfer(transfer.mapped());
 }
 
 void SenderProcess::report_outcome(PieceHandle piece, Outcome outcome) {

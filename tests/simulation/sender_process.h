@@ -1,5 +1,6 @@
 #pragma once
 
+#include "piece_transmitter.h"
 #include "replica_host.h"
 #include "sender_host.h"
 
@@ -14,11 +15,6 @@ class SenderProcess : public Process, private SenderOutput {
   void accept_connection(Socket& socket, ByteView hello) override;
 
  private:
-  struct ReceiverConnection {
-    Incarnation incarnation{};
-    Socket* socket = nullptr;
-  };
-
   struct PieceUse {
     std::optional<Outcome> outcome;
     std::uint32_t transfer_count = 0;
@@ -26,7 +22,6 @@ class SenderProcess : public Process, private SenderOutput {
 
   TimePoint advance_state_machine() override;
   void read_published_pieces();
-  void send_piece(const Transfer& transfer);
   PieceUse& get_piece_use(PieceHandle piece);
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override;
@@ -39,9 +34,9 @@ class SenderProcess : public Process, private SenderOutput {
 
   ClusterContext& context_;
   SenderHost& host_;
+  PieceTransmitter transmitter_;
   Sender sender_;
   ReplicaDialers dialers_;
-  std::unordered_map<ReceiverId, ReceiverConnection> receivers_;
   std::map<AttemptId, Transfer> transfers_;
   std::unordered_map<PieceHandle, PieceUse> piece_uses_;
 };

@@ -13,10 +13,10 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 # Each sender stands for 30 real ones, so a frame has the real size and wire time.
-SHAPE = ["--senders=8", "--receivers=200", "--rate-hz=100", "--sender-load=0.257"]
+SHAPE = ["--senders=8", "--receivers=200", "--rate-hz=100", "--sender-load=0.273"]
 REAL_SIZES = ["--piece-bytes=270e6"]
 # The same wire time with ten packets per piece, so that control messages matter.
-SMALL_SIZES = ["--piece-bytes=90e3", "--receiver-gbit-s=0.0333", "--queue-kib=256"]
+SMALL_SIZES = ["--piece-bytes=13500", "--receiver-gbit-s=0.005", "--queue-kib=64"]
 SIZES_BY_BOTTLENECK = {
     "sender-link": REAL_SIZES,
     "sender-uplink": REAL_SIZES,

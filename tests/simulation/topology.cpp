@@ -9,7 +9,7 @@ namespace tfb::simulation {
 namespace {
 
 constexpr double kReplicaBytesPerSecond = 10 * kBytesPerGigabit;
-constexpr double kUnlimitedBytesPerSecond = 1e14;
+constexpr double kUplinkQueueFactor = 4;  // An uplink has the queues of this many ports.
 
 std::uint32_t count_nodes(const Scenario& scenario, TargetRole role) {
   return role == TargetRole::kSenders ? scenario.sender_count
@@ -98,7 +98,8 @@ void Topology::schedule_bottleneck() {
   if (bottleneck.kind == BottleneckKind::kPacketRate) {
     // The last packet of a piece is half empty on average.
     const double piece_bytes = scenario_.get_mean_piece_bytes();
-    required_bytes_per_s *= std::max(piece_bytes + kPacketBytes / 2, kPacketBytes) / piece_bytes;
+    required_bytes_per_s *=
+        std::max(piece_bytes + kPacketPayloadBytes / 2, kPacketPayloadBytes) / piece_bytes;
   }
   schedule_rate(bottleneck.start_time, bottleneck.capacity_ratio * required_bytes_per_s);
   schedule_rate(bottleneck.start_time + bottleneck.duration, bottleneck_link_->get_bytes_per_s());
@@ -106,7 +107,7 @@ void Topology::schedule_bottleneck() {
 
 void Topology::add_duplex_link(const std::vector<Host*>& hosts, double bytes_per_s,
                                bool is_uplink) {
-  LinkShape shape{bytes_per_s, scenario_.links->queue_bytes};
+  LinkShape shape{bytes_per_s, scenario_.links->queue_bytes * (is_uplink ? kUplinkQueueFactor : 1)};
   Link& ingress = links_.emplace_back(environment_, shape);
   shape.has_back_pressure = !is_uplink;
   Link& egress = links_.emplace_back(environment_, shape);
@@ -138,7 +139,7 @@ void Topology::add_packet_limit(Host& host) {
 }
 
 double Topology::get_required_bytes_per_s(const Target& nodes) const {
-  return get_traffic_share(scenario_, nodes) * scenario_.get_mean_frame_bytes() /
+  return get_traffic_share(scenario_, nodes) * get_wire_bytes(scenario_.get_mean_frame_bytes()) /
          to_seconds(scenario_.frame_period);
 }
 
