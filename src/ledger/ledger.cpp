@@ -66,6 +66,10 @@ class Ledger::Implementation {
       state.missing_record_count += gap.end - gap.first;
       state.is_copying |= gap.end > abandoned_end_;
     }
+    constexpr std::uintmax_t kMinAvailableBytes = 4 << 20;  // A minute of records at 357 Hz.
+    std::error_code error;                                  // The sizes are then the maximum.
+    state.is_disk_full =
+        std::filesystem::space(options_.data_directory, error).available < kMinAvailableBytes;
     return state;
   }
 

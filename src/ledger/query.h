@@ -70,6 +70,7 @@ struct LedgerState {
   std::uint64_t missing_record_count = 0;
   // Missing records are being copied from a peer. If false, no peer supplied them in time.
   bool is_copying = false;
+  bool is_disk_full = false;
 };
 
 }  // namespace tfb

@@ -15,13 +15,32 @@ struct StartRunRequest {
   NodeSelector receivers;
   // Start although a selected receiver is not ready. Every selected sender must be ready.
   bool allow_unready_receivers = false;
+  // The run begins at the first frame that the readouts publish for it, from first_frame_id on.
+  bool is_start_open = false;
+};
+
+// Continues the running run as the next one, with other senders or another id.
+struct ContinueRunRequest {
+  bool selects_sender(const std::string& name, bool is_in_run) const {
+    if (is_in_run) return matches_selector({.excluded_name_patterns = excluded_patterns}, name, {});
+    return !included_patterns.empty() &&
+           matches_selector({included_patterns, {}, excluded_patterns}, name, {});
+  }
+
+  RunId previous_run_id = 0;  // Any run of the series.
+  std::optional<RunId> run_id;
+  std::vector<std::string> excluded_patterns;
+  std::vector<std::string> included_patterns;
+  bool allow_unready_receivers = false;  // Also if some cannot reach an included sender.
+  bool is_dry_run = false;               // Only the checks.
 };
 
 struct StopRunRequest {
   std::optional<FrameId> last_frame_id;  // Default: the newest frame that the senders have.
   // Drop the incomplete frames now, instead of at their deadline.
   bool drop_incomplete_frames = false;
-  std::optional<RunId> run_id;  // Default: the latest run. A later run is never affected.
+  // Default: the latest run. Of the later runs, only its automatic continuations are affected.
+  std::optional<RunId> run_id;
 };
 
 struct DrainRequest {
@@ -48,7 +67,7 @@ struct MoveReplica {
 struct OperatorCommand {
   std::string description;  // Who ran which command line; written to the ledger.
   std::variant<StartRunRequest, StopRunRequest, DrainRequest, SetCapacityRequest, RetireRequest,
-               MoveReplica>
+               MoveReplica, ContinueRunRequest>
       request;
 };
 
@@ -75,6 +94,7 @@ struct SenderSummary {
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   bool is_discarding = false;  // See DiscardReport.
+  bool is_removed = false;     // From the cluster file; frames of earlier runs still refer to it.
 };
 
 struct ReceiverSummary {
@@ -89,6 +109,14 @@ struct ReceiverSummary {
   std::uint32_t saved_count = 0;  // Saved and not released.
   std::vector<SenderId> disconnected_senders;
   std::vector<HungWorker> hung_workers;
+};
+
+// The latest drop for one reason and one responsible node. Without a node, the reason names them.
+struct RecentDrop {
+  Outcome reason{};
+  std::optional<SenderId> sender_id;
+  std::optional<ReceiverId> receiver_id;
+  std::chrono::microseconds age{};
 };
 
 struct ReplicaSummary {
@@ -146,6 +174,12 @@ struct ClusterStatus {
   std::vector<ReplicaSummary> replicas;
   std::vector<SenderSummary> senders;      // Indexed by SenderId.
   std::vector<ReceiverSummary> receivers;  // Indexed by ReceiverId.
+  RunId next_run_id = 0;                   // The default for a new run.
+  std::vector<RunId> stopping_run_ids;     // Of the runs that `run` continues.
+  // The replica's cluster file has other senders than `senders`.
+  bool has_other_sender_list = false;
+  double save_rate_hz = 0;  // Over the last second.
+  std::vector<RecentDrop> recent_drops;
 };
 
 }  // namespace tfb

@@ -23,12 +23,21 @@ void RunCatalog::record_change(const RunInfo& run) {
   }
 }
 
-void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& next) {
+void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& next,
+                                     bool is_automatic) {
   entries[previous.run_id].next_run_id = next.run_id;
-  entries[next.run_id] = {.previous_run_id = previous.run_id, .boundary = next.first_frame_id};
+  entries[next.run_id] = {.previous_run_id = previous.run_id,
+                          .boundary = next.first_frame_id,
+                          .is_automatic = is_automatic};
   RunInfo& stopping = stopping_runs.emplace_back(previous);
   stopping.state = RunState::kStopping;
   stopping.end_frame_id = next.first_frame_id;
+}
+
+RunId RunCatalog::find_unused_run_id(RunId previous_run_id) const {
+  RunId run_id = previous_run_id + 1;
+  while (has_started(run_id)) run_id = std::max(run_id, forgotten_run_id) + 1;
+  return run_id;
 }
 
 std::vector<RunId> RunCatalog::list_series(RunId run_id) const {
@@ -42,6 +51,15 @@ std::vector<RunId> RunCatalog::list_series(RunId run_id) const {
 
 RunId RunCatalog::find_last_of_series(RunId run_id) const {
   return resolve_key({run_id, UINT64_MAX}).run_id;
+}
+
+RunId RunCatalog::find_last_automatic_run(RunId run_id) const {
+  while (entries.contains(run_id)) {
+    const RunId next_run_id = entries.at(run_id).next_run_id;
+    if (next_run_id == 0 || !entries.at(next_run_id).is_automatic) break;
+    run_id = next_run_id;
+  }
+  return run_id;
 }
 
 FrameKey RunCatalog::resolve_key(FrameKey stamped) const {

@@ -19,20 +19,25 @@ struct RunCatalog {
   struct Entry {
     RunId previous_run_id = 0;  // The run that this one continues, or 0.
     RunId next_run_id = 0;
-    FrameId boundary = 0;  // The lower frame ids belong to previous_run_id.
+    FrameId boundary = 0;       // The lower frame ids belong to previous_run_id.
+    bool is_automatic = false;  // No operator has asked for this continuation.
   };
 
   // Call with each new state of a run.
   void record_change(const RunInfo& run);
   // `previous` is the latest run. It is stopping from now on, at `next.first_frame_id`.
-  void record_continuation(const RunInfo& previous, const RunInfo& next);
+  void record_continuation(const RunInfo& previous, const RunInfo& next, bool is_automatic);
 
   bool has_started(RunId run_id) const {
     return run_id <= forgotten_run_id || entries.contains(run_id);
   }
+  // Returns the next one after `previous_run_id`.
+  RunId find_unused_run_id(RunId previous_run_id) const;
   // Oldest first. A run that has not started is its own series.
   std::vector<RunId> list_series(RunId run_id) const;
   RunId find_last_of_series(RunId run_id) const;
+  // Follows only the automatic continuations.
+  RunId find_last_automatic_run(RunId run_id) const;
   // Returns the frame that a piece with the `stamped` key belongs to.
   FrameKey resolve_key(FrameKey stamped) const;
   std::vector<RunFrames> resolve_range(RunId stamped_run_id, FrameRange range) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheduler/run_supervisor.h"
+
 namespace tfb {
 
 namespace {
@@ -40,18 +42,27 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
                                 const ReplicaOptions& options, TimePoint now) {
   ClusterStatus status{
       .ledger_record_count = state.record_count, .run = state.run, .counters = state.counters};
-  for (std::size_t index = 0; index < options.senders.size(); ++index) {
+  status.next_run_id = state.run_catalog.find_unused_run_id(state.run.run_id);
+  for (const RunInfo& run : state.run_catalog.stopping_runs) {
+    status.stopping_run_ids.push_back(run.run_id);
+  }
+  status.has_other_sender_list = !has_sender_list(state, make_sender_list(options).names);
+  for (std::size_t index = 0; index < state.senders.size(); ++index) {
     const auto sender_id = static_cast<SenderId>(index);
-    const SenderRecord record =
-        index < state.senders.size() ? state.senders[index] : SenderRecord{};
+    const SenderRecord& record = state.senders[index];
+    // Labels are those of the cluster file, also before the sender has registered.
+    const bool is_in_file =
+        index < options.senders.size() && options.senders[index].name == record.profile.name;
     const SenderHealth& health = farm.get_sender(sender_id);
     status.senders.push_back(
-        {options.senders[index], record.incarnation,
+        {is_in_file ? options.senders[index] : record.profile, record.incarnation,
          record.incarnation != Incarnation{} && farm.is_sender_up(sender_id, now), record.condition,
          health.held_piece_count, health.held_bytes});
     status.senders.back().is_discarding = status.senders.back().is_up &&
                                           record.discards.is_discarding &&
                                           record.discards.run_id == state.run.run_id;
+    status.senders.back().is_removed =
+        state.listed_sender_count > 0 && index >= state.listed_sender_count;
   }
   for (std::size_t index = 0; index < state.receivers.size(); ++index) {
     status.receivers.push_back(

@@ -23,6 +23,7 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
       number_(consensus.get_term()),
       leader_(committed_state, BeginTerm{number_, options.consensus.replica_index}, farm,
               options.consensus.timing, outage_start_time, now),
+      runs_(leader_, farm, options, now),
       observer_(leader_, farm, now) {}
 
 void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand& command,
@@ -45,6 +46,7 @@ void LeaderTerm::note_commit(LogPosition position, TimePoint now) {
 }
 
 void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
+  runs_.advance_time(now);
   leader_.advance_time(now);
   for (const ConditionObserved& change : observer_.find_changes(consensus_, now)) {
     leader_.propose_command(change, now);

@@ -4,6 +4,7 @@
 
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/policy/condition_observer.h"
+#include "scheduler/run_supervisor.h"
 
 namespace tfb {
 
@@ -49,6 +50,7 @@ class LeaderTerm {
   ReplicaOutput& output_;
   std::uint64_t number_;
   Leader leader_;
+  RunSupervisor runs_;
   ConditionObserver observer_;
   std::deque<PendingRequest> requests_;
   TimePoint min_submit_time_ = kLongAgo;

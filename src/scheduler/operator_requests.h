@@ -13,6 +13,15 @@ struct RequestContext {
   TimePoint now;
 };
 
+using Refusal = std::optional<std::string>;
+
+// What a request does if it is not refused.
+struct RequestPlan {
+  std::vector<Command> commands;
+  std::vector<std::string> node_names;  // The changed nodes, or those that cause a refusal.
+  std::string message;                  // Set if the request has no effect, and says why.
+};
+
 // Refuses `command`, or proposes its log commands. kDone holds once those are committed.
 CommandResult execute_operator_command(const OperatorCommand& command,
                                        const RequestContext& context);

@@ -199,6 +199,8 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   const RateMeter::Reading& rates = committed_.get_rates();
   status.frame_rate_hz = rates.frame_rate_hz;
   status.release_rate_hz = rates.release_rate_hz;
+  status.save_rate_hz = rates.save_rate_hz;
+  status.recent_drops = committed_.get_drops().list_recent_drops(now);
   status.max_frame_age = rates.max_frame_age;
   if (term_) status.max_frame_age = std::max(status.max_frame_age, term_->find_max_frame_age(now));
   for (const ConsensusMember& member : consensus_.get_members()) {

@@ -21,8 +21,10 @@ PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
   store_state();
 }
 
-void PieceTable::add_piece(const PublishedPiece& published, TimePoint now) {
-  const FrameKey key = published.key;
+void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
+  const FrameKey key = catalog_.resolve_key(published.key);
+  const RunId stamped_run_id = std::exchange(published.key, key).run_id;
+  latest_piece_ = published;
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
@@ -31,6 +33,7 @@ void PieceTable::add_piece(const PublishedPiece& published, TimePoint now) {
     return;
   }
   Piece& piece = pieces_[key] = {published};
+  piece.stamped_run_id = stamped_run_id;
   piece.published.publish_time = std::min(published.publish_time, now);
   counters_.held_bytes += published.size_bytes;
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
@@ -49,15 +52,17 @@ void PieceTable::add_piece(const PublishedPiece& published, TimePoint now) {
   }
 }
 
-void PieceTable::add_overflow_range(RunId run_id, FrameRange range) {
-  // A repeated piece that overflowed must not drop the frame of its first copy.
-  OutcomeRanges held;
-  for (auto entry = undecided_.lower_bound({run_id, range.first});
-       entry != undecided_.end() && entry->first <= FrameKey{run_id, range.last}; ++entry) {
-    held.fill_range(run_id, {entry->first.frame_id, entry->first.frame_id}, Outcome::kUnknown);
-  }
-  for (const FrameRange hole : held.find_holes(run_id, range)) {
-    mark_unavailable(run_id, hole, Outcome::kSenderOverflow);
+void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
+  for (const auto& [run_id, range] : catalog_.resolve_range(stamped_run_id, frames)) {
+    // A repeated piece that overflowed must not drop the frame of its first copy.
+    OutcomeRanges held;
+    for (auto entry = undecided_.lower_bound({run_id, range.first});
+         entry != undecided_.end() && entry->first <= FrameKey{run_id, range.last}; ++entry) {
+      held.fill_range(run_id, {entry->first.frame_id, entry->first.frame_id}, Outcome::kUnknown);
+    }
+    for (const FrameRange hole : held.find_holes(run_id, range)) {
+      mark_unavailable(run_id, hole, Outcome::kSenderOverflow);
+    }
   }
 }
 
@@ -100,14 +105,17 @@ void PieceTable::apply_ledger_outcomes(const OutcomeRanges& outcomes) {
 std::optional<Outcome> PieceTable::find_known_outcome(const PublishedPiece& published) const {
   const FrameKey key = published.key;
   if (key.run_id == 0 || key.frame_id > kMaxFrameId) return Outcome::kOutsideRun;
-  if (const auto outcome = history_.find_outcome(key)) return outcome;
+  const bool has_run_started = has_snapshot_ && catalog_.has_started(key.run_id);
+  if (const auto outcome = history_.find_outcome(key); outcome && has_run_started) return outcome;
   // A recovered piece may have been sent, so only the log decides it.
   if (const auto reason = unavailable_.get_ranges().find_outcome(key);
       reason && !published.is_recovered && !undecided_.contains(key)) {
     return reason;
   }
-  if (!has_snapshot_ || key.run_id > run_.run_id) return std::nullopt;
-  if (run_.is_active() && run_.contains_frame(key) && run_.contains_sender(options_.sender_id)) {
+  if (!has_run_started) return std::nullopt;
+  const RunInfo& run = catalog_.get_run(run_, key.frame_id);
+  // An excluded sender keeps the piece until its frame's outcome, in case it is being included.
+  if (run.is_active() && run.contains_frame(key)) {
     return std::nullopt;
   }
   return Outcome::kOutsideRun;
@@ -132,7 +140,13 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const BackupSaved& backup) { end_backup(backup.attempt); },
                  [&](const BackupDiscarded& backup) { end_backup(backup.attempt); },
                  [&](const PiecesReleased& release) { remove_piece(release.key, Outcome::kSaved); },
-                 [&](const RunChanged& change) { change_run(change.run); },
+                 [&](const RunChanged& change) { apply_run_change(change.run); },
+                 [&](const RunContinued& continuation) {
+                   catalog_.record_continuation(run_, continuation.run, continuation.is_automatic);
+                   run_ = continuation.run;
+                   history_.record_run(run_.run_id, true);
+                   resolve_keys();
+                 },
                  [](const auto&) {},
              },
              event);
@@ -141,6 +155,9 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
 void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   has_snapshot_ = true;
   history_ = snapshot.history;
+  catalog_ = snapshot.run_catalog;
+  catalog_.record_change({snapshot.run.run_id, RunState::kRunning});  // Version 1 has no catalog.
+  resolve_keys();
   unserved_attempts_.clear();
   std::map<FrameKey, AttemptId> open_attempts;
   for (const FrameAssigned& open : snapshot.open_attempts) open_attempts[open.key] = open.attempt;
@@ -160,7 +177,8 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   if (unavailable_.restore_releases(run_.run_id, history_)) store_state();
   // No decision will come for an overdue piece of a run that has not started.
   for (auto& [key, expiry_time] : undecided_) {
-    if (key.run_id > run_.run_id && expiry_time == kNever) next_expiry_time_ = expiry_time = now;
+    if (!catalog_.has_started(key.run_id) && expiry_time == kNever)
+      next_expiry_time_ = expiry_time = now;
   }
   for (const FrameAssigned& assignment : snapshot.open_attempts) start_attempt(assignment, now);
   backups_.end_attempts([&](const AttemptKey& open) {
@@ -171,11 +189,10 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
 
 void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
   const FrameKey key = assignment.key;
+  if (!is_run_sender(key)) return;
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end() || entry->second.published.kind != PieceKind::kData) {
-    if (key.run_id != run_.run_id || run_.contains_sender(options_.sender_id)) {
-      unserved_attempts_[key] = assignment;
-    }
+    unserved_attempts_[key] = assignment;
     return;
   }
   Piece& piece = entry->second;
@@ -219,7 +236,8 @@ void PieceTable::save_piece(FrameKey key) {
   Piece& piece = entry->second;
   // Without the checksum that the frame was saved with, these may be other bytes.
   const bool is_unverifiable = piece.published.is_checksum_missing && !piece.is_sent;
-  if (!piece.may_have_been_sent() || is_unverifiable || options_.release_on_saved) {
+  if (!piece.may_have_been_sent() || is_unverifiable || options_.release_on_saved ||
+      !is_run_sender(key)) {
     remove_piece(key, Outcome::kSaved);
     return;
   }
@@ -237,9 +255,55 @@ void PieceTable::drop_pieces(const FramesDropped& drop) {
   }
 }
 
+void PieceTable::apply_run_change(const RunInfo& run) {
+  catalog_.record_change(run);
+  history_.record_run(run.run_id, run.is_active());
+  const bool is_latest = catalog_.find_last_of_series(run.run_id) == run.run_id;
+  change_run(is_latest ? run : run_);
+}
+
+// Moves the pieces and the unavailable frames to the runs that they now belong to.
+void PieceTable::resolve_keys() {
+  if (unavailable_.resolve_keys(catalog_)) store_state();
+  for (const FrameKey key : list_undecided_keys()) {
+    const FrameKey resolved = catalog_.resolve_key(key);
+    if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
+    if (pieces_.contains(resolved)) {
+      const bool is_later =
+          pieces_.at(key).published.publish_time >= pieces_.at(resolved).published.publish_time;
+      remove_piece(is_later ? key : resolved, Outcome::kDuplicatePiece);
+      if (is_later) continue;
+    }
+    end_attempt(key);
+    Piece piece = pieces_.at(key);
+    piece.published.key = resolved;
+    const TimePoint expiry_time = undecided_.at(key);
+    pieces_.erase(key);
+    undecided_.erase(key);
+    pieces_.emplace(resolved, piece);
+    undecided_.emplace(resolved, expiry_time);
+  }
+}
+
+// The readout of an excluded sender still owes the pieces up to the boundary.
+void PieceTable::announce_run() {
+  const RunInfo* announced = &run_;
+  for (const RunInfo& run : catalog_.stopping_runs) {
+    if (run.contains_sender(options_.sender_id) && !run_.contains_sender(options_.sender_id))
+      announced = &run;
+  }
+  output_.announce_run(*announced);
+}
+
+// True also for a stopped run, whose senders only the leader knows.
+bool PieceTable::is_run_sender(FrameKey key) const {
+  const RunInfo& run = catalog_.get_run(run_, key.frame_id);
+  return key.run_id != run.run_id || run.contains_sender(options_.sender_id);
+}
+
 void PieceTable::change_run(const RunInfo& run) {
   run_ = run;
-  output_.announce_run(run_);
+  announce_run();
   is_unavailable_reported_ = false;
   unreported_.clear();
   for (const FrameKey key : list_undecided_keys()) {
@@ -256,7 +320,7 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
   next_expiry_time_ = kNever;
   // No process of this sender has sent a piece of a run that had not started at the registration.
   const auto is_before_run = [&](FrameKey key) {
-    return has_snapshot_ && key.run_id > run_.run_id;
+    return has_snapshot_ && (!catalog_.has_started(key.run_id) || !is_run_sender(key));
   };
   std::vector<FrameKey> expired_keys;
   for (auto& [key, expiry_time] : undecided_) {
@@ -288,20 +352,26 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
 
 void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint now) {
   status.run_id = run_.run_id;
+  if (latest_piece_ && catalog_.find_last_of_series(latest_piece_->key.run_id) == run_.run_id) {
+    status.latest_piece = {
+        .frame_id = latest_piece_->key.frame_id,
+        .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
+  }
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
   if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
   for (const FrameKey key : unreported_) {
     const auto entry = pieces_.find(key);
-    if (key.run_id != run_.run_id || entry == pieces_.end()) continue;
+    if (key.run_id != catalog_.get_run(run_, key.frame_id).run_id || entry == pieces_.end())
+      continue;
     const Piece& piece = entry->second;
-    if (piece.published.kind != PieceKind::kData) continue;
+    if (piece.published.kind != PieceKind::kData || !is_run_sender(key)) continue;
     status.pieces.push_back({key.frame_id, piece.published.size_bytes,
                              to_microseconds(now - piece.published.publish_time)});
   }
   unreported_.clear();
   if (scope != ReportScope::kNew || !is_unavailable_reported_) {
-    unavailable_.remove_decided(run_, history_);
+    unavailable_.remove_decided(run_, catalog_, history_);
     status.unavailable = unavailable_.get_ranges();
     is_unavailable_reported_ = true;
   }
@@ -324,6 +394,7 @@ void PieceTable::store_state() {
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   // The frame was saved with another copy of the piece.
   if (outcome == Outcome::kSaved && !piece.may_have_been_sent()) outcome = Outcome::kDuplicatePiece;
+  if (!is_run_sender(piece.published.key)) outcome = Outcome::kOutsideRun;
   ++counters_.outcome_counts.at(to_integer(outcome));
   discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);
@@ -345,7 +416,9 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   if (entry == pieces_.end()) return;
   const Piece piece = entry->second;
   pieces_.erase(entry);
-  if (outcome == Outcome::kSaved && unavailable_.record_release(key)) store_state();
+  const FrameKey stamped_key{piece.stamped_run_id, key.frame_id};
+  if (outcome == Outcome::kSaved && unavailable_.record_release(std::max(key, stamped_key)))
+    store_state();
   counters_.held_bytes -= piece.published.size_bytes;
   if (!piece.is_saved) undecided_.erase(key);
   finish_piece(piece, outcome);

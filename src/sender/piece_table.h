@@ -18,8 +18,8 @@ class PieceTable {
  public:
   PieceTable(const SenderOptions& options, SenderOutput& output);
 
-  void add_piece(const PublishedPiece& published, TimePoint now);
-  void add_overflow_range(RunId run_id, FrameRange range);
+  void add_piece(PublishedPiece published, TimePoint now);
+  void add_overflow_range(RunId stamped_run_id, FrameRange frames);
   // Returns false if no intact piece has `key`. The next snapshot makes its attempts unserved.
   bool mark_piece_corrupt(FrameKey key);
 
@@ -55,7 +55,8 @@ class PieceTable {
     PublishedPiece published;
     AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
-    bool is_sent = false;  // By this process.
+    bool is_sent = false;      // By this process.
+    RunId stamped_run_id = 0;  // `published` has the run that the piece belongs to.
   };
   // The table chooses a group of slots by the high bits, so consecutive frames share their memory.
   struct KeyHash {
@@ -74,6 +75,10 @@ class PieceTable {
   void save_piece(FrameKey key);
   void drop_pieces(const FramesDropped& drop);
   void change_run(const RunInfo& run);
+  void apply_run_change(const RunInfo& run);
+  void resolve_keys();
+  void announce_run();
+  bool is_run_sender(FrameKey key) const;
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   void store_state();
   void report_outcome(const Piece& piece, Outcome outcome);
@@ -87,6 +92,8 @@ class PieceTable {
   SenderOutput& output_;
   bool has_snapshot_ = false;
   RunInfo run_;
+  RunCatalog catalog_;
+  std::optional<PublishedPiece> latest_piece_;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;
   bool is_unavailable_reported_ = false;

@@ -1,5 +1,8 @@
 #include "sender/unavailable_frames.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/codec.h"
 
 namespace tfb {
@@ -51,10 +54,25 @@ bool UnavailableFrames::restore_releases(RunId run_id, const OutcomeHistory& his
   return true;
 }
 
-void UnavailableFrames::remove_decided(const RunInfo& run, const OutcomeHistory& history) {
+bool UnavailableFrames::resolve_keys(const RunCatalog& catalog) {
+  bool is_changed = false;
+  const OutcomeRanges stamped = std::exchange(ranges_, {});
+  for (const auto& [first, span] : stamped.spans) {
+    for (const RunFrames& part : catalog.resolve_range(first.run_id, {first.frame_id, span.last})) {
+      add_range(part.run_id, part.range, span.outcome);
+      is_changed |= part.run_id != first.run_id;
+    }
+  }
+  return is_changed;
+}
+
+void UnavailableFrames::remove_decided(const RunInfo& latest_run, const RunCatalog& catalog,
+                                       const OutcomeHistory& history) {
   std::erase_if(ranges_.spans, [&](const auto& span) {
     const FrameKey first = span.first;
-    if (first.run_id != run.run_id) return first.run_id < run.run_id;
+    const auto stopping = std::ranges::find(catalog.stopping_runs, first.run_id, &RunInfo::run_id);
+    const RunInfo& run = stopping != catalog.stopping_runs.end() ? *stopping : latest_run;
+    if (first.run_id != run.run_id) return catalog.has_started(first.run_id);
     const FrameRange in_run{std::max(first.frame_id, run.first_frame_id), span.second.last};
     return !run.is_active() || history.ranges.find_holes(run.run_id, in_run).empty();
   });

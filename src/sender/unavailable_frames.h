@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 #include "protocol/outcome_ranges.h"
-#include "protocol/registration.h"
+#include "protocol/run_catalog.h"
 
 namespace tfb {
 
@@ -23,7 +23,10 @@ class UnavailableFrames {
   // Takes the saved frames of `run_id` from the log. Returns true if the state has changed.
   bool restore_releases(RunId run_id, const OutcomeHistory& history);
   // Forgets the ranges in which every frame has an outcome or is outside its run.
-  void remove_decided(const RunInfo& run, const OutcomeHistory& history);
+  void remove_decided(const RunInfo& latest_run, const RunCatalog& catalog,
+                      const OutcomeHistory& history);
+  // Moves each range to the runs that it belongs to. Returns true if the state has changed.
+  bool resolve_keys(const RunCatalog& catalog);
   // Encodes the lowest ranges, as many as fit.
   Bytes encode_state(std::size_t max_size_bytes) const;
 

@@ -87,6 +87,20 @@ class ReplayReadout {
   std::uint64_t pending_count_ = 0;
 };
 
+// A sender that is behind may still announce the previous run.
+RunAnnouncement wait_for_common_run(std::vector<ReplayReadout>& readouts, TimePoint deadline) {
+  for (;; std::this_thread::sleep_for(10ms)) {
+    const RunAnnouncement run = readouts.at(0).wait_for_run(deadline);
+    const auto agrees = [&](ReplayReadout& readout) {
+      return readout.wait_for_run(deadline).run_id == run.run_id;
+    };
+    if (std::ranges::all_of(readouts, agrees)) return run;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format("not every sender announces run_id={}", run.run_id));
+    }
+  }
+}
+
 }  // namespace
 
 SenderReplayResult replay_through_senders(const LoadedRecording& recording,
@@ -97,14 +111,9 @@ SenderReplayResult replay_through_senders(const LoadedRecording& recording,
   SenderReplayResult result;
   std::vector<ReplayReadout> readouts;
   for (const ReplaySender& sender : senders) readouts.emplace_back(sender, options.timeout, result);
-  const TimePoint run_deadline = get_deadline_after(options.timeout);
-  for (ReplayReadout& readout : readouts) {
-    // A sender that is behind may still announce the previous run.
-    const RunAnnouncement run = readout.wait_for_run(run_deadline);
-    if (run.run_id <= result.run_id) continue;
-    result.run_id = run.run_id;
-    result.first_frame_id = first_frame_id.value_or(run.first_frame_id);
-  }
+  const RunAnnouncement run = wait_for_common_run(readouts, get_deadline_after(options.timeout));
+  result.run_id = run.run_id;
+  result.first_frame_id = first_frame_id.value_or(run.first_frame_id);
 
   TimePoint due_time = std::chrono::steady_clock::now();
   for (std::uint64_t index = 0; index < options.frame_count; ++index) {

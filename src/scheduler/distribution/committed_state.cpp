@@ -41,6 +41,14 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     }
   }
   stream_.append_events(effects.events);
+  // A snapshot tells each sender whether its id is still its own.
+  const auto is_sender_list = [](const Command& command) {
+    return std::holds_alternative<ListSenders>(command);
+  };
+  if (std::ranges::any_of(entry.commands, is_sender_list)) {
+    stream_.clear_backlog();
+    drops_ = {};
+  }
   farm_.record_position(state_.position, now);
   for (const ReceiverId receiver_id : effects.changed_receivers) views_.note_change(receiver_id);
   std::vector<LedgerRecord> records;
@@ -48,6 +56,9 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     meter_.record_event(event);
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
       farm_.note_sender_registered(registration->sender_id, now);
+    }
+    if (const auto* drop = std::get_if<FramesDropped>(&event); drop != nullptr && is_serving) {
+      drops_.record_drop(*drop, state_, now);
     }
     records.push_back({entry.unix_time, std::move(event)});
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "scheduler/distribution/decision_stream.h"
+#include "scheduler/distribution/drop_meter.h"
 #include "scheduler/distribution/rate_meter.h"
 #include "scheduler/distribution/view_publisher.h"
 #include "scheduler/policy/farm_monitor.h"
@@ -29,6 +30,7 @@ class CommittedState {
   const DecisionStream& get_stream() const { return stream_; }
   ViewPublisher& get_views() { return views_; }
   const ViewPublisher& get_views() const { return views_; }
+  const DropMeter& get_drops() const { return drops_; }
   const RateMeter::Reading& get_rates() const { return meter_.get_reading(); }
 
  private:
@@ -38,6 +40,7 @@ class CommittedState {
   DecisionStream stream_;
   ViewPublisher views_;
   RateMeter meter_;
+  DropMeter drops_;
 };
 
 // Advances a copy of the state by log entries that may be uncommitted.

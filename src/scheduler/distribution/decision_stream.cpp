@@ -19,6 +19,7 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const LeaderElected&) { return false; },
                         [](const ReceiverRegistered&) { return false; },
                         [](const ReceiverChanged&) { return false; },
+                        [](const SendersListed&) { return false; },
                         [](const OperatorCommandLogged&) { return false; },
                         [](const ConditionObserved&) { return false; },
                         [](const PiecesDiscarded&) { return false; },
@@ -147,6 +148,7 @@ Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position
 Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   SenderSnapshot snapshot{
       .position = state_.position, .run = state_.run, .history = state_.history};
+  snapshot.run_catalog = state_.run_catalog;
   if (to_integer(sender_id) < state_.senders.size()) {
     snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
     snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;

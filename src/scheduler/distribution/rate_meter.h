@@ -12,6 +12,7 @@ class RateMeter {
     double frame_rate_hz = 0;
     double release_rate_hz = 0;
     std::chrono::microseconds max_frame_age{};
+    double save_rate_hz = 0;
   };
 
   void record_event(const LedgerEvent& event);

@@ -41,6 +41,7 @@ struct ReplicaOptions {
   // From the cluster file: the receivers that a run start expects. Others may register too.
   std::vector<ReceiverProfile> receivers;
   std::uint64_t initial_record_count = 0;  // In the ledger when this process started.
+  std::map<std::string, Duration> auto_exclusion_delays;  // By sender name.
 };
 
 }  // namespace tfb

@@ -42,7 +42,7 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
   if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < run.senders.size()) {
-    drop.senders = context_.tracker.list_missing_senders(frame);
+    drop.senders = context_.tracker.list_responsible_senders(frame);
     const auto is_excused = [&](SenderId id) { return is_unreported(id, now); };
     if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
   } else if (frame.last_piece_time - frame.first_piece_time > half_age) {
@@ -53,6 +53,22 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     drop.reason = Outcome::kTransferTimeout;
     drop.senders =
         record->receiver_id ? attempts_.get_missing_senders(record->attempt) : run.senders;
+  }
+  return drop;
+}
+
+// A sender that expired its pieces during an outage of the schedulers is not responsible for that.
+DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frames, Outcome reason,
+                                             TimePoint now) const {
+  const FrameTracker::Frame oldest{.first_piece_time = now - 2 * context_.timing.frame_deadline};
+  const auto is_run_sender = [&](FrameId frame_id) {
+    return context_.state.get_run(frame_id).contains_sender(sender_id);
+  };
+  DropFrames drop{frames.run_id, frames.range, reason, {sender_id}};
+  if (reason == Outcome::kSchedulerUnavailable && is_run_sender(frames.range.first) &&
+      is_run_sender(frames.range.last) &&
+      get_outage_time(oldest) > context_.timing.get_drop_age() / 2) {
+    drop.senders.clear();
   }
   return drop;
 }

@@ -15,6 +15,9 @@ class FrameExpiry {
   // Names the cause that took most of the frame's time.
   DropFrames create_drop(FrameId frame_id, TimePoint now) const;
   DropFrames create_bandwidth_drop(FrameKey key) const;
+  // For frames that the sender reports it will never send.
+  DropFrames create_reported_drop(SenderId sender_id, RunFrames frames, Outcome reason,
+                                  TimePoint now) const;
 
  private:
   // How long the frame has waited for this term, or through the latest stall of this leader.

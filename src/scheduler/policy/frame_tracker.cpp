@@ -1,6 +1,7 @@
 #include "scheduler/policy/frame_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tfb {
 
@@ -8,14 +9,7 @@ namespace {
 
 // Bounds what one sender's wrong ids can add. Over 4 s of frames at 3,571 Hz.
 constexpr std::uint32_t kMaxStartedFrameCount = 16384;
-// A single frame id with no other this close below it is an outlier, unless it is the newest.
-constexpr FrameId kOutlierDistance = 1024;
 constexpr std::chrono::microseconds kMaxAge = 24h;
-
-bool implies_all_pieces(Outcome outcome) {
-  return outcome == Outcome::kSaved || outcome == Outcome::kNoCredit ||
-         outcome == Outcome::kFrameTooLarge || outcome == Outcome::kTransferTimeout;
-}
 
 }  // namespace
 
@@ -26,23 +20,57 @@ void FrameTracker::begin_run(TimePoint now) {
   frames_.clear();
   majority_arrivals_.clear();
   started_frame_counts_.assign(kMaxSenderCount, 0);
-  activity_time_ = now;
-  settled_end_ = state_.run.first_frame_id;
+  readouts_.assign(kMaxSenderCount, {});
+  lagging_frame_id_.reset();
+  activity_time_ = completion_time_ = now;
+  run_id_ = state_.run.run_id;
+  const std::vector<RunInfo>& stopping_runs = state_.run_catalog.stopping_runs;
+  settled_end_ = (stopping_runs.empty() ? state_.run : stopping_runs.front()).first_frame_id;
   for (const auto& [key, record] : state_.frames) {
     if (record.is_saved) continue;
     frames_[key.frame_id] = {
+        .frame_id = key.frame_id,
         .first_piece_time = now - record.assignment_age,
         .has_piece = std::vector(state_.senders.size(), !record.is_incomplete()),
-        .piece_count = record.is_incomplete() ? 0 : state_.run.senders.size()};
+        .piece_count = record.is_incomplete() ? 0 : state_.get_run(key.frame_id).senders.size()};
     ++started_frame_counts_[0];
   }
 }
 
+// The senders report the frames beyond a boundary again, for the next run.
+void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
+  if (run.state == RunState::kStopping) {
+    activity_time_ = now;
+    remove_frames({*run.end_frame_id, kMaxFrameId});
+  }
+  if (run.state != RunState::kRunning) return;
+  if (std::exchange(run_id_, run.run_id) == run.run_id) {  // Its open start has moved up.
+    remove_frames({0, run.first_frame_id - 1});
+    settled_end_ = run.first_frame_id;
+  } else if (state_.run_catalog.stopping_runs.empty()) {
+    begin_run(now);
+  }
+  lagging_frame_id_.reset();
+}
+
 std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, TimePoint now) {
   std::vector<FrameId> complete_frames;
-  const std::size_t sender_count = state_.run.senders.size();
+  if (!state_.run.is_active() ||
+      state_.run_catalog.find_last_of_series(status.run_id) != state_.run.run_id) {
+    return complete_frames;
+  }
+  Readout& readout = readouts_.at(to_integer(status.sender_id));
+  if (!status.unavailable.spans.empty()) readout.refusal_time = now;
+  if (status.latest_piece) {
+    readout.latest_frame_id = status.latest_piece->frame_id;
+    readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);
+  }
+  const bool is_run_sender = state_.run.contains_sender(status.sender_id);
   auto next = frames_.end();
   for (const PieceReport& piece : status.pieces) {
+    const RunInfo& run = state_.get_run(piece.frame_id);
+    if (!(&run == &state_.run ? is_run_sender : run.contains_sender(status.sender_id))) continue;
+    const std::size_t sender_count = run.senders.size();
     // The ids mostly ascend by one, and a backlog has too many for a search each.
     const auto entry = next != frames_.end() && next->first == piece.frame_id
                            ? next
@@ -64,6 +92,7 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
     if (frame->piece_count == sender_count / 2 + 1) record_majority_arrival(piece.frame_id, now);
     if (frame->piece_count == sender_count) complete_frames.push_back(piece.frame_id);
   }
+  if (!complete_frames.empty()) completion_time_ = now;
   return complete_frames;
 }
 
@@ -71,25 +100,31 @@ FrameTracker::FrameMap::iterator FrameTracker::find_or_add_frame(FrameId frame_i
                                                                  SenderId sender_id) {
   const auto entry = frames_.lower_bound(frame_id);
   if (entry != frames_.end() && entry->first == frame_id) return entry;
-  const FrameKey key{state_.run.run_id, frame_id};
+  const FrameKey key = state_.get_frame_key(frame_id);
   std::uint32_t& started_count = started_frame_counts_.at(to_integer(sender_id));
   // Each dropped outlier takes a span of the history, which cannot merge it with its neighbours.
   const bool is_history_full =
       state_.history.ranges.spans.size() > 2 * OutcomeHistory::kMaxSpanCount;
-  if (!state_.run.contains_frame(key) || state_.history.find_outcome(key) ||
+  if (!state_.get_run(frame_id).contains_frame(key) || state_.history.find_outcome(key) ||
       started_count == kMaxStartedFrameCount ||
       (is_history_full && frame_id > settled_end_ + kMaxStartedFrameCount)) {
     return frames_.end();
   }
   ++started_count;
-  Frame frame{.has_piece = std::vector(state_.senders.size(), false), .first_sender = sender_id};
+  Frame frame{.frame_id = frame_id,
+              .has_piece = std::vector(state_.senders.size(), false),
+              .first_sender = sender_id};
   return frames_.emplace_hint(entry, frame_id, std::move(frame));
 }
 
 void FrameTracker::remove_frames(FrameRange range) {
   auto entry = frames_.lower_bound(range.first);
   while (entry != frames_.end() && entry->first <= range.last) {
-    --started_frame_counts_.at(to_integer(entry->second.first_sender));
+    const Frame& frame = entry->second;
+    if (2 * frame.piece_count < state_.run.senders.size() && !has_wrong_frame_id(frame)) {
+      lagging_frame_id_ = frame.frame_id;
+    }
+    --started_frame_counts_.at(to_integer(frame.first_sender));
     entry = frames_.erase(entry);
   }
 }
@@ -102,10 +137,42 @@ std::chrono::microseconds FrameTracker::get_age(FrameKey key, TimePoint now) con
 
 std::vector<SenderId> FrameTracker::list_missing_senders(const Frame& frame) const {
   std::vector<SenderId> senders;
-  for (const SenderId sender_id : state_.run.senders) {
-    if (!frame.has_piece.at(to_integer(sender_id))) senders.push_back(sender_id);
+  for (const SenderId sender_id : state_.get_run(frame.frame_id).senders) {
+    if (!frame.has_piece_of(sender_id)) senders.push_back(sender_id);
   }
   return senders;
+}
+
+std::vector<SenderId> FrameTracker::list_responsible_senders(const Frame& frame) const {
+  std::vector<SenderId> senders = state_.get_run(frame.frame_id).senders;
+  const bool is_wrong = has_wrong_frame_id(frame);
+  std::erase_if(senders, [&](SenderId id) { return frame.has_piece_of(id) != is_wrong; });
+  return senders;
+}
+
+// True if the readouts that lack the frame keep publishing lower ids, and are in the majority, or
+// if those that have it have gone back to lower ids themselves.
+bool FrameTracker::has_wrong_frame_id(const Frame& frame) const {
+  const std::vector<SenderId>& senders = state_.get_run(frame.frame_id).senders;
+  if (frame.piece_count == 0 || 2 * frame.piece_count > senders.size()) return false;
+  const auto is_below = [&](SenderId id, TimePoint min_publish_time) {
+    const Readout& readout = readouts_.at(to_integer(id));
+    return readout.latest_frame_id < frame.frame_id && readout.publish_time > min_publish_time;
+  };
+  TimePoint holder_time = frame.first_piece_time;
+  bool have_holders_gone_back = true;
+  for (const SenderId id : senders) {
+    if (!frame.has_piece_of(id)) continue;
+    holder_time = std::max(holder_time, readouts_.at(to_integer(id)).publish_time);
+    have_holders_gone_back &= is_below(id, frame.first_piece_time + timing_.drop_margin);
+  }
+  if (have_holders_gone_back) return true;
+  // Readouts that resume after a pause also publish lower ids, but they are late.
+  if (lagging_frame_id_ && frame.frame_id - *lagging_frame_id_ <= kOutlierDistance) return false;
+  const auto publishes_lower_ids = [&](SenderId id) {
+    return !frame.has_piece_of(id) && is_below(id, holder_time - timing_.drop_margin);
+  };
+  return std::cmp_greater(std::ranges::count_if(senders, publishes_lower_ids), frame.piece_count);
 }
 
 void FrameTracker::record_majority_arrival(FrameId frame_id, TimePoint now) {
@@ -129,6 +196,7 @@ FrameId FrameTracker::find_passed_frame_id(TimePoint now) {
 }
 
 std::vector<FrameRange> FrameTracker::take_expired_gaps(TimePoint now) {
+  if (state_.is_run_start_open) return {};
   const FrameId passed_id = find_passed_frame_id(now);
   if (passed_id <= settled_end_) return {};
   std::vector<FrameRange> gaps;
@@ -145,25 +213,19 @@ std::vector<FrameRange> FrameTracker::take_expired_gaps(TimePoint now) {
   return gaps;
 }
 
-FrameId FrameTracker::find_end_frame_id() const {
-  const RunInfo& run = state_.run;
-  OutcomeRanges known = state_.history.ranges;
-  for (const auto& [frame_id, frame] : frames_) {
-    const bool has_most_pieces = 2 * frame.piece_count > run.senders.size();
-    known.fill_range(run.run_id, {frame_id, frame_id},
-                     has_most_pieces ? Outcome::kSaved : Outcome::kMissingPiece);
-  }
-  FrameId end = run.first_frame_id;
-  for (auto entry = known.spans.lower_bound({run.run_id, 0}); entry != known.spans.end(); ++entry) {
-    const FrameId first = entry->first.frame_id;
-    const auto [last, outcome] = entry->second;
-    const bool is_newest = majority_arrivals_.empty() ? state_.newest_frame == entry->first
-                                                      : majority_arrivals_.back().frame_id == last;
-    const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
-    const bool is_outlier = is_isolated && first - end > kOutlierDistance && !is_newest;
-    if (first == end || (implies_all_pieces(outcome) && !is_outlier)) end = last + 1;
-  }
-  return end;
+std::optional<FrameId> FrameTracker::get_newest_frame_id() const {
+  if (majority_arrivals_.empty()) return std::nullopt;
+  return majority_arrivals_.back().frame_id;
+}
+
+TimePoint FrameTracker::get_first_arrival_time() const {
+  return majority_arrivals_.empty() ? kLongAgo : majority_arrivals_.front().time;
+}
+
+double FrameTracker::estimate_frame_rate_hz(TimePoint now) const {
+  if (majority_arrivals_.size() < 2) return 0;
+  return static_cast<double>(majority_arrivals_.size()) /
+         to_seconds(std::max(now - get_first_arrival_time(), timing_.batch_period));
 }
 
 }  // namespace tfb

@@ -120,15 +120,10 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
       assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
   };
   const auto handle_run_change = [&](const RunChanged& change) {
-    const RunInfo& run = change.run;
-    if (run.state == RunState::kRunning) {
-      tracker_.begin_run(now);
-      for (const auto& entry : state_.receiver_ids) turns_.update_receiver(entry.second, now);
-    } else if (run.state == RunState::kStopping) {
-      tracker_.note_stop(now);
-      tracker_.remove_frames({*run.end_frame_id, kMaxFrameId});
-    }
+    tracker_.record_run_change(change.run, now);
     assigner_.apply_run_change();
+    if (change.run.state != RunState::kRunning) return;
+    for (const auto& entry : state_.receiver_ids) turns_.update_receiver(entry.second, now);
   };
   const auto handle_retirement = [&](const ReceiverChanged& change) {
     if (change.is_retired) assigner_.queue_unassigned_frames(now);
@@ -139,17 +134,13 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
 }
 
 void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
-  const RunInfo& run = state_.run;
-  if (status.run_id == run.run_id && run.is_active() && run.contains_sender(status.sender_id)) {
-    for (const auto& [first, span] : status.unavailable.spans) {
-      std::vector<SenderId> senders{status.sender_id};
-      propose_command(DropFrames{first.run_id, {first.frame_id, span.last}, span.outcome, senders},
-                      now);
-    }
-    for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
-      load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
-      assigner_.queue_frame(state_.get_frame_key(frame_id), now);
-    }
+  for (const auto& [first, span] : status.unavailable.spans) {
+    const RunFrames frames{first.run_id, {first.frame_id, span.last}};
+    propose_command(expiry_.create_reported_drop(status.sender_id, frames, span.outcome, now), now);
+  }
+  for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
+    load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);
+    assigner_.queue_frame(state_.get_frame_key(frame_id), now);
   }
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {

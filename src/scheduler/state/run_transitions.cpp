@@ -51,7 +51,7 @@ bool Transition::operator()(const ContinueRun& command) {
   std::ranges::set_difference(next.senders, previous.senders,
                               std::back_inserter(event.included_senders));
   emit_event(std::move(event));
-  catalog.record_continuation(previous, next);
+  catalog.record_continuation(previous, next, command.is_automatic);
   change_run(catalog.stopping_runs.back());
   return start_run(next);
 }
@@ -89,7 +89,8 @@ bool Transition::start_run(const RunInfo& run) {
   state_.counters = {};
   const auto has_no_frames = [&](const auto& entry) {
     const auto frame = state_.frames.lower_bound({entry.first, 0});
-    return frame == state_.frames.end() || frame->first.run_id != entry.first;
+    return find_active_run(entry.first) == nullptr &&
+           (frame == state_.frames.end() || frame->first.run_id != entry.first);
   };
   std::erase_if(state_.run_senders, has_no_frames);
   std::erase_if(state_.run_piece_ids, has_no_frames);

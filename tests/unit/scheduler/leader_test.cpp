@@ -1,10 +1,16 @@
 #include "leader_fixture.h"
+#include "scheduler/run_boundaries.h"
 
 namespace tfb {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+FrameId find_end_frame_id(const Leader& leader) {
+  const ClusterState& state = leader.get_state();
+  return RunBoundaries(state, leader.get_tracker(), {}, {}).find_end_frame_id(state.run);
+}
 
 TEST_F(LeaderTest, SharesFramesByCapacity) {
   start_leader({1, 2, 4});
@@ -120,12 +126,12 @@ TEST_F(LeaderTest, EndsTheRunAtTheLastFrameOfMostSenders) {
   start_leader({1});
   publish_frames(3, 5ms);
   publish_frame(50, 1);
-  EXPECT_EQ(leader_->get_tracker().find_end_frame_id(), 3);
+  EXPECT_EQ(find_end_frame_id(*leader_), 3);
   publish_frame(5000);
   advance_by(5ms);
-  EXPECT_EQ(leader_->get_tracker().find_end_frame_id(), 5001);
+  EXPECT_EQ(find_end_frame_id(*leader_), 5001);
   const Leader next_leader(leader_->get_state(), BeginTerm{2}, farm_, timing_, now_, now_);
-  EXPECT_EQ(next_leader.get_tracker().find_end_frame_id(), 5001);
+  EXPECT_EQ(find_end_frame_id(next_leader), 5001);
 }
 
 TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
@@ -136,7 +142,7 @@ TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
   publish_frame(5001);
   ASSERT_TRUE(leader_->propose_command(
       DropFrames{kRunId, {5001, 5001}, Outcome::kSchedulerUnavailable}, now_));
-  EXPECT_EQ(leader_->get_tracker().find_end_frame_id(), 5002);
+  EXPECT_EQ(find_end_frame_id(*leader_), 5002);
 }
 
 TEST_F(LeaderTest, FindsASilentReceiverByAProbeBeforeItsTurn) {
@@ -290,7 +296,7 @@ TEST_F(LeaderTest, AStrayIdAffectsOnlyItsOwnFrame) {
   publish_frames(40, 100ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 41);
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
-  EXPECT_EQ(leader_->get_tracker().find_end_frame_id(), 40);
+  EXPECT_EQ(find_end_frame_id(*leader_), 40);
 }
 
 TEST_F(LeaderTest, ReportsAJumpOfAllSendersAsOneRange) {

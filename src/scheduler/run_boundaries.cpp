@@ -1,0 +1,139 @@
+#include "scheduler/run_boundaries.h"
+
+#include <cmath>
+
+namespace tfb {
+
+namespace {
+
+bool implies_all_pieces(Outcome outcome) {
+  return outcome == Outcome::kSaved || outcome == Outcome::kNoCredit ||
+         outcome == Outcome::kFrameTooLarge || outcome == Outcome::kTransferTimeout ||
+         outcome == Outcome::kNoBandwidth;
+}
+
+template <typename Predicate>
+std::optional<FrameId> find_first_span(const OutcomeRanges& ranges, RunId run_id,
+                                       Predicate predicate) {
+  for (auto entry = ranges.spans.lower_bound({run_id, 0});
+       entry != ranges.spans.end() && entry->first.run_id == run_id; ++entry) {
+    if (predicate(entry->first.frame_id, entry->second)) return entry->first.frame_id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<SetRunStart> RunBoundaries::find_due_start() const {
+  if (!find_first_common_frame_id()) return std::nullopt;
+  const SetRunStart start = find_start();
+  TimePoint oldest_time = tracker_.get_first_arrival_time();
+  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    oldest_time = std::min(oldest_time, frame.first_piece_time);
+  }
+  const bool is_due = start.first_frame_id == state_.run.first_frame_id ||
+                      oldest_time <= now_ - timing_.get_drop_age();
+  return is_due ? std::optional(start) : std::nullopt;
+}
+
+SetRunStart RunBoundaries::find_start() const {
+  auto frame_id = find_first_common_frame_id();
+  if (!frame_id) {  // A readout may have skipped every frame so far.
+    frame_id = find_first_span(state_.history.ranges, state_.run.run_id,
+                               [](FrameId first, const auto& span) { return span.last > first; });
+  }
+  return {state_.run.run_id, extend_start(frame_id.value_or(state_.run.first_frame_id))};
+}
+
+// Free-running readouts learn of the run at different frames, so the first ones are incomplete.
+std::optional<FrameId> RunBoundaries::find_first_common_frame_id() const {
+  const auto decided_id =
+      find_first_span(state_.history.ranges, state_.run.run_id,
+                      [](FrameId, const auto& span) { return implies_all_pieces(span.outcome); });
+  std::optional<FrameId> majority_id;
+  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    if (frame.piece_count == state_.run.senders.size()) {
+      return std::min(frame_id, decided_id.value_or(frame_id));
+    }
+    if (!majority_id && has_most_pieces(frame_id, frame)) majority_id = frame_id;
+  }
+  return decided_id ? decided_id : majority_id;
+}
+
+// Adds the adjacent frames that have an outcome. Readouts that have counted up from the announced
+// first frame id owe the run every frame since.
+FrameId RunBoundaries::extend_start(FrameId frame_id) const {
+  const RunInfo& run = state_.run;
+  const OutcomeRanges& decided = state_.history.ranges;
+  std::optional<FrameId> first_decided_id;
+  while (frame_id > run.first_frame_id) {
+    const FrameKey previous{run.run_id, frame_id - 1};
+    if (decided.find_outcome(previous)) {
+      frame_id = std::prev(decided.spans.upper_bound(previous))->first.frame_id;
+      continue;
+    }
+    first_decided_id = first_decided_id.value_or(frame_id);
+    if (!tracker_.get_frames().contains(--frame_id)) return *first_decided_id;
+  }
+  return run.first_frame_id;
+}
+
+FrameId RunBoundaries::find_end_frame_id(const RunInfo& run) const {
+  OutcomeRanges known = state_.history.ranges;
+  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    known.fill_range(state_.get_run(frame_id).run_id, {frame_id, frame_id},
+                     has_most_pieces(frame_id, frame) ? Outcome::kSaved : Outcome::kMissingPiece);
+  }
+  const std::optional<FrameId> newest_id = tracker_.get_newest_frame_id();
+  FrameId end = run.first_frame_id;
+  for (auto entry = known.spans.lower_bound({run.run_id, end});
+       entry != known.spans.end() && entry->first.run_id == run.run_id; ++entry) {
+    const FrameId first = entry->first.frame_id;
+    const auto [last, outcome] = entry->second;
+    const bool is_newest = newest_id ? newest_id == last : state_.newest_frame == entry->first;
+    const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
+    const bool is_outlier =
+        is_isolated && first - end > FrameTracker::kOutlierDistance && !is_newest;
+    if (first == end || (implies_all_pieces(outcome) && !is_outlier)) end = last + 1;
+  }
+  return end;
+}
+
+ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId> senders) const {
+  RunInfo next = state_.run;
+  if (std::ranges::includes(next.senders, senders)) {
+    next.first_frame_id = find_exclusion_boundary(senders);
+  } else {
+    // An included sender rejects its pieces until it has the decision, which one failover may
+    // delay. Its readout, which may wait for the run, gets the same time again.
+    const double lead_count =
+        std::ceil(tracker_.estimate_frame_rate_hz(now_) * to_seconds(2 * timing_.drop_margin));
+    const FrameId end = find_end_frame_id(state_.run);
+    next.first_frame_id = end + std::min(static_cast<FrameId>(lead_count), kMaxFrameId + 1 - end);
+  }
+  next.run_id = run_id;
+  next.senders = std::move(senders);
+  return {state_.run.run_id, std::move(next)};
+}
+
+// The next run takes over the frames that wait for an excluded sender, if they have half of their
+// time left for the transfer.
+FrameId RunBoundaries::find_exclusion_boundary(
+    const std::vector<SenderId>& remaining_senders) const {
+  FrameId boundary = find_end_frame_id(state_.run);
+  for (; boundary > state_.run.first_frame_id; --boundary) {
+    const auto entry = tracker_.get_frames().find(boundary - 1);
+    if (entry == tracker_.get_frames().end() ||
+        now_ - entry->second.first_piece_time > timing_.get_drop_age() / 2 ||
+        std::ranges::includes(remaining_senders, tracker_.list_missing_senders(entry->second))) {
+      break;
+    }
+  }
+  return boundary;
+}
+
+bool RunBoundaries::has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const {
+  return 2 * frame.piece_count > state_.get_run(frame_id).senders.size();
+}
+
+}  // namespace tfb

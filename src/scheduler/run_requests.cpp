@@ -1,0 +1,206 @@
+#include "scheduler/run_requests.h"
+
+#include <fmt/core.h>
+
+#include "scheduler/run_supervisor.h"
+
+namespace tfb {
+
+RunPlanner::RunPlanner(const RequestContext& context, RequestPlan& plan)
+    : context_(context),
+      state_(context.leader.get_state()),
+      boundaries_(state_, context.leader.get_tracker(), context.options.consensus.timing,
+                  context.now),
+      plan_(plan) {}
+
+Refusal RunPlanner::operator()(const StartRunRequest& request) {
+  const RunInfo& current = state_.run;
+  const RunInfo run{
+      .run_id = request.run_id.value_or(state_.run_catalog.find_unused_run_id(current.run_id)),
+      .state = RunState::kRunning,
+      .first_frame_id = request.first_frame_id,
+      .senders = select_senders(request.senders),
+      .receivers = request.receivers};
+  if (current.is_active()) {
+    const bool is_repeat =
+        current.state == RunState::kRunning &&
+        request.run_id.value_or(current.run_id) == current.run_id &&
+        (request.is_start_open || run.first_frame_id == current.first_frame_id) &&
+        run.senders == current.senders && run.receivers == current.receivers;
+    if (is_repeat) return std::nullopt;
+    return fmt::format("run {} is still active: stop it first", current.run_id);
+  }
+  if (auto refusal = check_run_id(run.run_id)) return refusal;
+  if (run.first_frame_id > kMaxFrameId) {
+    return fmt::format("first_frame_id={} exceeds {}", run.first_frame_id, kMaxFrameId);
+  }
+  if (auto refusal = check_senders(run.senders)) return refusal;
+  if (auto refusal = check_receivers(run, request.allow_unready_receivers)) return refusal;
+  plan_.commands.emplace_back(RunChanged{run});
+  if (request.is_start_open) plan_.commands.emplace_back(SetRunStart{run.run_id});
+  return std::nullopt;
+}
+
+Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
+  const RunInfo& current = state_.run;
+  if (current.state != RunState::kRunning ||
+      state_.run_catalog.find_last_of_series(request.previous_run_id) != current.run_id) {
+    return fmt::format("run {} is no longer running", request.previous_run_id);
+  }
+  std::vector<SenderId> senders;
+  for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+    const auto id = static_cast<SenderId>(index);
+    if (request.selects_sender(state_.senders[index].profile.name, current.contains_sender(id))) {
+      senders.push_back(id);
+    }
+  }
+  if (senders == current.senders && request.run_id.value_or(current.run_id) == current.run_id) {
+    plan_.message = fmt::format("run {} is already as requested", current.run_id);
+    return std::nullopt;
+  }
+  const RunId run_id =
+      request.run_id.value_or(state_.run_catalog.find_unused_run_id(current.run_id));
+  if (auto refusal = check_run_id(run_id)) return refusal;
+  if (auto refusal = check_senders(senders)) return refusal;
+  if (state_.run_catalog.list_series(current.run_id).size() == RunCatalog::kMaxRunCount) {
+    return fmt::format("{} runs have continued each other: stop this one, and start the next",
+                       RunCatalog::kMaxRunCount);
+  }
+  for (const auto& [name, id] : state_.receiver_ids) {
+    const ReceiverRecord& receiver = state_.get_receiver(id);
+    if (receiver.is_selected && receiver.accepts_frames() && is_ready(id, current) &&
+        !is_ready(id, {.senders = senders})) {
+      plan_.node_names.push_back(name);
+    }
+  }
+  if (!plan_.node_names.empty() && !request.allow_unready_receivers) {
+    return "these receivers do not reach an included sender";
+  }
+  if (request.is_dry_run) return std::nullopt;
+  fix_open_start();
+  plan_.commands.emplace_back(boundaries_.plan_continuation(run_id, std::move(senders)));
+  return std::nullopt;
+}
+
+Refusal RunPlanner::operator()(const StopRunRequest& request) {
+  const RunInfo& run = state_.run;
+  const RunId run_id =
+      state_.run_catalog.find_last_automatic_run(request.run_id.value_or(run.run_id));
+  if (run_id != run.run_id) {
+    if (!state_.run_catalog.has_started(run_id)) {
+      return fmt::format("run_id={} has not been started: the latest is run_id={}", run_id,
+                         run.run_id);
+    }
+    plan_.message = fmt::format("run {} is not active; run {} is unchanged", run_id, run.run_id);
+    return std::nullopt;
+  }
+  if (!run.is_active()) return std::nullopt;
+  if (request.last_frame_id > kMaxFrameId) {
+    return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
+  }
+  if (run.state == RunState::kRunning) {
+    fix_open_start();
+    plan_stop(request.last_frame_id);
+  } else if (request.last_frame_id &&
+             std::max(*request.last_frame_id + 1, run.first_frame_id) != run.end_frame_id) {
+    return fmt::format("run {} is already stopping at another frame id", run.run_id);
+  }
+  if (request.drop_incomplete_frames) drop_incomplete_frames();
+  return std::nullopt;
+}
+
+std::vector<SenderId> RunPlanner::select_senders(const NodeSelector& selector) const {
+  std::vector<SenderId> senders;
+  for (std::size_t index = 0; index < context_.options.senders.size(); ++index) {
+    const SenderProfile& profile = context_.options.senders[index];
+    if (matches_selector(selector, profile.name, profile.labels)) {
+      senders.push_back(static_cast<SenderId>(index));
+    }
+  }
+  return senders;
+}
+
+Refusal RunPlanner::check_run_id(RunId run_id) const {
+  const RunCatalog& catalog = state_.run_catalog;
+  if (!catalog.has_started(run_id)) return std::nullopt;
+  if (catalog.entries.contains(run_id)) {
+    return fmt::format("run_id={} has been used: the next unused one is {}", run_id,
+                       catalog.find_unused_run_id(run_id));
+  }
+  return fmt::format("run_id={} may have been used: expected more than {}", run_id,
+                     catalog.forgotten_run_id);
+}
+
+Refusal RunPlanner::check_senders(const std::vector<SenderId>& senders) {
+  if (!has_sender_list(state_, make_sender_list(context_.options).names)) {
+    return fmt::format(
+        "the leader's cluster file moves or removes senders of run {}: stop it first",
+        state_.run.run_id);
+  }
+  if (senders.empty()) return "the sender selection matches no sender";
+  for (const SenderId id : senders) {
+    const SenderRecord& sender = state_.senders.at(to_integer(id));
+    if (sender.incarnation == Incarnation{} || !context_.farm.is_sender_up(id, context_.now)) {
+      plan_.node_names.push_back(sender.profile.name);
+    }
+  }
+  return plan_.node_names.empty() ? Refusal() : "these senders are not ready";
+}
+
+Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_receivers) {
+  bool has_ready_receiver = false;
+  for (const auto& [name, id] : state_.receiver_ids) {
+    const ReceiverRecord& receiver = state_.get_receiver(id);
+    if (!matches_selector(run.receivers, name, receiver.profile.labels) || receiver.is_retired ||
+        receiver.is_draining || receiver.worker_fault == WorkerFault::kFailing) {
+      continue;
+    }
+    has_ready_receiver = has_ready_receiver || is_ready(id, run);
+    if (!is_ready(id, run)) plan_.node_names.push_back(name);
+  }
+  for (const ReceiverProfile& profile : context_.options.receivers) {
+    if (matches_selector(run.receivers, profile.name, profile.labels) &&
+        !state_.receiver_ids.contains(profile.name)) {
+      plan_.node_names.push_back(profile.name);
+    }
+  }
+  if (!has_ready_receiver) return "no selected receiver is ready";
+  if (!plan_.node_names.empty() && !allow_unready_receivers) return "these receivers are not ready";
+  return std::nullopt;
+}
+
+bool RunPlanner::is_ready(ReceiverId id, const RunInfo& run) const {
+  return context_.farm.is_receiver_up(state_, id, context_.now) &&
+         std::ranges::none_of(context_.farm.get_receiver(id).report.disconnected_senders,
+                              [&](SenderId sender_id) { return run.contains_sender(sender_id); });
+}
+
+// The other boundaries depend on it, so it is proposed at once.
+void RunPlanner::fix_open_start() {
+  if (!state_.is_run_start_open) return;
+  context_.leader.propose_command(boundaries_.find_start(), context_.now);
+}
+
+// If the readouts have not reached the latest run, the end lies in a run that it continues.
+void RunPlanner::plan_stop(std::optional<FrameId> last_frame_id) {
+  std::vector<RunInfo> runs = state_.run_catalog.stopping_runs;
+  runs.push_back(state_.run);
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    run->state = RunState::kStopping;
+    run->end_frame_id = last_frame_id ? *last_frame_id + 1 : boundaries_.find_end_frame_id(*run);
+    plan_.commands.emplace_back(RunChanged{*run});
+    if (run->end_frame_id > run->first_frame_id) return;
+  }
+}
+
+void RunPlanner::drop_incomplete_frames() {
+  const FrameTracker& tracker = context_.leader.get_tracker();
+  for (const auto& [frame_id, frame] : tracker.get_frames()) {
+    auto senders = tracker.list_responsible_senders(frame);
+    if (senders.empty()) continue;
+    plan_.commands.emplace_back(DropFrames{
+        state_.run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece, std::move(senders)});
+  }
+}
+
+}  // namespace tfb

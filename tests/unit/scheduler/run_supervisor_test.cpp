@@ -1,0 +1,180 @@
+#include "scheduler/run_supervisor.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr FrameId kFirstFrameId = 1'000'000;
+constexpr Duration kFramePeriod = 10ms;
+
+// Five readouts with free-running counters, and a run with an open start. Attempts succeed at once.
+class RunSupervisorTest : public testing::Test {
+ protected:
+  struct Readout {
+    FrameId next_frame_id = kFirstFrameId;
+    bool is_publishing = true;
+    bool is_skipping = false;
+    TimePoint publish_time = kNever;
+    RunId run_id = kRunId;
+  };
+
+  RunSupervisorTest() {
+    ClusterState state = make_running_cluster(readouts_.size(), std::vector(100, 1.0));
+    for (std::size_t index = 0; index < readouts_.size(); ++index) {
+      options_.senders.push_back(state.senders[index].profile = {std::to_string(index)});
+    }
+    leader_.emplace(state, BeginTerm{1}, farm_, options_.consensus.timing, now_, now_);
+    supervisor_.emplace(*leader_, farm_, options_, now_);
+    leader_->propose_command(SetRunStart{kRunId}, now_);
+  }
+
+  void advance_by(Duration duration) {
+    const ClusterState& state = leader_->get_state();
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kFramePeriod) {
+      for (const auto& [name, id] : state.receiver_ids) send_report(id);
+      for (std::size_t index = 0; index < readouts_.size(); ++index) send_status(index);
+      supervisor_->advance_time(now_);
+      leader_->advance_time(now_);
+      for (const auto& [key, frame] : std::map(state.frames)) {
+        if (!leader_->propose_command(SaveFrame{key, frame.attempt}, now_)) continue;
+        leader_->propose_command(
+            ReleaseFrame{key, state.get_receiver(*frame.receiver_id).incarnation}, now_);
+      }
+      for (const Command& command : leader_->take_commands(SIZE_MAX)) {
+        if (const auto* drop = std::get_if<DropFrames>(&command)) {
+          drop_count_ += drop->range.last - drop->range.first + 1;
+          for (const SenderId id : drop->senders) named_senders_.insert(to_integer(id));
+        }
+      }
+    }
+  }
+
+  void enable_auto_exclusion() {
+    for (const SenderProfile& sender : options_.senders)
+      options_.auto_exclusion_delays[sender.name] = 3s;
+  }
+
+  const RunInfo& get_run() const { return leader_->get_state().run; }
+
+  std::array<Readout, 5> readouts_;
+  std::uint64_t drop_count_ = 0;
+  std::set<int> named_senders_;
+
+ private:
+  void send_report(ReceiverId id) {
+    const ReceiverRecord& receiver = leader_->get_state().get_receiver(id);
+    farm_.record_report(
+        {id, receiver.incarnation, ++sequence_, receiver.assignment_count + kSlotCount}, true,
+        now_);
+    leader_->handle_receiver_change(id, now_);
+  }
+
+  void send_status(std::size_t index) {
+    Readout& readout = readouts_.at(index);
+    SenderStatus status{static_cast<SenderId>(index), {}, kRunId};
+    if (readout.is_publishing) {
+      const FrameId frame_id = readout.next_frame_id++;
+      readout.publish_time = now_;
+      if (readout.is_skipping) {
+        status.unavailable.fill_range(kRunId, {frame_id, frame_id}, Outcome::kMissingPiece);
+      } else {
+        // A sender reports its held pieces again after a change of the run.
+        const bool is_new_run = std::exchange(readout.run_id, get_run().run_id) != get_run().run_id;
+        for (int age = is_new_run ? 100 : 0; age >= 0; --age) {
+          status.pieces.push_back({frame_id - age, 100, to_microseconds(age * kFramePeriod)});
+        }
+      }
+    }
+    if (readout.publish_time != kNever) {
+      status.latest_piece = {readout.next_frame_id - 1, 0,
+                             to_microseconds(now_ - readout.publish_time)};
+    }
+    farm_.record_status(status, now_);
+    leader_->handle_sender_status(status, now_);
+  }
+
+  ReplicaOptions options_;
+  TimePoint now_{1h};
+  FarmMonitor farm_{options_.consensus.timing};
+  std::optional<Leader> leader_;
+  std::optional<RunSupervisor> supervisor_;
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(RunSupervisorTest, RunStartsAtTheFirstFrameOfAllReadouts) {
+  readouts_[2] = {.next_frame_id = kFirstFrameId + 3, .is_publishing = false};
+  advance_by(3 * kFramePeriod);
+  readouts_[2].is_publishing = true;
+  advance_by(4s);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId + 3);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
+  readouts_.fill({.next_frame_id = 0});
+  readouts_[2].next_frame_id = 3;
+  advance_by(4s);
+  EXPECT_EQ(get_run().first_frame_id, 0);
+  EXPECT_EQ(drop_count_, 3);
+  EXPECT_THAT(named_senders_, ElementsAre(2));
+}
+
+TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {
+  readouts_[2].is_publishing = false;
+  advance_by(4s);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
+  EXPECT_EQ(get_run().run_id, kRunId);
+  EXPECT_THAT(named_senders_, ElementsAre(2));
+}
+
+TEST_F(RunSupervisorTest, DropsNameOnlyTheReadoutWhoseCounterDisagrees) {
+  advance_by(2s);
+  for (const FrameId offset : {300, 1'000'000}) {
+    readouts_[3].next_frame_id += offset;
+    advance_by(4s);
+    EXPECT_THAT(named_senders_, ElementsAre(3)) << "offset=" << offset;
+  }
+}
+
+TEST_F(RunSupervisorTest, MajorityThatFallsBehindIsNamedButNotExcluded) {
+  enable_auto_exclusion();
+  advance_by(2s);
+  for (const bool is_publishing : {false, true}) {
+    for (const int index : {0, 1, 2, 3}) readouts_.at(index).is_publishing = is_publishing;
+    advance_by(5s);
+  }
+  EXPECT_THAT(named_senders_, ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(get_run().run_id, kRunId);
+}
+
+TEST_F(RunSupervisorTest, EachBlockingReadoutIsExcludedAfterItsOwnDelay) {
+  enable_auto_exclusion();
+  advance_by(2s);
+  EXPECT_THAT(named_senders_, IsEmpty());
+  readouts_[1].is_publishing = false;
+  advance_by(2900ms);
+  EXPECT_EQ(get_run().run_id, kRunId);
+  advance_by(2100ms);
+  EXPECT_EQ(get_run().senders.size(), 4);
+  EXPECT_LT(drop_count_, 3s / kFramePeriod);
+  readouts_[4].is_skipping = true;
+  advance_by(2900ms);
+  EXPECT_EQ(get_run().senders.size(), 4);
+  advance_by(300ms);
+  EXPECT_THAT(get_run().senders, ElementsAre(SenderId{0}, SenderId{2}, SenderId{3}));
+  drop_count_ = 0;
+  advance_by(3s);
+  EXPECT_EQ(drop_count_, 0);
+  EXPECT_THAT(named_senders_, ElementsAre(1, 4));
+}
+
+}  // namespace
+}  // namespace tfb
