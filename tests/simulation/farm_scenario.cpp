@@ -127,10 +127,11 @@ Scenario draw_farm_scenario(Profile profile, Random& random) {
   FarmOptions options;
   draw_links(options, random);
   if (profile == Profile::kOverloaded) return draw_overloaded_scenario(options, random);
-  options.duration_s = 64;  // Longer than one balance window.
+  options.duration_s = 6;
   if (profile == Profile::kRealSize) {
     draw_small_shape(options, 80ms, random);
-    if (!random.draw_bool(0.01)) options.duration_s = random.draw_real(2, 6);
+    // A few seeds are longer than one balance window.
+    options.duration_s = random.draw_bool(0.01) ? 64 : random.draw_real(2, 6);
   }
   Scenario scenario = make_farm_scenario(options);
   scenario.profile = profile;

@@ -1,9 +1,30 @@
 #include "piece_assembler.h"
 
 #include "base/codec.h"
+#include "base/transport_tuning.h"
 #include "sender_host.h"
 
 namespace tfb::simulation {
+
+namespace {
+
+// The real queue's size would split a real frame into 16,000 writes, and each costs several events.
+// The declared size is therefore the one that gives about this many, unless the default gives
+// fewer.
+constexpr double kMaxWritesPerFrame = 240;
+
+ReceiverLink describe_link(const Scenario& scenario, std::size_t receiver_index) {
+  ReceiverLink link{.sender_count = scenario.sender_count};
+  if (!scenario.links || scenario.links->declared_ratio == 0) return link;
+  link.bytes_per_s =
+      static_cast<std::uint64_t>(scenario.links->get_declared_bytes_per_s(receiver_index));
+  const double write_bytes = scenario.get_mean_frame_bytes() / kMaxWritesPerFrame;
+  link.queue_bytes = static_cast<std::uint64_t>(
+      std::max(link.get_queue_bytes(), write_bytes * kQueueMargin * std::sqrt(link.sender_count)));
+  return link;
+}
+
+}  // namespace
 
 PieceAssembler::PieceAssembler(ClusterContext& context, Process& process, Handlers handlers)
     : context_(context), process_(process), handlers_(std::move(handlers)) {
@@ -18,13 +39,8 @@ PieceAssembler::PieceAssembler(ClusterContext& context, Process& process, Handle
 void PieceAssembler::connect_to_senders(DataGreeting greeting) {
   const Scenario& scenario = context_.scenario;
   if (!scenario.has_piece_transport) return;
-  // The queue's size is not declared: that would split a real piece into about 70 writes.
-  greeting.link.sender_count = scenario.sender_count;
-  if (scenario.links) {
-    const std::size_t index = context_.history.receiver_indexes.at(greeting.receiver_id);
-    greeting.link.bytes_per_s =
-        static_cast<std::uint64_t>(scenario.links->get_declared_bytes_per_s(index));
-  }
+  greeting.link =
+      describe_link(scenario, context_.history.receiver_indexes.at(greeting.receiver_id));
   grants_.emplace(greeting.link);
   for (std::size_t index = 0; index < context_.senders.size(); ++index) {
     const SenderId sender_id = greeting.sender_id = static_cast<SenderId>(index);

@@ -15,8 +15,8 @@ from matplotlib.figure import Figure
 # Each sender stands for 30 real ones, so a frame has the real size and wire time.
 SHAPE = ["--senders=8", "--receivers=200", "--rate-hz=100", "--sender-load=0.273"]
 REAL_SIZES = ["--piece-bytes=270e6"]
-# The same wire time with ten packets per piece, so that control messages matter.
-SMALL_SIZES = ["--piece-bytes=13500", "--receiver-gbit-s=0.005", "--queue-kib=64"]
+# The same wire time with 3,600 packets per second, so that control messages matter.
+SMALL_SIZES = ["--piece-bytes=51300", "--receiver-gbit-s=0.019", "--queue-kib=256"]
 SIZES_BY_BOTTLENECK = {
     "sender-link": REAL_SIZES,
     "sender-uplink": REAL_SIZES,
@@ -111,7 +111,7 @@ def plot_results(results: list[Result], path: Path) -> None:
         ratios = [result.case.capacity_ratio for result in series]
         goodputs = [result.goodput_percent for result in series]
         goodput_axes[column].plot(ratios, goodputs, marker="o", label=fault)
-        goodput_axes[column].set(title=bottleneck, ylim=(0, 110))
+        goodput_axes[column].set(title=bottleneck, ylim=(0, 120))
         recovery_axes[column].plot(ratios, [result.recovery_s for result in series], marker="o")
         recovery_axes[column].set_xlabel("capacity / load")
     goodput_axes[0].set_ylabel("saved frames (% of what can be carried)")
