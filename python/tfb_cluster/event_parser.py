@@ -61,7 +61,7 @@ SYNTAX_BY_ACTION = {
     Action.TERMINATE: _SIGNAL_SYNTAX,
     Action.PAUSE: _SIGNAL_SYNTAX,
     Action.WIPE: ActionSyntax(NODE_ROLES, (), ("duration_s", "trigger")),
-    Action.ROLLBACK: ActionSyntax(NODE_ROLES),
+    Action.ROLLBACK: ActionSyntax(NODE_ROLES, (), ("duration_s", "copy_age_s")),
     Action.ISOLATE: ActionSyntax(NODE_ROLES),
     Action.PARTITION: ActionSyntax(NODE_ROLES, ("peer",), ("duration_s", "one_way")),
     Action.DELAY: ActionSyntax(NODE_ROLES, ("delay_ms",), _PATH_KEYS),
@@ -84,7 +84,7 @@ SYNTAX_BY_ACTION = {
     Action.RESTART_RUN: ActionSyntax(()),
 }
 
-_ACTION = Choice(list(Action))
+_ACTION = Choice(list(SYNTAX_BY_ACTION))
 _CONVERTERS: dict[str, Converter] = {
     "duration_s": Number(0, MAX_DURATION_S),
     "trigger": Choice(list(Trigger)),
@@ -98,6 +98,7 @@ _CONVERTERS: dict[str, Converter] = {
     "core_count": Integer(1, 4096),
     "capacity_hz": Number(0.001, 1e6),
     "factor": Number(0, 1000),
+    "copy_age_s": Number(0, MAX_DURATION_S),
     "ramp_s": Number(0, MAX_DURATION_S),
     "fraction": FRACTION,
     "frame_id": Integer(0, MAX_FRAME_ID),
@@ -116,7 +117,9 @@ class Targets:
         return tuple(self._parse_target(str(text)) for text in texts)
 
     def _parse_target(self, text: str) -> Target:
-        replica_names = list(ReplicaTarget) if Role.SCHEDULER in self.roles else []
+        replica_names = (
+            [ReplicaTarget.LEADER, ReplicaTarget.FOLLOWER] if Role.SCHEDULER in self.roles else []
+        )
         if text in replica_names:
             return ReplicaTarget(text)
         names = [name for name, role in ROLE_BY_TARGET_NAME.items() if role in self.roles]

@@ -67,6 +67,11 @@ class Action(StrEnum):
     DELAY_PIECES = "delay_pieces"
     PUBLISH_STRAY_PIECE = "publish_stray_piece"
     RESTART_RUN = "restart_run"
+    # See faults/audit_faults.py.
+    BRIEF_DRAIN = "brief_drain"
+    DUPLICATE = "duplicate"
+    RETIRE = "retire"
+    SWAP_DISK = "swap_disk"
 
 
 NETWORK_ACTIONS = frozenset(
@@ -91,9 +96,6 @@ EMULATOR_ROLE_BY_ACTION = {
     Action.PUBLISH_STRAY_PIECE: Role.READOUT,
 }
 
-# Age of the copy of its data directory with which a node restarts after a rollback.
-ROLLBACK_AGE_S = 10.0
-
 
 class Trigger(StrEnum):
     BUILDING = "building"
@@ -106,6 +108,7 @@ class ReplicaTarget(StrEnum):
 
     LEADER = "leader"
     FOLLOWER = "follower"
+    PREVIOUS = "previous"  # The choice of the preceding event. Only the audit uses it.
 
 
 @dataclass(frozen=True)
@@ -145,6 +148,7 @@ class Event:
     ramp_s: float = 0.0
     fraction: float = 1.0
     frame_id: int = 0
+    copy_age_s: float = 10.0  # Of the data directory with which a node restarts after a rollback.
 
     @property
     def end_s(self) -> float:

@@ -41,7 +41,8 @@ def describe_processes(processes: list[ProcessId]) -> Iterable[str]:
 
 
 def _format_event(event: Event) -> str:
-    required_keys = ("at_s", "action", *SYNTAX_BY_ACTION[event.action].required_keys)
+    syntax = SYNTAX_BY_ACTION.get(event.action)
+    required_keys = ("at_s", "action", *(syntax.required_keys if syntax else ()))
     table = {
         field.name: getattr(event, field.name)
         for field in fields(event)

@@ -5,22 +5,36 @@
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <thread>
 
 namespace audit {
 
-// The driver passes each integer parameter as an environment variable.
-inline std::int64_t get_parameter(const std::string& name) {
+inline std::string get_variable(const std::string& name) {
   const char* value = secure_getenv(name.c_str());
   if (value == nullptr) throw std::invalid_argument("environment variable " + name + " is not set");
-  return std::stoll(value);
+  return value;
+}
+
+inline std::int64_t get_parameter(const std::string& name) {
+  return std::stoll(get_variable(name));
+}
+
+// The launcher creates the start file once all clients are ready.
+inline std::int64_t wait_for_origin_us() {
+  std::int64_t origin_ns = 0;
+  while (!(std::ifstream(get_variable("START_FILE")) >> origin_ns)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return origin_ns / 1000;
 }
 
 // Microseconds since tick 0, on this host's monotonic clock. It is negative before the load.
 inline std::int64_t get_time_us() {
-  static const std::int64_t origin_us = get_parameter("ORIGIN_US");
+  static const std::int64_t origin_us = wait_for_origin_us();
   const auto now = std::chrono::steady_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(now).count() - origin_us;
 }

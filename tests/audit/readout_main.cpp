@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client_support.h"
+#include "ring.h"
 #include "tfb/piece_producer.h"
 
 namespace audit {
@@ -26,6 +27,7 @@ struct TickRow {
   std::int32_t open_count;  // Queued pieces, invalid ones included, that are not released.
   std::int32_t invalid_outcome_mask;
   std::int32_t stall_ms;  // How late this process woke up for the tick.
+  std::int32_t size_bytes;
 };
 
 enum class Action : std::uint8_t {
@@ -47,15 +49,19 @@ class Readout {
  public:
   Readout(const char* data_directory, const char* record_path, std::uint64_t sender_id)
       : producer_(data_directory), sender_id_(sender_id) {
-    const int descriptor = open(record_path, O_RDWR | O_CLOEXEC);
+    const int descriptor = open(record_path, O_RDWR | O_CREAT | O_CLOEXEC, 0666);
+    std::filesystem::resize_file(record_path, tick_count_ * sizeof(TickRow));
     void* address = mmap(nullptr, tick_count_ * sizeof(TickRow), PROT_READ | PROT_WRITE, MAP_SHARED,
                          descriptor, 0);
     if (address == MAP_FAILED) throw std::runtime_error(std::string("cannot map ") + record_path);
     rows_ = static_cast<TickRow*>(address);
+    if (get_parameter("RING_DURATION_S") > 0) ring_.emplace(producer_);
   }
 
   [[noreturn]] void run_load() {
-    for (std::int64_t tick = std::max<std::int64_t>(0, get_time_us() / period_us_ + 1);; ++tick) {
+    const std::int64_t next_tick =
+        std::max<std::int64_t>(0, (get_time_us() + period_us_) / period_us_);
+    for (std::int64_t tick = is_restart_ ? next_tick : 0;; ++tick) {
       std::this_thread::sleep_for(std::chrono::microseconds(tick * period_us_ - get_time_us()));
       while (const auto event = producer_.poll_event()) record_event(*event);
       if (tick < tick_count_) {
@@ -116,29 +122,34 @@ class Readout {
     TickRow& row = rows_[tick];
     if (action == Action::kRepeated && row.piece_count == 0) return;
     const std::int32_t publish_ms = get_age_ms(tick);
-    std::uint32_t digest = 0;
-    if (publish_piece(id, action, digest) != tfb::PublishResult::kQueued) return;
+    if (publish_piece(id, action) != tfb::PublishResult::kQueued) return;
     ++row.open_count;
     if (!is_valid) return;
-    row.digest = static_cast<std::int32_t>(digest);
+    row.digest = static_cast<std::int32_t>(hash_piece(sender_id_, payload_));
+    row.size_bytes = static_cast<std::int32_t>(payload_.size());
     row.publish_ms = publish_ms;
     row.piece_count = 1;
   }
 
-  tfb::PublishResult publish_piece(tfb::PieceId id, Action action, std::uint32_t& digest) {
+  tfb::PublishResult publish_piece(tfb::PieceId id, Action action) {
     if (action == Action::kSkipped) return producer_.skip_frame(id);
     if (action == Action::kOverflow) return producer_.report_overflow(id);
-    auto loan = producer_.loan_buffer(action == Action::kOversized
-                                          ? get_parameter("SLOT_BYTES") + 1
-                                          : choose_size(static_cast<std::int64_t>(id.tag / 2)));
-    if (!loan) throw std::runtime_error("the region is full: pieces are not released");
-    const auto payload = loan->get_payload();
+    payload_.resize(action == Action::kOversized
+                        ? get_parameter("SLOT_BYTES") + 1
+                        : choose_size(static_cast<std::int64_t>(id.tag / 2)));
     std::uint64_t word = mix_words(mix_words(seed_, id.tag), sender_id_);
-    for (std::size_t offset = 0; offset < payload.size(); offset += sizeof word) {
+    for (std::size_t offset = 0; offset < payload_.size(); offset += sizeof word) {
       word = mix_words(word, offset);
-      std::memcpy(&payload[offset], &word, std::min(sizeof word, payload.size() - offset));
+      std::memcpy(&payload_[offset], &word, std::min(sizeof word, payload_.size() - offset));
     }
-    digest = hash_piece(sender_id_, payload);
+    if (ring_) {
+      // A full ring counts as a published piece, so that its frame's drop is avoidable.
+      const auto segments = ring_->write_piece(id.tag, payload_);
+      return segments ? producer_.publish_piece(id, *segments) : producer_.report_overflow(id);
+    }
+    auto loan = producer_.loan_buffer(payload_.size());
+    if (!loan) throw std::runtime_error("the region is full: pieces are not released");
+    std::ranges::copy(payload_, loan->get_payload().begin());
     return producer_.publish_loan(id, std::move(*loan));
   }
 
@@ -148,6 +159,7 @@ class Readout {
     const bool is_release = event.kind == tfb::PieceEvent::Kind::kReleased;
     const int outcome_bit = 1 << static_cast<int>(event.outcome);
     if (is_release) --row.open_count;
+    if (is_release && ring_) ring_->free_piece(event.id.tag);
     if (event.id.tag % 2 == 1) {
       row.invalid_outcome_mask |= outcome_bit;
       return;
@@ -160,7 +172,10 @@ class Readout {
     }
   }
 
+  bool is_restart_ = std::filesystem::exists(get_variable("START_FILE"));
   tfb::PieceProducer producer_;
+  std::optional<Ring> ring_;
+  std::vector<std::uint8_t> payload_;  // Of the last piece.
   std::uint64_t sender_id_;
   std::uint64_t seed_ = get_parameter("SEED");
   std::uint64_t sender_count_ = get_parameter("SENDER_COUNT");

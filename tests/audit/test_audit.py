@@ -2,6 +2,7 @@
 
 import copy
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -14,22 +15,23 @@ from tfb_audit.host_record import read_record
 from tfb_audit.plan import POISON_FRAME_ID
 from tfb_audit.report import check_history
 
+from tfb_cluster.manifest import ProcessExit
+from tfb_cluster.scenario import ProcessId, Role
+
 ARGUMENTS = "--seed 3 --sender-count 4 --receiver-count 18 --period-us 20000 --run-duration-s 13"
 KEY = (1, 20)  # A frame before the first fault.
 KEY_FILE_NAME = "run-1-frame-20.tfb"
 
 
 def run_audit(arguments):
-    # Only on tmpfs do receivers write a failed frame's file outside the directory of a wipe.
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as parent:
-        directory = Path(parent) / "run"
-        command = [sys.executable, "-m", "tfb_audit", "run", directory, *arguments.split()]
-        result = subprocess.run(
-            command, cwd=Path(__file__).parent, capture_output=True, check=False
-        )
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        command = [sys.executable, "-m", "tfb_audit", "run", *arguments.split()]
+        command += ["--output-directory", directory, "--data-directory", directory]
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        result = subprocess.run(command, env=environment, capture_output=True, check=False)
         assert result.stdout, result.stderr.decode()
         assert json.loads(result.stdout)["violations"] == {}
-        return History([read_record(directory / "record.json.xz")])
+        return History([read_record(Path(directory) / "record.json.xz")])
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +42,7 @@ def recorded_history():
 def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate():
     arguments = (
         "--seed 617 --is-compound --sender-count 6 --receiver-count 140 --period-us 14000"
-        " --launch-s 8 --run-duration-s 14 --sender-packet-rate 5000"
+        " --run-duration-s 14 --sender-packet-rate 5000"
     )
     assert check_history(run_audit(arguments))["outcomes"] == {"saved": 1000}
 
@@ -70,17 +72,27 @@ def save_all_on_one_receiver(history, _):
     history.plan = replace(history.plan, run_duration_s=61)
     for record in history.ledger:
         if record["type"] == "frame_saved":
-            record["receiver"] = "receiver-0001"
+            record["receiver"] = "receiver-1"
 
 
-def add_superseded_process(history, **exit_fields):
-    fault = {"node": "receiver-0001", "kind": "duplicate", "start_s": 1, "end_s": 2}
-    history.faults.append(fault | exit_fields)
+def add_duplicate_process(history, *exit_times_s):
+    history.faults.append({"node": "receiver-1", "kind": "duplicate", "start_s": 1, "end_s": 2})
+    process = ProcessId(Role.RECEIVER, 1)
+    history.exits += [ProcessExit(process, time_s, 4, True) for time_s in exit_times_s]
+
+
+def overload_sender(history, frame, named_sender):
+    """The link could carry every piece of sender 0, and `frame` has a tenth of their bytes."""
+    keys = {"piece_scale": 16, "overload_start_s": 0, "overload_duration_s": 1}
+    history.plan = replace(history.plan, overload_mbit_s=1, **keys)
+    history.frames[1, 0].pieces["limited_bytes"], frame.pieces["limited_bytes"] = 9000, 1000
+    drop_frame(history, frame, "no_bandwidth")
+    frame.outcomes[0]["senders"] = [named_sender]
 
 
 def blame_sender(history, frame):
     drop_frame(history, frame, "missing_piece")
-    frame.outcomes[0]["senders"] = ["sender-0002"]
+    frame.outcomes[0]["senders"] = ["sender-2"]
     frame.pieces.update(piece_count=3, absent_sender=1)
 
 
@@ -89,18 +101,21 @@ def damage_quarantined_file(history, _):
 
 
 DEFECTS = {
-    "the drop names sender-0002": ("P1", blame_sender),
+    "the drop names sender-2": ("P1", blame_sender),
     "without an outcome": ("P1", lambda _, frame: frame.pieces.update(unreported_count=1)),
     "released as ['failed']": ("P7", damage_quarantined_file),
     "as ['failed'], with": (
         "P7",
         lambda history, _: history.frames[1, POISON_FRAME_ID].deliveries.pop(),
     ),
-    "'exit_s': 8": (
-        "P2",
-        lambda history, _: add_superseded_process(history, exit_s=8, exit_status=4),
+    "by 7.000 s": ("P2", lambda history, _: add_duplicate_process(history, 8)),
+    "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
+    "90.0% of the link's": (
+        "P9",
+        lambda history, frame: overload_sender(history, frame, "sender-0"),
     ),
-    "the exit status 4": ("P2", lambda history, _: add_superseded_process(history)),
+    "the bottleneck": ("P9", lambda history, frame: overload_sender(history, frame, "sender-1")),
+    "avoidable drop": ("P9", lambda history, frame: drop_frame(history, frame, "no_bandwidth")),
     "0 outcomes": ("P1", lambda _, frame: frame.outcomes.clear()),
     "2 outcomes": ("P1", lambda _, frame: frame.outcomes.append(frame.outcomes[0])),
     "readouts got": ("P1", lambda _, frame: frame.pieces.update(outcome_mask=3)),
@@ -174,3 +189,17 @@ def test_healthy_frame_may_fail_only_by_three_worker_kills(recorded_history, def
     assert "P7" not in check_history(history)["violations"]
     WRONG_FAILURES[defect](history, frame, kills)
     assert f"frame {KEY}" in check_history(history)["violations"]["P7"][0]
+
+
+@pytest.mark.parametrize(("sender_wipe_s", "is_violation"), [(29.9, False), (30.1, True)])
+def test_frame_must_survive_a_sender_that_outlives_its_owner_by_10_s(
+    recorded_history, sender_wipe_s, is_violation
+):
+    history = copy.deepcopy(recorded_history)
+    frame = history.frames[KEY]
+    history.faults_by_node[frame.owners[0]] = [{"kind": "retire", "start_s": 20, "end_s": 40}]
+    wipe = {"node": "sender-0", "kind": "wipe", "start_s": sender_wipe_s, "end_s": 31}
+    history.faults.append(wipe)
+    frame.releases[0].update(result="lost", time_s=40)
+    violations = check_history(history)["violations"].get("P7", [])
+    assert any(f"frame {KEY}" in text for text in violations) == is_violation

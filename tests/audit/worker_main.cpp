@@ -1,5 +1,7 @@
 // Audit reconstruction worker: hashes each frame when it acquires it and before it releases it.
-// Usage: tfb-audit-worker DATA_DIRECTORY MEAN_PROCESSING_US. It prints one JSON array per event.
+// Usage: tfb-audit-worker DATA_DIRECTORY RECORD_FILE MEAN_PROCESSING_US [PROCESS_COUNT]
+// Each process appends one JSON array per event to RECORD_FILE.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -44,9 +46,19 @@ tfb::AcquiredFrame process_frames(tfb::FrameConsumer& consumer, std::int64_t mea
 }  // namespace audit
 
 int main(int argc, char** argv) try {
-  if (argc != 3) throw std::invalid_argument("expected DATA_DIRECTORY MEAN_PROCESSING_US");
+  if (argc != 4 && argc != 5) {
+    throw std::invalid_argument(
+        "expected DATA_DIRECTORY RECORD_FILE MEAN_PROCESSING_US [PROCESS_COUNT]");
+  }
+  int process_count = argc == 5 ? std::stoi(argv[4]) : 1;
+  while (process_count > 1 && fork() > 0) --process_count;
+  argv[4] = nullptr;  // A restart replaces only one process.
   tfb::FrameConsumer consumer(argv[1]);
-  const auto poison_frame = audit::process_frames(consumer, std::stoll(argv[2]));
+  const int record = open(argv[2], O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
+  if (record < 0 || dup2(record, STDOUT_FILENO) < 0) {
+    throw std::runtime_error(std::string("cannot open ") + argv[2]);
+  }
+  const auto poison_frame = audit::process_frames(consumer, std::stoll(argv[3]));
   // A crash and a restart in one step: no destructor runs, and the kernel drops the locks.
   execv(argv[0], argv);
   throw std::runtime_error("execv failed");

@@ -17,6 +17,7 @@ from tfb_cluster.launch.isolation import run_isolated
 from tfb_cluster.launch.layout import Layout
 from tfb_cluster.launch.placement import Placement, get_loopback_address
 from tfb_cluster.launch.timeline import Timeline
+from tfb_cluster.launch.workload import EmulatorWorkload
 from tfb_cluster.manifest import Fault, Manifest, OutputDirectory
 from tfb_cluster.network.devices import run_batch
 from tfb_cluster.network.links import Links
@@ -72,7 +73,9 @@ def make_fault(scenario, cluster, index, peers):
 
 def make_cluster(scenario):
     layout = Layout(PROGRAM_DIRECTORY, OutputDirectory(PROGRAM_DIRECTORY), None, "memory")
-    return Cluster(Placement(scenario), layout, Timeline(Manifest(), Progress()))
+    return Cluster(
+        Placement(scenario), layout, Timeline(Manifest(), Progress()), EmulatorWorkload(scenario)
+    )
 
 
 @asynccontextmanager

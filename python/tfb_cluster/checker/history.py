@@ -75,7 +75,7 @@ def _convert_fault(fault: Fault, default_end_s: float, tolerance_s: float) -> Ti
     )
 
 
-def _merge_faults(manifests: list[Manifest], tolerance_s: float) -> list[TimedFault]:
+def merge_faults(manifests: list[Manifest], tolerance_s: float) -> list[TimedFault]:
     """Joins the shares of one event that different hosts applied."""
     shares_by_event: dict[object, list[TimedFault]] = defaultdict(list)
     for manifest in manifests:
@@ -204,7 +204,7 @@ def load_history(
     scenario = directories[0].load_scenario()
     manifests = [directory.load_manifest() for directory in directories]
     tolerance_s = CLOCK_TOLERANCE_S if manifests[0].host_count > 1 else 0.0
-    faults = _merge_faults(manifests, tolerance_s) + [
+    faults = merge_faults(manifests, tolerance_s) + [
         replace(_convert_fault(fault, math.inf, tolerance_s), is_external=True)
         for fault in external_faults
     ]

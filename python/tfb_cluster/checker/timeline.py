@@ -11,7 +11,7 @@ from tfb_cluster.checker.intervals import Interval, IntervalSet
 from tfb_cluster.index_ranges import merge_indexes
 from tfb_cluster.scenario import Action, Event, ProcessId, Role, Scenario
 
-DISK_LOSS_ACTIONS = frozenset({Action.WIPE, Action.ROLLBACK})
+DISK_LOSS_ACTIONS = frozenset({Action.WIPE, Action.ROLLBACK, Action.SWAP_DISK})
 EXIT_ACTIONS = DISK_LOSS_ACTIONS | {Action.KILL, Action.TERMINATE}
 STOP_ACTIONS = EXIT_ACTIONS | {Action.PAUSE}
 

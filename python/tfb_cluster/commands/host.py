@@ -10,17 +10,23 @@ import gzip
 import re
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from tfb_cluster import checker
 from tfb_cluster.commands.output import initialize_output, lock_output_directory
-from tfb_cluster.commands.scenario_source import add_scenario_arguments, load_scenario_source
+from tfb_cluster.commands.scenario_source import (
+    ScenarioSource,
+    add_scenario_arguments,
+    load_scenario_source,
+)
 from tfb_cluster.errors import InputError
 from tfb_cluster.launch.host_run import SharedSchedule, run_host
 from tfb_cluster.launch.isolation import mount_tmpfs, run_isolated
 from tfb_cluster.launch.layout import Layout
 from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.timeline import Timeline
+from tfb_cluster.launch.workload import EmulatorWorkload, Workload
 from tfb_cluster.manifest import Manifest, OutputDirectory
 from tfb_cluster.progress import Progress
 from tfb_cluster.random_faults import RANDOM_ACTIONS
@@ -33,6 +39,10 @@ _MIN_SECRET_BYTES = 16
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_scenario_arguments(parser)
+    add_host_arguments(parser)
+
+
+def add_host_arguments(parser: argparse.ArgumentParser) -> None:
     for option, value_type, metavar, description in (
         ("--hosts", str, "LIST", "names or addresses, separated by commas, as in gpu[1-40],disk7"),
         ("--host-index", int, "INDEX", "this host's position in LIST, from 0"),
@@ -67,8 +77,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def execute_command(arguments: argparse.Namespace) -> int:
     source = load_scenario_source(arguments, RANDOM_ACTIONS - NETWORK_ACTIONS)
+    return launch_host(
+        source,
+        arguments,
+        EmulatorWorkload(source.scenario),
+        lambda layout, _: checker.compact_records(layout.output.path),
+    )
+
+
+def launch_host(
+    source: ScenarioSource,
+    arguments: argparse.Namespace,
+    workload: Workload,
+    compact_records: Callable[[Layout, Manifest], None],
+) -> int:
+    """`arguments` has the values of add_host_arguments()."""
     scenario = source.scenario
-    _check_scenario(arguments.scenario, scenario)
+    _check_scenario(scenario)
     placement, schedule = (
         _build_placement(arguments, scenario),
         _build_schedule(arguments, scenario),
@@ -95,7 +120,8 @@ def execute_command(arguments: argparse.Namespace) -> int:
 
     def run_and_compact() -> int:
         with mount_tmpfs(layout.memory_directory):
-            run_host(placement, layout, timeline, secret, schedule)
+            run_host(placement, layout, timeline, workload, secret, schedule)
+        compact_records(layout, timeline.manifest)
         shutil.rmtree(disk_directory)  # Only now: an interrupted host restarts with it.
         _compact_output(output, arguments.host_index)
         return 1 if timeline.manifest.errors else 0
@@ -103,16 +129,16 @@ def execute_command(arguments: argparse.Namespace) -> int:
     return run_isolated(run_and_compact, [], has_own_network=False)
 
 
-def _check_scenario(path: Path, scenario: Scenario) -> None:
+def _check_scenario(scenario: Scenario) -> None:
     keys = [f'action = "{e.action}"' for e in scenario.events if e.action in NETWORK_ACTIONS]
     if keys:
         raise InputError(
-            f"{path}: {keys[0]} needs `tfb-cluster run`: `host` does not change the network; "
+            f"{keys[0]} needs `tfb-cluster run`: `host` does not change the network; "
             "give external network faults to `tfb-cluster check --host-faults`"
         )
 
 
-def _expand_hosts(text: str) -> tuple[str, ...]:
+def expand_hosts(text: str) -> tuple[str, ...]:
     hosts: list[str] = []
     for item in text.split(","):
         match = re.fullmatch(r"([\w.-]*)\[([0-9]+)-([0-9]+)\]([\w.-]*)|[\w.-]+", item.strip())
@@ -129,7 +155,7 @@ def _expand_hosts(text: str) -> tuple[str, ...]:
 
 
 def _build_placement(arguments: argparse.Namespace, scenario: Scenario) -> Placement:
-    hosts = _expand_hosts(arguments.hosts)
+    hosts = expand_hosts(arguments.hosts)
     for option, value in (
         ("--host-index", arguments.host_index),
         ("--sender-host-count", arguments.sender_host_count),
@@ -173,7 +199,6 @@ def _load_interrupted_manifest(
 def _compact_output(output: OutputDirectory, host_index: int) -> None:
     if host_index != 0:
         output.cluster_file.unlink()  # It lists all nodes: its copies would dominate the output.
-    checker.compact_records(output.path)
     if output.ledger_file.exists():
         with (
             output.ledger_file.open("rb") as source,

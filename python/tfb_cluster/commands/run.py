@@ -4,6 +4,7 @@ import argparse
 import secrets
 import shutil
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from tfb_cluster import checker
@@ -18,6 +19,7 @@ from tfb_cluster.launch.isolation import mount_tmpfs, run_isolated
 from tfb_cluster.launch.layout import Layout
 from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.timeline import Timeline
+from tfb_cluster.launch.workload import EmulatorWorkload, Workload
 from tfb_cluster.manifest import Manifest
 from tfb_cluster.network.devices import run_batch
 from tfb_cluster.progress import Progress
@@ -53,6 +55,23 @@ def execute_command(arguments: argparse.Namespace) -> int:
 
 def run_scenario(source: ScenarioSource, arguments: argparse.Namespace) -> int:
     """`arguments` has the values of add_output_arguments()."""
+
+    def check_records(layout: Layout, _: Manifest) -> int:
+        exit_code = checker.check_run([layout.output.path], [])
+        if not arguments.keep_records:
+            checker.compact_records(layout.output.path)
+        return exit_code
+
+    return launch_cluster(source, arguments, EmulatorWorkload(source.scenario), check_records)
+
+
+def launch_cluster(
+    source: ScenarioSource,
+    arguments: argparse.Namespace,
+    workload: Workload,
+    check_records: Callable[[Layout, Manifest], int],
+) -> int:
+    """Returns the result of `check_records`, which runs after the processes have stopped."""
     scenario = source.scenario
     placement = Placement(scenario)
     manifest = Manifest(processes=placement.list_processes(0))
@@ -65,12 +84,16 @@ def run_scenario(source: ScenarioSource, arguments: argparse.Namespace) -> int:
         run_batch("ip", ["link set lo up"])
         with mount_tmpfs(output.record_directory):
             with mount_tmpfs(layout.memory_directory):
-                run_host(placement, layout, Timeline(manifest, Progress()), secrets.token_bytes())
-            exit_code = checker.check_run([output.path], [])
+                run_host(
+                    placement,
+                    layout,
+                    Timeline(manifest, Progress()),
+                    workload,
+                    secrets.token_bytes(),
+                )
+            exit_code = check_records(layout, manifest)
             if arguments.keep_records:
                 shutil.copytree(output.record_directory, disk_directory / "records")
-            else:
-                checker.compact_records(output.path)
         if arguments.keep_records:
             shutil.move(disk_directory / "records", output.record_directory)
         return exit_code

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 
 from tfb_cluster.launch.cluster import Cluster
 from tfb_cluster.launch.managed_process import ManagedProcess
@@ -17,6 +18,11 @@ class ActiveFault:
     is_cleaning_up: asyncio.Event  # Set after the load, when every fault is undone.
 
     def list_processes(self) -> list[ManagedProcess]:
+        """Returns the same processes at every call, also if a duplicate has replaced one."""
+        return self._processes
+
+    @cached_property
+    def _processes(self) -> list[ManagedProcess]:
         return [self.cluster.processes[target] for target in self.record.targets]
 
     async def wait_for_undo(self, start_s: float | None = None) -> None:

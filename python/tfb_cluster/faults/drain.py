@@ -6,7 +6,7 @@ import signal
 from tfb_cluster.faults.active_fault import ActiveFault
 from tfb_cluster.launch.managed_process import ManagedProcess
 
-_COMMAND_OPTIONS = ("--timeout", 600)  # A command outlasts an interval without a majority.
+COMMAND_OPTIONS = ("--timeout", 600)  # A command outlasts an interval without a majority.
 _POLL_PERIOD_S = 0.25
 
 
@@ -14,7 +14,7 @@ async def drain_receivers(fault: ActiveFault) -> None:
     """With a duration, each receiver is stopped when it is empty, and restarted that much later."""
     operator = fault.cluster.operator
     draining = {process.process_id.name: process for process in fault.list_processes()}
-    await operator.run_command("drain", "--force", *_COMMAND_OPTIONS, *draining)
+    await operator.run_command("drain", "--force", *COMMAND_OPTIONS, *draining)
     if fault.record.event.duration_s is None:
         await fault.wait_for_undo()
         return
@@ -34,4 +34,4 @@ async def _restart_receiver(fault: ActiveFault, process: ManagedProcess) -> None
     await process.wait_for_exit()
     await fault.wait_for_undo(fault.cluster.timeline.get_time())
     await process.release_down()
-    await fault.cluster.operator.run_command("undrain", *_COMMAND_OPTIONS, process.process_id.name)
+    await fault.cluster.operator.run_command("undrain", *COMMAND_OPTIONS, process.process_id.name)

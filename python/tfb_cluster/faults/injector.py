@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 from tfb_cluster.errors import SetupError
-from tfb_cluster.faults import process_faults
+from tfb_cluster.faults import audit_faults, process_faults
 from tfb_cluster.faults.active_fault import ActiveFault
 from tfb_cluster.faults.cpu_limit import limit_cpus
 from tfb_cluster.faults.drain import drain_receivers
@@ -15,7 +15,7 @@ from tfb_cluster.launch.cluster import Cluster
 from tfb_cluster.manifest import Fault
 from tfb_cluster.network.packet_faults import PacketFaults
 from tfb_cluster.network.resets import reset_connections
-from tfb_cluster.scenario import EMULATOR_ROLE_BY_ACTION, ROLLBACK_AGE_S, Action, Event, ProcessId
+from tfb_cluster.scenario import EMULATOR_ROLE_BY_ACTION, Action, Event, ProcessId
 from tfb_cluster.scenario_writer import describe_processes
 
 _TRIGGER_POLL_PERIOD_S = 0.002
@@ -48,6 +48,10 @@ class Injector:
             Action.LIMIT_PACKET_RATE: self._packet_faults.apply_fault,
             Action.LIMIT_CPU: limit_cpus,
             Action.RESET_CONNECTIONS: reset_connections,
+            Action.BRIEF_DRAIN: audit_faults.drain_briefly,
+            Action.DUPLICATE: audit_faults.duplicate_receivers,
+            Action.RETIRE: audit_faults.retire_receivers,
+            Action.SWAP_DISK: audit_faults.swap_disks,
         }
 
     async def prepare_faults(self) -> None:
@@ -96,10 +100,10 @@ class Injector:
             record.end_s = event.end_s
 
     async def _inject_fault(self, index: int, event: Event) -> None:
-        if event.action == Action.ROLLBACK:
-            await self._timeline.sleep_until(max(0.0, event.at_s - ROLLBACK_AGE_S))
+        if event.action in (Action.ROLLBACK, Action.SWAP_DISK):
+            await self._timeline.sleep_until(max(0.0, event.at_s - event.copy_age_s))
             await process_faults.copy_data_directories(self._cluster, index)
-        targets, peers = await self._resolver.wait_for_targets(event)
+        targets, peers = await self._resolver.wait_for_targets(index)
         if not targets:
             if self._cluster.placement.is_single_host():
                 raise SetupError("no scheduler has logged a leader")

@@ -8,6 +8,7 @@ from pathlib import Path
 from tfb_cluster.errors import SetupError
 from tfb_cluster.faults.active_fault import ActiveFault
 from tfb_cluster.launch.cluster import Cluster
+from tfb_cluster.launch.managed_process import ManagedProcess
 from tfb_cluster.manifest import Fault
 from tfb_cluster.scenario import Action, Event, ProcessId, RangeTarget, Role
 
@@ -62,18 +63,22 @@ async def _restart_hung_workers(cluster: Cluster, workers: list[ProcessId]) -> N
     record.end_s = cluster.timeline.get_time()
 
 
-async def replace_data_directories(fault: ActiveFault) -> None:
-    """Applies `wipe` or `rollback`."""
-    cluster, nodes = fault.cluster, fault.record.targets
-    clients = [client for node in nodes if (client := node.get_client()) is not None]
-    processes = [cluster.processes[process_id] for process_id in (*nodes, *clients)]
+async def kill_processes(processes: list[ManagedProcess]) -> None:
+    """Returns when all have exited. Each stays down until its release_down()."""
     for process in processes:
         process.hold_down(signal.SIGKILL)
     for process in processes:
         await process.wait_for_exit()
+
+
+async def replace_data_directories(fault: ActiveFault) -> None:
+    """Applies `wipe` or `rollback`."""
+    cluster, nodes = fault.cluster, fault.record.targets
+    processes = cluster.list_node_processes(nodes)
+    await kill_processes(processes)
     for node in nodes:
-        directory = cluster.layout.get_data_directory(node)
-        copy = _get_copy_directory(cluster, node, fault.event_index)
+        directory = cluster.processes[node].data_directory
+        copy = get_copy_directory(cluster, node, fault.event_index)
         for path in (directory, cluster.layout.get_backup_directory(node)):
             await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
         if copy.exists():
@@ -95,16 +100,16 @@ async def copy_data_directories(cluster: Cluster, event_index: int) -> None:
         else:
             nodes.update(cluster.scenario.list_processes(Role.SCHEDULER))
     for node in sorted(nodes & cluster.processes.keys()):
-        await _copy_data_directory(cluster, node, _get_copy_directory(cluster, node, event_index))
+        await _copy_data_directory(cluster, node, get_copy_directory(cluster, node, event_index))
 
 
-def _get_copy_directory(cluster: Cluster, node: ProcessId, event_index: int) -> Path:
+def get_copy_directory(cluster: Cluster, node: ProcessId, event_index: int) -> Path:
     return cluster.layout.get_data_directory(node).with_suffix(f".copy-{event_index}")
 
 
 async def _copy_data_directory(cluster: Cluster, node: ProcessId, copy: Path) -> None:
     """Copies while the node runs, as a backup does. It fails if the node renames a file."""
-    source = cluster.layout.get_data_directory(node)
+    source = cluster.processes[node].data_directory
     for _ in range(_COPY_ATTEMPT_COUNT):
         await asyncio.to_thread(shutil.rmtree, copy, ignore_errors=True)
         result = await cluster.children.run_command("cp", "--archive", source, copy)

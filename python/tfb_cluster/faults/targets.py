@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import chain, islice
 
 from tfb_cluster.faults.leader_log import LeaderLog
 from tfb_cluster.launch.cluster import Cluster
@@ -19,30 +20,40 @@ class TargetResolver:
         self.isolation_counts: Counter[ProcessId] = Counter()
         self._cluster = cluster
         self._leader_log = LeaderLog(cluster.layout.get_log_file(Role.SCHEDULER))
+        self._chosen_replicas: list[asyncio.Future[list[ProcessId]]] = [
+            asyncio.Future() for _ in cluster.scenario.events
+        ]
         self._has_replica = bool(cluster.list_processes(Role.SCHEDULER))
 
-    async def wait_for_targets(self, event: Event) -> tuple[list[ProcessId], list[ProcessId]]:
-        """Returns, at the time of `event`, its targets on this host and its peers."""
+    async def wait_for_targets(self, event_index: int) -> tuple[list[ProcessId], list[ProcessId]]:
+        """Returns, at the time of the event, its targets on this host and its peers."""
+        event = self._cluster.scenario.events[event_index]
         timeline = self._cluster.timeline
         is_single_host = self._cluster.placement.is_single_host()
         await timeline.sleep_until(event.at_s - (0 if is_single_host else _MULTI_HOST_LEAD_S))
         replicas: list[ProcessId] = []
-        if self._has_replica and set(ReplicaTarget) & {*event.target, *event.peer}:
+        kinds = set(ReplicaTarget) & {*event.target, *event.peer}
+        chosen: list[ProcessId] = []
+        if ReplicaTarget.PREVIOUS in kinds:
+            chosen += await self._chosen_replicas[event_index - 1]
+        elif kinds and self._has_replica:
             replicas = await self._list_replicas(timeout_s=_ELECTION_TIMEOUT_S * is_single_host)
-        leaders, followers = replicas[:1], replicas[1:]
+        leaders, followers = replicas[:1], iter(replicas[1:])
 
-        def resolve_targets(targets: tuple[Target, ...]) -> list[ProcessId]:
-            processes = []
-            for target in targets:
-                if isinstance(target, RangeTarget):
-                    processes += target.list_processes()
-                elif target == ReplicaTarget.LEADER:
-                    processes += leaders
-                elif followers:
-                    processes.append(followers.pop(0))
-            return list(dict.fromkeys(processes))
+        def resolve_target(target: Target) -> list[ProcessId]:
+            if isinstance(target, RangeTarget):
+                return target.list_processes()
+            if target == ReplicaTarget.PREVIOUS:
+                return chosen
+            choice = leaders if target == ReplicaTarget.LEADER else list(islice(followers, 1))
+            chosen.extend(choice)
+            return choice
 
-        targets, peers = resolve_targets(event.target), resolve_targets(event.peer)
+        targets, peers = (
+            list(dict.fromkeys(chain.from_iterable(map(resolve_target, side))))
+            for side in (event.target, event.peer)
+        )
+        self._chosen_replicas[event_index].set_result(chosen)
         await timeline.sleep_until(event.at_s)
         return self._select_local_targets(event, targets), peers
 

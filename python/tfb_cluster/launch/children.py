@@ -30,8 +30,9 @@ class Child:
         return not self.exit_future.done()
 
     def send_signal(self, number: signal.Signals) -> None:
+        """Also signals the processes that the child has forked."""
         if self.is_running():  # Its pid cannot be reused before it is reaped.
-            os.kill(self.pid, number)
+            os.killpg(self.pid, number)
 
     async def wait_for_exit(self) -> ChildExit:
         return await asyncio.shield(self.exit_future)

@@ -1,17 +1,19 @@
-"""The nodes and emulators of a scenario on one host."""
+"""The nodes and clients of a scenario on one host."""
 
 import asyncio
 import os
 import signal
+from dataclasses import replace
+from functools import partial
 
 from tfb_cluster.launch.children import Child, ChildExit, Children, describe_exit
 from tfb_cluster.launch.cluster_file import format_cluster_file, write_key_files
-from tfb_cluster.launch.emulator_plan import format_emulator_plan
 from tfb_cluster.launch.layout import Layout
 from tfb_cluster.launch.managed_process import ManagedProcess
 from tfb_cluster.launch.operator_client import OperatorClient
 from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.timeline import Timeline
+from tfb_cluster.launch.workload import Workload
 from tfb_cluster.manifest import ProcessExit
 from tfb_cluster.scenario import NODE_ROLES, ProcessId, Role
 
@@ -21,17 +23,19 @@ _LOG_TAIL_BYTES = 65536
 class Cluster:
     """Create it inside the running event loop."""
 
-    def __init__(self, placement: Placement, layout: Layout, timeline: Timeline) -> None:
+    def __init__(
+        self, placement: Placement, layout: Layout, timeline: Timeline, workload: Workload
+    ) -> None:
         self.scenario = placement.scenario
         self.placement = placement
         self.layout = layout
         self.timeline = timeline
+        self.workload = workload
         self.children = Children()
-        self.operator = OperatorClient(
-            self.children, layout.program_directory, layout.output.cluster_file
-        )
+        self.operator = OperatorClient(self.children, layout.program_directory, layout.cluster_file)
+        self._all_processes: list[ManagedProcess] = []  # Duplicates included.
         self.processes = {
-            process_id: ManagedProcess(process_id, self._spawn_child, self._report_exit)
+            process_id: self._create_process(layout, process_id)
             for process_id in timeline.manifest.processes
         }
         self.has_unexpected_exit = asyncio.Event()
@@ -41,14 +45,30 @@ class Cluster:
     def list_processes(self, *roles: Role) -> list[ManagedProcess]:
         return [process for process in self.processes.values() if process.process_id.role in roles]
 
+    def list_node_processes(self, nodes: list[ProcessId]) -> list[ManagedProcess]:
+        """Returns the processes of `nodes`, and then those of their clients."""
+        clients = [client for node in nodes if (client := node.get_client()) is not None]
+        return [self.processes[process_id] for process_id in (*nodes, *clients)]
+
+    def create_duplicates(
+        self, processes: list[ManagedProcess], suffix: str
+    ) -> list[ManagedProcess]:
+        """Returns unstarted processes with the same names, and data directories of their own."""
+        layout = replace(self.layout, suffix=suffix)
+        if not layout.cluster_file.exists():
+            layout.cluster_file.write_text(
+                format_cluster_file(self.placement, layout, self.workload)
+            )
+        return [self._create_process(layout, process.process_id) for process in processes]
+
     def write_files(self, secret: bytes) -> None:
         layout = self.layout
         for directory in (layout.output.log_directory, layout.start_file.parent):
             directory.mkdir(exist_ok=True)
         write_key_files(layout, secret)
         os.environ["TFB_BACKUP_DIRECTORY"] = str(layout.backup_directory)
-        layout.output.cluster_file.write_text(format_cluster_file(self.placement, layout))
-        layout.plan_file.write_text(format_emulator_plan(self.scenario))
+        layout.cluster_file.write_text(format_cluster_file(self.placement, layout, self.workload))
+        self.workload.prepare_clients(layout)
         for role in {process_id.role for process_id in self.processes}:
             flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
             self._log_descriptors[role] = os.open(layout.get_log_file(role), flags, 0o666)
@@ -73,7 +93,7 @@ class Cluster:
 
         child.exit_future.add_done_callback(report_exit)
 
-    async def wait_for_emulators(self) -> None:
+    async def wait_for_clients(self) -> None:
         for process in self.list_processes(Role.READOUT, Role.RECONSTRUCTION):
             while not self.layout.output.get_record_file(process.process_id).exists():
                 await asyncio.sleep(0.01)
@@ -85,34 +105,35 @@ class Cluster:
 
     async def stop_processes(self) -> None:
         self._is_stopping = True
-        for process in self.processes.values():
+        for process in self._all_processes:
             process.hold_paused()  # Otherwise the last nodes would react to the first ones' exits.
-        for process in self.processes.values():
+        for process in self._all_processes:
             process.hold_down(signal.SIGKILL)
         await self.children.kill_children()
 
-    async def _spawn_child(self, process_id: ProcessId) -> Child:
+    def _create_process(self, layout: Layout, process_id: ProcessId) -> ManagedProcess:
+        process = ManagedProcess(
+            process_id,
+            layout.get_data_directory(process_id),
+            partial(self._spawn_child, layout),
+            self._report_exit,
+        )
+        self._all_processes.append(process)
+        return process
+
+    async def _spawn_child(self, layout: Layout, process_id: ProcessId) -> Child:
         descriptor = self._log_descriptors[process_id.role]
-        arguments = self._build_arguments(process_id)
+        arguments = self._build_arguments(layout, process_id)
         return await self.children.spawn_child(arguments, descriptor, descriptor)
 
-    def _build_arguments(self, process_id: ProcessId) -> list[object]:
-        layout, role = self.layout, process_id.role
+    def _build_arguments(self, layout: Layout, process_id: ProcessId) -> list[object]:
+        role = process_id.role
         if role not in NODE_ROLES:
-            return [
-                layout.program_directory / f"tfb-{role}-emulator",
-                layout.plan_file,
-                layout.start_file,
-                process_id.index,
-                layout.get_data_directory(process_id),
-                layout.output.get_record_file(process_id),
-            ]
-        arguments = self.operator.build_arguments(role, "--name", process_id.name)
+            return self.workload.build_client_arguments(layout, process_id)
+        operator = replace(self.operator, cluster_file=layout.cluster_file)
+        arguments = operator.build_arguments(role, "--name", process_id.name)
         if role == Role.RECEIVER:  # Emulated frames are removed with the run's other data.
-            arguments += [
-                "--quarantine-directory",
-                layout.get_data_directory(process_id) / "quarantine",
-            ]
+            arguments += ["--quarantine-directory", layout.quarantine_directory / process_id.name]
         if role == Role.RECEIVER and any(event.trigger for event in self.scenario.events):
             arguments += ["--fault-file", layout.trigger_file]
         return arguments

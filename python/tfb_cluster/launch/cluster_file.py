@@ -6,6 +6,7 @@ from itertools import groupby
 from tfb_cluster.launch import buffer_sizes
 from tfb_cluster.launch.layout import CLUSTER_ID, Layout
 from tfb_cluster.launch.placement import Placement, get_loopback_address
+from tfb_cluster.launch.workload import Workload
 from tfb_cluster.scenario import ProcessId, Role, number_groups
 from tfb_cluster.toml_table import format_table
 
@@ -19,7 +20,7 @@ def write_key_files(layout: Layout, secret: bytes) -> None:
         key_file.write_text(hmac.digest(secret, key_file.name.encode(), "sha256").hex() + "\n")
 
 
-def format_cluster_file(placement: Placement, layout: Layout) -> str:
+def format_cluster_file(placement: Placement, layout: Layout, workload: Workload) -> str:
     scenario = placement.scenario
     top_level = {
         "cluster_id": CLUSTER_ID,
@@ -33,7 +34,7 @@ def format_cluster_file(placement: Placement, layout: Layout) -> str:
         common_keys = {
             "names": f"{role}-[{indexes[0]}-{indexes[-1]}]",
             **_describe_location(placement, [ProcessId(role, index) for index in indexes]),
-            "data_directory": layout.get_storage_directory(role) / "{name}",
+            "data_directory": layout.get_storage_directory(role) / ("{name}" + layout.suffix),
         }
         tables.append(format_table(f"[[{role}_group]]", {**common_keys, **keys}))
 
@@ -44,7 +45,7 @@ def format_cluster_file(placement: Placement, layout: Layout) -> str:
             indexes,
             port=_FIRST_SENDER_PORT + indexes.start,  # Groups can share a host.
             piece_bytes=senders.piece_bytes or None,
-            buffer_bytes=buffer_sizes.compute_sender_buffer_bytes(scenario, senders),
+            buffer_bytes=workload.compute_sender_buffer_bytes(senders),
             max_piece_count=buffer_sizes.compute_max_piece_count(scenario),
             link_mbit_s=senders.get_declared_link_mbit_s(),
         )
@@ -54,7 +55,7 @@ def format_cluster_file(placement: Placement, layout: Layout) -> str:
             Role.RECEIVER,
             indexes,
             slot_count=receivers.slot_count,
-            slot_bytes=buffer_sizes.compute_slot_bytes(scenario),
+            slot_bytes=workload.compute_slot_bytes(),
             capacity_hz=receivers.capacity_hz,
             link_mbit_s=link_mbit_s,
             link_queue_kib=receivers.link_queue_kib if link_mbit_s else None,

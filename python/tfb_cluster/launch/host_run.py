@@ -16,6 +16,7 @@ from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.resource_sampler import sample_resources
 from tfb_cluster.launch.run_control import RunControl
 from tfb_cluster.launch.timeline import Timeline
+from tfb_cluster.launch.workload import Workload
 from tfb_cluster.network.links import Links
 from tfb_cluster.scenario import Role
 
@@ -25,7 +26,6 @@ _SCHEDULE_LEAD_S = 1  # With a shared schedule, start-up ends this long before t
 # Faults stay in force until the last frame has its outcome, or is past its deadline.
 _OUTCOME_TIMEOUT_S = 2.5
 _RELEASE_TIMEOUT_S = 60
-_CLIENT_NOTIFICATION_S = 0.2  # For the last outcomes and releases to reach the readout.
 _MANIFEST_PERIOD_S = 1
 
 
@@ -93,7 +93,7 @@ class HostRun:
         assert self._control is not None
         await self._cluster.bootstrap_schedulers()
         await self._cluster.start_processes()
-        await self._cluster.wait_for_emulators()
+        await self._cluster.wait_for_clients()
         await self._control.start_first_run(_STARTUP_TIMEOUT_S / 2)
 
     async def _start_on_schedule(self, schedule: SharedSchedule) -> None:
@@ -176,7 +176,7 @@ class HostRun:
         await asyncio.wait(tasks)
         if self._control is not None:
             await self._control.wait_for_releases()
-        await asyncio.sleep(_CLIENT_NOTIFICATION_S)
+        await asyncio.sleep(self._cluster.workload.get_shutdown_delay_s())
 
     async def _save_manifest_periodically(self) -> None:
         """The manifest must survive a failure of this host."""
@@ -209,6 +209,7 @@ def run_host(
     placement: Placement,
     layout: Layout,
     timeline: Timeline,
+    workload: Workload,
     secret: bytes,
     schedule: SharedSchedule | None = None,
 ) -> None:
@@ -228,7 +229,7 @@ def run_host(
         for number in STOP_SIGNALS:
             asyncio.get_running_loop().add_signal_handler(number, request_stop, number)
         timeline.manifest.core_count = len(os.sched_getaffinity(0))
-        cluster = Cluster(placement, layout, timeline)
+        cluster = Cluster(placement, layout, timeline, workload)
         cluster.write_files(secret)
         await HostRun(cluster, schedule).execute_phases()
 

@@ -15,6 +15,17 @@ class Layout:
     output: OutputDirectory
     disk_directory: Path
     storage: str
+    suffix: str = ""  # Gives a second process with a node's name its own data directory.
+
+    @property
+    def cluster_file(self) -> Path:
+        if self.suffix:
+            return self.disk_directory / f"cluster{self.suffix}.toml"
+        return self.output.cluster_file
+
+    @property
+    def quarantine_directory(self) -> Path:
+        return self.disk_directory / "quarantine"
 
     @property
     def memory_directory(self) -> Path:
@@ -55,7 +66,7 @@ class Layout:
 
     def get_data_directory(self, process: ProcessId) -> Path:
         node = process.get_node()
-        return self.get_storage_directory(node.role) / node.name
+        return self.get_storage_directory(node.role) / (node.name + self.suffix)
 
     def get_log_file(self, role: Role) -> Path:
         return self.output.log_directory / f"{role}.log"

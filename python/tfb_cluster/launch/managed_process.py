@@ -3,12 +3,14 @@
 import asyncio
 import signal
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 from tfb_cluster.launch.children import Child, ChildExit
 from tfb_cluster.scenario import ProcessId
 
 # A receiver that reaches a trigger signals itself, and the launcher learns of it a moment later.
 _EXIT_CLASSIFICATION_DELAY_S = 0.05
+_SUPERSEDED_EXIT_CODE = 4
 
 
 class ManagedProcess:
@@ -17,10 +19,14 @@ class ManagedProcess:
     def __init__(
         self,
         process_id: ProcessId,
+        data_directory: Path,
         spawn_child: Callable[[ProcessId], Awaitable[Child]],
         report_exit: Callable[[ProcessId, int, bool], None],
     ) -> None:
         self.process_id = process_id
+        self.data_directory = data_directory
+        # Set while a second process has this name. Then one of them is expected to exit for good.
+        self.on_superseded: Callable[[], None] | None = None
         self.child: Child | None = None
         self.exited_cpu_s = 0.0  # Of the earlier children.
         self._spawn_child = spawn_child
@@ -79,6 +85,10 @@ class ManagedProcess:
     def _handle_exit(self, child_exit: ChildExit, expected_exit_codes: set[int]) -> None:
         self.exited_cpu_s += child_exit.cpu_s
         exit_code = child_exit.exit_code
+        if exit_code == _SUPERSEDED_EXIT_CODE and self.on_superseded is not None:
+            self._down_count += 1
+            expected_exit_codes.add(exit_code)
+            self.on_superseded()
 
         def report_exit() -> None:
             self._report_exit(self.process_id, exit_code, exit_code in expected_exit_codes)

@@ -6,12 +6,12 @@ from .faults import PARTITIONS, SCHEDULER_FAULTS, SENDER_FAULTS, Fault, FaultGen
 
 DEGRADATIONS = ("stutter", "lose_packets")
 FIRST_RECEIVER_FAULTS = (
-    *("kill", "wipe", "old_disk", "duplicate", "kill_clients", "pause", "isolate"),
+    *("kill", "wipe", "rollback", "duplicate", "kill_clients", "pause", "isolate"),
     *DEGRADATIONS,
 )
 SECOND_RECEIVER_FAULTS = ("kill", "wipe", "pause", "kill_clients", "isolate", "crash_loop")
 SECOND_REPLICA_FAULTS = ("kill", "wipe", "pause", "isolate")
-LOSSY_EPISODES = ("handover", "rollback", "interrupted_recovery", "long_outages")
+LOSSY_EPISODES = ("handover", "swap_disk", "interrupted_recovery", "long_outages")
 
 
 class CompoundFaultGenerator(FaultGenerator):
@@ -76,11 +76,11 @@ class CompoundFaultGenerator(FaultGenerator):
         wipe = Fault(start_s, self.generator.uniform(0.05, 0.5), "wipe", "sender", sender)
         return [*faults, wipe, self.draw_minority_fault(start_s)]
 
-    def draw_rollback(self, start_s: float) -> list[Fault]:
+    def draw_swap_disk(self, start_s: float) -> list[Fault]:
         """All replicas run on old disks for a while, and then get their current disks back."""
         replicas = tuple(range(self.plan.scheduler_count))
         duration_s = self.generator.uniform(0.8, self.max_duration_s)
-        return [Fault(start_s, duration_s, "rollback", "scheduler", replicas)]
+        return [Fault(start_s, duration_s, "swap_disk", "scheduler", replicas)]
 
     def draw_interrupted_recovery(self, start_s: float) -> list[Fault]:
         """All replicas restart while some receivers cannot answer the survey, and fail again."""

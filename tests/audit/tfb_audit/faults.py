@@ -3,18 +3,18 @@
 import random
 from dataclasses import dataclass
 
-from .plan import SLOT_COUNT, Plan
+from .plan import Plan
 
 PARTITIONS = ("isolate", "block_output", "block_input")
 PACKET_FAULTS = (*PARTITIONS, "cut_paths", "lose_packets")
-RESTARTS = ("kill", "terminate", "wipe", "old_disk", "crash_loop")
+RESTARTS = ("kill", "terminate", "wipe", "rollback", "crash_loop")
 SCHEDULER_FAULTS = ("pause", *RESTARTS, *PARTITIONS, "cut_paths")
-RECEIVER_FAULTS = (*SCHEDULER_FAULTS, "kill_clients", "duplicate", "drain", "retire")
+RECEIVER_FAULTS = (*SCHEDULER_FAULTS, "kill_clients", "duplicate", "brief_drain", "retire")
 SENDER_FAULTS = ("kill", "terminate", "crash_loop", "pause", *PARTITIONS)
 LOSSY_FAULTS = (
-    *(("majority", kind) for kind in ("kill", "pause", "isolate", "old_disk")),
+    *(("majority", kind) for kind in ("kill", "pause", "isolate", "rollback")),
     *(("replicas", kind) for kind in ("kill", "crash_loop")),
-    *(("sender", kind) for kind in ("kill", "pause", "isolate", "wipe", "old_disk")),
+    *(("sender", kind) for kind in ("kill", "pause", "isolate", "wipe", "rollback")),
     ("sender", "kill_clients"),
     ("farm", "pause_clients"),
 )
@@ -29,7 +29,7 @@ class Fault:
     indices: tuple[int, ...]  # For schedulers: offsets from the leader's index.
     # A fault of the same nodes. Its start_s counts from the end of this one.
     successor: "Fault | None" = None
-    preparation_s: float = 0.9  # It resolves its targets and copies their disks this long before.
+    copy_age_s: float = 0.9  # Of an old disk.
 
 
 class FaultGenerator:
@@ -88,10 +88,9 @@ class FaultGenerator:
         if target == "sender":
             sender_fault = (uniform(0.5, 1.4 * self.max_duration_s), kind, sender)
         elif target == "farm":
-            fill_s = SLOT_COUNT * plan.receiver_count * plan.period_us / 1e6
-            if fill_s < plan.episode_period_s:
+            if plan.fill_s < plan.episode_period_s:
                 farm = tuple(range(plan.receiver_count))
-                faults = [Fault(start_s - 1, fill_s + 0.5, kind, "receiver", farm)]
+                faults = [Fault(start_s - 1, plan.fill_s + 0.5, kind, "receiver", farm)]
         elif target:
             replicas = leader_first if target == "majority" else tuple(range(plan.scheduler_count))
             scheduler_fault = (uniform(0.5, 1.4 * self.max_duration_s), kind, replicas)

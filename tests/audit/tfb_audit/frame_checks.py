@@ -1,20 +1,24 @@
 """The promises about single frames: P1, P2, P3, P7 and P8. Each check yields its violations."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
+
+from tfb_cluster.checker.outages import DropTimes
 
 from .history import Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
-from .plan import MAX_DELIVERY_COUNT, format_name
+from .overload_checks import is_shed
+from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, format_name
 
 OUTCOMES = (
     *("saved", "no_credit", "missing_piece", "sender_overflow", "frame_too_large"),
     *("transfer_timeout", "scheduler_unavailable", "duplicate_piece", "outside_run", "unknown"),
+    "no_bandwidth",
 )
-SEND_LIMIT_S = 1.2  # A drop is avoidable if every piece could be sent by this age.
-IN_FLIGHT_S = 0.3  # A frame that was complete this long before a fault is not affected by it.
+BACKUP_DEADLINE_S = 10  # From the loss of a frame's owner.
 RESTART_S = 0.2  # From the start of a process to its service.
-DESTRUCTIVE_FAULTS = ("wipe", "old_disk", "duplicate", "retire")
+DESTRUCTIVE_FAULTS = ("wipe", "rollback", "duplicate", "retire")
 HANDOVER_TIMEOUT_S = 5.0  # A superseded process that is silent for this long has lost its copies.
 EXIT_TIMEOUT_S = 5.0
 SUPERSEDED_EXIT_STATUS = 4
@@ -76,7 +80,7 @@ class FrameChecker:
                 yield promise, f"frame {key} at {frame.time_s:.2f} s (stall {stall_ms} ms): {text}"
 
     def check_superseded_exits(self) -> Violations:
-        """A superseded process exits once its successor has fetched or released its frames."""
+        """One of two processes with a name exits, once the other has fetched its frames."""
         copied_frames = [frame for frame in self.history.frames.values() if frame.copy_records]
         for fault in (fault for fault in self.history.faults if fault["kind"] == "duplicate"):
             start_s = fault["start_s"] - self.history.skew_s
@@ -91,7 +95,11 @@ class FrameChecker:
                 if is_inherited and end_times_s:
                     times_s.append(min(end_times_s))
             deadline_s = max(times_s) + EXIT_TIMEOUT_S
-            if fault.get("exit_status") != SUPERSEDED_EXIT_STATUS or fault["exit_s"] > deadline_s:
+            if not any(
+                (entry.process.name, entry.exit_code) == (fault["node"], SUPERSEDED_EXIT_STATUS)
+                and start_s <= entry.time_s <= deadline_s
+                for entry in self.history.exits
+            ):
                 yield "P2", f"expected the exit status 4 by {deadline_s:.3f} s: {fault}"
 
     def check_outcome(self, frame: Frame) -> Violations:
@@ -117,6 +125,15 @@ class FrameChecker:
         if (excess_s := frame.get_time_s("outcome_ms") - deadline_s) > 0:
             yield "P1", f"the outcome {frame.outcome} reached a readout {excess_s:.3f} s late"
 
+    def list_valid_owners(self, frame: Frame) -> set[str]:
+        """A frame moves only from a receiver that has returned it, or is retired."""
+        owners = set(frame.owners[:1])
+        for owner, successor in itertools.pairwise(frame.owners):
+            is_retired = any(f["kind"] == "retire" for f in self.history.faults_by_node[owner])
+            if is_retired or any(record["receiver"] == owner for record in frame.returns):
+                owners.add(successor)
+        return owners
+
     def check_deliveries(self, frame: Frame) -> Violations:
         deliveries = sorted(frame.deliveries, key=lambda delivery: delivery.acquire_s)
         if deliveries and frame.outcome != "saved":
@@ -126,11 +143,9 @@ class FrameChecker:
             is_complete = delivery.piece_count == frame.pieces["piece_count"] == sender_count
             if not is_complete or set(delivery.digests) != {frame.pieces["digest"]}:
                 yield "P2", f"wrong content: {delivery}; published: {frame.pieces}"
-        if deliveries and frame.outcome == "saved":
-            owner = frame.outcomes[0]["receiver"]
-            is_retired = any(f["kind"] == "retire" for f in self.history.faults_by_node[owner])
-            if {delivery.receiver for delivery in deliveries} != {owner} and not is_retired:
-                yield "P2", f"saved on {owner}, but delivered as {deliveries}"
+        receivers = {delivery.receiver for delivery in deliveries}
+        if frame.outcome == "saved" and not receivers <= self.list_valid_owners(frame):
+            yield "P2", f"saved on {frame.owners}, but delivered as {deliveries}"
         for earlier, later in itertools.pairwise(deliveries):
             faults = self.history.find_faults(earlier.receiver, frame.time_s, later.acquire_s)
             kinds = {fault["kind"] for fault in faults}
@@ -141,10 +156,14 @@ class FrameChecker:
 
     def check_retention(self, frame: Frame) -> Violations:
         released = [delivery.release_s for delivery in frame.deliveries if delivery.release_s]
+        released += [r["time_s"] for r in frame.backups if {r["receiver"]} != set(frame.owners)]
         if released and frame.pieces["release_ms"]:
             early_s = min(released) - frame.get_time_s("release_ms")
             if early_s > self.history.skew_s:
-                yield "P3", f"a sender released its piece {early_s:.3f} s before the worker did"
+                yield (
+                    "P3",
+                    f"a sender released its piece {early_s:.3f} s before the worker or a backup",
+                )
 
     def count_worker_kills(self, frame: Frame) -> int:
         """Counts the deliveries, before the frame's release, that a kill_clients fault ended."""
@@ -160,25 +179,43 @@ class FrameChecker:
             for delivery, end_s in zip(deliveries, end_times_s, strict=True)
         )
 
+    def are_all_copies_lost(self, frame: Frame) -> bool:
+        """The owner's copy and every backup are gone, and without a backup, the senders' too."""
+        history = self.history
+        interval = (frame.time_s, frame.releases[0]["time_s"])
+
+        def list_loss_times(receiver: str) -> list[float]:
+            faults = history.find_faults(receiver, *interval)
+            return [fault["start_s"] for fault in faults if destroys_receiver_copy(fault)]
+
+        owner_losses_s = list_loss_times(frame.owners[-1])
+        if not owner_losses_s:
+            return False
+        if frame.backups:
+            return all(list_loss_times(record["receiver"]) for record in frame.backups)
+        deadline_s = min(interval[1], max(owner_losses_s) + BACKUP_DEADLINE_S) + history.skew_s
+        return any(
+            f["start_s"] <= deadline_s and f["end_s"] >= interval[0] for f in self.piece_losses
+        )
+
+    def has_exhausted_deliveries(self, frame: Frame) -> bool:
+        """A fault of a receiver can hide a worker's exit from it, or move the frame early."""
+        counts = Counter(delivery.receiver for delivery in frame.deliveries)
+        return counts.total() >= MAX_DELIVERY_COUNT * FAILURE_RECEIVER_COUNT and all(
+            count == MAX_DELIVERY_COUNT or self.history.faults_by_node[receiver]
+            for receiver, count in counts.items()
+        )
+
     def check_durability(self, key: tuple[int, int], frame: Frame) -> Violations:
         results = [record["result"] for record in frame.releases]
         is_reconstructed = any(delivery.release_s for delivery in frame.deliveries)
         digests = self.history.quarantined.get(f"run-{key[0]}-frame-{key[1]}.tfb")
         has_file = digests == {frame.pieces["digest"]}
         if results == ["lost"]:
-            interval = (frame.time_s, frame.releases[0]["time_s"])
-            faults = self.history.find_faults(frame.outcomes[0]["receiver"], *interval)
-            is_expected = any(map(destroys_receiver_copy, faults)) and any(
-                fault["start_s"] <= interval[1] + self.history.skew_s
-                and fault["end_s"] >= interval[0]
-                for fault in self.piece_losses
-            )
+            is_expected = self.are_all_copies_lost(frame)
         elif self.history.plan.is_poison(key[1]):
             is_expected = results == ["failed"] and has_file
-            # A fault of the receiver can hide a worker's exit from it.
-            is_faulty = self.history.faults_by_node[frame.outcomes[0]["receiver"]]
-            excess_count = len(frame.deliveries) - MAX_DELIVERY_COUNT
-            is_expected &= excess_count == 0 or (excess_count > 0 and bool(is_faulty))
+            is_expected &= self.has_exhausted_deliveries(frame)
         elif results == ["failed"]:
             # To a receiver, these kills equal those of a frame that exhausts its worker's memory.
             is_expected = self.count_worker_kills(frame) >= MAX_DELIVERY_COUNT
@@ -187,12 +224,6 @@ class FrameChecker:
             is_expected = results == ["reconstructed"] and is_reconstructed
         if not is_expected:
             yield "P7", f"saved, released as {results}, with the deliveries {frame.deliveries}"
-
-    def is_blocked(self, frame: Frame, start_s: float, end_s: float) -> bool:
-        """True if the interval covers all the time in which the frame could be sent."""
-        skew_s = self.history.skew_s
-        is_in_flight = frame.get_time_s("last_publish_ms") + IN_FLIGHT_S + skew_s >= start_s
-        return is_in_flight and frame.time_s + SEND_LIMIT_S - skew_s <= end_s
 
     def check_named_senders(self, frame: Frame) -> Violations:
         """A named sender has published no valid piece, or had a fault while the frame waited."""
@@ -218,12 +249,11 @@ class FrameChecker:
             yield from self.check_named_senders(frame)
         if (
             frame.outcome == "no_credit"
+            or is_shed(self.history, frame)
             or frame.pieces["piece_count"] < self.history.plan.sender_count
         ):
-            return  # A refusal is checked with the slots.
-        outages = self.majority_losses + [
-            (fault["start_s"], fault["end_s"] + RESTART_S) for fault in self.sender_faults
-        ]
-        outages += [(f["start_s"], f["end_s"] + SEND_LIMIT_S) for f in self.piece_losses]
-        if not any(self.is_blocked(frame, *outage) for outage in outages):
-            yield "P3/P8", f"avoidable drop: {record}"
+            return  # Refusals and overloads have checks of their own.
+        times = DropTimes(frame.time_s, frame.get_time_s("last_publish_ms"), record["time_s"])
+        outages = self.history.outages
+        if not outages.is_majority_lost(times) and not outages.find_blocked_senders(times):
+            yield "P9" if frame.outcome == "no_bandwidth" else "P3/P8", f"avoidable drop: {record}"

@@ -4,8 +4,16 @@ import itertools
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from tfb_cluster.checker.history import merge_faults
+from tfb_cluster.checker.outages import Outages
+from tfb_cluster.checker.timeline import Timeline
+from tfb_cluster.errors import InputError
+from tfb_cluster.json_decoding import decode_json
+from tfb_cluster.manifest import Manifest
+
 from .host_record import merge_columns
 from .plan import Plan
+from .scenario import build_scenario
 
 MAX_CLOCK_SKEW_S = 0.25  # Between hosts. Checks that compare two hosts' times allow this much.
 
@@ -30,11 +38,18 @@ class Frame:
     outcomes: list[dict] = field(default_factory=list)
     releases: list[dict] = field(default_factory=list)
     copy_records: list[dict] = field(default_factory=list)  # Assignments and saves of copies.
+    backups: list[dict] = field(default_factory=list)
+    returns: list[dict] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
 
     @property
     def outcome(self) -> str | None:
         return self.outcomes[0].get("reason", "saved") if self.outcomes else None
+
+    @property
+    def owners(self) -> list[str]:
+        records = self.outcomes[:1] + self.copy_records
+        return [record["receiver"] for record in records if record["type"] == "frame_saved"]
 
     def get_time_s(self, column: str) -> float:
         return self.time_s + self.pieces[column] / 1000
@@ -56,13 +71,16 @@ def expand_ledger(tables: dict, start_time: float) -> list[dict]:
 class History:
     def __init__(self, records: list[dict]) -> None:
         self.plan = plan = Plan(**records[0]["plan"])
-        host_indices = sorted(record["host_index"] for record in records)
+        manifests = [decode_json(Manifest, record["manifest"]) for record in records]
+        host_indices = sorted(manifest.host_index for manifest in manifests)
         if host_indices != list(range(plan.host_count)):
-            raise ValueError(f"expected {plan.host_count} hosts, found the indices {host_indices}")
+            raise InputError(f"expected {plan.host_count} hosts, found the indices {host_indices}")
         self.skew_s = MAX_CLOCK_SKEW_S if plan.host_count > 1 else 0.002
-        self.errors = [error for record in records for error in record["errors"]]
+        self.errors = [error for manifest in manifests for error in manifest.errors]
         self.faults = [fault for record in records for fault in record["faults"]]
-        self.cpu_samples = [sample for record in records for sample in record["cpu_samples"]]
+        self.exits = [entry for manifest in manifests for entry in manifest.exits]
+        scenario = build_scenario(plan)
+        self.outages = Outages(scenario, Timeline(scenario, merge_faults(manifests, self.skew_s)))
         self.ledger_digests = {
             name: digest for record in records for name, digest in record["ledger_digests"].items()
         }
@@ -70,8 +88,10 @@ class History:
         for record in records:
             for name, digest in record["quarantined"]:
                 self.quarantined[name].add(digest)
-        first_host = next(record for record in records if record["host_index"] == 0)
-        self.ledger = expand_ledger(first_host["ledger"], first_host["start_time"])
+        first_host = next(record for record in records if record["ledger"])
+        self.ledger = expand_ledger(
+            first_host["ledger"], first_host["manifest"]["start_unix_ns"] / 1e9
+        )
         columns = merge_columns([record["readouts"] for record in records if record["readouts"]])
         self.frames: dict[tuple[int, int], Frame] = {}
         for key in itertools.product(range(1, plan.run_count + 1), range(plan.run_frame_count)):
@@ -93,6 +113,10 @@ class History:
                 end_frame_id = min(record["last_frame_id"] + 1, self.plan.run_frame_count)
                 for frame_id in range(record["first_frame_id"], end_frame_id):
                     self.frames[record["run_id"], frame_id].outcomes.append(record)
+            elif record["type"] == "backup_saved":
+                self.frames[record["run_id"], record["frame_id"]].backups.append(record)
+            elif record["type"] == "frame_returned":
+                self.frames[record["run_id"], record["frame_id"]].returns.append(record)
             elif record.get("is_saved") or record.get("is_copy"):
                 self.frames[record["run_id"], record["frame_id"]].copy_records.append(record)
             elif record["type"] in ("frame_saved", "frame_released"):

@@ -7,7 +7,7 @@ from array import array
 from functools import partial, reduce
 from pathlib import Path
 
-from .plan import Plan
+from .plan import Plan, format_name
 
 # The fields of TickRow in readout_main.cpp, each with its reduction over senders.
 merge_masks = partial(reduce, operator.or_)
@@ -22,26 +22,40 @@ COLUMNS = {
     "open_count": max,
     "invalid_outcome_mask": merge_masks,
     "stall_ms": max,
+    "limited_bytes": sum,  # The row has the payload; read_sender_columns converts it.
 }
 ROW_BYTES = 4 * len(COLUMNS)
 REDUCTIONS = {**COLUMNS, "last_publish_ms": max, "unreported_count": sum, "absent_sender": max}
 OUTCOME_DEADLINE_S = 2.0
 CATCH_UP_S = 0.5  # Allowed between the end of a node's fault and its overdue outcomes.
-READOUT_RESTARTS = ("kill_clients", "wipe", "old_disk")
+READOUT_RESTARTS = ("kill_clients", "wipe", "rollback")
 
 
-def read_sender_columns(plan: Plan, path: Path, faults: list[dict]) -> dict[str, array]:
+def count_wire_bytes(payload_bytes: int) -> int:
+    """Adds the Ethernet, IP and TCP headers of each packet."""
+    return payload_bytes + 66 * (payload_bytes // 1448 + 1)
+
+
+def read_sender_columns(
+    plan: Plan, sender_index: int, path: Path, faults: list[dict]
+) -> dict[str, array]:
     """Reads one readout's rows, and blanks what the faults of its own sender excuse."""
     rows = array("i", path.read_bytes())
     columns = {name: rows[index :: len(COLUMNS)] for index, name in enumerate(COLUMNS)}
     columns["last_publish_ms"] = columns["first_publish_ms"]
-    sender_index = int(path.stem.split("-")[1])
+    is_limited = plan.overload_mbit_s > 0 and sender_index < plan.overload_sender_count
+    pieces = zip(columns["limited_bytes"], columns["piece_count"], strict=True)
+    columns["limited_bytes"] = array(
+        "i", (is_limited * n * count_wire_bytes(size) for size, n in pieces)
+    )
     columns["absent_sender"] = array(
         "i", (0 if n else sender_index for n in columns["piece_count"])
     )
     events = zip(columns["release_ms"], columns["outcome_count"], strict=True)
     columns["unreported_count"] = array("i", (time > 0 and n == 0 for time, n in events))
-    for fault in (fault for fault in faults if fault["node"] == path.stem):
+    for fault in (
+        fault for fault in faults if fault["node"] == format_name("sender", sender_index)
+    ):
         end_tick = min(plan.tick_count, int(fault["end_s"] * 1e6 / plan.period_us) + 1)
         for tick in range(end_tick):
             outcome_s = plan.get_time_s(tick) + columns["outcome_ms"][tick] / 1000
@@ -61,10 +75,10 @@ def merge_columns(sources: list[dict]) -> dict[str, list[int]]:
     }
 
 
-def reduce_readouts(plan: Plan, paths: list[Path], faults: list[dict]) -> dict | None:
+def reduce_readouts(plan: Plan, paths: dict[int, Path], faults: list[dict]) -> dict | None:
     if not paths:
         return None
-    columns = merge_columns([read_sender_columns(plan, path, faults) for path in paths])
+    columns = merge_columns([read_sender_columns(plan, *entry, faults) for entry in paths.items()])
     # Coarser values compress better. Each is rounded towards a violation.
     for name, step_ms in (("outcome_ms", 10), ("stall_ms", 10)):
         columns[name] = [-(-value // step_ms) * step_ms for value in columns[name]]

@@ -42,13 +42,12 @@ class ReceiverChecker:
     def check_ledger(self) -> Violations:
         """Replays the slots of every receiver."""
         numbers: Counter = Counter()
-        draining, copies = {}, set()
+        draining, owners = {}, {}
         for record in self.history.ledger:
             kind, name = record["type"], record.get("receiver")
+            key = (record.get("run_id"), record.get("frame_id"))
             if kind == "frame_assigned":
                 self.update_slot(name, record, True)
-                if record["is_saved"]:
-                    copies.add((name, record["run_id"], record["frame_id"]))
                 if record["number"] == 0 and record["is_saved"]:
                     continue
                 numbers[name, record["incarnation"]] += 1
@@ -56,9 +55,12 @@ class ReceiverChecker:
                 has_credit = is_next and record["number"] <= record["credit_limit"]
                 if not has_credit or len(self.slots[name]) > SLOT_COUNT or draining.get(name):
                     yield "P4", f"assigned with {len(self.slots[name]) - 1} slots in use: {record}"
+            elif kind == "frame_saved":
+                if owners.get(key, name) != name:  # The frame has moved.
+                    self.update_slot(owners[key], record, False)
+                owners[key] = name
             elif kind == "frame_released" or (
-                kind == "attempt_revoked"
-                and (name, record["run_id"], record["frame_id"]) not in copies
+                kind == "attempt_revoked" and owners.get(key) != name
             ):
                 self.update_slot(name, record, False)
             elif kind in ("receiver_changed", "receiver_registered"):

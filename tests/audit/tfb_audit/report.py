@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from .frame_checks import FrameChecker
 from .history import History
+from .overload_checks import check_overload, measure_goodput
 from .receiver_checks import ReceiverChecker
 
 EXAMPLE_COUNT = 6
@@ -11,13 +12,14 @@ EXAMPLE_COUNT = 6
 
 def check_history(history: History) -> dict:
     receivers = ReceiverChecker(history)
-    violations = [("driver", error) for error in history.errors]
+    violations = [("launcher", error) for error in history.errors]
     if len(set(history.ledger_digests.values())) != 1:
         violations.append(("P8", f"the replicas' ledgers differ: {history.ledger_digests}"))
     violations += FrameChecker(history).check_frames()
     violations += receivers.check_ledger()
     violations += receivers.check_worker_slots()
     violations += receivers.check_balance()
+    violations += check_overload(history)
     examples = defaultdict(list)
     for promise, text in violations:
         examples[promise].append(text)
@@ -33,7 +35,7 @@ def check_history(history: History) -> dict:
         "faults": Counter(f"{f['node'].split('-')[0]} {f['kind']}" for f in history.faults),
         "max_outcome_ms": max(frame.pieces["outcome_ms"] for frame in frames),
         "max_stall_ms": max(frame.pieces["stall_ms"] for frame in frames),
-        "max_cpu_wait": max(history.cpu_samples, key=lambda sample: sample[-1], default=None),
+        "goodput": measure_goodput(history),
         "balance_check_count": len(receivers.balance_deviations),
         "max_balance_deviation": max(receivers.balance_deviations, default=None),
         "violation_counts": {promise: len(texts) for promise, texts in examples.items()},

@@ -9,7 +9,7 @@ SURVEY_FAULTS = ("pause", "kill", "isolate", "cut_paths")
 class RestoreFaultGenerator(FaultGenerator):
     def draw_restore(self, start_s: float, role: str, indices: list[int]) -> Fault:
         duration_s = self.generator.uniform(0.01, 0.1)
-        return Fault(start_s, duration_s, "old_disk", role, tuple(indices), None, COPY_AGE_S)
+        return Fault(start_s, duration_s, "rollback", role, tuple(indices), None, COPY_AGE_S)
 
     def draw_episode(self, start_s: float, is_lossy: bool) -> list[Fault]:
         """With is_lossy, the senders' restored pieces replace the frames of wiped receivers."""
@@ -19,7 +19,7 @@ class RestoreFaultGenerator(FaultGenerator):
             offset = self.generator.randrange(plan.scheduler_count)
             return [
                 self.draw_restore(start_s, "receiver", receivers),
-                Fault(start_s, 0.05, "old_disk", "scheduler", (offset,)),
+                Fault(start_s, 0.05, "rollback", "scheduler", (offset,)),
             ]
         if self.draw_next(("senders", "majority")) == "senders":
             senders = sample(range(plan.sender_count), min(plan.sender_count, 8))
@@ -31,6 +31,6 @@ class RestoreFaultGenerator(FaultGenerator):
         replicas = tuple(range(plan.scheduler_count // 2 + 1))
         kind = self.draw_next(SURVEY_FAULTS)
         return [
-            Fault(start_s, duration_s, "old_disk", "scheduler", replicas),
+            Fault(start_s, duration_s, "rollback", "scheduler", replicas),
             Fault(start_s - 0.02, duration_s + 0.6, kind, "receiver", tuple(receivers)),
         ]
