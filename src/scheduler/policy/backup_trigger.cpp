@@ -56,7 +56,9 @@ void BackupTrigger::update_typical_hold_time(TimePoint now) {
     Duration& hold_time = hold_times.emplace_back();
     for (const FrameKey key : receiver.frames) {
       const FrameRecord& frame = state_.frames.at(key);
-      if (frame.is_saved) hold_time = std::max(hold_time, get_hold_time(frame, now));
+      if (frame.is_saved && frame.attempt == AttemptId{}) {
+        hold_time = std::max(hold_time, get_hold_time(frame, now));
+      }
     }
   }
   typical_hold_time_ -= std::min(typical_hold_time_, now - std::exchange(update_time_, now));
