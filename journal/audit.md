@@ -533,3 +533,36 @@ fall within its two planned rollbacks, at 37 and 57 s.
 **f90f8cf changes no check.** It replaces the checker's `multiprocessing.Pool` with a `ProcessPoolExecutor`. The chunks, the function and the
 order of the results are the same, and a worker's exception still reaches the caller. `tests/checker` passes; one of its tests compares the
 reports with and without workers.
+
+## Summary of the runs at 1002e7d
+
+**At 1002e7d, five of six completely recorded runs violate no promise; the sixth has 24 avoidable drops.** One of the
+five still fails the audit, because it started 17 ms late. No delivered frame had wrong content. Each run has
+240 x 1,400 nodes at 357 Hz for 90 s: 32,142 frames. P1's check allows outcomes after 2 s
+during an outage. The 40 virtual machines have 2 cores (4 with a replica), and the single one has 32.
+
+| Machines | Arguments | Saved frames | Lost with both copies | Latest outcome | Worst balance | Violations |
+|---|---|---|---|---|---|---|
+| 40 | `--seed 617 --is-compound` | All | 0 | 1.53 s | 6.4% | **Driver: the late start**, after a launch of under 10 s |
+| 40 | `--seed 961 --is-lossy` | 28,870 | 12 | 2.53 s | 9.8% | None |
+| 40 | `--seed 852 --is-compound --is-lossy --episode-period-s 5` | 31,041 | 3 | 2.11 s | 9.4% | None |
+| 40 | `--seed 2 --is-lossy` | 28,685 | 47 | 4.23 s | 9.0% | None, but 24 drops pass only by the allowance for clocks |
+| 1 | `--seed 963 --is-compound --is-lossy --episode-period-s 5` | 30,832 | 0 | 2.51 s | 9.7% | None |
+| 1 | `--seed 964 --is-restoring --is-lossy` | 30,952 | 2,523 | 1.89 s | 9.1% | **24 avoidable drops** |
+
+Both groups of 24 frames arrived during a majority loss. The audit allows a recovery 0.2 s, and the leader of seed 964
+took 0.5 s. The checker's rule counts such drops as forced, and the guarantees state the limit.
+
+**The four runs on 40 machines are repeats.** The first five lost host 0's record, which has the ledger. So the author
+of the code started four seeds again on new machines, once each, and an auditor checked the records; the budget did not allow the fifth.
+The first runs have only a partial check, without P4 to P7:
+
+| First run | Saved frames | Result of the partial check |
+|---|---|---|
+| Seed 2 | 11,419 | **Failed:** no frame was saved after 38 s. A race of the driver restored all three replicas from old disks, and the recovery waited for an operator, as documented. |
+| Seed 852 | None | **Invalid:** nodes of the previous run were still running, with the same key |
+| Seed 617 | 24,106 | **Failed:** it began 23 s late for the same reason, and then had **12 avoidable drops of unknown cause** and one marked second delivery |
+| Seed 961 | 28,684 | No violation |
+| `--seed 962 --is-compound` | All | No violation; not repeated |
+
+No refusal occurred, so these runs are no evidence for P6, and none was above 1 kHz.

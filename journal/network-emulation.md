@@ -42,3 +42,29 @@ only its address on that detour.
 With segmentation offload, `tbf` drops a whole batch and counts it as one packet. `gso_max_segs 1`
 on the veths makes TCP emit packets of the MTU, so the counters are exact: the test sends 100
 datagrams and finds that sent plus dropped is 100, and that sent equals the arrivals.
+
+## Sender links
+
+A sender's link is a `tbf` on its own veth towards the switch, chosen by a routing rule on the source
+address. Here the local queue is right: a real host's TCP sees its own interface's queue too. The veth
+replaces the shared one, so a packet takes no further hop, and sockets cache the result of the rules.
+
+## What the emulation costs
+
+48 senders and 280 receivers at 357 Hz, all links at 45 Mbit/s, on a busy machine, alternately. A third
+round coincided with a load average of 69 and is given last.
+
+| Variant | Sender and receiver cores | Segments per piece | p50, ms |
+|---|---|---|---|
+| Packets of the MTU | 6.31, 5.71; 5.80 | 10.9, 10.3; 10.9 | 56, 61; 53 |
+| Batches of up to 10 segments (GSO) | 5.38, 5.07; 2.84 | 10.7, 10.1; 9.1 | 49, 53; 94 |
+| Loopback, with the links only declared | 3.93, 3.66; 2.25 | 7.9, 8.4; 6.9 | 23, 20; 77 |
+
+The guess was that the forwarding hop and the queues were expensive. In a profile of the nodes, `tbf`,
+veth, forwarding and route look-ups together had 6.3% of the samples. So replacing the hop by a
+redirect could gain little, and was not built. The rest of the difference to loopback is TCP's work
+for packets of 1,500 bytes, and wake-ups as they trickle in.
+
+Batches save 11 to 15%, and real interfaces use them. They were rejected because a queue would drop a
+batch whole and count it once, and because a batch gets one acknowledgement: the emulation would
+improve two of the figures that it is meant to measure.
