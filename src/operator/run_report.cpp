@@ -155,7 +155,7 @@ Json describe_run_account(const RunAccount& account,
 
 std::string format_run_account(const Json& report) {
   Json rows = Json::array();
-  for (const char* state : {"reconstructed", "pending", "failed", "lost"}) {
+  for (const char* state : {"reconstructed", "pending", "failed", "lost", "unknown"}) {
     rows.push_back(
         {{"state", state}, {"frames", report[state]}, {"bytes", report["bytes"][state]}});
   }

@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 from cluster_harness import PROGRAM_DIRECTORY, wait_until
 from manual_cluster import ManualCluster
@@ -65,6 +66,15 @@ class OperatorCluster(ManualCluster):
         for child in self.children:
             child.kill()
             child.wait()
+        self.remove_restart_records()
+
+    def remove_restart_records(self):
+        """Has the effect of a reboot on the schedulers that have exited."""
+        process_ids = {str(child.pid) for child in self.children}
+        header, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
+        for segment in (dict(zip(header, row, strict=True)) for row in rows):
+            if segment["lpid"] in process_ids and segment["nattch"] == "0":
+                subprocess.run(["ipcrm", "--shmem-id", segment["shmid"]], check=True)
 
     def start_node(self, name):
         role = name.partition("-")[0]

@@ -2,13 +2,13 @@
 
 import shutil
 import signal
-import subprocess
 from functools import partial
-from pathlib import Path
 
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+
+from tfb_cluster.checker.records import Outcome, parse_readout_record
 
 NODES = SENDERS + RECEIVERS
 
@@ -16,16 +16,6 @@ NODES = SENDERS + RECEIVERS
 def kill_schedulers(cluster):
     for name in SCHEDULERS:
         cluster.kill_node(name)
-
-
-def reboot_scheduler(cluster, name):
-    """Kills the process, and removes the restart record that it has attached."""
-    cluster.kill_node(name)
-    header, *rows = map(str.split, Path("/proc/sysvipc/shm").read_text().splitlines())
-    segments = [dict(zip(header, row, strict=True)) for row in rows]
-    own = [segment for segment in segments if int(segment["lpid"]) == cluster.nodes[name].pid]
-    latest = max(own, key=lambda segment: int(segment["dtime"]))
-    subprocess.run(["ipcrm", "--shmem-id", latest["shmid"]], check=True)
 
 
 def start_schedulers(cluster):
@@ -205,6 +195,31 @@ def test_forced_recovery_restores_what_running_nodes_know(operator_cluster, tmp_
     assert not cluster.select_records("frame_saved", is_copy=True)
 
 
+def test_forced_recovery_under_load_contradicts_no_readout(operator_cluster):
+    cluster = operator_cluster
+    frame_count = 700
+    cluster.start_run(frame_count, frame_period_ms=3)
+
+    def read_outcomes():
+        record = (cluster.directory / "readout-0.record").read_bytes()
+        return parse_readout_record(record, 0, frame_count).outcomes
+
+    cluster.wait_for_output(["run", "report"], lambda report: report["total"] > 0)
+    cluster.kill_node(SCHEDULERS[0])
+    wait_until(lambda: read_outcomes()[frame_count // 2] != Outcome.NONE)
+    for name in SCHEDULERS[1:]:
+        cluster.kill_node(name, wipes_disk=True)
+    force_recovery(cluster)
+    report = cluster.finish_run(frame_count)
+    wait_until(lambda: Outcome.NONE not in read_outcomes())
+    saved_ids = {record["frame_id"] for record in cluster.select_records("frame_saved")}
+    assert saved_ids == {
+        frame_id for frame_id, outcome in enumerate(read_outcomes()) if outcome == Outcome.SAVED
+    }
+    assert report["reconstructed"] == len(saved_ids)
+    assert report["dropped_by_reason"]["missing_piece"] == 0
+
+
 @pytest.mark.parametrize("witnesses", [SENDERS, RECEIVERS], ids=["senders", "receivers"])
 def test_restarted_nodes_reveal_old_disks(operator_cluster, tmp_path, witnesses):
     cluster = operator_cluster
@@ -249,8 +264,8 @@ def test_frames_that_no_node_knows_are_not_recorded_as_dropped(operator_cluster,
 
 def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
     cluster = operator_cluster
-    for name in SCHEDULERS:
-        reboot_scheduler(cluster, name)
+    kill_schedulers(cluster)
+    cluster.remove_restart_records()
     for name in NODES:
         cluster.kill_node(name)
     start_schedulers(cluster)
@@ -263,8 +278,8 @@ def test_status_waits_for_a_survey_with_absent_receivers(operator_cluster):
 def test_recovery_in_a_run_waits_for_its_senders(operator_cluster):
     cluster = operator_cluster
     cluster.start_run(6000)
-    for name in SCHEDULERS:
-        reboot_scheduler(cluster, name)
+    kill_schedulers(cluster)
+    cluster.remove_restart_records()
     for name in SENDERS:
         cluster.kill_node(name)
     start_schedulers(cluster)
