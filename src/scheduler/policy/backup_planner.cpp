@@ -76,15 +76,19 @@ void BackupPlanner::update_plans(TimePoint now) {
 // Also records the attempt's progress, from the latest report of its target.
 bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId target_id,
                                TimePoint now) {
+  // A frame's later attempts have a longer timeout, so that slower disks succeed too.
+  const int factor = 1 + std::min(plans_.at(key).stall_count / 2, kMaxBackoffExponent);
   Progress& progress = progress_[attempt] =
-      previous_progress_.try_emplace(attempt, Progress{.change_time = now}).first->second;
+      previous_progress_
+          .try_emplace(attempt, Progress{.change_time = now, .timeout_factor = factor})
+          .first->second;
   const ReceiverReport& report = farm_.get_receiver(target_id).report;
   const FrameRecord& frame = state_.frames.at(key);
   for (const SlotReport& slot : attempt == frame.attempt ? report.slots : report.backups) {
     const bool is_writing = slot.status == SlotStatus::kWriting;
     if (slot.attempt == attempt &&
         (slot.received_bytes > progress.received_bytes || is_writing != progress.is_writing)) {
-      progress = {slot.received_bytes, is_writing, now};
+      progress = {slot.received_bytes, is_writing, now, progress.timeout_factor};
     }
   }
   const bool is_reading =
@@ -92,9 +96,7 @@ bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId targe
       (attempt == frame.attempt || frame.copies.find_backup(attempt)->source_id);
   const std::chrono::milliseconds disk_time(
       is_reading || progress.is_writing ? frame.frame_bytes / kMinDiskBytesPerMillisecond : 0);
-  // The timeout grows with the frame's failures, so that slower disks succeed too.
-  const int factor = 1 + std::min(plans_.at(key).failure_count / 2, kMaxBackoffExponent);
-  return now - progress.change_time > (kStallTimeout + disk_time) * factor;
+  return now - progress.change_time > (kStallTimeout + disk_time) * progress.timeout_factor;
 }
 
 void BackupPlanner::discard_failed_backup(const DiscardBackup& discard, ReceiverId holder_id,
@@ -102,6 +104,7 @@ void BackupPlanner::discard_failed_backup(const DiscardBackup& discard, Receiver
   if (!propose_command_(discard, now)) return;
   if (discard.cause != BackupDiscardCause::kPieceMissing) selector_.record_failure(holder_id, now);
   Plan& plan = plans_[discard.key];
+  plan.stall_count += discard.cause == BackupDiscardCause::kStalled ? 1 : 0;
   plan.retry_time = now + kCheckPeriod * (1 << std::min(plan.failure_count++, kMaxBackoffExponent));
 }
 
@@ -129,7 +132,7 @@ void BackupPlanner::replace_stalled_source(FrameKey key, TimePoint now) {
   const std::vector<Source> sources = list_receiver_sources(frame, now);
   if (!sources.empty()) {
     const auto current_index = std::ranges::find(sources, frame.copies.source_id) - sources.begin();
-    ++plans_.at(key).failure_count;
+    ++plans_.at(key).stall_count;
     propose_command_(
         ChangeSource{key, frame.attempt, sources[(current_index + 1) % sources.size()]}, now);
   } else if (frame.copies.backups.empty() && frame.copies.source_id) {

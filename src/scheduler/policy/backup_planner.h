@@ -31,6 +31,7 @@ class BackupPlanner {
  private:
   struct Plan {
     int failure_count = 0;
+    int stall_count = 0;
     TimePoint retry_time = kLongAgo;
     TimePoint first_backup_time = kNever;
     bool is_piece_missing = false;
@@ -39,6 +40,7 @@ class BackupPlanner {
     std::uint64_t received_bytes = 0;
     bool is_writing = false;
     TimePoint change_time;
+    int timeout_factor = 1;
   };
   using Source = std::optional<ReceiverId>;  // Empty: the senders.
 
