@@ -6,7 +6,7 @@ groups:
       # The share of free slots excludes the start of a run, when nothing is released yet.
       - alert: TfbFarmFillingUp
         expr: |
-          min by (cluster) (tfb_farm_free_slots / ((tfb_frame_rate_hz - tfb_release_rate_hz) > 0)) < 30
+          min by (cluster) (tfb_farm_free_slots / ((tfb_save_rate_hz - tfb_release_rate_hz) > 0)) < 30
           and min by (cluster) (tfb_farm_free_slots / tfb_farm_slots) < 0.7
         for: 2s
         labels: {severity: critical}
@@ -113,10 +113,10 @@ groups:
         annotations:
           summary: '{{ $value }} senders of the run are down'
       - alert: TfbFramesDropped
-        expr: max by (cluster, outcome) (increase(tfb_frames_total{outcome!="saved"}[1m])) > 0
+        expr: min by (cluster, outcome, responsible) (tfb_last_drop_age_seconds) < 60
         labels: {severity: critical}
         annotations:
-          summary: 'Frames are dropped as {{ $labels.outcome }}'
+          summary: 'Frames are dropped as {{ $labels.outcome }}{{ with $labels.responsible }}, because of {{ . }}{{ end }}'
       - alert: TfbPiecesDiscarded
         expr: increase(tfb_sender_discarded_pieces_total[1m]) > 0
         labels: {severity: critical}

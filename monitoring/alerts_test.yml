@@ -8,7 +8,7 @@ tests:
     input_series:
       - {series: 'tfb_farm_slots{cluster="c"}', values: 8400x30}
       - {series: 'tfb_farm_free_slots{cluster="c"}', values: 8400-357x3 7150x6 6793-357x19}
-      - {series: 'tfb_frame_rate_hz{cluster="c"}', values: 357x30}
+      - {series: 'tfb_save_rate_hz{cluster="c"}', values: 357x30}
       - {series: 'tfb_release_rate_hz{cluster="c"}', values: 0x3 357x6 0x19}
     alert_rule_test:
       - {alertname: TfbFarmFillingUp, eval_time: 10s}
@@ -62,6 +62,22 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, severity: warning}
             exp_annotations: {summary: 'Retries are 5% of the saved frames'}
+  - name: A readout stops in a busy farm, which does not fill
+    interval: 1s
+    input_series:
+      - {series: 'tfb_farm_slots{cluster="c"}', values: 144x10}
+      - {series: 'tfb_farm_free_slots{cluster="c"}', values: 90x10}
+      - {series: 'tfb_frame_rate_hz{cluster="c"}', values: 50x10}
+      - {series: 'tfb_save_rate_hz{cluster="c"}', values: 0x10}
+      - {series: 'tfb_release_rate_hz{cluster="c"}', values: 0x10}
+      - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="missing_piece",responsible="s"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: TfbFarmFillingUp, eval_time: 8s}
+      - alertname: TfbFramesDropped
+        eval_time: 8s
+        exp_alerts:
+          - exp_labels: {cluster: c, outcome: missing_piece, responsible: s, severity: critical}
+            exp_annotations: {summary: 'Frames are dropped as missing_piece, because of s'}
   - name: A sender fills its buffer, then fails in a run
     interval: 1s
     input_series:
@@ -174,7 +190,8 @@ tests:
   - name: A new run resets the counters, and then loses frames
     interval: 1s
     input_series:
-      - {series: 'tfb_frames_total{cluster="c",outcome="no_credit"}', values: 9x5 0x4 1x5}
+      - {series: 'tfb_last_drop_age_seconds{cluster="c"}', values: Inf Inf Inf}
+      - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="no_credit"}', values: _x11 0+1x5}
       - {series: 'tfb_released_frames_total{cluster="c",result="lost"}', values: 0x10 1x5}
       - {series: 'tfb_released_frames_total{cluster="c",result="reconstructed"}', values: 0+1x15}
     alert_rule_test:

@@ -8,7 +8,7 @@
 namespace tfb {
 
 struct PieceView {
-  std::uint32_t sender_id = 0;            // The sender's position in the cluster file.
+  std::uint32_t sender_id = 0;            // Its position in the cluster file during the run.
   std::span<const std::uint8_t> payload;  // Starts at a multiple of 64 bytes. It may be empty.
   std::uint64_t checksum = 0;             // XXH3-64 of the payload.
 };

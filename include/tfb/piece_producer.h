@@ -51,6 +51,7 @@ struct HeldPiece {
 // The latest run that the sender knows of.
 struct RunAnnouncement {
   std::uint64_t run_id = 0;  // 0 before the first run.
+  // If the operator gave none, this moves up once to the first frame that all readouts published.
   std::uint64_t first_frame_id = 0;
   std::optional<std::uint64_t> end_frame_id;  // One past the last frame id; set by the stop.
   bool is_active = false;                     // The run is not stopped, and includes this sender.

@@ -77,7 +77,8 @@ ControlCommand add_receiver_command(CLI::App& app, const std::string& name,
 
 void add_run_id_options(CLI::App& command, RunStartOptions& start,
                         const std::string& default_first_frame_id) {
-  add_integer_option(command, "--run-id", start.run_id, "Default: the previous run's, plus 1", 1,
+  add_integer_option(command, "--run-id", start.run_id,
+                     "Any unused id. Default: the next after the previous run's", 1,
                      UINT64_MAX - 1);
   add_integer_option(command, "--first-frame-id", start.first_frame_id,
                      "Default: " + default_first_frame_id, 0, kMaxFrameId);
@@ -98,7 +99,8 @@ void add_run_start_command(CLI::App& run) {
       [](ClusterControl& control, const ControlOptions& given) {
         return control.start_run(given.start, given.waits);
       });
-  add_run_id_options(command, options.start, "0");
+  add_run_id_options(command, options.start,
+                     "the first frame that the readouts publish for the run");
   add_selector_options(command, "sender", options.start.senders);
   add_selector_options(command, "receiver", options.start.receivers);
   command.add_flag("--allow-unready-receivers", options.start.allow_unready_receivers,
@@ -123,14 +125,17 @@ void add_run_stop_command(CLI::App& run) {
 
 void add_run_restart_command(CLI::App& run) {
   const auto [command, options] = add_control_command(
-      run, "restart", "Stop the run, and start the next one without some senders",
-      "tfb run restart --exclude readout-017",
+      run, "restart",
+      "Continue as the next run from a frame boundary on, without or with some senders",
+      "tfb run restart --exclude readout-017\n  tfb run restart --include readout-017",
       [](ClusterControl& control, const ControlOptions& given) {
         return control.restart_run(given.start);
       });
-  add_run_id_options(command, options.start, "the id after the stopped run's last frame");
-  command.add_option("--exclude", options.start.senders.excluded_patterns,
-                     "Senders to leave out. Required unless --run-id is given");
+  add_run_id_options(command, options.start, "the frame ids continue, and no frame is lost");
+  command.add_option("--exclude", options.start.senders.excluded_patterns, "Senders to leave out");
+  command.add_option("--include", options.start.included_senders, "Senders to add");
+  command.add_flag("--allow-unready-receivers", options.start.allow_unready_receivers,
+                   "Do not wait until every receiver reaches the added senders");
   options.waits = true;
 }
 

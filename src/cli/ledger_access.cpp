@@ -48,6 +48,7 @@ LedgerAccess::LedgerAccess(const LedgerCommandOptions& options) : options_(optio
   }
   if (!options.data_directory.empty()) {
     ledger_ = open_stored_ledger(options.data_directory);
+    ledger_->translate_sender_ids(nodes_);
     ledger_->add_registrations(nodes_);
     return;
   }
@@ -58,6 +59,7 @@ LedgerAccess::LedgerAccess(const LedgerCommandOptions& options) : options_(optio
   view_ = client_.emplace(*config_, PeerRole::kObserver).fetch_view(options.make_deadline());
   ledger_ = open_cluster_ledger(*client_, *view_, replica_index);
   nodes_.add_status(view_->get_status());
+  ledger_->translate_sender_ids(nodes_);
   if (view_->find_best_status() != nullptr && !view_->has_majority())
     ledger_->add_registrations(nodes_);
 }

@@ -74,7 +74,8 @@ ExitStatus show_run_report(const QueryOptions& options) {
         return true;
       });
   Json report = describe_run_account(account, options.block_frame_count);
-  report["senders"] = access.get_nodes().get_names(run.senders);
+  report["senders"] = access.get_nodes().get_names(ledger.find_run_senders(run.run_id));
+  report["sender_ids"] = run.senders;
   if (options.lists_ranges) report["ranges"] = describe_frame_ranges(account);
   return access.print_report(report, format_run_account);
 }

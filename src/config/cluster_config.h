@@ -29,7 +29,8 @@ struct NodeSettings {
   // Senders.
   std::uint64_t buffer_bytes = 0;
   std::uint32_t max_piece_count = 0;
-  std::uint64_t piece_bytes = 0;  // The expected mean. 0: not declared.
+  std::uint64_t piece_bytes = 0;    // The expected mean. 0: not declared.
+  double auto_exclude_after_s = 0;  // 0: never.
   // Receivers.
   std::uint64_t link_queue_kib = 0;  // 0: not declared.
   std::uint32_t slot_count = 0;

@@ -84,6 +84,9 @@ NodeSettings parse_settings(TableReader& table, NodeRole role) {
     settings.buffer_bytes = buffer_bytes;
     settings.max_piece_count = table.get_integer("max_piece_count", {16, 1 << 24}, 32768);
     settings.piece_bytes = table.get_integer("piece_bytes", {0, buffer_bytes}, 0);
+    // Off by default, because frames then lack a piece. It limits the cost of a dead readout node
+    // to this time: set it where such frames are still of use. See journal/run-continuation.md.
+    settings.auto_exclude_after_s = table.get_number("auto_exclude_after_s", {1, 86400}, 0);
   } else if (role == NodeRole::kReceiver) {
     settings.link_queue_kib = table.get_integer("link_queue_kib", {1, 1 << 24}, 0);
     settings.slot_count = table.get_integer("slot_count", {1, kMaxSlotCount}, 6);
@@ -99,7 +102,8 @@ std::set<std::string_view> list_known_keys(NodeRole role) {
   if (role != NodeRole::kScheduler) {
     keys.insert({"data_addresses", "labels", "link_mbit_s", "io_thread_count"});
   }
-  if (role == NodeRole::kSender) keys.insert({"buffer_bytes", "max_piece_count", "piece_bytes"});
+  if (role == NodeRole::kSender)
+    keys.insert({"buffer_bytes", "max_piece_count", "piece_bytes", "auto_exclude_after_s"});
   if (role == NodeRole::kReceiver) {
     keys.insert({"slot_count", "slot_bytes", "capacity_hz", "link_queue_kib"});
   }

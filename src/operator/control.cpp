@@ -13,6 +13,28 @@ namespace {
 
 constexpr Duration kStartRetryPeriod = 100ms;
 
+// Returns the names of the next run's senders. One that was in the previous run must be up, so that
+// a restart that cannot succeed is refused at once, and leaves the run alone.
+std::vector<std::string> list_next_senders(const ClusterStatus& status,
+                                           const ContinueRunRequest& request) {
+  std::vector<std::string> names;
+  std::vector<std::string> down_names;
+  for (std::size_t index = 0; index < status.senders.size(); ++index) {
+    const SenderSummary& sender = status.senders[index];
+    const bool is_in_run = status.run.contains_sender(static_cast<SenderId>(index));
+    if (sender.is_removed || !request.selects_sender(sender.profile.name, is_in_run)) continue;
+    names.push_back(sender.profile.name);
+    if (is_in_run && !sender.is_up) down_names.push_back(sender.profile.name);
+  }
+  if (!down_names.empty()) {
+    throw OperatorError(OperatorError::Kind::kRefused, "a sender is down: exclude it too",
+                        down_names);
+  }
+  if (names.empty())
+    throw OperatorError(OperatorError::Kind::kRefused, "no sender of a previous run remains");
+  return names;
+}
+
 }  // namespace
 
 ClusterControl::ClusterControl(const ClusterConfig& config, std::string description,
@@ -24,23 +46,21 @@ ClusterControl::ClusterControl(const ClusterConfig& config, std::string descript
 
 CommandResult ClusterControl::start_run(const RunStartOptions& options, bool waits_for_nodes) {
   // With a fixed id, a repeated command cannot start a second run.
-  const RunInfo run = client_.fetch_leader_status(deadline_).run;
-  const RunId default_id = run.state == RunState::kRunning ? run.run_id : run.run_id + 1;
-  return submit_start({options.run_id.value_or(default_id), options.first_frame_id.value_or(0),
-                       select_senders(config_, options.senders),
-                       select_receivers(options.receivers), options.allow_unready_receivers},
-                      waits_for_nodes);
+  const ClusterStatus status = client_.fetch_leader_status(deadline_);
+  const RunId default_id =
+      status.run.state == RunState::kRunning ? status.run.run_id : status.next_run_id;
+  return submit_start(
+      StartRunRequest{options.run_id.value_or(default_id), options.first_frame_id.value_or(0),
+                      select_senders(config_, options.senders), select_receivers(options.receivers),
+                      options.allow_unready_receivers, !options.first_frame_id},
+      waits_for_nodes);
 }
 
 CommandResult ClusterControl::stop_run(StopRunRequest request, bool waits_for_outcomes) {
   // With a fixed id, a delayed or repeated request cannot stop the next run.
   if (!request.run_id) request.run_id = client_.fetch_leader_status(deadline_).run.run_id;
   CommandResult result = submit_request(request, {});
-  if (result.run.run_id != *request.run_id) {
-    result.message = fmt::format("run {} is not active; run {} is unchanged", *request.run_id,
-                                 result.run.run_id);
-    return result;
-  }
+  if (!result.message.empty()) return result;
   if (waits_for_outcomes) result.run = wait_until_stopped(result.run);
   result.message = result.run.run_id == 0
                        ? "no run has been started"
@@ -58,42 +78,43 @@ RunInfo ClusterControl::wait_until_stopped(RunInfo run) {
 }
 
 CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
-  if (!options.run_id && options.senders.excluded_patterns.empty()) {
+  if (!options.run_id && options.senders.excluded_patterns.empty() &&
+      options.included_senders.empty()) {
     throw std::invalid_argument(
-        "a restart needs --exclude or --run-id, so that it is safe to repeat");
+        "a restart needs --exclude, --include or --run-id, so that it is safe to repeat");
   }
   const ClusterStatus status = client_.fetch_leader_status(deadline_);
   const RunInfo& run = status.run;
-  const NodeSelector remaining = select_senders(config_, options.senders);
-  std::vector<std::string> names;
-  for (const SenderId id : run.senders) {
-    const SenderSummary& sender = status.senders.at(to_integer(id));
-    if (!matches_selector(remaining, sender.profile.name, {})) continue;
-    names.push_back(sender.profile.name);
-    // Refuse before the stop, so that a restart that cannot succeed leaves the run alone.
-    if (!sender.is_up) {
-      throw OperatorError(OperatorError::Kind::kRefused, "a sender is down: exclude it too",
-                          {sender.profile.name});
-    }
-  }
-  if (run.state == RunState::kRunning && names.size() == run.senders.size() &&
-      options.run_id.value_or(run.run_id) == run.run_id) {
-    return {CommandStatus::kDone,
-            fmt::format("run {} is already as requested", run.run_id),
-            {},
-            {},
-            run};
-  }
-  const RunId run_id = options.run_id.value_or(run.run_id + 1);
-  if (names.empty() || run_id <= run.run_id) {
-    throw OperatorError(OperatorError::Kind::kRefused,
-                        names.empty() ? "no sender of a previous run remains"
-                                      : fmt::format("run id {} is too low: expected at least {}",
-                                                    run_id, run.run_id + 1));
+  const NodeSelector change =
+      select_senders(config_, {options.included_senders, {}, options.senders.excluded_patterns});
+  ContinueRunRequest request{run.run_id, options.run_id, change.excluded_name_patterns,
+                             change.name_patterns, options.allow_unready_receivers};
+  const std::vector<std::string> names = list_next_senders(status, request);
+  if (run.state == RunState::kRunning) {
+    if (!options.first_frame_id) return continue_run(request);
+    request.is_dry_run = true;
+    if (CommandResult result = submit_request(request, {}); !result.message.empty()) return result;
   }
   const RunInfo stopped = stop_run({.run_id = run.run_id}, true).run;
   const FrameId first_frame_id = options.first_frame_id.value_or(stopped.end_frame_id.value_or(0));
-  return submit_start({run_id, first_frame_id, {merge_patterns(names)}, run.receivers, true}, true);
+  return submit_start(StartRunRequest{options.run_id.value_or(status.next_run_id),
+                                      first_frame_id,
+                                      {merge_patterns(names)},
+                                      run.receivers,
+                                      true,
+                                      !options.first_frame_id},
+                      true);
+}
+
+// The wait is bounded, because readouts that pause leave the previous run's last ids open.
+CommandResult ClusterControl::continue_run(const ContinueRunRequest& request) {
+  CommandResult result = submit_start(request, true);
+  const TimePoint end_time = get_current_time() + 2 * config_.timing.frame_deadline;
+  client_.wait_for_status(
+      deadline_, "the outcomes of the previous run", [&](const ClusterStatus& status) {
+        return status.stopping_run_ids.empty() || get_current_time() >= end_time;
+      });
+  return result;
 }
 
 CommandResult ClusterControl::drain_receivers(const SelectorOptions& receivers,
@@ -143,15 +164,16 @@ CommandResult ClusterControl::submit_request(Request request, std::string messag
   if (result.status == CommandStatus::kRefused) {
     throw OperatorError(OperatorError::Kind::kRefused, result.message, result.node_names);
   }
-  result.message = std::move(message);
+  if (result.message.empty()) result.message = std::move(message);
   return result;
 }
 
-CommandResult ClusterControl::submit_start(const StartRunRequest& request, bool waits_for_nodes) {
+CommandResult ClusterControl::submit_start(const Request& request, bool waits_for_nodes) {
   for (;; std::this_thread::sleep_for(kStartRetryPeriod)) {
     try {
-      CommandResult result =
-          submit_request(request, fmt::format("run {} is running", *request.run_id));
+      CommandResult result = submit_request(request, {});
+      if (result.message.empty())
+        result.message = fmt::format("run {} is running", result.run.run_id);
       if (!result.node_names.empty()) result.message += "; not ready";
       return result;
     } catch (const OperatorError& error) {

@@ -12,6 +12,7 @@ struct RunStartOptions {
   SelectorOptions senders;
   SelectorOptions receivers;
   bool allow_unready_receivers = false;
+  std::vector<std::string> included_senders;  // Patterns; only for a restart.
 };
 
 // Each method is idempotent, and throws OperatorError on a refusal or at the deadline.
@@ -23,8 +24,8 @@ class ClusterControl {
   CommandResult start_run(const RunStartOptions& options, bool waits_for_nodes);
   // `request.run_id` defaults to the latest run at the time of the call.
   CommandResult stop_run(StopRunRequest request, bool waits_for_outcomes);
-  // Stops the run and starts the next one with the same nodes, except for
-  // `options.senders.excluded_patterns`. By default, the frame ids continue.
+  // Starts the next run with the same nodes, except for `options.senders.excluded_patterns` and
+  // `options.included_senders`. Without a first_frame_id, it continues a running run at once.
   CommandResult restart_run(const RunStartOptions& options);
   // `request.receivers` is replaced by `receivers`.
   CommandResult drain_receivers(const SelectorOptions& receivers, DrainRequest request,
@@ -37,9 +38,10 @@ class ClusterControl {
  private:
   using Request = decltype(OperatorCommand::request);
 
-  // `message` describes a success.
+  // `message` describes a success, unless the leader has its own.
   CommandResult submit_request(Request request, std::string message);
-  CommandResult submit_start(const StartRunRequest& request, bool waits_for_nodes);
+  CommandResult submit_start(const Request& request, bool waits_for_nodes);
+  CommandResult continue_run(const ContinueRunRequest& request);
   RunInfo wait_until_stopped(RunInfo run);
   NodeSelector select_receivers(const SelectorOptions& options);
 

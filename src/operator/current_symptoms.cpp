@@ -36,6 +36,7 @@ class StatusReader {
       const NodeId node = all.emplace_back(NodeId{NodeRole::kScheduler, index});
       const auto& status = view_.replicas[index].status;
       if (!status) unreachable.push_back(node);
+      if (status && status->ledger.is_disk_full) add_symptom(FaultCause::kDiskFull, {node}, now_);
       if (status && status->ledger.missing_record_count > 0 && !status->ledger.is_copying) {
         add_symptom(FaultCause::kLedgerIncomplete, {node}, start_time_);
       }
@@ -112,7 +113,7 @@ class StatusReader {
       saved_count += receiver.saved_count;
       if (receiver.saved_count > 1) queueing_receivers.push_back({NodeRole::kReceiver, index});
     }
-    if (status_.release_rate_hz * kBacklogFactor < status_.frame_rate_hz &&
+    if (status_.release_rate_hz * kBacklogFactor < status_.save_rate_hz &&
         saved_count * capacity_hz > kBacklogFactor * status_.frame_rate_hz * ready_count &&
         !queueing_receivers.empty()) {
       add_symptom(FaultCause::kFallingBehind, queueing_receivers, now_);
@@ -121,7 +122,8 @@ class StatusReader {
 
   void check_registrations(const ClusterConfig& config, NodeDirectory& nodes) {
     for (std::uint32_t index = 0; index < status_.senders.size(); ++index) {
-      if (status_.senders[index].incarnation != Incarnation{}) continue;
+      const SenderSummary& sender = status_.senders[index];
+      if (sender.incarnation != Incarnation{} || sender.is_removed) continue;
       add_symptom(FaultCause::kNotStarted, {{NodeRole::kSender, index}}, start_time_);
     }
     std::set<std::string> names;

@@ -51,6 +51,19 @@ class EventReader {
     return {fmt::format("run {} is {}", event.run.run_id, get_name(event.run.state))};
   }
 
+  Event operator()(const RunContinued& event) {
+    const auto describe_senders = [&](const char* change, const std::vector<SenderId>& ids) {
+      return ids.empty()
+                 ? ""
+                 : fmt::format(", {} {}", change, format_node_names(nodes_.get_sorted_names(ids)));
+    };
+    return {fmt::format("run {} continues run {} from frame {}{}{}{}", event.run.run_id,
+                        event.previous_run_id, event.run.first_frame_id,
+                        describe_senders("without", event.excluded_senders),
+                        describe_senders("with", event.included_senders),
+                        event.is_automatic ? ", because of auto_exclude_after_s" : "")};
+  }
+
   Event operator()(const ReceiverChanged& event) {
     std::string message = fmt::format("in service at {:.4g} frames/s", event.capacity_hz);
     if (event.is_draining) message = "draining";
@@ -137,8 +150,9 @@ std::vector<Event> merge_events(const std::vector<IndexedRecord>& records, Event
 
 Json describe_events(LedgerSession& ledger, const NodeDirectory& nodes, RecordFilter filter,
                      std::size_t limit) {
-  filter.types = ~(get_routine_type_mask() |
-                   get_type_mask<AttemptRevoked, FramesDropped, BackupAssigned, PiecesReleased>());
+  filter.types =
+      ~(get_routine_type_mask() | get_type_mask<AttemptRevoked, FramesDropped, SendersListed,
+                                                BackupAssigned, PiecesReleased>());
   const std::vector<IndexedRecord> records = ledger.find_last_records(filter, kMaxRecordCount);
   EventReader reader(nodes, ledger.find_context_before(records));
   std::vector<Event> events = merge_events(records, reader);

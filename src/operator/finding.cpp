@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "operator/drop_report.h"
+
 namespace tfb {
 namespace {
 
@@ -42,6 +44,7 @@ bool is_minor(const Finding& finding) {
   switch (finding.cause) {
     case FaultCause::kNoFreeSlot:
       return finding.max_symptom_duration < kMaxNormalFullTime;
+    case FaultCause::kAutoExcluded:
     case FaultCause::kFallingBehind:
     case FaultCause::kLeaderChanged:
       return true;
@@ -92,6 +95,8 @@ std::vector<Finding> form_findings(std::vector<Symptom> symptoms, microseconds n
       findings.push_back({.cause = symptom.cause, .start_time = symptom.start_time});
     }
     add_symptom(findings.back(), symptom);
+    findings.back().is_active |=
+        symptom.cost.drop_count > 0 && now - symptom.end_time < kActiveDropTime;
   }
   // What many broken paths have in common is the end with fewer nodes.
   for (Finding& finding : findings) {

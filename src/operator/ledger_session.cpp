@@ -57,7 +57,32 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
 
 }  // namespace
 
+// Every run has its own list, so records that are missing elsewhere do not limit an answer.
+void LedgerSession::load_sender_history() {
+  SenderHistory senders;
+  const FrameSet missing_records = missing_records_;
+  visit_stored_pages({{0, record_count_}, {.types = SenderHistory::get_record_types()}},
+                     [&](const LedgerPage& page) {
+                       for (const IndexedRecord& entry : page.records)
+                         senders.add_record(entry, *nodes_);
+                       return true;
+                     });
+  missing_records_ = missing_records;
+  senders_ = std::move(senders);
+}
+
 void LedgerSession::visit_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit) {
+  if (nodes_ != nullptr && !senders_) load_sender_history();
+  visit_stored_pages(query, [&](LedgerPage& page) {
+    for (IndexedRecord& entry : page.records) {
+      if (senders_) senders_->translate_ids(entry);
+    }
+    return visit(page);
+  });
+}
+
+void LedgerSession::visit_stored_pages(LedgerQuery query,
+                                       const std::function<bool(LedgerPage&)>& visit) {
   while (query.range.first < query.range.end) {
     LedgerPage page = source_(query);
     // The query may have continued on a replica that has archived more.
@@ -115,11 +140,17 @@ std::vector<IndexedRecord> LedgerSession::find_last_records(const RecordFilter& 
 
 RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   std::optional<RunInfo> found;
-  visit_records({.types = get_type_mask<RunChanged>()}, [&](const IndexedRecord& entry) {
-    const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
-    if (!run_id || run.run_id == *run_id) found = run;
-    return !run_id || run.run_id <= *run_id;
-  });
+  visit_stored_pages(
+      {{0, record_count_}, {.types = get_type_mask<RunChanged>()}}, [&](const LedgerPage& page) {
+        for (const IndexedRecord& entry : page.records) {
+          const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
+          // A run stops after the start of one that continues it.
+          const bool is_latest = !found || !found->is_active() || run.state == RunState::kRunning ||
+                                 run.run_id == found->run_id;
+          if (run_id ? run.run_id == run_id : is_latest) found = run;
+        }
+        return !run_id || !found || found->is_active();
+      });
   if (found) return *found;
   throw OperatorError(
       OperatorError::Kind::kRefused,
@@ -128,20 +159,28 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
                   start_index_ > 0U ? "; its oldest runs are archived" : ""));
 }
 
+std::vector<SenderId> LedgerSession::find_run_senders(RunId run_id) {
+  const auto starts = find_first_records(
+      {.types = get_type_mask<RunChanged>()}, 1, [&](const LedgerRecord& record) {
+        return std::get<RunChanged>(record.event).run.run_id == run_id;
+      });
+  return std::get<RunChanged>(starts.at(0).record.event).run.senders;
+}
+
 LedgerContext LedgerSession::find_context_before(const std::vector<IndexedRecord>& records) {
   LedgerContext context;
   const RecordRange range{0, records.empty() ? 0 : records.front().index};
-  visit_pages(
-      {range, {.types = get_type_mask<LeaderElected, RunChanged>()}}, [&](const LedgerPage& page) {
-        for (const IndexedRecord& entry : page.records) {
-          if (const auto* election = std::get_if<LeaderElected>(&entry.record.event)) {
-            context.leader_index = election->replica_index;
-          } else {
-            context.is_run_active = std::get<RunChanged>(entry.record.event).run.is_active();
-          }
-        }
-        return true;
-      });
+  visit_pages({range, {.types = get_type_mask<LeaderElected, RunChanged>()}},
+              [&](const LedgerPage& page) {
+                for (const IndexedRecord& entry : page.records) {
+                  if (const auto* election = std::get_if<LeaderElected>(&entry.record.event)) {
+                    context.leader_index = election->replica_index;
+                  } else {
+                    context.record_run(std::get<RunChanged>(entry.record.event).run);
+                  }
+                }
+                return true;
+              });
   return context;
 }
 

@@ -2,14 +2,19 @@
 #pragma once
 
 #include "operator/cluster_client.h"
-#include "operator/node_directory.h"
+#include "operator/sender_history.h"
 
 namespace tfb {
 
 // What the ledger says about the time before the first record that is examined.
 struct LedgerContext {
+  void record_run(const RunInfo& run) {
+    if (run.state == RunState::kRunning) active_run_id = run.run_id;
+    if (!run.is_active() && active_run_id == run.run_id) active_run_id.reset();
+  }
+
   std::optional<ReplicaIndex> leader_index;
-  bool is_run_active = false;
+  std::optional<RunId> active_run_id;
 };
 
 class LedgerSession {
@@ -23,6 +28,10 @@ class LedgerSession {
   LedgerSession(PageSource source, std::uint64_t record_count)
       : source_(std::move(source)), record_count_(record_count) {}
 
+  // From now on, the records of all queries but find_run have the sender ids of `nodes`, which
+  // outlives the session.
+  void translate_sender_ids(NodeDirectory& nodes) { nodes_ = &nodes; }
+
   void visit_records(const RecordFilter& filter, const RecordVisitor& visit,
                      const GapVisitor& visit_gap = {});
   // Both return at most `limit` records, in ledger order.
@@ -32,6 +41,8 @@ class LedgerSession {
                                                const RecordPredicate& predicate = {});
   // The latest state of the run; by default, of the latest run. Throws OperatorError.
   RunInfo find_run(std::optional<RunId> run_id);
+  // The senders of a run that find_run has returned, in the same order, with translated ids.
+  std::vector<SenderId> find_run_senders(RunId run_id);
   LedgerContext find_context_before(const std::vector<IndexedRecord>& records);
   RunProgress summarize_run(RunId run_id);
   void add_registrations(NodeDirectory& directory);
@@ -41,8 +52,12 @@ class LedgerSession {
 
  private:
   void visit_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit);
+  void visit_stored_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit);
+  void load_sender_history();
 
   PageSource source_;
+  NodeDirectory* nodes_ = nullptr;
+  std::optional<SenderHistory> senders_;
   std::uint64_t record_count_;
   std::optional<std::uint64_t>
       start_index_;           // Of the first page: the earlier records are archived.

@@ -24,11 +24,24 @@ void NodeDirectory::add_status(const ClusterStatus& status) {
 }
 
 void NodeDirectory::add_record(const LedgerRecord& record) {
-  if (const auto* sender = std::get_if<SenderRegistered>(&record.event)) {
-    nodes_[get_node_id(sender->sender_id)] = {sender->profile.name, sender->profile.labels};
-  } else if (const auto* receiver = std::get_if<ReceiverRegistered>(&record.event)) {
+  if (const auto* receiver = std::get_if<ReceiverRegistered>(&record.event)) {
     nodes_[get_node_id(receiver->receiver_id)] = {receiver->profile.name, receiver->profile.labels};
   }
+}
+
+SenderId NodeDirectory::find_or_add_sender(const SenderProfile& profile) {
+  if (sender_ids_.empty()) {
+    for (const auto& [id, node] : nodes_) {
+      if (id.role == NodeRole::kSender)
+        sender_ids_.emplace(node.name, static_cast<SenderId>(id.index));
+    }
+  }
+  const auto new_id = static_cast<SenderId>(2 * kMaxSenderCount + sender_ids_.size());
+  const SenderId id = sender_ids_.try_emplace(profile.name, new_id).first->second;
+  Node& node = nodes_[get_node_id(id)];
+  node.name = profile.name;
+  if (node.labels.empty()) node.labels = profile.labels;
+  return id;
 }
 
 NodeId NodeDirectory::add_unregistered_receiver(const NodeConfig& receiver) {

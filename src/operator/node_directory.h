@@ -28,8 +28,10 @@ class NodeDirectory {
   // A receiver's id comes from its registration, so the cluster file names only the other roles.
   void add_config(const ClusterConfig& config);
   void add_status(const ClusterStatus& status);
-  // Ignores a record that is not a registration.
+  // Ignores a record that is not a receiver's registration.
   void add_record(const LedgerRecord& record);
+  // Finds the sender by its name. A new one gets an id that no cluster file has.
+  SenderId find_or_add_sender(const SenderProfile& profile);
   // Returns an id that no registered receiver has.
   NodeId add_unregistered_receiver(const NodeConfig& receiver);
 
@@ -59,6 +61,7 @@ class NodeDirectory {
   };
 
   std::map<NodeId, Node> nodes_;
+  std::map<std::string, SenderId> sender_ids_;  // Built by the first find_or_add_sender.
 };
 
 }  // namespace tfb

@@ -48,12 +48,26 @@ class SymptomReader {
     }
   }
 
-  void operator()(const RunChanged& event) { context_.is_run_active = event.run.is_active(); }
+  void operator()(const RunChanged& event) { context_.record_run(event.run); }
+
+  void operator()(const RunContinued& event) {
+    if (event.is_automatic)
+      add_symptom(FaultCause::kAutoExcluded, get_node_ids(event.excluded_senders));
+  }
+
+  // A sender that has left the cluster file is no longer at fault.
+  void operator()(const SendersListed& event) {
+    auto removed = open_conditions_;
+    for (const ListedSender& sender : event.senders) removed.erase(get_node_id(sender.sender_id));
+    for (const auto& [node, index] : removed) {
+      if (node.role == NodeRole::kSender) end_condition(node);
+    }
+  }
 
   // A quick restart leaves no other trace.
   void operator()(const SenderRegistered& event) {
     const NodeId sender = get_node_id(event.sender_id);
-    if (!end_condition(sender) && context_.is_run_active) {
+    if (!end_condition(sender) && context_.active_run_id) {
       add_symptom(FaultCause::kSenderDown, {sender});
     }
   }
@@ -160,8 +174,10 @@ class SymptomReader {
         return add_path_symptom(event.senders, event.receiver_id
                                                    ? std::optional(get_node_id(*event.receiver_id))
                                                    : std::nullopt);
+      case Outcome::kNoBandwidth:
+        return add_symptom(FaultCause::kNoBandwidth, nodes);
       default:
-        nodes.clear();
+        if (!nodes.empty()) return add_symptom(FaultCause::kSenderSilent, nodes);
         for (std::uint32_t index = 0; index < replica_count_; ++index) {
           nodes.push_back({NodeRole::kScheduler, index});
         }

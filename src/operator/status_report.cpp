@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "operator/drop_report.h"
 #include "operator/enum_names.h"
 #include "operator/record_json.h"
 
@@ -48,6 +49,7 @@ Json describe_replica(const ClusterView& view, ReplicaIndex index) {
           {"lag_entry_count", has_lag ? Json(members[index].lag_entry_count) : Json()},
           {"missing_record_count",
            replica.status ? Json(replica.status->ledger.missing_record_count) : Json()},
+          {"is_disk_full", replica.status && replica.status->ledger.is_disk_full},
           {"error", replica.status ? Json() : Json(replica.error)}};
 }
 
@@ -56,14 +58,22 @@ Json describe_senders(const ClusterConfig& config, const ClusterStatus& status) 
   std::uint64_t held_bytes = 0;
   std::vector<std::string> down_names;
   std::vector<std::string> discarding_names;
-  for (const SenderSummary& sender : status.senders) {
+  std::vector<std::string> excluded_names;
+  for (std::size_t index = 0; index < status.senders.size(); ++index) {
+    const SenderSummary& sender = status.senders[index];
+    if (sender.is_removed) continue;
+    if (status.run.is_active() && !status.run.contains_sender(static_cast<SenderId>(index))) {
+      excluded_names.push_back(sender.profile.name);
+    }
     held_piece_count += sender.held_piece_count;
     held_bytes += sender.held_bytes;
     if (!sender.is_up) down_names.push_back(sender.profile.name);
     if (sender.is_discarding) discarding_names.push_back(sender.profile.name);
   }
   return {{"total", count_nodes(config, NodeRole::kSender)},
-          {"up", status.senders.size() - down_names.size()},
+          {"up", std::ranges::count_if(status.senders, &SenderSummary::is_up)},
+          {"excluded_nodes", excluded_names},
+          {"is_list_outdated", status.is_caught_up && status.has_other_sender_list},
           {"down_nodes", down_names},
           {"discarding_nodes", discarding_names},
           {"held_piece_count", held_piece_count},
@@ -164,9 +174,10 @@ Json describe_frames(const ClusterStatus& status) {
 
 Json describe_rates(const ClusterConfig& config, const ClusterStatus& status,
                     double free_slot_count) {
-  const double fill_rate_hz = status.frame_rate_hz - status.release_rate_hz;
+  const double fill_rate_hz = status.save_rate_hz - status.release_rate_hz;
   return {
       {"frame_rate_hz", status.frame_rate_hz},
+      {"save_rate_hz", status.save_rate_hz},
       {"release_rate_hz", status.release_rate_hz},
       {"max_frame_age_ms", to_milliseconds(status.max_frame_age)},
       {"deadline_margin_ms", to_milliseconds(config.timing.frame_deadline - status.max_frame_age)},
@@ -253,13 +264,16 @@ Json describe_status(const ClusterConfig& config, const ClusterView& view, bool 
   json["receivers"] = describe_receivers(receivers);
   json["run"] = describe_run(status.run);
   json["frames"] = describe_frames(status);
+  json["active_drops"] = describe_active_drops(status);
   const double free_slot_count = json["receivers"]["free_slot_count"];
   json["rates"] =
       view.has_leader_status() ? describe_rates(config, status, free_slot_count) : Json();
   json["hung_workers"] = describe_hung_workers(receivers);
   json["receiver_map"] = describe_receiver_map(receivers);
   if (lists_nodes) {
-    json["sender_nodes"] = describe_nodes(status.senders);
+    std::vector<SenderSummary> senders = status.senders;
+    std::erase_if(senders, std::mem_fn(&SenderSummary::is_removed));
+    json["sender_nodes"] = describe_nodes(senders);
     json["receiver_nodes"] = describe_nodes(receivers);
   }
   return json;

@@ -66,6 +66,8 @@ std::string format_replicas(const Json& replicas) {
 std::string format_status(const Json& status) {
   std::string text = "Schedulers  " + format_majority(status);
   for (const Json& replica : status["replicas"]) {
+    if (replica["is_disk_full"] == true)
+      text += fill_template("            {name}: DISK FULL\n", replica);
     if (replica["role"] == "leader" || replica["role"] == "follower") continue;
     text += fill_template("            {name}: {role} ({error})\n", replica);
   }
@@ -79,11 +81,22 @@ std::string format_status(const Json& status) {
       status);
   text += format_details("dropped as ", status["frames"]["dropped_by_reason"]);
   text += format_details("pieces discarded as ", status["frames"]["discarded_pieces"]);
+  for (const Json& drop : status["active_drops"]) {
+    text +=
+        fill_template(drop["nodes"].empty() ? "DROPPING    ACTIVE: {reason}\n"
+                                            : "DROPPING    ACTIVE: {reason}, because of {nodes}\n",
+                      drop);
+  }
   text += format_rates(status["rates"]);
   text += fill_template("Senders     {up} of {total} up; {held_piece_count} pieces held\n",
                         status["senders"]);
   text += format_details("", {{"down", status["senders"]["down_nodes"]},
-                              {"DISCARDING PIECES", status["senders"]["discarding_nodes"]}});
+                              {"DISCARDING PIECES", status["senders"]["discarding_nodes"]},
+                              {"not in the run", status["senders"]["excluded_nodes"]}});
+  if (status["senders"]["is_list_outdated"] == true) {
+    text +=
+        "            the scheduler's cluster file has other senders: stop the run to apply it\n";
+  }
   text += fill_template(
       "Receivers   {up} of {total} up, {ready} ready, {full} full, {draining} draining, {retired} "
       "retired\n",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "operator/drop_report.h"
+
 namespace tfb {
 namespace {
 
@@ -31,6 +33,18 @@ void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
                    status.counters.saved_bytes);
   page.add_counter("revocations_total", "Attempts revoked in the latest run.",
                    status.counters.revocation_count);
+}
+
+void add_drop_metrics(const ClusterStatus& status, MetricsPage& page) {
+  constexpr std::string_view kHelp = "Time since the latest drop, by reason and responsible node.";
+  if (status.recent_drops.empty()) {
+    page.add_gauge("last_drop_age_seconds", kHelp, std::numeric_limits<double>::infinity());
+  }
+  for (const RecentDrop& drop : status.recent_drops) {
+    page.add_gauge("last_drop_age_seconds", kHelp, to_seconds(drop.age),
+                   {{"outcome", std::string(get_name(drop.reason))},
+                    {"responsible", get_responsible_name(drop, status)}});
+  }
 }
 
 void add_farm_metrics(const ClusterStatus& status, MetricsPage& page) {
@@ -80,6 +94,7 @@ void add_leader_metrics(const Timing& timing, const ClusterStatus& status, Metri
   page.add_gauge("run_down_senders", "Senders of the latest run that are down.",
                  std::count_if(status.run.senders.begin(), status.run.senders.end(), is_down));
   page.add_gauge("frame_rate_hz", "Frames in the last second.", status.frame_rate_hz);
+  page.add_gauge("save_rate_hz", "Frames saved in the last second.", status.save_rate_hz);
   page.add_gauge("release_rate_hz", "Releases in the last second.", status.release_rate_hz);
   page.add_gauge("max_frame_age_seconds", "The slowest frame of the last second.",
                  to_seconds(status.max_frame_age));
@@ -111,6 +126,7 @@ void add_scheduler_metrics(const NodeContext& context, const ClusterStatus& stat
   }
   // The counters are replicated, so their series continue through a failover.
   if (status.is_caught_up) add_run_metrics(status, page);
+  if (status.is_caught_up) add_drop_metrics(status, page);
   if (is_leader) add_leader_metrics(context.config.timing, status, page);
 }
 

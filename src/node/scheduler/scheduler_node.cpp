@@ -40,6 +40,9 @@ ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& le
       .initial_record_count = ledger.get_contiguous_record_count()};
   for (const NodeConfig& sender : list_nodes(context.config, NodeRole::kSender)) {
     options.senders.push_back({sender.name, sender.settings.labels});
+    if (const double delay_s = sender.settings.auto_exclude_after_s; delay_s > 0) {
+      options.auto_exclusion_delays[sender.name] = convert_seconds(delay_s);
+    }
   }
   for (const NodeConfig& receiver : list_nodes(context.config, NodeRole::kReceiver)) {
     options.receivers.push_back(make_receiver_profile(receiver));

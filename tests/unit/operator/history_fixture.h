@@ -11,6 +11,7 @@ namespace tfb {
 class HistoryTest : public testing::Test {
  public:
   HistoryTest() {
+    nodes.add_status({.senders = {{{"s0"}}, {{"s1"}}, {{"s2"}}, {{"s3"}}}});
     add_event(0s, LeaderElected{1, 0});
     for (std::uint16_t index = 0; index < 4; ++index) {
       add_event(0s, SenderRegistered{SenderId{index}, {}, {"s" + std::to_string(index)}});
@@ -33,7 +34,7 @@ class HistoryTest : public testing::Test {
   }
 
   // Each page covers one record, so that every query is paged.
-  LedgerSession open_ledger() const {
+  LedgerSession open_ledger() {
     const auto read_page = [this](const LedgerQuery& query) {
       const std::uint64_t index = query.range.first;
       LedgerPage page{.next_index = index + 1};
@@ -41,7 +42,9 @@ class HistoryTest : public testing::Test {
       add_record(page.progress, records[index]);
       return page;
     };
-    return {read_page, records.size()};
+    LedgerSession ledger(read_page, records.size());
+    ledger.translate_sender_ids(nodes);
+    return ledger;
   }
 
   RunInfo run{1, RunState::kRunning, 100};

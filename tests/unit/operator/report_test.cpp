@@ -16,7 +16,7 @@ class ReportTest : public HistoryTest {
     }
   }
 
-  RunAccount make_account() const { return make_run_account(run, open_ledger().summarize_run(1)); }
+  RunAccount make_account() { return make_run_account(run, open_ledger().summarize_run(1)); }
 };
 
 TEST_F(ReportTest, EveryFrameOfARunHasOneState) {
