@@ -24,7 +24,7 @@ struct PublishedPiece {
 
 enum class StoredSlotState : std::uint8_t {
   kSealed,    // Complete and verified against its checksums; no live worker holds it.
-  kHeld,      // A live worker holds it. Receiver::release_slot or note_worker_lost follows.
+  kHeld,      // A live worker holds it. Receiver::release_slot or record_worker_loss follows.
   kReleased,  // A worker released it.
 };
 

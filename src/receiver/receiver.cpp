@@ -44,6 +44,7 @@ class Receiver::Implementation {
     // The leader saves a frame only on a report that follows its completion.
     const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
                               next.incarnation != view_.incarnation ||
+                              next.worker_fault != view_.worker_fault ||
                               next.probe_position != view_.probe_position;
     view_ = std::move(next);
     is_superseded_ =
@@ -78,8 +79,16 @@ class Receiver::Implementation {
     are_connections_changed_ = true;
   }
 
-  void set_worker_absent(bool is_absent) {
-    if (std::exchange(is_worker_absent_, is_absent) != is_absent) report_time_ = kLongAgo;
+  void set_worker_status(WorkerStatus status) {
+    if (watchdog_.is_worker_absent() != status.is_absent) report_time_ = kLongAgo;
+    watchdog_.set_status(std::move(status));
+  }
+
+  // The buffer of a refused process may have the last copy of a frame.
+  void receive_refusal() {
+    if (is_registered() || std::exchange(is_superseded_, true)) return;
+    report_time_ = kLongAgo;
+    table_.begin_handover();
   }
 
   void begin_shutdown() {
@@ -88,7 +97,8 @@ class Receiver::Implementation {
   }
 
   void advance_time(TimePoint now) {
-    if (!is_worker_absent_) table_.begin_redelivery_delays(now);
+    if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
+    if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);
     if (std::exchange(are_connections_changed_, false)) {
       is_repeat_ = false;
@@ -105,7 +115,9 @@ class Receiver::Implementation {
     if (report_time_ == kLongAgo) change_time_ = now;
     if (is_superseded_) {
       report_time_ = now + kHandoverReportPeriod;
-      send_to_replicas(table_.create_handover_report());
+      HandoverReport report = table_.create_handover_report();
+      report.held_frames = table_.list_held_frames(watchdog_, now);
+      send_to_replicas(std::move(report));
       return;
     }
     if (is_registered()) return send_report(now);
@@ -139,10 +151,11 @@ class Receiver::Implementation {
         .slots = std::move(slots),
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
         .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
-        .is_worker_absent = is_worker_absent_,
+        .is_worker_absent = watchdog_.is_worker_absent(),
         .link_bytes_per_s = options_.link_bytes_per_s,
         .view_position = view_.position,
-        .backups = backups_.create_reports()});
+        .backups = backups_.create_reports(),
+        .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now)});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -171,12 +184,12 @@ class Receiver::Implementation {
   std::set<SenderId> lost_senders_;
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
-  bool is_worker_absent_ = false;
   bool is_repeat_ = false;  // The next report only repeats the last.
   std::uint64_t sequence_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
   TimePoint change_time_ = kLongAgo;
   ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
+  WorkerWatchdog watchdog_{options_.profile.capacity_hz};
   SlotTable table_;
   BackupTable backups_{options_.stored_backups, options_.sender_count, output_};
   std::string copy_address_;
@@ -207,6 +220,8 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
     implementation_->send_to_replicas(KnownPosition{
         request->survey_id, std::max(implementation_->view_.position,
                                      implementation_->journal_.get_knowledge().position)});
+  } else if (std::holds_alternative<RegistrationRefused>(*decoded)) {
+    implementation_->receive_refusal();
   } else {
     implementation_->receive_handover_reply(std::get<HandoverReply>(*decoded));
   }
@@ -226,18 +241,22 @@ void Receiver::complete_assembly(AttemptId attempt) {
 }
 
 void Receiver::release_slot(SlotIndex slot_index) {
+  implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/true);
   implementation_->table_.release_slot(slot_index);
 }
 
-void Receiver::note_worker_lost(SlotIndex slot_index) {
-  implementation_->table_.note_worker_lost(slot_index);
+void Receiver::record_worker_loss(SlotIndex slot_index) {
+  implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/false);
+  implementation_->table_.record_worker_loss(slot_index);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {
   implementation_->table_.complete_quarantine(slot_index);
 }
 
-void Receiver::set_worker_absent(bool is_absent) { implementation_->set_worker_absent(is_absent); }
+void Receiver::set_worker_status(WorkerStatus status) {
+  implementation_->set_worker_status(std::move(status));
+}
 
 void Receiver::set_backup_status(AttemptId attempt, SlotStatus status) {
   implementation_->backups_.set_status(attempt, status);

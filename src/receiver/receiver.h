@@ -7,6 +7,7 @@
 #include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
+#include "protocol/worker_report.h"
 #include "receiver/backup_table.h"
 
 namespace tfb {
@@ -35,7 +36,7 @@ class ReceiverOutput : public BackupOutput {
   // the senders whose pieces had stalled.
   virtual void cancel_assembly(AttemptId attempt) = 0;
   // Lets one reconstruction worker acquire the sealed slot. Receiver::release_slot or
-  // Receiver::note_worker_lost follows.
+  // Receiver::record_worker_loss follows.
   virtual void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) = 0;
   // Withdraws an offer. Returns false if a worker holds the slot.
   virtual bool withdraw_slot(SlotIndex slot_index) = 0;
@@ -88,12 +89,12 @@ class Receiver {
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
   // The worker exited while it held the slot, which is sealed again and not offered.
-  void note_worker_lost(SlotIndex slot_index);
+  void record_worker_loss(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
   // See BackupTable::set_status.
   void set_backup_status(AttemptId attempt, SlotStatus status);
-  // For diagnosis, and for the start of kRedeliveryDelay.
-  void set_worker_absent(bool is_absent);
+  // Call it after the events of the same moment, and at least every second.
+  void set_worker_status(WorkerStatus status);
   // Asks for no more frames, until the process exits.
   void begin_shutdown();
   void advance_time(TimePoint now);
@@ -102,7 +103,7 @@ class Receiver {
   bool is_registered() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
   bool is_drained() const;
-  // Another process registered with this name, or an operator retired this receiver: this process
+  // Another process has this name, or an operator retired this receiver: this process
   // builds no more frames, and delivers only those whose last copy it has.
   bool is_superseded() const;
   // It is superseded, and no frame depends on its buffer any longer: the process must exit.

@@ -87,9 +87,12 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     slot = {.state = State::kMissing,
             .key = frame.key,
             .is_listed = true,
-            .is_possible_redelivery = frame.is_saved};
+            .is_possible_redelivery = frame.is_saved || frame.fence != AttemptId{}};
     is_changed_ = is_changed_ || !has_open_attempt;
   }
+  slot.is_quarantine_allowed = frame.is_quarantine_allowed;
+  is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
+  if (slot.fence != AttemptId{}) withdraw_offer(slot_index);
   const bool was_incomplete = std::exchange(slot.is_incomplete, frame.is_incomplete);
   if (slot.state == State::kBuilding && was_incomplete && !frame.is_incomplete) {
     output_.resume_assembly(slot.attempt);
@@ -117,6 +120,10 @@ bool SlotTable::can_build(const ListedFrame& frame) const {
          can_reach_source(frame, options_.sender_count);
 }
 
+bool SlotTable::is_exhausted(const Slot& slot) const {
+  return slot.lost_worker_count >= options_.max_delivery_count;
+}
+
 bool SlotTable::is_last_delivery(const Slot& slot) const {
   return slot.lost_worker_count > 0 && slot.lost_worker_count + 1 == options_.max_delivery_count;
 }
@@ -124,14 +131,15 @@ bool SlotTable::is_last_delivery(const Slot& slot) const {
 void SlotTable::deliver_frame(SlotIndex slot_index) {
   Slot& slot = slots_[slot_index];
   slot.state = State::kSealed;
-  if (slot.redelivery_time) return;
+  if (slot.redelivery_time || slot.fence != AttemptId{}) return;
   // One frame's crash ends every delivery of its worker, so last deliveries take place one at a
-  // time. The release of the other frame causes the next view.
+  // time. The release or move of the other frame causes the next view.
   const auto is_in_last_delivery = [&](const Slot& other) {
     return other.state == State::kDelivered && other.is_listed && is_last_delivery(other);
   };
   if (is_last_delivery(slot) && std::ranges::any_of(slots_, is_in_last_delivery)) return;
-  if (slot.lost_worker_count >= options_.max_delivery_count) {
+  if (is_exhausted(slot)) {
+    if (!slot.is_quarantine_allowed) return;
     slot.state = State::kQuarantining;
     output_.quarantine_slot(slot_index);
   } else {
@@ -155,7 +163,7 @@ void SlotTable::release_slot(SlotIndex slot_index) {
   finish_frame(slot_index, State::kReleased);
 }
 
-void SlotTable::note_worker_lost(SlotIndex slot_index) {
+void SlotTable::record_worker_loss(SlotIndex slot_index) {
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
@@ -222,6 +230,8 @@ void SlotTable::begin_handover() {
     if (slot.state == State::kComplete) slot.state = State::kSealed;
     withdraw_offer(index);
     slot.is_listed = slot.state != State::kEmpty;
+    slot.is_quarantine_allowed = true;
+    slot.fence = {};
     slot.is_possible_redelivery = true;
   }
 }
@@ -245,6 +255,37 @@ HandoverReport SlotTable::create_handover_report() const {
   for (const Slot& slot : slots_) {
     if (!slot.is_listed) continue;
     report.slots.push_back({slot.key, {}, get_status(slot.state).value_or(SlotStatus::kComplete)});
+  }
+  return report;
+}
+
+std::vector<FrameKey> SlotTable::list_held_frames(const WorkerWatchdog& watchdog,
+                                                  TimePoint now) const {
+  std::vector<FrameKey> keys;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    const FrameKey key = slots_[index].key;
+    if (watchdog.is_held(index) && !watchdog.find_hung_worker(index, key, now)) keys.push_back(key);
+  }
+  return keys;
+}
+
+WorkerReport SlotTable::create_worker_report(const WorkerWatchdog& watchdog, WorkerFault fault,
+                                             TimePoint now) const {
+  WorkerReport report = watchdog.create_report(now);
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    if (const auto worker = watchdog.find_hung_worker(index, slot.key, now)) {
+      report.hung_workers.push_back(*worker);
+    }
+    if (!slot.is_listed) continue;
+    const bool is_sealed = slot.state == State::kSealed;
+    const bool is_offered = slot.state == State::kDelivered && !watchdog.is_held(index);
+    if (is_sealed && slot.fence != AttemptId{}) report.confirmed_fences.push_back(slot.fence);
+    if (is_sealed && is_exhausted(slot)) {
+      report.exhausted_frames.push_back(slot.key);
+    } else if ((is_sealed || is_offered) && fault != WorkerFault::kNone) {
+      report.queued_frames.push_back(slot.key);
+    }
   }
   return report;
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/messages.h"
 #include "receiver/receiver.h"
+#include "receiver/worker_watchdog.h"
 
 namespace tfb {
 
@@ -14,7 +15,7 @@ class SlotTable {
   void apply_view(const std::vector<ListedFrame>& frames);
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
-  void note_worker_lost(SlotIndex slot_index);
+  void record_worker_loss(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
 
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
@@ -28,6 +29,10 @@ class SlotTable {
   void apply_handover(const std::vector<RequiredFrame>& frames);
   // Lists the frames that their owner may still lack.
   HandoverReport create_handover_report() const;
+  // Those of workers that are not hung.
+  std::vector<FrameKey> list_held_frames(const WorkerWatchdog& watchdog, TimePoint now) const;
+  WorkerReport create_worker_report(const WorkerWatchdog& watchdog, WorkerFault fault,
+                                    TimePoint now) const;
 
   // Returns true once after each change that the scheduler should learn at once.
   bool take_change();
@@ -54,7 +59,9 @@ class SlotTable {
     FrameKey key;
     AttemptId attempt{};
     bool is_listed = false;      // In the latest view or HandoverReply.
-    bool is_incomplete = false;  // As in ListedFrame.
+    bool is_incomplete = false;  // As in ListedFrame, like the next two.
+    bool is_quarantine_allowed = false;
+    AttemptId fence{};
     bool is_possible_redelivery = false;
     std::uint32_t lost_worker_count = 0;
     // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
@@ -65,6 +72,7 @@ class SlotTable {
   void discard_frame(SlotIndex slot_index);
   void advance_frame(SlotIndex slot_index, const ListedFrame& frame);
   bool can_build(const ListedFrame& frame) const;
+  bool is_exhausted(const Slot& slot) const;
   bool is_last_delivery(const Slot& slot) const;
   void withdraw_offer(SlotIndex slot_index);
   void deliver_frame(SlotIndex slot_index);

@@ -24,6 +24,7 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
       leader_(committed_state, BeginTerm{number_, options.consensus.replica_index}, farm,
               options.consensus.timing, outage_start_time, now),
       runs_(leader_, farm, options, now),
+      supervisor_(leader_, farm, options.consensus.timing, now),
       observer_(leader_, farm, now) {}
 
 void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand& command,

@@ -5,6 +5,7 @@
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/policy/condition_observer.h"
 #include "scheduler/run_supervisor.h"
+#include "scheduler/supervision/supervisor.h"
 
 namespace tfb {
 
@@ -31,6 +32,7 @@ class LeaderTerm {
   void redirect_pending_commands();
 
   Leader& get_leader() { return leader_; }
+  Supervisor& get_supervisor() { return supervisor_; }
   // Of the frames without an outcome.
   std::chrono::microseconds find_max_frame_age(TimePoint now) const;
 
@@ -51,6 +53,7 @@ class LeaderTerm {
   std::uint64_t number_;
   Leader leader_;
   RunSupervisor runs_;
+  Supervisor supervisor_;
   ConditionObserver observer_;
   std::deque<PendingRequest> requests_;
   TimePoint min_submit_time_ = kLongAgo;

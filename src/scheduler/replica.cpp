@@ -10,7 +10,7 @@ namespace {
 
 bool has_valid_ids(const NodeReport& report) {
   if (const auto* handover = std::get_if<HandoverReport>(&report)) {
-    return handover->slots.size() <= kMaxSlotCount;
+    return std::max(handover->slots.size(), handover->held_frames.size()) <= kMaxSlotCount;
   }
   const auto* receiver_report = std::get_if<ReceiverReport>(&report);
   return receiver_report == nullptr ||
@@ -50,7 +50,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           if (const auto* own = std::get_if<ReceiverReport>(&report)) {
                             restorer_.record_position(connection, own->view_position);
                           }
-                          return receive_report(std::move(report), true);
+                          return receive_report(std::move(report), connection);
                         },
                         [&](const SubscribeSender& subscription) {
                           committed_.get_stream().add_subscriber(connection, subscription);
@@ -130,7 +130,7 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   }
   auto& forwarded = std::get<ForwardedReports>(*decoded);
   for (NodeReport& report : forwarded.reports) {
-    if (!receive_report(std::move(report), false)) return false;
+    if (!receive_report(std::move(report), std::nullopt)) return false;
   }
   if (!update_term()) return true;
   const ForwardReceipt receipt =
@@ -172,6 +172,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   restorer_.advance_time(consensus_, now, unix_time);
   if (update_term()) {
     term_->defer_submission(committed_.get_stream().get_collection_end_time());
+    term_->get_supervisor().advance_time(committed_.get_rates().frame_rate_hz, now);
     term_->advance_time(now, unix_time);
   }
   const auto leader_index = consensus_.get_leader_index();
@@ -231,12 +232,21 @@ bool Replica::update_term() {
 void Replica::answer_handover(ConnectionId connection, const HandoverReport& report) {
   if (!has_current_state()) return;
   const LossMonitor* losses = update_term() ? &term_->get_leader().get_loss_monitor() : nullptr;
-  output_.send_to_node(
-      connection,
-      encode(ReceiverMessage{create_handover_reply(report, get_state(), farm_, losses)}));
+  HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses);
+  add_deferred_frames(report, get_state(), reply);
+  output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
 }
 
-bool Replica::receive_report(NodeReport report, bool is_direct) {
+template <typename Message, typename Registration>
+void Replica::handle_registration(const Registration& registration,
+                                  std::optional<ConnectionId> connection) {
+  if (term_ && !term_->get_supervisor().handle_registration(registration, now_) && connection) {
+    output_.send_to_node(*connection, encode(Message{RegistrationRefused{}}));
+  }
+}
+
+bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> connection) {
+  const bool is_direct = connection.has_value();
   if (!has_valid_ids(report)) return false;
   Leader* const leader = update_term() ? &term_->get_leader() : nullptr;
   std::visit(Overloaded{
@@ -255,10 +265,20 @@ bool Replica::receive_report(NodeReport report, bool is_direct) {
                    }
                    farm_.record_status(status, now_);
                    if (is_direct) committed_.get_stream().record_status(status, now_);
-                   if (leader != nullptr) leader->handle_sender_status(status, now_);
+                   if (leader == nullptr) return;
+                   leader->handle_sender_status(status, now_);
+                   term_->get_supervisor().handle_sender_status(status);
                  },
                  [&](const HandoverReport& handover) {
-                   if (leader != nullptr) leader->handle_handover(handover, now_);
+                   if (leader == nullptr) return;
+                   leader->handle_handover(handover, now_);
+                   term_->get_supervisor().handle_handover(handover, now_);
+                 },
+                 [&](const RegisterSender& request) {
+                   handle_registration<SenderMessage>(request, connection);
+                 },
+                 [&](const RegisterReceiver& request) {
+                   handle_registration<ReceiverMessage>(request, connection);
                  },
                  [&](const auto& registration) {
                    if (leader != nullptr) leader->propose_command(registration, now_);

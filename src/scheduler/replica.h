@@ -58,7 +58,11 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void set_time(TimePoint now);
   // Begins or ends term_, to follow the consensus layer. Returns whether this replica leads.
   bool update_term();
-  bool receive_report(NodeReport report, bool is_direct);
+  // `connection` is empty for a forwarded report.
+  bool receive_report(NodeReport report, std::optional<ConnectionId> connection);
+  template <typename Message, typename Registration>
+  void handle_registration(const Registration& registration,
+                           std::optional<ConnectionId> connection);
   void answer_handover(ConnectionId connection, const HandoverReport& report);
   void serve_nodes();
   // Nodes take position 0 for the absence of an answer.

@@ -84,10 +84,9 @@ class Sender::Implementation {
         send_report(*replica, *report);
       }
       request_outcomes(*replica, now);
-    } else if (now - registration_time_ >= kRegistrationRetryPeriod) {
+    } else if (now - registration_time_ >= get_replica_timeout()) {
       registration_time_ = now;
-      send_report(*replica, RegisterSender{options_.sender_id, options_.profile,
-                                           options_.process_token, latest_incarnation_});
+      request_registration();
     }
   }
 
@@ -119,6 +118,7 @@ class Sender::Implementation {
                                                                  : PieceTable::ReportScope::kNew;
     SenderStatus status{options_.sender_id, incarnation_};
     status.batch_timestamp = batch_timestamp_;
+    status.activity = activity_;
     table_.fill_status(status, scope, now);
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
@@ -135,6 +135,14 @@ class Sender::Implementation {
       request->position = position_;
       outcome_request_time_ = now;
       output_.send_to_replica(replica, encode(NodeMessage{*request}));
+    }
+  }
+
+  // The leader answers only on a direct connection.
+  void request_registration() {
+    for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
+      send_report(replica, RegisterSender{options_.sender_id, options_.profile,
+                                          options_.process_token, latest_incarnation_, activity_});
     }
   }
 
@@ -177,6 +185,7 @@ class Sender::Implementation {
   ReplicaSelector selector_;
   DecisionJournal journal_{options_.journal_memory};
   Incarnation incarnation_{};
+  SenderActivity activity_{};
   bool is_superseded_ = false;
   std::uint64_t replica_change_count_ = 0;
   std::uint64_t snapshot_count_ = 0;
@@ -188,6 +197,9 @@ Sender::Sender(SenderOptions options, SenderOutput& output)
 Sender::~Sender() = default;
 
 void Sender::add_piece(const PublishedPiece& piece, TimePoint now) {
+  implementation_->activity_ =
+      std::max(implementation_->activity_,
+               piece.is_recovered ? SenderActivity::kRecoveredPieces : SenderActivity::kPublishing);
   if (!is_superseded()) implementation_->table_.add_piece(piece, now);
 }
 
@@ -208,6 +220,10 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
   if (!decoded || is_superseded()) return decoded.has_value();
   if (const auto* batch = std::get_if<DecisionBatch>(&*decoded)) {
     return implementation_->receive_batch(replica, *batch, now);
+  }
+  if (std::holds_alternative<RegistrationRefused>(*decoded)) {
+    implementation_->is_superseded_ = !is_registered();
+    return true;
   }
   if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
     const NodeKnowledge& knowledge = implementation_->journal_.get_knowledge();

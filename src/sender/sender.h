@@ -78,7 +78,7 @@ class Sender {
   TimePoint get_next_deadline() const;
 
   bool is_registered() const;
-  // Another process registered with this name: this one does nothing more, and must exit.
+  // Another process has this name: this one does nothing more, and must exit.
   bool is_superseded() const;
   SenderCounters get_counters() const;
 

@@ -24,7 +24,7 @@ struct FrameStoreOptions {
 struct SlotEvent {
   enum class Kind : std::uint8_t {
     kReleased,    // For Receiver::release_slot.
-    kWorkerLost,  // For Receiver::note_worker_lost.
+    kWorkerLost,  // For Receiver::record_worker_loss.
   };
   Kind kind{};
   SlotIndex slot_index = 0;

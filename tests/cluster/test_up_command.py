@@ -67,7 +67,7 @@ def test_second_process_on_one_data_directory_is_refused(cluster):
     assert len(cluster.select_records("receiver_registered", receiver="receiver-0")) == 1
 
 
-def test_second_receiver_with_one_name_supersedes_the_first(cluster):
+def test_second_receiver_with_one_name_supersedes_a_paused_first(cluster):
     cluster.start_nodes()
     emulators = cluster.start_load()
     (first_pid,) = (
@@ -77,7 +77,12 @@ def test_second_receiver_with_one_name_supersedes_the_first(cluster):
     other_file.write_text(cluster.cluster_file.read_text().replace("data/", "other/"))
     wait_until(lambda: cluster.get_status()["frames"]["saved"] > 10)
     options = ("--config", other_file, "--name", "receiver-0")
+    os.kill(first_pid, signal.SIGSTOP)
     second = cluster.start_program(PROGRAM_DIRECTORY / "tfb", "receiver", *options)
+    wait_until(
+        lambda: len(cluster.select_records("receiver_registered", receiver="receiver-0")) > 1
+    )
+    os.kill(first_pid, signal.SIGCONT)
     wait_until(lambda: first_pid not in find_processes(cluster.cluster_file))
     emulators[0].kill()
     emulators[0].wait()
@@ -106,12 +111,13 @@ def test_frame_that_crashes_reconstruction_is_recorded_as_failed(
                 data_directory = f"data/receiver-{index}"
                 emulators[index] = cluster.start_emulator("reconstruction", index, data_directory)
         reconstructed_count = cluster.get_status()["frames"]["reconstructed"]
-        return reconstructed_count == FRAME_COUNT - 1 and len(crashed_indexes) >= 3
+        return reconstructed_count == FRAME_COUNT - 1 and len(crashed_indexes) >= 6
 
     wait_until(restart_crashed_emulators)
     (failure,) = wait_until(lambda: cluster.select_records("frame_released", result="failed"))
     assert failure["frame_id"] == 20
-    assert [f"receiver-{index}" for index in crashed_indexes] == [failure["receiver"]] * 3
+    second_index = int(failure["receiver"].removeprefix("receiver-"))
+    assert crashed_indexes == [1 - second_index] * 3 + [second_index] * 3
     parent = "disk" if has_quarantine_directory else f"data/{failure['receiver']}"
     (path,) = cluster.directory.glob("**/quarantine/*-20.tfb")
     assert path.parent == cluster.directory / parent / "quarantine"

@@ -57,7 +57,7 @@ void fuzz_receiver(FuzzInput& input) {
     const SlotIndex slot_index = selector / 8 % kSlotCount;
     if (selector % 8 == 0) receiver.complete_assembly(input.take_value<AttemptId>());
     if (selector % 8 == 1) receiver.release_slot(slot_index);
-    if (selector % 8 == 2) receiver.note_worker_lost(slot_index);
+    if (selector % 8 == 2) receiver.record_worker_loss(slot_index);
     if (selector % 8 == 3) receiver.complete_quarantine(slot_index);
     if (selector % 8 == 4) {
       const ReceiverMessage reply{input.take_value<HandoverReply>()};

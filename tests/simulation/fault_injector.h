@@ -38,10 +38,15 @@ class FaultInjector {
   // node_faults.cpp
   Undo begin_node_fault(const Fault& fault, const Node& node);
   Undo replace_disk(const Fault& fault, const Node& node);
-  Undo start_duplicate(const Node& node);
+  Undo start_duplicate(const Fault& fault, const Node& node);
   Undo begin_receiver_fault(const Fault& fault, ReceiverHost& receiver);
   Undo arm_fault_point(FaultKind kind, ReceiverHost& receiver);
   Undo retire_receiver(ReceiverHost& receiver);
+
+  // worker_faults.cpp
+  bool has_interference(const Fault& fault) const;
+  Undo hang_workers(const Fault& fault, std::size_t receiver_index);
+  Undo expect_no_takeover(const Fault& fault, const Node& node);
 
   Undo begin_network_fault(const Fault& fault, const std::vector<Node>& targets,
                            const std::vector<Node>& peers);

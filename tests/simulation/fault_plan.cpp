@@ -60,6 +60,8 @@ constexpr std::array<FaultType, to_integer(FaultKind::kCount)> kFaultTypes{{
     {"lose_machine", 0, kReceiver},
     {"fill_backup_disk", 0, kReceiver},
     {"delete_backups", 0, kReceiver},
+    {"hang_workers", 0, kReceiver},
+    {"crash_workers", 0, kReceiver},
 }};
 
 // A frame may be dropped if a piece cannot be sent within 1.2 s. Outages can hit the same frame
@@ -106,6 +108,7 @@ class FaultPlanner {
  private:
   // The balance check needs receivers that are never full, and constant shares.
   bool is_allowed(FaultKind kind) const {
+    if (kFaultTypes[to_integer(kind)].weight == 0) return false;
     if (kFaultTypes[to_integer(kind)].weight == 0) return false;
     if (scenario_.links && kind == FaultKind::kOverload) return false;  // See Bottleneck.
     return !scenario_.has_balance_check() ||
@@ -180,6 +183,24 @@ std::vector<Fault> draw_faults(const Scenario& scenario, Random& random) {
     start_time %= scenario.fault_period;
     if (const auto fault = planner.draw_fault(start_time)) faults.push_back(*fault);
   }
+  return faults;
+}
+
+std::vector<Fault> draw_worker_faults(const Scenario& scenario, Random& random) {
+  const auto receiver_count = static_cast<std::uint32_t>(scenario.receivers.size());
+  const bool is_farm_fault = random.draw_bool(0.15) || receiver_count == 1;
+  const std::uint32_t count =
+      is_farm_fault ? receiver_count : random.draw_integer(1, receiver_count / 2);
+  const bool has_other_faults =
+      !scenario.is_tolerated() || (!is_farm_fault && random.draw_bool(0.5));
+  std::vector<Fault> faults =
+      has_other_faults ? draw_faults(scenario, random) : std::vector<Fault>{};
+  const Duration start_time = random.draw_duration(0s, scenario.fault_period / 8);
+  faults.push_back(
+      {random.draw_element({FaultKind::kHangWorkers, FaultKind::kCrashWorkers}),
+       start_time,
+       random.draw_duration(scenario.fault_period / 2, scenario.fault_period - start_time),
+       {TargetRole::kReceivers, random.draw_integer(0, receiver_count - count), count}});
   return faults;
 }
 

@@ -52,7 +52,6 @@ struct FrameHistory {
   // From reconstruction.
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
-  std::uint32_t worker_crash_count = 0;               // While the receiver process was running.
   std::map<std::size_t, DeliveryHistory> deliveries;  // By receiver index.
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;

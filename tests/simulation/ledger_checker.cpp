@@ -51,11 +51,13 @@ void LedgerChecker::check_event(const LeaderElected& event) {
 }
 
 void LedgerChecker::check_event(const SenderRegistered& event) {
+  ++history_.event_counts["registered"];
   environment_.write_trace(TraceLevel::kFaults, "ledger: {} registered as incarnation {}",
                            event.profile.name, to_integer(event.incarnation));
 }
 
 void LedgerChecker::check_event(const ReceiverRegistered& event) {
+  ++history_.event_counts["registered"];
   const std::string& name = event.profile.name;
   environment_.write_trace(TraceLevel::kFaults, "ledger: {} registered as id {}, incarnation {}",
                            name, to_integer(event.receiver_id), to_integer(event.incarnation));
@@ -214,11 +216,9 @@ void LedgerChecker::check_event(const FrameReleased& event) {
                    "P1: {} is released twice, or was never saved", event.key);
   const bool is_sender_copy_gone =
       frame.is_piece_destroyed || frame.are_pieces_released || scenario_.release_on_saved;
-  const std::uint32_t max_count = ReceiverOptions{}.max_delivery_count;
+  if (event.result == ReleaseResult::kFailed) check_failure(event.key);
   const bool is_justified[] = {
-      frame.is_reconstructed,
-      frame.is_quarantined &&
-          (frame.worker_crash_count >= max_count || frame.delivery_count >= 4 * max_count),
+      frame.is_reconstructed, frame.is_quarantined,
       frame.is_copy_destroyed && is_sender_copy_gone && frame.backups.empty()};
   require_property(is_justified[to_integer(event.result)],
                    "P7: {} is released as {}, against the evidence", event.key, result);
@@ -233,6 +233,7 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
                            index, event.is_draining, event.is_retired, event.capacity_hz);
   ReceiverHistory& receiver = history_.receivers[index];
   receiver.is_retired = event.is_retired;
+  if (event.is_draining) ++history_.event_counts["drained"];
   if (!event.is_retired) return;
   receiver.has_been_retired = true;
   for (const FrameKey key : std::set(receiver.frames)) {

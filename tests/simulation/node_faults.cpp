@@ -58,7 +58,9 @@ FaultInjector::Undo FaultInjector::begin_node_fault(const Fault& fault, const No
       host.wall_clock_offset += random.draw_duration(-24h, 24h);
       return nullptr;
     case FaultKind::kDuplicateName:
-      return start_duplicate(node);
+      return start_duplicate(fault, node);
+    case FaultKind::kHangWorkers:
+      return hang_workers(fault, node.index);
     default:
       return node.role == NodeRole::kReceiver
                  ? begin_receiver_fault(fault, *context_.receivers[node.index])
@@ -79,7 +81,7 @@ FaultInjector::Undo FaultInjector::replace_disk(const Fault& fault, const Node& 
 }
 
 // A second machine, with an empty disk, runs a node of the same name.
-FaultInjector::Undo FaultInjector::start_duplicate(const Node& node) {
+FaultInjector::Undo FaultInjector::start_duplicate(const Fault& fault, const Node& node) {
   History& history = context_.history;
   if (node.role == NodeRole::kSender) {
     auto duplicate =
@@ -99,7 +101,8 @@ FaultInjector::Undo FaultInjector::start_duplicate(const Node& node) {
   Host& duplicate = *duplicate_hosts_.back();
   duplicate.start_process();
   node.host->block_start();
-  return [&duplicate, original = node.host] {
+  return [&duplicate, original = node.host, check_name = expect_no_takeover(fault, node)] {
+    check_name();
     duplicate.kill_process();
     duplicate.wipe_disk();
     original->unblock_start();
@@ -125,7 +128,12 @@ FaultInjector::Undo FaultInjector::begin_receiver_fault(const Fault& fault,
     case FaultKind::kKillWorkers:
       receiver.stop_workers();
       return [&receiver] { receiver.restart_workers(); };
+    case FaultKind::kCrashWorkers:
+      receiver.record_worker_fault();
+      ++receiver.worker_defect_count;
+      return [&receiver] { --receiver.worker_defect_count; };
     case FaultKind::kSlowWorkers:
+      receiver.record_worker_fault();
       return add_temporarily(receiver.extra_processing_time, fault.duration);
     case FaultKind::kDrain:
       run_command(

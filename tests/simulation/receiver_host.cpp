@@ -52,6 +52,8 @@ void ReceiverHost::destroy_machine() {
 void ReceiverHost::stop_workers() {
   ++worker_stop_count_;
   ++worker_generation_;
+  hung_slots_.clear();
+  record_worker_fault();
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if (slots_[index].state == SlotState::kHeld) finish_reconstruction(index, true);
   }
@@ -59,6 +61,14 @@ void ReceiverHost::stop_workers() {
 
 void ReceiverHost::restart_workers() {
   --worker_stop_count_;
+  acquire_offered_slots();
+}
+
+void ReceiverHost::resume_workers() {
+  --worker_hang_count_;
+  for (const SlotIndex index : std::exchange(hung_slots_, {})) {
+    schedule_completion(index, context_.get_random().draw_duration(0s, shape_.processing_time));
+  }
   acquire_offered_slots();
 }
 
@@ -140,8 +150,7 @@ void ReceiverHost::offer_slot(SlotIndex slot_index, bool is_possible_redelivery)
 }
 
 void ReceiverHost::acquire_offered_slots() {
-  while (!offered_slots_.empty() && worker_stop_count_ == 0 &&
-         busy_worker_count_ < shape_.worker_count) {
+  while (!offered_slots_.empty() && has_idle_worker()) {
     const SlotIndex index = offered_slots_.front();
     offered_slots_.pop_front();
     Slot& slot = slots_[index];
@@ -154,19 +163,38 @@ void ReceiverHost::acquire_offered_slots() {
     }
     if (frame.delivery_count++ > 0) ++context_.history.event_counts["redelivery"];
     ++frame.holder_count;
+    DeliveryHistory& deliveries = frame.deliveries[index_];
+    if (deliveries.delivery_count++ == 0) deliveries.first_time = context_.environment.get_time();
     ++slot.delivery_count;
     ++busy_worker_count_;
     slot.state = SlotState::kHeld;
     const Duration processing_time =
         scale_duration(shape_.processing_time, context_.get_random().draw_real(0.8, 1.2));
-    context_.environment.schedule_after(
-        processing_time + extra_processing_time,
-        [this, index, is_poison = frame.is_poison, generation = worker_generation_] {
-          if (generation != worker_generation_) return;
-          finish_reconstruction(index, is_poison);
-          acquire_offered_slots();
-        });
+    schedule_completion(index, processing_time + extra_processing_time);
   }
+}
+
+void ReceiverHost::schedule_completion(SlotIndex slot_index, Duration delay) {
+  context_.environment.schedule_after(delay, [this, slot_index, generation = worker_generation_] {
+    if (generation != worker_generation_) return;
+    if (worker_hang_count_ > 0) return hung_slots_.push_back(slot_index);
+    const bool is_poison = context_.history.frames[slots_[slot_index].key].is_poison;
+    finish_reconstruction(slot_index, is_poison || worker_defect_count > 0);
+    acquire_offered_slots();
+  });
+}
+
+bool ReceiverHost::has_idle_worker() const {
+  return worker_stop_count_ + worker_hang_count_ == 0 && busy_worker_count_ < shape_.worker_count;
+}
+
+WorkerStatus ReceiverHost::get_worker_status() const {
+  WorkerStatus status{.has_open_offer = !offered_slots_.empty(),
+                      .has_unread_signal = !has_idle_worker()};
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].state == SlotState::kHeld) status.held_slots.push_back({index});
+  }
+  return status;
 }
 
 void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lost) {
@@ -176,7 +204,7 @@ void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lo
                                    is_worker_lost ? "exits holding" : "releases", slot.key);
   --busy_worker_count_;
   --frame.holder_count;
-  frame.worker_crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
+  frame.deliveries[index_].crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
   frame.is_reconstructed |= !is_worker_lost;
   slot.state = is_worker_lost ? SlotState::kSealed : SlotState::kReleased;
   if (ReceiverProcess* process = get_receiver_process()) {

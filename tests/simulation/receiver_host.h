@@ -59,6 +59,12 @@ class ReceiverHost : public Host {
   // Kills the workers. They restart when each call is matched by restart_workers.
   void stop_workers();
   void restart_workers();
+  // The workers keep their frames and take no others, until resume_workers.
+  void hang_workers() { ++worker_hang_count_; }
+  void resume_workers();
+  void record_worker_fault() { context_.history.receivers[index_].has_had_worker_fault = true; }
+  // While this is above 0, every delivery ends with the worker's exit.
+  std::uint32_t worker_defect_count = 0;
   // Frames that a worker acquires from now on take this much longer.
   Duration extra_processing_time{};
   // The process that first reaches `point` calls `action`, once. A null action disarms it.
@@ -74,6 +80,9 @@ class ReceiverHost : public Host {
   void check_offer(FrameKey key, bool is_possible_redelivery, Incarnation incarnation) const;
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
   void acquire_offered_slots();
+  WorkerStatus get_worker_status() const;
+  bool has_idle_worker() const;
+  void schedule_completion(SlotIndex slot_index, Duration delay);
   void finish_reconstruction(SlotIndex slot_index, bool is_worker_lost);
 
   ClusterContext& context_;
@@ -87,6 +96,8 @@ class ReceiverHost : public Host {
   bool is_destroyed_ = false;
   std::deque<SlotIndex> offered_slots_;
   std::uint32_t worker_stop_count_ = 0;
+  std::uint32_t worker_hang_count_ = 0;
+  std::vector<SlotIndex> hung_slots_;
   std::uint32_t busy_worker_count_ = 0;
   std::uint64_t worker_generation_ = 0;  // Incremented when the workers are killed.
   FaultPoint armed_fault_point_{};

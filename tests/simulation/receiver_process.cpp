@@ -53,7 +53,7 @@ bool ReceiverProcess::is_ready() const {
 void ReceiverProcess::notify_worker_done(SlotIndex slot_index, bool is_worker_lost) {
   post_input([=, this] {
     host_.slots_.at(slot_index).lost_worker_count += is_worker_lost ? 1 : 0;
-    is_worker_lost ? receiver_.note_worker_lost(slot_index) : receiver_.release_slot(slot_index);
+    is_worker_lost ? receiver_.record_worker_loss(slot_index) : receiver_.release_slot(slot_index);
   });
 }
 
@@ -63,6 +63,7 @@ void ReceiverProcess::request_shutdown() {
 }
 
 TimePoint ReceiverProcess::advance_state_machine() {
+  receiver_.set_worker_status(host_.get_worker_status());
   receiver_.advance_time(get_local_time());
   const ReceiverHistory& history = context_.history.receivers[host_.index_];
   if (receiver_.is_superseded()) {

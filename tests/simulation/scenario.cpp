@@ -104,6 +104,12 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
   if (selected_profile == Profile::kPermanent) {
     draw_permanent_faults(scenario, random);
   } else {
+    // One seed in twenty is long enough for the workers' timeout.
+    if (seed % 20 == 19 && !scenario.has_balance_check() && !is_high_rate) {
+      scenario.fault_period = 16s;
+      scenario.faults = draw_worker_faults(scenario, random);
+      return scenario;
+    }
     scenario.faults = draw_faults(scenario, random);
   }
   return scenario;

@@ -73,6 +73,9 @@ enum class FaultKind : std::uint8_t {
   kLoseMachine,  // It never returns, and is retired when the fault ends.
   kFillBackupDisk,
   kDeleteBackups,
+  // A receiver's workers, for longer than their timeout. Only draw_worker_faults draws these.
+  kHangWorkers,
+  kCrashWorkers,
   kCount
 };
 
@@ -161,6 +164,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile,
                        bool is_high_rate = false);
 
 std::vector<Fault> draw_faults(const Scenario& scenario, Random& random);
+std::vector<Fault> draw_worker_faults(const Scenario& scenario, Random& random);
 std::vector<Fault> draw_stalls(const Scenario& scenario, Random& random);
 std::string describe_scenario(const Scenario& scenario);
 

@@ -158,10 +158,10 @@ class ReceiverNode final : ReceiverOutput {
         receiver_.release_slot(event.slot_index);
       } else {
         log_warning("worker_lost", {{"slot_index", event.slot_index}});
-        receiver_.note_worker_lost(event.slot_index);
+        receiver_.record_worker_loss(event.slot_index);
       }
     }
-    receiver_.set_worker_absent(store_.get_worker_status().is_absent);
+    receiver_.set_worker_status(store_.get_worker_status());
   }
 
   PieceReceiverCallbacks make_transport_callbacks() {

@@ -207,7 +207,7 @@ void BackupPlanner::assign_backups(std::size_t max_transfer_count, TimePoint now
     if (!frame.copies.are_pieces_released && !plan.is_piece_missing && are_senders_up[key.run_id]) {
       sources.emplace(sources.begin());
     }
-    const auto holder_id = sources.empty() ? std::nullopt : selector_.choose_holder(frame);
+    const auto holder_id = sources.empty() ? std::nullopt : selector_.choose_holder(key);
     if (holder_id &&
         propose_command_(
             AssignBackup{key, *holder_id, sources[plan.failure_count % sources.size()]}, now)) {

@@ -35,10 +35,13 @@ void HolderSelector::record_failure(ReceiverId holder_id, TimePoint now) {
 }
 
 // Of equals, the receiver whose next turn is latest has an idle link for longest.
-std::optional<ReceiverId> HolderSelector::choose_holder(const FrameRecord& frame) const {
+std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key) const {
+  const FrameRecord& frame = state_.frames.at(key);
+  const auto move = state_.moves.find(key);
   std::optional<std::tuple<TimePoint, bool, std::size_t, bool, VirtualTime, ReceiverId>> best;
   for (const ReceiverId id : candidates_) {
     if (id == frame.receiver_id || frame.copies.find_backup(id) != nullptr ||
+        (move != state_.moves.end() && move->second.receiver_id == id) ||
         !has_capacity(id, frame.frame_bytes)) {
       continue;
     }

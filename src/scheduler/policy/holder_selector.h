@@ -13,7 +13,7 @@ class HolderSelector {
   void update_candidates(TimePoint now);
   // The receiver is chosen only after those whose latest failure is older.
   void record_failure(ReceiverId holder_id, TimePoint now);
-  std::optional<ReceiverId> choose_holder(const FrameRecord& frame) const;
+  std::optional<ReceiverId> choose_holder(FrameKey key) const;
 
  private:
   struct Holder {

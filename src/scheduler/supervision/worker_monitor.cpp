@@ -1,5 +1,6 @@
 #include "scheduler/supervision/worker_monitor.h"
 
+#include <cmath>
 #include <utility>
 
 namespace tfb {
@@ -8,7 +9,7 @@ namespace {
 
 // One such frame can be the result of an operator who restarts a worker repeatedly.
 constexpr std::uint32_t kMinFailedHealthyCount = 2;
-// The time constant of the mean frame rate: several times the longest backlog, frame_deadline.
+// The time constant of the rate estimates: several times the longest backlog, frame_deadline.
 constexpr Duration kRateAveragingTime = 10s;
 
 // The longest stall that over three quarters of the receivers share.
@@ -22,53 +23,67 @@ Duration find_common_stall(std::vector<Duration>& durations) {
 }  // namespace
 
 std::vector<SetWorkerFault> WorkerMonitor::find_changes(double frame_rate_hz, TimePoint now) {
-  const Duration interval = std::min(now - std::exchange(rate_time_, now), kRateAveragingTime);
-  mean_rate_hz_ +=
-      (frame_rate_hz - mean_rate_hz_) * to_seconds(interval) / to_seconds(kRateAveragingTime);
-  const auto [min_rate_hz, max_rate_hz] = std::minmax(frame_rate_hz, mean_rate_hz_);
+  record_rate(frame_rate_hz, now);
   common_stall_times_.resize(state_.receivers.size(), start_time_);
-  FarmSummary summary = summarize_farm(now);
-  const Duration farm_stall_duration = find_common_stall(summary.stall_durations);
-
+  const FarmSummary summary = summarize_farm(now);
   std::vector<SetWorkerFault> changes;
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto receiver_id = static_cast<ReceiverId>(index);
     if (!farm_.is_receiver_up(state_, receiver_id, now)) continue;
     const ReceiverRecord& receiver = state_.receivers[index];
-    const double capacity_hz = is_available(receiver_id, now) ? receiver.capacity_hz : 0;
-    WorkerFault fault = receiver.worker_fault;
-    if (fault == WorkerFault::kFailing) {
-      if (capacity_hz > 0 && summary.capacity_hz < min_rate_hz) fault = WorkerFault::kNone;
-    } else if (fault == WorkerFault::kBlocked) {
-      if (!farm_.get_receiver(receiver_id).report.workers.is_blocked) fault = WorkerFault::kNone;
-    } else if (is_blocked_alone(receiver_id, farm_stall_duration, now)) {
-      fault = WorkerFault::kBlocked;
-    } else if (receiver.failed_healthy_count >= kMinFailedHealthyCount &&
-               summary.working_count > 1 && summary.capacity_hz - capacity_hz > max_rate_hz) {
-      fault = WorkerFault::kFailing;
-    }
+    const WorkerFault fault = choose_fault(receiver_id, summary, now);
     if (fault == receiver.worker_fault) continue;
-    const int sign = fault == WorkerFault::kNone ? 1 : -1;
-    summary.capacity_hz += sign * capacity_hz;
-    summary.working_count += capacity_hz > 0 ? sign : 0;
     changes.push_back({receiver_id, receiver.incarnation, fault});
+    // The next drain or undrain needs a new summary.
+    if (fault == WorkerFault::kFailing || receiver.worker_fault == WorkerFault::kFailing) break;
   }
   return changes;
 }
 
+WorkerFault WorkerMonitor::choose_fault(ReceiverId receiver_id, const FarmSummary& summary,
+                                        TimePoint now) {
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  if (receiver.worker_fault == WorkerFault::kFailing) {
+    const bool is_needed = summary.capacity_hz < min_rate_hz_ || summary.nonfull_count == 0;
+    return is_needed && is_available(receiver_id, now) ? WorkerFault::kNone : WorkerFault::kFailing;
+  }
+  if (farm_.get_receiver(receiver_id).report.workers.is_blocked &&
+      (receiver.worker_fault == WorkerFault::kBlocked ||
+       is_blocked_alone(receiver_id, summary.stall_duration, now))) {
+    return WorkerFault::kBlocked;
+  }
+  const bool is_drained = receiver.failed_healthy_count >= kMinFailedHealthyCount &&
+                          summary.capacity_hz - receiver.capacity_hz > max_rate_hz_ &&
+                          summary.nonfull_count > (has_free_slot(receiver_id) ? 1 : 0);
+  return is_drained ? WorkerFault::kFailing : WorkerFault::kNone;
+}
+
 WorkerMonitor::FarmSummary WorkerMonitor::summarize_farm(TimePoint now) const {
   FarmSummary summary;
+  std::vector<Duration> stall_durations;
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto receiver_id = static_cast<ReceiverId>(index);
     const ReceiverRecord& receiver = state_.receivers[index];
     if (!is_available(receiver_id, now) || receiver.worker_fault == WorkerFault::kFailing) continue;
-    summary.stall_durations.emplace_back(
-        farm_.get_receiver(receiver_id).report.workers.stall_duration);
+    stall_durations.emplace_back(farm_.get_receiver(receiver_id).report.workers.stall_duration);
     if (receiver.worker_fault != WorkerFault::kNone) continue;
     summary.capacity_hz += receiver.capacity_hz;
-    ++summary.working_count;
+    summary.nonfull_count += has_free_slot(receiver_id) ? 1 : 0;
   }
+  summary.stall_duration = find_common_stall(stall_durations);
   return summary;
+}
+
+void WorkerMonitor::record_rate(double frame_rate_hz, TimePoint now) {
+  const Duration interval = std::min(now - std::exchange(rate_time_, now), kRateAveragingTime);
+  const double weight = to_seconds(interval) / to_seconds(kRateAveragingTime);
+  min_rate_hz_ = std::min(frame_rate_hz, std::lerp(min_rate_hz_, frame_rate_hz, weight));
+  max_rate_hz_ = std::max(frame_rate_hz, std::lerp(max_rate_hz_, frame_rate_hz, weight));
+}
+
+bool WorkerMonitor::has_free_slot(ReceiverId receiver_id) const {
+  return farm_.get_receiver(receiver_id).report.credit_limit >
+         state_.get_receiver(receiver_id).assignment_count;
 }
 
 bool WorkerMonitor::is_available(ReceiverId receiver_id, TimePoint now) const {

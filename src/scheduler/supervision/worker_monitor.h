@@ -16,12 +16,15 @@ class WorkerMonitor {
  private:
   // The receivers that are up and selected, and that no operator has drained.
   struct FarmSummary {
-    int working_count = 0;                  // Those without a WorkerFault.
-    double capacity_hz = 0;                 // Their sum.
-    std::vector<Duration> stall_durations;  // Of those without kFailing.
+    double capacity_hz = 0;     // Of those without a WorkerFault.
+    int nonfull_count = 0;      // Those of them that have a free slot.
+    Duration stall_duration{};  // Shared by most of those without kFailing.
   };
 
   FarmSummary summarize_farm(TimePoint now) const;
+  void record_rate(double frame_rate_hz, TimePoint now);
+  bool has_free_slot(ReceiverId receiver_id) const;
+  WorkerFault choose_fault(ReceiverId receiver_id, const FarmSummary& summary, TimePoint now);
   bool is_available(ReceiverId receiver_id, TimePoint now) const;
   bool is_blocked_alone(ReceiverId receiver_id, Duration farm_stall_duration, TimePoint now);
 
@@ -30,7 +33,9 @@ class WorkerMonitor {
   TimePoint start_time_;
   // Indexed by ReceiverId: when the receiver was last stalled together with the farm.
   std::vector<TimePoint> common_stall_times_;
-  double mean_rate_hz_ = 0;
+  // Each follows the frame rate at once in one direction, and slowly in the other.
+  double min_rate_hz_ = 0;
+  double max_rate_hz_ = 0;
   TimePoint rate_time_;
 };
 

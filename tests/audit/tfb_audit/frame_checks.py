@@ -218,7 +218,9 @@ class FrameChecker:
             is_expected &= self.has_exhausted_deliveries(frame)
         elif results == ["failed"]:
             # To a receiver, these kills equal those of a frame that exhausts its worker's memory.
-            is_expected = self.count_worker_kills(frame) >= MAX_DELIVERY_COUNT
+            is_expected = (
+                self.count_worker_kills(frame) >= MAX_DELIVERY_COUNT * FAILURE_RECEIVER_COUNT
+            )
             is_expected &= has_file and not is_reconstructed
         else:
             is_expected = results == ["reconstructed"] and is_reconstructed

@@ -9,7 +9,7 @@ UTILISATION = 0.85
 RUN_GAP_S = 3.0
 POISON_FRAME_ID = 77  # Every worker that acquires this frame crashes.
 MAX_DELIVERY_COUNT = 3  # On each receiver.
-FAILURE_RECEIVER_COUNT = 1  # A frame fails after it has crashed the workers of this many receivers.
+FAILURE_RECEIVER_COUNT = 2  # A frame fails after it has crashed the workers of this many receivers.
 MIN_OVERLOAD_PIECE_SCALE = 16  # Below it, the protocol's own bytes exceed P9's margin.
 CAPACITY_FACTORS = (0.75, 1.0, 1.25)
 

@@ -55,7 +55,7 @@ struct RecordedOutput : ReceiverOutput {
 class ReceiverTest : public testing::Test {
  protected:
   void start_receiver(std::vector<StoredSlot> stored_slots = {}) {
-    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount},
+    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount, .capacity_hz = 1},
                                       .process_token = kToken,
                                       .stored_slots = std::move(stored_slots)},
                       output_);
@@ -92,9 +92,18 @@ class ReceiverTest : public testing::Test {
 
   // Reports the exit of the worker of these slots, and advances the time to their redelivery.
   void lose_worker(const std::vector<SlotIndex>& slot_indices) {
-    for (const SlotIndex slot_index : slot_indices) receiver_->note_worker_lost(slot_index);
+    for (const SlotIndex slot_index : slot_indices) receiver_->record_worker_loss(slot_index);
     receiver_->advance_time(now_);
     receiver_->advance_time(now_ += kRedeliveryDelay);
+  }
+
+  // kKey has ended max_delivery_count workers, and waits for the scheduler's decision.
+  void allow_quarantine(std::vector<ListedFrame> frames = {}) {
+    receiver_->advance_time(now_);
+    EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+    EXPECT_THAT(output_.quarantined_slots, IsEmpty());
+    frames.insert(frames.begin(), {.key = kKey, .is_saved = true, .is_quarantine_allowed = true});
+    receive_view(view_.assignment_count, frames);
   }
 
   SlotStatus get_reported_status() const { return output_.report.slots.at(0).status; }
@@ -223,8 +232,9 @@ TEST_F(ReceiverTest, QuarantinesAFrameAfterThreeLostWorkers) {
   build_frame();
   receive_view(1, {{kKey, {}, true}});
   for (int count = 0; count < 2; ++count) lose_worker({0});
-  receiver_->note_worker_lost(0);
+  receiver_->record_worker_loss(0);
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true, true));
+  allow_quarantine();
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
   receiver_->complete_quarantine(0);
   receiver_->advance_time(now_);
@@ -234,12 +244,13 @@ TEST_F(ReceiverTest, QuarantinesAFrameAfterThreeLostWorkers) {
 TEST_F(ReceiverTest, RedeliveryDelayBeginsWhenAWorkerIsPresent) {
   build_frame();
   receive_view(1, {{kKey, {}, true}});
-  receiver_->set_worker_absent(true);
+  receiver_->set_worker_status({.is_absent = true});
   lose_worker({0});
-  receiver_->set_worker_absent(false);
+  receiver_->set_worker_status({});
   receiver_->advance_time(now_ += 1min);
   EXPECT_EQ(receiver_->get_next_deadline(), now_ + kRedeliveryDelay);
-  receiver_->set_worker_absent(true);  // Short-lived workers must not postpone the offer for ever.
+  receiver_->set_worker_status(
+      {.is_absent = true});  // Short-lived workers must not postpone the offer for ever.
   now_ += kRedeliveryDelay - 1ms;
   receive_view(1, {{kKey, {}, true}});
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
@@ -251,7 +262,7 @@ TEST_F(ReceiverTest, RedeliveryDelayBeginsWhenAWorkerIsPresent) {
 TEST_F(ReceiverTest, RedeliveryDelayDoesNotApplyToOtherFrames) {
   build_frame();
   receive_view(1, {{kKey, {}, true}});
-  receiver_->note_worker_lost(0);
+  receiver_->record_worker_loss(0);
   receive_view(2, {{kKey, {}, true}, {{1, 6}, AttemptId{12}}});
   receiver_->complete_assembly(AttemptId{12});
   receive_view(2, {{kKey, {}, true}, {{1, 6}, {}, true}});
@@ -279,13 +290,15 @@ TEST_F(ReceiverTest, DoesNotCountDeliveriesThatEndedWithTheReceiver) {
   receive_view(0, {{kKey, {}, true}});
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(true));
   EXPECT_THAT(output_.quarantined_slots, IsEmpty());
-  receiver_->note_worker_lost(0);
+  receiver_->record_worker_loss(0);
+  allow_quarantine();
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
 }
 
 TEST_F(ReceiverTest, QuarantinesAFrameThatAlwaysEndsTheReceiverToo) {
   start_receiver({{0, kKey, StoredSlotState::kSealed, 12, 0}});
   receive_view(0, {{kKey, {}, true}});
+  allow_quarantine();
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
 }
 
@@ -295,7 +308,8 @@ TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
   receive_view(0, {{kKey, {}, true}, other});
   for (int count = 0; count < 2; ++count) lose_worker({0, 1});
   EXPECT_EQ(output_.redelivery_marks.size(), 5);  // Only slot 0 has its third delivery.
-  receiver_->note_worker_lost(0);
+  receiver_->record_worker_loss(0);
+  allow_quarantine({other});
   receiver_->complete_quarantine(0);
   receive_view(0, {other});
   EXPECT_EQ(output_.redelivery_marks.size(), 6);
@@ -321,6 +335,35 @@ TEST_F(ReceiverTest, SupersededProcessDeliversOnlyALastCopy) {
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
   receive_reply(view_.position, {{kKey, true}});
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
+}
+
+TEST_F(ReceiverTest, ConfirmsAFenceOnlyWithoutAWorkerAndOffersAgainAfterIt) {
+  constexpr AttemptId kFence{20};
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  receive_view(1, {{.key = kKey, .is_saved = true, .fence = kFence}});
+  EXPECT_THAT(output_.report.workers.confirmed_fences, IsEmpty());
+  lose_worker({0});
+  EXPECT_THAT(output_.report.workers.confirmed_fences, ElementsAre(kFence));
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false));
+  receive_view(1, {{kKey, {}, true}});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
+}
+
+TEST_F(ReceiverTest, IdleWorkerIsBlockedUntilItAsksForAFrame) {
+  start_receiver();
+  receive_view(0, {});
+  receiver_->set_worker_status({.has_open_offer = true, .has_unread_signal = true});
+  receiver_->advance_time(now_);
+  receiver_->advance_time(now_ += output_.report.workers.timeout - 1ms);
+  EXPECT_FALSE(output_.report.workers.is_blocked);
+  receiver_->advance_time(now_ += 1ms);
+  receiver_->set_worker_status({.has_unread_signal = true});
+  receiver_->advance_time(now_ += 1min);
+  EXPECT_TRUE(output_.report.workers.is_blocked);
+  receiver_->set_worker_status({});
+  receiver_->advance_time(now_);
+  EXPECT_FALSE(output_.report.workers.is_blocked);
 }
 
 TEST_F(ReceiverTest, StopsActingWhenAnotherProcessRegisters) {
