@@ -1,11 +1,14 @@
 #include "transfer/chunk_writer.h"
 
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <utility>
+
+#include "base/transport_tuning.h"
 
 namespace tfb {
 
@@ -37,6 +40,7 @@ void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
   piece_offset_ = 0;
   cursor_ = {source.segments};
   checksum_record_ = source.checksum_record;
+  file_ = source.file;
   checksum_.reset();
   is_last_chunk_queued_ = false;
 }
@@ -113,7 +117,16 @@ std::uint64_t ChunkWriter::update_checksum(std::uint64_t chunk_bytes) {
   return add_chunk(is_last_chunk_queued_ ? *std::exchange(checksum_, nullptr) : *checksum_);
 }
 
+bool ChunkWriter::is_sent_from_file(const Cursor& cursor) const {
+  return file_ != nullptr && cursor.segments.front().size() >= kCacheBlockBytes;
+}
+
 ssize_t ChunkWriter::write_some(bool is_corked) {
+  if (header_rest_bytes_ == 0 && is_sent_from_file(cursor_)) {
+    const ByteView bytes = Cursor(cursor_).take_bytes(chunk_rest_bytes_);
+    auto offset = static_cast<off_t>(file_->get_offset(bytes.data()));
+    return sendfile(socket_, file_->get_descriptor(), &offset, bytes.size());
+  }
   std::array<iovec, kMaxVectorCount> vectors;
   msghdr message{.msg_iov = vectors.data()};
   if (header_rest_bytes_ > 0) {
@@ -122,7 +135,7 @@ ssize_t ChunkWriter::write_some(bool is_corked) {
   }
   Cursor cursor = cursor_;
   std::uint64_t rest_bytes = chunk_rest_bytes_;
-  while (rest_bytes > 0 && message.msg_iovlen < vectors.size()) {
+  while (rest_bytes > 0 && message.msg_iovlen < vectors.size() && !is_sent_from_file(cursor)) {
     const ByteView bytes = cursor.take_bytes(rest_bytes);
     vectors[message.msg_iovlen++] = make_vector(bytes);
     rest_bytes -= bytes.size();

@@ -1,5 +1,4 @@
-// Writes pieces to one socket, straight from the sender's buffer. The kernel copies each chunk
-// while the checksum has it in cache, and keeps no reference (journal/large-pieces.md).
+// Writes pieces to one socket, straight from the sender's buffer. See journal/large-pieces.md.
 #pragma once
 
 #include <memory>
@@ -7,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/checksum_record.h"
+#include "base/mapped_file.h"
 #include "transfer/pacing/wire.h"
 
 namespace tfb {
@@ -14,6 +14,8 @@ namespace tfb {
 struct PieceSource {
   std::span<const ByteView> segments;
   ChecksumRecord* checksum_record = nullptr;  // Optional.
+  // Optional. If the segments lie in this file, the kernel sends large ones without a copy.
+  const MappedFile* file = nullptr;
 };
 
 enum class WriteResult : std::uint8_t { kWritten, kBlocked, kFailed };
@@ -52,6 +54,7 @@ class ChunkWriter {
   void queue_header(const ChunkHeader& header);
   void queue_chunk(std::uint64_t chunk_bytes);
   std::uint64_t update_checksum(std::uint64_t chunk_bytes);
+  bool is_sent_from_file(const Cursor& cursor) const;
   ssize_t write_some(bool is_corked);
   void consume_bytes(std::uint64_t byte_count);
 
@@ -63,6 +66,7 @@ class ChunkWriter {
   Cursor cursor_;                       // At the next payload byte to write.
   std::unique_ptr<Checksum> checksum_;  // Only for a piece of several chunks or segments.
   ChecksumRecord* checksum_record_ = nullptr;
+  const MappedFile* file_ = nullptr;
   bool is_last_chunk_queued_ = false;
 
   ChunkHeader header_;

@@ -36,6 +36,7 @@ class PieceSender::Implementation {
                  WorkerPool(loop, options.max_thread_count),
                  {},
                  [this](ReceiverId receiver_id) { close_connection(receiver_id); }},
+        buffer_file_(options.buffer_file),
         flush_timer_(loop, [] {}),
         listener_(loop, credentials,
                   {.endpoint = std::move(options.endpoint), .tune_socket = tune_data_socket},
@@ -43,7 +44,8 @@ class PieceSender::Implementation {
                     add_connection(std::move(socket), peer);
                   }) {}
 
-  void start_transfer(const Transfer& transfer, const PieceSource& source) {
+  void start_transfer(const Transfer& transfer, PieceSource source) {
+    source.file = buffer_file_;
     if (!pieces_.try_emplace(transfer.attempt, OutgoingPiece{transfer.receiver_id, source})
              .second) {
       return;
@@ -125,6 +127,7 @@ class PieceSender::Implementation {
   }
 
   SenderContext context_;
+  const MappedFile* const buffer_file_;
   // Keeps the pieces on few pages, which the heap, with its connections in between, would not.
   std::pmr::unsynchronized_pool_resource piece_memory_;
   std::pmr::unordered_map<AttemptId, OutgoingPiece> pieces_{&piece_memory_};

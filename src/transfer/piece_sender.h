@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/checksum_record.h"
+#include "base/mapped_file.h"
 #include "base/transport_tuning.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
@@ -18,6 +19,8 @@ struct PieceSenderOptions {
   // Limit of the threads that send large pieces. They start with the first large piece.
   std::size_t max_thread_count = kParallelFlowCount;
   std::uint64_t link_bytes_per_s = 0;  // Of the egress link; 0 if unknown.
+  // Optional: the file in whose mapping every segment lies. The process must ignore SIGPIPE.
+  const MappedFile* buffer_file = nullptr;
 };
 
 struct PieceSenderCounters {
@@ -43,7 +46,8 @@ class PieceSender {
   // flush_transfers.
   void start_transfer(const Transfer& transfer, std::span<const ByteView> segments,
                       ChecksumRecord* checksum_record = nullptr);
-  // SenderOutput::end_transfer. On return, neither a thread nor the kernel reads the piece.
+  // SenderOutput::end_transfer. On return, no thread reads the piece. The kernel may still send
+  // pages of buffer_file, which the receiver discards with the ended attempt, or by their checksum.
   void end_transfer(AttemptId attempt);
   // Sends the bytes that are due. Call it at the end of each loop iteration.
   void flush_transfers();
