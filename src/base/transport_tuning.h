@@ -9,10 +9,11 @@ namespace tfb {
 
 // Properties of TCP over Ethernet on Linux.
 
-// 1,448 bytes of payload occupy a link for the time of 1,538.
-inline constexpr double kPayloadFraction = 1448.0 / 1538;
+inline constexpr std::uint64_t kPacketPayloadBytes = 1448;
+// A full packet occupies a link for the time of 1,538 bytes.
+inline constexpr double kPayloadFraction = kPacketPayloadBytes / 1538.0;
 // What an idle connection sends before its first acknowledgement.
-inline constexpr std::uint64_t kInitialWindowBytes = std::uint64_t{10} * 1448;
+inline constexpr std::uint64_t kInitialWindowBytes = 10 * kPacketPayloadBytes;
 // The kernel repeats an unanswered SYN after this long.
 inline constexpr Duration kSynTimeout = 1s;
 
@@ -67,8 +68,11 @@ inline constexpr Duration kMaxBackoff = 640ms;
 // Outlasts the kernel's first two repeats of a SYN, after 1 and 3 s, and a listener that has to
 // greet a whole farm first.
 inline constexpr Duration kHandshakeTimeout = 5s;
-// A sender gets one dial or keepalive probe per this time from all receivers without a frame
+// A sender gets one dial per this time from all receivers without a frame
 // together. A handshake has 8 packets, so that is about the packet rate of 4 KiB pieces at 357 Hz.
 inline constexpr Duration kIdleDialGap = 4ms;
+// Of data connections. It is several times the 3.9 s between two frames of one receiver, so that a
+// run causes no probe, and half of 30 s, a short idle timeout for a firewall.
+inline constexpr Duration kKeepalivePeriod = 15s;
 
 }  // namespace tfb

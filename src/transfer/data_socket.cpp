@@ -16,7 +16,6 @@ namespace tfb {
 namespace {
 
 constexpr int kTcpDelackMaxUs = 46;  // Linux 6.15; absent from Debian 12's headers.
-constexpr std::chrono::seconds kMaxKeepalivePeriod{32'767};  // The kernel's limit.
 
 tcp_info read_tcp_info(int socket) {
   tcp_info info{};
@@ -33,11 +32,9 @@ void tune_data_socket(int socket) {
   set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, static_cast<int>(kSynTimeout / 1ms));
 }
 
-void tune_receiving_socket(Duration idle_period, int socket) {
+void tune_receiving_socket(Duration keepalive_period, int socket) {
   tune_data_socket(socket);
-  const auto period_s = static_cast<int>(
-      std::clamp(std::chrono::ceil<std::chrono::seconds>(idle_period), 1s, kMaxKeepalivePeriod) /
-      1s);
+  const auto period_s = static_cast<int>(keepalive_period / 1s);
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, period_s);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, period_s);

@@ -9,9 +9,8 @@ namespace tfb {
 
 // For a socket that does not yet listen or connect.
 void tune_data_socket(int socket);
-// Also sends keepalive probes, so that firewalls remember the connection between runs. Their period
-// is idle_period, or the least that the kernel accepts.
-void tune_receiving_socket(Duration idle_period, int socket);
+// Also sends keepalive probes, so that firewalls remember the connection between runs.
+void tune_receiving_socket(Duration keepalive_period, int socket);
 // Makes close() discard unsent data and reset the connection, which leaves no kernel state behind.
 void enable_reset_on_close(int socket);
 

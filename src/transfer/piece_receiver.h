@@ -23,9 +23,9 @@ struct SenderAddress {
 struct PieceReceiverOptions {
   std::vector<SenderAddress> senders;  // Indexed by SenderId.
   std::string source_address;          // Empty: the kernel selects it.
-  // The mean delay before a closed connection is dialed again while no frame needs it, and the
-  // period of keepalive probes.
+  // The mean delay before a closed connection is dialed again while no frame needs it.
   Duration idle_redial_delay = kIdleDialGap;
+  Duration keepalive_period = kKeepalivePeriod;  // Whole seconds.
   // The ingress link and the switch queue in front of it; 0 if unknown.
   double link_bytes_per_s = 0;
   std::uint64_t link_queue_bytes = 0;

@@ -31,16 +31,15 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     };
     entries_[index].dialer = std::make_unique<Dialer>(
         context_.loop, credentials,
-        DialOptions{
-            .endpoint = options.senders[index].endpoint,
-            .peer_name = options.senders[index].name,
-            .source_address = options.source_address,
-            .greeting = encode(greeting),
-            .tune_socket = std::bind_front(tune_receiving_socket, options.idle_redial_delay),
-            // The kernel repeats the SYN once. More would keep a slow host saturated.
-            .connect_timeout = kSynTimeout + kMaxBackoff,
-            .get_min_delay = get_min_delay,
-            .on_failure = handle_failure},
+        DialOptions{.endpoint = options.senders[index].endpoint,
+                    .peer_name = options.senders[index].name,
+                    .source_address = options.source_address,
+                    .greeting = encode(greeting),
+                    .tune_socket = std::bind_front(tune_receiving_socket, options.keepalive_period),
+                    // The kernel repeats the SYN once. More would keep a slow host saturated.
+                    .connect_timeout = kSynTimeout + kMaxBackoff,
+                    .get_min_delay = get_min_delay,
+                    .on_failure = handle_failure},
         std::bind_front(&SenderConnections::add_connection, this, sender_id));
     entries_[index].dialer->start_dialing();
   }

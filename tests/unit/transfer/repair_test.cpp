@@ -134,7 +134,7 @@ TEST_F(RepairTest, SenderProbesAnUnacknowledgedPiece) {
 }
 
 TEST_F(RepairTest, KeepsAnIdleConnectionKnownToFirewalls) {
-  start_cluster(1);
+  start_cluster(1, {.keepalive_period = 1s});
   const int socket = find_socket(0, false);
   run_loop_for(500ms);
   wait_until([&] {
