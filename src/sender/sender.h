@@ -24,6 +24,8 @@ class SenderOutput {
   virtual void start_transfer(const Transfer& transfer) = 0;
   // On return, neither the transport nor the kernel reads the piece.
   virtual void end_transfer(AttemptId attempt) = 0;
+  // The longest time for which bytes that are due have been waiting for this host's link or CPU.
+  virtual Duration get_queue_delay() const { return {}; }
   // Called once for each handle in this process, before release_piece.
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;
   virtual void release_piece(PieceHandle piece) = 0;

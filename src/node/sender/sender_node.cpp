@@ -114,6 +114,7 @@ class SenderNode final : SenderOutput {
                               &store_.get_checksum_record(transfer.piece));
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
+  Duration get_queue_delay() const override { return transport_.get_backlog().longest_wait; }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
     store_.report_outcome(piece, outcome);
   }

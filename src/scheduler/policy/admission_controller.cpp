@@ -6,6 +6,11 @@
 
 namespace tfb {
 
+void AdmissionController::record_start(Duration wire_time) {
+  if (estimate_.sample_count > 0) return;
+  estimate_.wire_time_s = std::max(estimate_.wire_time_s, to_seconds(wire_time));
+}
+
 void AdmissionController::record_sample(const AttemptSample& sample) {
   FlowEstimate& mean = estimate_;
   const bool is_first = mean.sample_count == 0;

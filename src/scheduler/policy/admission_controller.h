@@ -34,6 +34,7 @@ class AdmissionController {
   AdmissionController(const FlowEstimate& estimate, const Timing& timing)
       : estimate_(estimate), drop_age_s_(to_seconds(timing.get_drop_age())) {}
 
+  void record_start(Duration wire_time);
   void record_sample(const AttemptSample& sample);
   // The farm is assumed to carry this rate until attempts queue.
   void set_offered_rate(double frame_rate_hz) { offered_rate_hz_ = frame_rate_hz; }

@@ -30,6 +30,7 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   attempt.sample = {.open_count = open_count_,
                     .wire_time = context_.farm.get_wire_time(attempt.receiver_id, frame_bytes),
                     .frame_bytes = frame_bytes};
+  admission_.record_start(attempt.sample.wire_time);
   attempt.start_position = context_.state.position;
   uncommitted_attempts_.push_back(id);
 }
@@ -64,6 +65,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   // Progress that leaves no time for a retry counts as none.
   if (attempt.end_time <= context_.get_drop_time(attempt.key) - admission_.get_allowance()) {
     attempt.due_time = attempt.report_due_time;
+    progress_time_ = std::max(progress_time_, report_time);
   } else {
     attempt.due_time = std::min(attempt.due_time, report_time);
   }
@@ -81,7 +83,7 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
     admission_.record_sample(attempt.sample);
   }
-  record_late_senders(attempt, now);
+  senders_.record_delay(attempt.missing_senders, now - std::min(attempt.due_time, now));
   const Duration lag = get_lag(attempt, now);
   recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
   recent_lag_time_ = now;
@@ -101,10 +103,10 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
   attempt.sample.duration = now - attempt.admission_time;
-  if (attempt.is_in_window && attempt.admission_time > sender_silence_time_ &&
+  if (attempt.is_in_window && attempt.admission_time > senders_.get_outage_time() &&
       to_seconds(attempt.sample.duration) > admission_.get_estimate().duration_s) {
     admission_.record_sample(attempt.sample);
-    record_late_senders(attempt, now);
+    senders_.record_delay(attempt.missing_senders, now - std::min(attempt.due_time, now));
   }
 }
 
@@ -112,47 +114,15 @@ void AttemptMonitor::remove_attempt(AttemptId id) {
   if (auto node = attempts_.extract(id)) set_in_window(node.mapped(), false);
 }
 
-void AttemptMonitor::record_late_senders(const Attempt& attempt, TimePoint now) {
-  if (now <= attempt.due_time || attempt.missing_senders.empty()) return;
-  sender_delays_s_.resize(context_.state.senders.size());
-  for (double& delay_s : sender_delays_s_) delay_s -= delay_s / kAverageSampleCount;
-  for (const SenderId sender_id : attempt.missing_senders) {
-    if (to_integer(sender_id) >= sender_delays_s_.size()) continue;
-    sender_delays_s_[to_integer(sender_id)] += to_seconds(now - attempt.due_time);
-  }
-}
-
-std::vector<SenderId> AttemptMonitor::list_bottleneck_senders() const {
-  std::vector<SenderId> senders;
-  if (sender_delays_s_.empty()) return senders;
-  const double max_delay_s = std::ranges::max(sender_delays_s_);
-  for (std::size_t index = 0; index < sender_delays_s_.size(); ++index) {
-    if (2 * sender_delays_s_[index] > max_delay_s) senders.push_back(static_cast<SenderId>(index));
-  }
-  return senders;
-}
-
-void AttemptMonitor::observe_senders(TimePoint now) {
-  for (const SenderId sender_id : context_.state.run.senders) {
-    if (context_.farm.is_sender_heard(sender_id, context_.timing.get_lag_timeout(), now)) continue;
-    sender_silence_time_ = now;
-    if (!context_.farm.is_sender_up(sender_id, now)) outage_end_time_ = now;
-  }
-  const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
-  if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance()) {
-    outage_end_time_ = now;
-  }
-}
-
 TimePoint AttemptMonitor::get_outage_end_time() const {
-  return std::max(outage_end_time_, context_.farm.get_restart_time());
+  return std::max({stall_time_, senders_.get_outage_time(), context_.farm.get_restart_time()});
 }
 
 // How much later the attempt is than the latest saved one was. Time in which this replica did not
 // run does not count, nor time in which a live receiver may have waited for a silent sender.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
   return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
-                         attempt.report_due_time > now ? sender_silence_time_ : kLongAgo});
+                         attempt.report_due_time > now ? senders_.get_silence_time() : kLongAgo});
 }
 
 // It decays by the allowance of an empty farm in one drop age.
@@ -183,11 +153,15 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
     return RevocationCause::kReceiverDisconnected;
   }
   if (attempt.due_time > now || get_lag(attempt, now) < get_timeout(attempt, now)) return {};
+  if (attempt.report_due_time > now &&
+      senders_.is_any_queued(attempt.missing_senders,
+                             now - attempt.due_time - get_timeout(attempt, now)))
+    return {};
   // A later attempt that is saved shows that the senders and the network work. While no attempts
   // start, a retry is the probe for that.
   if (is_overtaken(attempt)) {
     set_in_window(attempt, false);
-  } else if (now - std::max(latest_start_time_, sender_silence_time_) < probe_interval_) {
+  } else if (now - std::max(latest_start_time_, senders_.get_silence_time()) < probe_interval_) {
     return {};
   }
   if (retry_budget_ < 1) return {};
@@ -211,7 +185,10 @@ void AttemptMonitor::record_timeout(const Attempt& attempt, TimePoint now) {
 std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_count,
                                                                 const CanRetry& can_retry,
                                                                 TimePoint now) {
-  observe_senders(now);
+  senders_.update_silences(now);
+  const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
+  if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
+    stall_time_ = now;
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);

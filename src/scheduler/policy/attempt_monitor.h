@@ -4,7 +4,7 @@
 
 #include "protocol/tuning.h"
 #include "scheduler/policy/admission_controller.h"
-#include "scheduler/policy/policy_context.h"
+#include "scheduler/policy/sender_monitor.h"
 
 namespace tfb {
 
@@ -41,8 +41,10 @@ class AttemptMonitor {
   TimePoint get_outage_end_time() const;
   Duration get_recent_lag(TimePoint now) const;
   std::vector<SenderId> get_missing_senders(AttemptId id) const;
-  // The senders that overdue attempts have recently waited for most.
-  std::vector<SenderId> list_bottleneck_senders() const;
+  std::vector<SenderId> list_bottleneck_senders() const {
+    return senders_.list_bottleneck_senders();
+  }
+  const SenderMonitor& get_senders() const { return senders_; }
 
  private:
   struct Attempt {
@@ -61,8 +63,6 @@ class AttemptMonitor {
   };
 
   void set_in_window(Attempt& attempt, bool is_in_window);
-  void record_late_senders(const Attempt& attempt, TimePoint now);
-  void observe_senders(TimePoint now);
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   void record_timeout(const Attempt& attempt, TimePoint now);
   bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
@@ -86,12 +86,10 @@ class AttemptMonitor {
   Duration recent_lag_;
   TimePoint recent_lag_time_;
   TimePoint latest_start_time_ = kLongAgo;
-  Duration probe_interval_;  // It doubles with each probe, until a frame is saved.
-  TimePoint progress_time_;  // When an attempt was last saved, or none was open.
-  TimePoint sender_silence_time_ = kLongAgo;
-  TimePoint outage_end_time_ = kLongAgo;
-  // By SenderId: a moving sum of the seconds that overdue attempts have waited for it.
-  std::vector<double> sender_delays_s_;
+  Duration probe_interval_;          // It doubles with each probe, until a frame is saved.
+  TimePoint progress_time_;          // When an attempt last advanced, or none was open.
+  TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.
+  SenderMonitor senders_{context_};
 };
 
 }  // namespace tfb

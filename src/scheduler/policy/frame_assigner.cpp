@@ -61,7 +61,9 @@ bool FrameAssigner::is_blocked_by_outage(FrameId frame_id, const FrameTracker::F
 // Such a frame is never refused: its missing pieces decide its outcome.
 void FrameAssigner::assign_blocked_frames(TimePoint now) {
   // An overloaded sender can seem to be down.
-  if (!parts_.admission.has_room(parts_.attempts.get_open_count())) return;
+  if (parts_.attempts.get_senders().get_outage_time() < now || parts_.admission.has_queue() ||
+      !parts_.admission.has_room(parts_.attempts.get_open_count()))
+    return;
   for (const auto& [frame_id, frame] : context_.tracker.get_frames()) {
     if (!is_blocked_by_outage(frame_id, frame, now)) continue;
     const FrameKey key = state_.get_frame_key(frame_id);
