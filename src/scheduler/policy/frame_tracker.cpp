@@ -102,11 +102,14 @@ FrameTracker::FrameMap::iterator FrameTracker::find_or_add_frame(FrameId frame_i
   if (entry != frames_.end() && entry->first == frame_id) return entry;
   const FrameKey key = state_.get_frame_key(frame_id);
   std::uint32_t& started_count = started_frame_counts_.at(to_integer(sender_id));
+  // These ids are bounded in number, and must not be refused because of a sender's wrong ids.
+  const bool is_expected = frame_id - settled_end_ < kMaxStartedFrameCount ||
+                           frame_id - state_.newest_frame.frame_id < kMaxStartedFrameCount;
   // Each dropped outlier takes a span of the history, which cannot merge it with its neighbours.
   const bool is_history_full =
       state_.history.ranges.spans.size() > 2 * OutcomeHistory::kMaxSpanCount;
   if (!state_.get_run(frame_id).contains_frame(key) || state_.history.find_outcome(key) ||
-      started_count == kMaxStartedFrameCount ||
+      (started_count >= kMaxStartedFrameCount && !is_expected) ||
       (is_history_full && frame_id > settled_end_ + kMaxStartedFrameCount)) {
     return frames_.end();
   }

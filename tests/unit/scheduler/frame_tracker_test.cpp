@@ -1,0 +1,25 @@
+#include "scheduler/policy/frame_tracker.h"
+
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+TEST(FrameTrackerTest, StrayIdsOfASenderDoNotDisplaceItsOtherPieces) {
+  const ClusterState state = make_running_cluster(2, {1});
+  FrameTracker tracker(state, Timing{});
+  const TimePoint now(1h);
+  tracker.begin_run(now);
+  SenderStatus status{.sender_id = SenderId{0}, .run_id = kRunId};
+  for (FrameId id = 1'000'000; id < 1'040'000; id += 2) status.pieces.push_back({id});
+  status.pieces.push_back({5});
+  tracker.record_pieces(status, now);
+
+  EXPECT_LT(tracker.get_frames().size(), 20'000);
+  EXPECT_EQ(
+      tracker.record_pieces({.sender_id = SenderId{1}, .run_id = kRunId, .pieces = {{5}}}, now),
+      std::vector<FrameId>{5});
+}
+
+}  // namespace
+}  // namespace tfb
