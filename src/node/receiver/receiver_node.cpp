@@ -137,7 +137,7 @@ class ReceiverNode final : ReceiverOutput {
       const std::uint32_t frame_count =
           context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
       const bool is_idle =
-          frame_count == 0 || (has_deleted_file_ && store_.get_worker_status().is_absent);
+          frame_count == 0 || (has_deleted_file_ && store_.get_worker_status().held_slots.empty());
       const TimePoint deadline =
           start_time + (is_idle ? std::min(timeout, kEmptyDrainTimeout) : timeout);
       if (loop_.get_time() >= deadline || context_.stop_signal.get_signal_count() > 1) {
