@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from cluster_harness import PROGRAM_DIRECTORY, make_event, wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
@@ -152,7 +152,15 @@ def test_successor_starts_while_the_killed_sender_still_has_its_lock(operator_cl
     publish_frames(producers, range(4, 8))
 
 
-def test_readouts_in_containers_with_another_clock_and_no_boot_id(operator_cluster):
+def test_sender_with_a_fully_written_ring_of_huge_pages_restarts_at_once(run_scenario):
+    run_scenario(
+        make_event(7.5, "kill", "senders:0", 0.001),
+        senders=[{"count": 1, "piece_bytes": 400_000, "ring_duration_s": 7}],
+        duration_s=8,
+    )
+
+
+def test_readout_in_a_container_with_another_clock_and_no_boot_id(operator_cluster):
     operator_cluster.run_json("run", "start", "--exclude-senders", SENDERS[1], "--wait")
     container = ["unshare", "--time", "--monotonic=-10", "--mount", "--pid", "--kill-child"]
     script = 'mount -t tmpfs tmpfs /proc/sys/kernel && exec "$@"'

@@ -1,4 +1,6 @@
 // Later releases must keep reading the files in tests/samples.
+#include <sys/mman.h>
+
 #include "frame_fixture.h"
 #include "piece_fixture.h"
 #include "shm/buffer_file.h"
@@ -22,6 +24,22 @@ TEST_F(PieceBufferTest, SampleOfVersion1IsRead) {
   EXPECT_EQ(read_text(piece), "sample");
   EXPECT_EQ(convert_to_text(store->load_state()), "state");
   EXPECT_EQ(producer.emplace(directory.get_path()).get_held_pieces().at(0).id.tag, 42);
+}
+
+TEST_F(PieceBufferTest, Version1WithPiecesIsUpgradedOnlyAfterItsProducerHasClosedIt) {
+  install_sample("pieces-v1.buffer", buffer_path);
+  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id),
+                       get_object_bytes(read_boot_id()));
+  {
+    const MappedFile old_producer(buffer_path, O_RDONLY, PROT_READ);
+    ASSERT_TRUE(old_producer.try_lock(kClientLockOffset, /*is_shared=*/true));
+    EXPECT_THAT([&] { store.emplace(options); }, throws_message("open with format version 1"));
+  }
+  resize_file(buffer_path, file_size(buffer_path) + 4096);  // As after an interrupted upgrade.
+  store.emplace(options);
+  const PublishedPiece piece = poll_pieces().at(0);
+  EXPECT_EQ(store->get_checksum_record(piece.handle).record_checksum(1),
+            compute_checksum(get_text_bytes("sample")));
 }
 
 TEST_F(FrameBufferTest, SampleOfVersion1IsRead) {
