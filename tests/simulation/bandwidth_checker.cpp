@@ -31,6 +31,13 @@ bool names_bottleneck(const History& history, const Target& nodes, const FramesD
   });
 }
 
+std::string format_senders(const FramesDropped& drop) {
+  std::vector<std::size_t> indexes;
+  indexes.reserve(drop.senders.size());
+  for (const SenderId sender_id : drop.senders) indexes.push_back(to_integer(sender_id));
+  return fmt::format("{}", fmt::join(indexes, ", "));
+}
+
 // The last time at which a fault destroyed an attempt of `frame` or withheld one of its pieces.
 Duration find_last_disruption(const History& history, const FrameHistory& frame, Duration time) {
   Duration last_time = frame.last_publish_time;
@@ -91,8 +98,8 @@ void check_drop_on_links(const History& history, const Scenario& scenario,
     require_property(
         names_bottleneck(history, get_bottleneck_nodes(scenario), drop) ||
             overlaps_any_interval(history.sender_outages, {time - kSettlingTime, time}),
-        "P9: the drop of {} as {} omits the bottleneck, or names another node", key,
-        get_name(drop.reason));
+        "P9: the drop of {} as {} names the senders [{}], expected only the bottleneck", key,
+        get_name(drop.reason), format_senders(drop));
     return;
   }
   const auto end = history.frames.upper_bound({drop.run_id, drop.range.last});

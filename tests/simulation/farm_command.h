@@ -43,12 +43,12 @@ inline void add_link_options(CLI::App& command, FarmOptions& farm) {
 
 // Parsing sets `result` if the command line has the subcommand.
 inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) {
-  static const std::map<std::string, FarmFault> kFaults{
+  static const std::map<std::string, FarmFault> faults{
       {"leader-kill", FarmFault::kLeaderKill},
       {"rack-loss", FarmFault::kRackLoss},
       {"sender-pause", FarmFault::kSenderPause},
       {"sender-restart", FarmFault::kSenderRestart}};
-  static const std::map<std::string, BottleneckKind> kBottlenecks{
+  static const std::map<std::string, BottleneckKind> bottlenecks{
       {"sender-link", BottleneckKind::kSenderLink},
       {"sender-uplink", BottleneckKind::kSenderUplink},
       {"receiver-uplink", BottleneckKind::kReceiverUplink},
@@ -68,12 +68,12 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
   add_shape_options(command, arguments->farm);
   add_link_options(command, arguments->farm);
   command.add_option("--faults", arguments->fault_names, "In this order, from second 6")
-      ->check(CLI::IsMember(kFaults));
+      ->check(CLI::IsMember(faults));
   command.add_option("--fault-interval-s", arguments->farm.fault_interval_s)
       ->check(CLI::Range(0.0, 3600.0));
   auto* bottleneck =
       command.add_option("--bottleneck", arguments->bottleneck_name, "Limited from second 3 to 13")
-          ->check(CLI::IsMember(kBottlenecks))
+          ->check(CLI::IsMember(bottlenecks))
           ->excludes("--duration-s");
   command
       .add_option("--capacity-ratio", arguments->bottleneck.capacity_ratio,
@@ -83,11 +83,11 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
   command.callback([arguments, &result] {
     result = arguments->farm;
     for (const std::string& name : arguments->fault_names) {
-      result->faults.push_back(kFaults.at(name));
+      result->faults.push_back(faults.at(name));
     }
     if (arguments->bottleneck_name.empty()) return;
     result->bottleneck = arguments->bottleneck;
-    result->bottleneck->kind = kBottlenecks.at(arguments->bottleneck_name);
+    result->bottleneck->kind = bottlenecks.at(arguments->bottleneck_name);
   });
 }
 

@@ -15,7 +15,7 @@ enum class Profile : std::uint8_t {
   kPermanent,  // As kSevere, with receivers that stay away long enough for backups, or for good.
   // With finite links.
   kRealSize,    // As kTolerated, with frames or pieces of the real size.
-  kRealFarm,    // As kFullShape, at 6 Tb/s.
+  kRealFarm,    // As kRealSize, with 240 senders and 1,400 receivers at 6 Tb/s.
   kOverloaded,  // One link or host cannot carry its load for 10 s.
   kCustom,      // From FarmOptions.
 };
