@@ -18,6 +18,8 @@ struct ControlOptions : OperatorOptions {
   bool is_forced = false;
   double capacity_hz = 0;
   std::string replica_name;
+  std::optional<RunId> abandoned_run_id;
+  std::optional<FrameId> abandoned_frame_id;
 };
 
 using ControlAction = CommandResult (*)(ClusterControl&, const ControlOptions&);
@@ -167,6 +169,20 @@ void add_capacity_command(CLI::App& app) {
   command.add_option("--hz", options.capacity_hz, "Frames per second of each receiver")->required();
 }
 
+void add_abandon_command(CLI::App& app) {
+  const auto [command, options] = add_control_command(
+      app, "abandon", "Record as lost the saved frames that wait for nodes which will not return",
+      "tfb abandon --run-id 4711", [](ClusterControl& control, const ControlOptions& given) {
+        return control.abandon_frames({given.abandoned_run_id.value(), given.abandoned_frame_id});
+      });
+  add_integer_option(command, "--run-id", options.abandoned_run_id, "The frames' run", 1,
+                     UINT64_MAX)
+      ->required();
+  add_integer_option(command, "--frame-id", options.abandoned_frame_id,
+                     "Default: all that wait for senders or holders; see tfb frames --waiting", 0,
+                     kMaxFrameId);
+}
+
 void add_replace_command(CLI::App& app) {
   const auto [command, options] = add_control_command(
       get_replica_group(app), "replace",
@@ -186,6 +202,7 @@ void add_control_commands(CLI::App& app) {
   add_run_restart_command(run);
   add_drain_commands(app);
   add_capacity_command(app);
+  add_abandon_command(app);
   add_replace_command(app);
   add_receiver_command(
       app, "retire",

@@ -7,6 +7,7 @@
 #include "operator/frame_report.h"
 #include "operator/record_json.h"
 #include "operator/run_report.h"
+#include "operator/waiting_report.h"
 
 namespace tfb {
 namespace {
@@ -21,10 +22,25 @@ struct QueryOptions : LedgerCommandOptions {
   std::string outcome;
   std::optional<std::uint64_t> block_frame_count;
   bool lists_ranges = false;
+  bool lists_waiting_frames = false;
   bool prints_csv = false;
 };
 
+ExitStatus show_waiting_frames(const QueryOptions& options) {
+  const ClusterConfig config = load_cluster_config(options.config_path);
+  std::vector<WaitingFrame> frames = ClusterClient(config, PeerRole::kObserver)
+                                         .fetch_leader_status(options.make_deadline())
+                                         .waiting_frames;
+  std::erase_if(frames, [&](const WaitingFrame& frame) {
+    return options.run_id && frame.key.run_id != options.run_id;
+  });
+  options.print_report(describe_waiting_frames(frames, options.limit.value_or(kDefaultLimit)),
+                       format_waiting_frames);
+  return ExitStatus::kSuccess;
+}
+
 ExitStatus show_frames(const QueryOptions& options) {
+  if (options.lists_waiting_frames) return show_waiting_frames(options);
   RecordFilter filter = options.make_time_filter();
   const FrameRange range{options.first_frame_id.value_or(0),
                          options.last_frame_id.value_or(kMaxFrameId)};
@@ -132,6 +148,11 @@ void add_frames_command(CLI::App& app) {
       ->check(CLI::IsMember(outcomes));
   add_integer_option(command, "--id", options.frame_id, "Show this frame's history", 0, kMaxFrameId)
       ->excludes("--first", "--last", "--since", "--until", "--outcome", "--limit");
+  command
+      .add_flag("--waiting", options.lists_waiting_frames,
+                "List the saved, unreleased frames of all runs, and what each waits for")
+      ->excludes("--id", "--first", "--last", "--since", "--until", "--outcome", "--data-directory",
+                 "--replica");
 }
 
 void add_run_report_command(CLI::App& app) {

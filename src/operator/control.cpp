@@ -126,7 +126,7 @@ CommandResult ClusterControl::drain_receivers(const SelectorOptions& receivers,
   const auto are_empty = [&](const ClusterStatus& status) {
     busy_names.clear();
     for (const ReceiverSummary& receiver : status.receivers) {
-      if (receiver.building_count + receiver.saved_count > 0 &&
+      if (receiver.building_count + receiver.saved_count + receiver.backup_count > 0 &&
           matches_selector(request.receivers, receiver.profile.name, receiver.profile.labels)) {
         busy_names.push_back(receiver.profile.name);
       }
@@ -150,6 +150,11 @@ CommandResult ClusterControl::set_capacity(const SelectorOptions& receivers, dou
 
 CommandResult ClusterControl::retire_receivers(const SelectorOptions& receivers) {
   return submit_request(RetireRequest{select_receivers(receivers)}, "retired");
+}
+
+CommandResult ClusterControl::abandon_frames(const AbandonRequest& request) {
+  return submit_request(request,
+                        "no selected frame waits any longer; tfb events lists the lost ones");
 }
 
 CommandResult ClusterControl::replace_replica(const std::string& name) {

@@ -32,6 +32,7 @@ class ClusterControl {
                                 bool waits_until_empty);
   CommandResult set_capacity(const SelectorOptions& receivers, double capacity_hz);
   CommandResult retire_receivers(const SelectorOptions& receivers);
+  CommandResult abandon_frames(const AbandonRequest& request);
   // Moves the replica to its address in the cluster file.
   CommandResult replace_replica(const std::string& name);
 

@@ -5,6 +5,7 @@
 #include "operator/drop_report.h"
 #include "operator/enum_names.h"
 #include "operator/record_json.h"
+#include "operator/waiting_report.h"
 
 namespace tfb {
 namespace {
@@ -157,12 +158,11 @@ Json describe_frames(const ClusterStatus& status) {
   for (const ReceiverSummary& receiver : status.receivers)
     building_count += receiver.building_count;
   frames["building"] = building_count;
-  std::uint64_t pending_count = saved_count;
   for (std::size_t index = 0; index < counters.release_counts.size(); ++index) {
     frames[get_name(static_cast<ReleaseResult>(index))] = counters.release_counts[index];
-    pending_count -= std::min(pending_count, counters.release_counts[index]);
   }
-  frames["pending"] = pending_count;
+  frames["pending"] = status.waiting_frames.size();
+  frames["waiting"] = summarize_waiting_frames(status.waiting_frames);
   for (std::size_t index = 0; index < counters.discard_counts.size(); ++index) {
     frames["discarded_pieces"][std::string(get_name(static_cast<DiscardCause>(index)))] =
         counters.discard_counts[index];
@@ -202,7 +202,8 @@ Json describe_node(const ReceiverSummary& receiver) {
           {"capacity_hz", receiver.profile.capacity_hz},
           {"slot_count", receiver.profile.slot_count},
           {"building_count", receiver.building_count},
-          {"saved_count", receiver.saved_count}};
+          {"saved_count", receiver.saved_count},
+          {"backup_count", receiver.backup_count}};
 }
 
 template <typename Summary>

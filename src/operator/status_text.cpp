@@ -2,6 +2,7 @@
 
 #include "operator/json_text.h"
 #include "operator/status_report.h"
+#include "operator/waiting_report.h"
 
 namespace tfb {
 namespace {
@@ -87,6 +88,7 @@ std::string format_status(const Json& status) {
                                             : "DROPPING    ACTIVE: {reason}, because of {nodes}\n",
                       drop);
   }
+  text += format_waiting_summary(status["frames"]["waiting"]);
   text += format_rates(status["rates"]);
   text += fill_template("Senders     {up} of {total} up; {held_piece_count} pieces held\n",
                         status["senders"]);

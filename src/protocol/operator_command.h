@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/ledger_record.h"
+#include "protocol/waiting_frame.h"
 
 namespace tfb {
 
@@ -64,10 +65,17 @@ struct MoveReplica {
   std::string address;  // HOST:PORT.
 };
 
+// Records saved frames as lost.
+struct AbandonRequest {
+  RunId run_id = 0;
+  std::optional<FrameId>
+      frame_id;  // Default: those that wait for senders or holders that are down.
+};
+
 struct OperatorCommand {
   std::string description;  // Who ran which command line; written to the ledger.
   std::variant<StartRunRequest, StopRunRequest, DrainRequest, SetCapacityRequest, RetireRequest,
-               MoveReplica, ContinueRunRequest>
+               MoveReplica, ContinueRunRequest, AbandonRequest>
       request;
 };
 
@@ -109,6 +117,7 @@ struct ReceiverSummary {
   std::uint32_t saved_count = 0;  // Saved and not released.
   std::vector<SenderId> disconnected_senders;
   std::vector<HungWorker> hung_workers;
+  std::uint32_t backup_count = 0;
 };
 
 // The latest drop for one reason and one responsible node. Without a node, the reason names them.
@@ -180,6 +189,7 @@ struct ClusterStatus {
   bool has_other_sender_list = false;
   double save_rate_hz = 0;  // Over the last second.
   std::vector<RecentDrop> recent_drops;
+  std::vector<WaitingFrame> waiting_frames;
 };
 
 }  // namespace tfb

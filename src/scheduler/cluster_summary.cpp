@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scheduler/run_supervisor.h"
+#include "scheduler/waiting_frames.h"
 
 namespace tfb {
 
@@ -33,6 +34,7 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   for (const FrameKey key : record.frames) {
     ++(state.frames.at(key).is_saved ? summary.saved_count : summary.building_count);
   }
+  summary.backup_count = record.backups.size();
   return summary;
 }
 
@@ -68,6 +70,7 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
     status.receivers.push_back(
         summarize_receiver(state, farm, static_cast<ReceiverId>(index), now));
   }
+  status.waiting_frames = list_waiting_frames(state, farm, now);
   return status;
 }
 

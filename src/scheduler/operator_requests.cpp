@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "scheduler/run_requests.h"
+#include "scheduler/waiting_frames.h"
 
 namespace tfb {
 
@@ -66,6 +67,27 @@ class RequestPlanner : public RequestPlan {
     }
     return change_receivers(request.receivers,
                             [](ReceiverChanged& change) { change.is_retired = true; });
+  }
+
+  Refusal operator()(const AbandonRequest& request) {
+    Refusal refusal;
+    for (const WaitingFrame& wait : list_waiting_frames(state_, context_.farm, context_.now)) {
+      if (wait.key != FrameKey{request.run_id, request.frame_id.value_or(wait.key.frame_id)})
+        continue;
+      const bool is_blocked =
+          wait.cause == WaitCause::kSenders || wait.cause == WaitCause::kHolders;
+      const bool is_moving = wait.cause == WaitCause::kSlot || wait.cause == WaitCause::kTransfer;
+      if (is_blocked || (is_moving && request.frame_id)) {
+        const FrameRecord& frame = state_.frames.at(wait.key);
+        commands.emplace_back(
+            AbandonFrame{wait.key, frame.receiver_id.value_or(frame.copies.retired_owner_id)});
+      } else if (!refusal && (request.frame_id || wait.cause != WaitCause::kWorker)) {
+        refusal = fmt::format(
+            "frame_id={} has waits_for={}, so it can still be reconstructed: see tfb status",
+            wait.key.frame_id, get_name(wait.cause));
+      }
+    }
+    return commands.empty() ? refusal : std::nullopt;
   }
 
   Refusal operator()(const MoveReplica& request) {

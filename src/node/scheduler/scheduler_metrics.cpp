@@ -80,6 +80,20 @@ void add_condition_metric(std::string_view name, std::string_view help, NodeCond
   }
 }
 
+void add_waiting_metrics(const std::vector<WaitingFrame>& frames, MetricsPage& page) {
+  for (std::uint8_t index = 0; index < to_integer(WaitCause::kCount); ++index) {
+    page.add_gauge("waiting_frames", "Saved, unreleased frames, by what they wait for.",
+                   std::ranges::count(frames, WaitCause{index}, &WaitingFrame::cause),
+                   {{"waits_for", get_name(WaitCause{index})}});
+  }
+  const auto is_unprotected = [](const WaitingFrame& frame) {
+    return frame.cause != WaitCause::kWorker && frame.holder_names.empty();
+  };
+  page.add_gauge("unprotected_frames",
+                 "Saved frames in no running receiver's slot, and without a backup.",
+                 std::ranges::count_if(frames, is_unprotected));
+}
+
 void add_leader_metrics(const Timing& timing, const ClusterStatus& status, MetricsPage& page) {
   const auto is_available = [](const ReplicaSummary& replica) {
     return replica.is_voter && replica.is_reachable;
@@ -101,6 +115,7 @@ void add_leader_metrics(const Timing& timing, const ClusterStatus& status, Metri
   page.add_gauge("drop_age_seconds", "The age at which a frame is dropped.",
                  to_seconds(timing.get_drop_age()));
   add_farm_metrics(status, page);
+  add_waiting_metrics(status.waiting_frames, page);
   add_condition_metric("farm_worker_hung", "1 for each receiver with a hung worker.",
                        NodeCondition::kWorkerHung, status, page);
   add_condition_metric("farm_workers_failing", "1 for each receiver that fails healthy frames.",

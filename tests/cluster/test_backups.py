@@ -1,0 +1,203 @@
+"""The backups of one saved frame, while its owner, their holders and its senders fail."""
+
+import json
+import shutil
+import signal
+import subprocess
+import tempfile
+
+import pytest
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from manual_cluster import ManualCluster
+
+import tfb
+
+TIMEOUT_S = 60
+PAYLOADS = [bytes(range(251)) * 2000, b"", b"detector data"]
+RECEIVERS = [f"receiver-{index}" for index in range(5)]
+CLUSTER_FILE = """
+cluster_id = "backup-test"
+
+[[scheduler_group]]
+names = "scheduler-0"
+addresses = "{prefix}.1"
+data_directory = "data/{{name}}"
+
+[[sender_group]]
+names = "sender-[0-2]"
+addresses = "{prefix}.[2-4]"
+data_directory = "buffers/{{name}}"
+buffer_bytes = 2_000_000
+
+[[receiver_group]]
+names = "receiver-[0-4]"
+data_directory = "buffers/{{name}}"
+slot_bytes = 600_000
+slot_count = 2
+capacity_hz = 1000
+"""
+
+
+class BackupCluster(ManualCluster):
+    def __init__(self, directory):
+        super().__init__(directory, CLUSTER_FILE)
+        self.nodes = {}
+        self.owner = None
+
+    def start_node(self, name):
+        options = (name.partition("-")[0], "--config", self.cluster_file, "--name", name)
+        self.nodes[name] = self.start_program(PROGRAM_DIRECTORY / "tfb", *options)
+
+    def kill_node(self, name):
+        self.nodes[name].kill()
+        self.nodes[name].wait()
+
+    def destroy_node(self, name):
+        self.kill_node(name)
+        shutil.rmtree(self.directory / "buffers" / name)
+        shutil.rmtree(self.get_backup_directory(name), ignore_errors=True)
+
+    def get_backup_directory(self, name):
+        return self.directory / "state/tfb/backup-test" / name / "backups"
+
+    def list_files(self, name="*"):
+        return list(self.directory.glob(f"state/tfb/backup-test/{name}/backups/*"))
+
+    def save_frame(self):
+        self.run_operator("bootstrap", "--name", "scheduler-0")
+        for name in ("scheduler-0", "sender-0", "sender-1", "sender-2", *RECEIVERS):
+            self.start_node(name)
+        self.run_operator("run", "start", "--first-frame-id", "0", "--wait")
+        for index, payload in enumerate(PAYLOADS):
+            with tfb.PieceProducer(self.directory / f"buffers/sender-{index}") as producer:
+                loan = producer.loan_buffer(len(payload))
+                loan.payload[:] = memoryview(payload)
+                producer.publish_loan(1, 0, loan)
+        self.owner = wait_until(lambda: self.select_records("frame_saved"))[0]["receiver"]
+
+    def get_wait(self):
+        (frame,) = json.loads(self.run_operator("frames", "--waiting", "--json"))["frames"]
+        return frame
+
+    def count_held_pieces(self):
+        senders = json.loads(self.run_operator("status", "--nodes", "--json"))["sender_nodes"]
+        return sum(sender["held_piece_count"] for sender in senders if sender["is_up"])
+
+    def wait_for_backups(self, excluded_holders=()):
+        """Returns the two holders, once the senders have released the frame."""
+
+        def find_holders():
+            holders = self.get_wait()["backups"]
+            return len(holders) == 2 and not set(holders) & set(excluded_holders) and holders
+
+        wait_until(lambda: self.count_held_pieces() == 0)
+        return wait_until(find_holders)
+
+    def reconstruct_frame(self):
+        """Returns whether the delivery was marked as a possible redelivery."""
+        wait_until(lambda: self.get_wait()["waits_for"] == "worker")
+        with (
+            tfb.FrameConsumer(self.directory / "buffers" / self.get_wait()["owner"]) as consumer,
+            consumer.acquire_frame(TIMEOUT_S) as frame,
+        ):
+            assert [bytes(frame.pieces[index]) for index in range(3)] == PAYLOADS
+            is_possible_redelivery = frame.is_possible_redelivery
+        wait_until(lambda: self.select_records("frame_released", result="reconstructed"))
+        wait_until(lambda: not self.list_files())
+        return is_possible_redelivery
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """The buffers are on tmpfs, frame 0 is saved, and no worker runs."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as buffer_directory:
+        (tmp_path / "buffers").symlink_to(buffer_directory)
+        instance = BackupCluster(tmp_path)
+        try:
+            instance.save_frame()
+            yield instance
+        finally:
+            for name in instance.nodes:
+                instance.kill_node(name)
+
+
+def test_frame_survives_its_owner_a_sender_and_both_first_holders(cluster):
+    cluster.destroy_node(cluster.owner)
+    first_holders = cluster.wait_for_backups()
+    assert f"1 wait for owner {cluster.owner} (1 with a backup)" in cluster.run_operator("status")
+    cluster.destroy_node("sender-0")
+    cluster.start_node("sender-0")
+    for holder in first_holders:
+        cluster.destroy_node(holder)
+        cluster.wait_for_backups([holder])
+    assert cluster.select_records("frame_assigned", is_saved=True) == []
+    cluster.run_operator("retire", cluster.owner)
+    assert cluster.reconstruct_frame()
+
+
+def test_owner_that_resumes_makes_the_only_delivery(cluster):
+    cluster.nodes[cluster.owner].send_signal(signal.SIGSTOP)
+    cluster.wait_for_backups()
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_operator("abandon", "--run-id", "1")
+    cluster.nodes[cluster.owner].send_signal(signal.SIGCONT)
+    assert not cluster.reconstruct_frame()
+
+
+def test_empty_owner_fetches_from_a_restarted_holder_whose_peer_has_a_corrupt_file(cluster):
+    cluster.destroy_node(cluster.owner)
+    intact_holder, corrupt_holder = cluster.wait_for_backups()
+    (path,) = cluster.list_files(corrupt_holder)
+    path.write_bytes(path.read_bytes().replace(b"detector data", b"defector data"))
+    cluster.kill_node(intact_holder)
+    cluster.start_node(intact_holder)
+    cluster.start_node(cluster.owner)
+    assert cluster.reconstruct_frame()
+    assert cluster.select_records("backup_discarded", receiver=corrupt_holder, cause="file_lost")
+
+
+def test_held_frame_is_copied_from_its_owner_and_leaves_a_drained_holder(cluster):
+    with (
+        tfb.FrameConsumer(cluster.directory / "buffers" / cluster.owner) as consumer,
+        consumer.acquire_frame(TIMEOUT_S),
+    ):
+        cluster.destroy_node("sender-2")
+        drained_holder, _ = cluster.wait_for_backups()
+        cluster.run_operator("drain", drained_holder, "--wait")
+        holders = cluster.get_wait()["backups"]
+        assert len(holders) == 2
+        assert drained_holder not in holders
+        cluster.list_files(holders[0])[0].unlink()
+        wait_until(lambda: cluster.select_records("backup_discarded", cause="file_lost"))
+        for holder in cluster.wait_for_backups():
+            assert PAYLOADS[0] in cluster.list_files(holder)[0].read_bytes()
+    wait_until(lambda: not cluster.list_files())
+
+
+def test_senders_keep_the_frame_until_a_backup_can_be_written(cluster):
+    for directory in map(cluster.get_backup_directory, RECEIVERS):
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        directory.write_text("a file where the directory belongs")
+    cluster.kill_node(cluster.owner)
+    wait_until(lambda: len(cluster.select_records("backup_discarded", cause="write_failed")) > 2)
+    assert cluster.count_held_pieces() == len(PAYLOADS)
+    holder = max(set(RECEIVERS) - {cluster.owner})
+    cluster.get_backup_directory(holder).unlink()
+    wait_until(lambda: cluster.get_wait()["are_pieces_released"])
+    assert cluster.get_wait()["backups"] == [holder]
+
+
+def test_frame_that_needs_a_dead_sender_is_listed_until_it_is_abandoned(cluster):
+    cluster.destroy_node(cluster.owner)
+    cluster.destroy_node("sender-2")
+    cluster.start_node(cluster.owner)
+    wait_until(lambda: cluster.get_wait()["waits_for"] == "senders")
+    cluster.run_operator("run", "restart", "--exclude", "sender-2")
+    frames = cluster.get_status()["frames"]
+    assert frames["pending"] == 1
+    assert frames["waiting"][0]["nodes"] == ["sender-2"]
+    cluster.run_operator("abandon", "--run-id", "1")
+    wait_until(lambda: cluster.select_records("frame_released", result="lost"))
+    assert cluster.get_status()["frames"]["pending"] == 0
+    cluster.run_operator("abandon", "--run-id", "1")
