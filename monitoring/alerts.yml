@@ -127,6 +127,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Saved frames are recorded as {{ $labels.result }}'
+      - alert: TfbFramesUnprotected
+        expr: max by (cluster) (tfb_unprotected_frames) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} saved frames have neither a running owner nor a backup'
+      - alert: TfbBackupsFailing
+        expr: increase(tfb_receiver_backup_write_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} cannot write backups'
       - alert: TfbLedgerIncomplete
         expr: tfb_scheduler_missing_ledger_records > 0
         for: 5m

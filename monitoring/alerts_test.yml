@@ -219,3 +219,21 @@ tests:
         exp_alerts:
           - exp_labels: {node: s1, cause: duplicate_piece, severity: critical}
             exp_annotations: {summary: 's1 discards pieces as duplicate_piece'}
+  - name: Frames stay without a backup, because a disk is full
+    interval: 1s
+    input_series:
+      - {series: 'tfb_unprotected_frames{cluster="c",node="s"}', values: 0 3x15}
+      - {series: 'tfb_receiver_backup_write_errors_total{cluster="c",node="r"}', values: 0x3 1x12}
+    alert_rule_test:
+      - {alertname: TfbFramesUnprotected, eval_time: 10s}
+      - alertname: TfbFramesUnprotected
+        eval_time: 11s
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: critical}
+            exp_annotations: {summary: '3 saved frames have neither a running owner nor a backup'}
+      - {alertname: TfbBackupsFailing, eval_time: 3s}
+      - alertname: TfbBackupsFailing
+        eval_time: 4s
+        exp_alerts:
+          - exp_labels: {cluster: c, node: r, severity: warning}
+            exp_annotations: {summary: 'r cannot write backups'}

@@ -1,0 +1,67 @@
+# Backups of saved frames
+
+**Problem.** At e75bf93 the senders were the only second copy. A dead rack followed by one sender's
+reboot lost 30 frames at the full shape, and with ring readouts one dead receiver or hung worker
+stopped all building once the ring wrapped.
+
+## How many copies
+
+The first plan was one backup per frame. But the case that needs it most is a dead owner, and after
+the senders' release that leaves one copy on one disk, for as long as the operator takes. So there are
+always two. One for a live owner would save a transfer for slow frames, but needs a second rule and
+loses the frame if owner and holder fail together.
+
+## How a backup reaches another receiver
+
+These were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The holder becomes the owner and reads its own file | It needs no connection, but cannot replace a lost holder or empty a drained one. |
+| A sender relays between two receivers that dial it | Receivers would still not listen, but 2 GB cross a sender's link, the scarcest one. |
+| Receivers listen, and the target fetches (chosen) | Receivers' egress is idle. It also serves returned frames from a slot. The cost is one more port. |
+
+The address travels in the registration, because receivers may move and need not have a resolvable name.
+
+An attempt has one source for its whole life. Switching the source inside an attempt looked simpler,
+but a slot's sync from the first source could then acknowledge bytes that the second was overwriting.
+
+## When a frame is held too long
+
+| Rule | Why not |
+|---|---|
+| A fixed age | A stall of the farm makes all 8,400 frames due. |
+| A multiple of the median age of the frames | In a small, fast farm the hung worker's own frames are the median. |
+| A clock that runs only while frames are released | It stops when the run ends, so the last frames never get a backup. |
+| A multiple of the median of each receiver's oldest frame (chosen) | After a stall the median falls before the last old frames are done, so it may fall by only 1 s per second. |
+
+## Frames that were recorded as lost although a copy existed
+
+`saved_frame_loss_test.cpp` reproduced two cases at e75bf93. A new leader acted on a report of a
+missing frame from before the frame was fetched again; reports now carry their view's position. And an
+owner that had completed its fetch but was silent lost the frame when a sender rebooted; a loss now
+needs the owner's report, from after the sender's, that it lacks that piece.
+
+The first Spin model of backups found a loss beside an intact slot. It let an attempt change its source,
+so an old report confirmed the loss. The model was wrong and the code right, but it shows why a new
+source needs a new attempt.
+
+## What the simulator found
+
+Three of the first 3,000 seeds with permanent faults missed the 10 s.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 364 | Frames that waited for a lost piece raised the typical hold time. | Only frames that their owner has count. |
+| 2488, 2878 | Each write error on one full disk lengthened the timeout of two stalled attempts, whose holders were the only others. | Only stalls lengthen it, and only for later attempts. |
+
+## Measurements
+
+| Run | Senders have released the rack's frames after | Drops |
+|---|---|---|
+| `permanent_failures.toml`, 34 frames, on a loaded machine | 2.1 to 3.1 s; those of hung workers at the age of 8.8 s | Only the reboot's 403 |
+| Simulator, 1,400 receivers at 100 Gb/s, 2.16 GB frames from 24 senders at 80% load | 2.2 to 3.8 s | 0 |
+| The same at 25 Gb/s | 2.8 to 9.0 s | 0 |
+
+The simulated disks take no time for the 2.16 GB; real ones add a second or two. That is why a backup
+that is being written no longer counts towards the 8 transfers.
