@@ -234,6 +234,7 @@ void PieceTable::save_piece(FrameKey key) {
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end() || entry->second.is_saved) return;
   Piece& piece = entry->second;
+  latest_saved_piece_ = piece.published;
   // Without the checksum that the frame was saved with, these may be other bytes.
   const bool is_unverifiable = piece.published.is_checksum_missing && !piece.is_sent;
   if (!piece.may_have_been_sent() || is_unverifiable || options_.release_on_saved ||
@@ -331,8 +332,7 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
     expiry_time = kNever;
     if (pieces_.at(key).may_have_been_sent() && !is_before_run(key)) continue;
     if (!has_snapshot_ && unavailable_.may_be_released(key)) continue;
-    unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id},
-                           Outcome::kSchedulerUnavailable);
+    unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id}, get_expiry_reason(key));
     expired_keys.push_back(key);
   }
   next_expiry_time_ = std::max(next_expiry_time_, now + kMinExpiryPeriod);
@@ -344,10 +344,18 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
     const auto reason = unavailable_.get_ranges().find_outcome(key);
     remove_piece(key, has_scheduler_contact && is_before_run(key)
                           ? Outcome::kOutsideRun
-                          : reason.value_or(Outcome::kSchedulerUnavailable));
+                          : reason.value_or(get_expiry_reason(key)));
     ++counters_.expired_piece_count;
   }
   std::erase_if(unreported_, [&](FrameKey key) { return !undecided_.contains(key); });
+}
+
+// If a lower id was published much later and is saved, the scheduler works, and this id is a stray.
+Outcome PieceTable::get_expiry_reason(FrameKey key) const {
+  const bool is_stray = latest_saved_piece_.key < key &&
+                        latest_saved_piece_.publish_time > pieces_.at(key).published.publish_time +
+                                                               options_.timing.frame_deadline / 2;
+  return is_stray ? Outcome::kMissingPiece : Outcome::kSchedulerUnavailable;
 }
 
 void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint now) {

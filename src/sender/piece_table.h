@@ -68,6 +68,7 @@ class PieceTable {
   };
 
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
+  Outcome get_expiry_reason(FrameKey key) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);
   void start_backup(const BackupAssigned& backup, TimePoint now);
@@ -110,6 +111,7 @@ class PieceTable {
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
   DiscardCounter discards_{options_, run_, history_};
   BackupTransfers backups_{output_};
+  PublishedPiece latest_saved_piece_;
   SenderCounters counters_;
 };
 

@@ -236,6 +236,15 @@ TEST_F(SenderTest, HoldsPiecesAfterTheLossOfItsStateUntilItKnowsTheSavedFrames) 
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSchedulerUnavailable));
 }
 
+TEST_F(SenderTest, ExpiresAStrayIdAsMissingWhileOtherFramesAreSaved) {
+  sender_->add_piece({PieceHandle{1}, {1, 1'000'000}, PieceKind::kData, 100, now_}, now_);
+  advance_by(1500ms);
+  publish_piece();
+  receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt}, FrameSaved{kKey, kAttempt}});
+  advance_by(500ms);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved, Outcome::kMissingPiece));
+}
+
 TEST_F(SenderTest, StopsSendingACorruptPieceAndStillReportsTheLogsOutcome) {
   publish_piece();
   receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt}});
