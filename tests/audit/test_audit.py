@@ -148,14 +148,14 @@ def test_checker_finds_defect(recorded_history, message):
 
 
 def fail_frame_by_kills(history, frame):
-    """Records three deliveries, a kill of the worker in each, and the failure with its file."""
+    """Records six deliveries, a kill of the worker in each, and the failure with its file."""
     first = replace(frame.deliveries[0], release_s=None)
     frame.deliveries = [
-        replace(first, acquire_s=20 + index, is_redelivery=index > 0) for index in range(3)
+        replace(first, acquire_s=17 + index, is_redelivery=index > 0) for index in range(6)
     ]
     kills = [
         {"node": first.receiver, "kind": "kill_clients", "start_s": time_s, "end_s": time_s + 0.1}
-        for time_s in (20.5, 21.5, 22.5)
+        for time_s in (17.5, 18.5, 19.5, 20.5, 21.5, 22.5)
     ]
     history.faults_by_node[first.receiver] += kills
     frame.releases[0].update(result="failed", time_s=22.6)
@@ -165,11 +165,11 @@ def fail_frame_by_kills(history, frame):
 
 # Each takes the history, the frame and the kills of fail_frame_by_kills.
 WRONG_FAILURES = {
-    "two deliveries": lambda _, frame, __: frame.deliveries.pop(),
+    "five deliveries": lambda _, frame, __: frame.deliveries.pop(),
     "no delivery": lambda _, frame, __: frame.deliveries.clear(),
-    "kill before the first delivery": lambda _, __, kills: kills[0].update(start_s=19),
-    "two kills in one delivery": lambda _, __, kills: kills[1].update(start_s=20.8),
-    "failure before the third kill": lambda _, frame, __: frame.releases[0].update(time_s=22.4),
+    "kill before the first delivery": lambda _, __, kills: kills[0].update(start_s=16),
+    "two kills in one delivery": lambda _, __, kills: kills[1].update(start_s=17.8),
+    "failure before the sixth kill": lambda _, frame, __: frame.releases[0].update(time_s=22.4),
     "kill of the receiver": lambda _, __, kills: kills[1].update(kind="kill"),
     "wipe of the receiver": lambda _, __, kills: kills[1].update(kind="wipe"),
     "kills on another receiver": lambda history, frame, _: history.faults_by_node.update(
@@ -182,7 +182,7 @@ WRONG_FAILURES = {
 
 
 @pytest.mark.parametrize("defect", WRONG_FAILURES)
-def test_healthy_frame_may_fail_only_by_three_worker_kills(recorded_history, defect):
+def test_healthy_frame_may_fail_only_by_six_worker_kills(recorded_history, defect):
     history = copy.deepcopy(recorded_history)
     frame = history.frames[KEY]
     kills = fail_frame_by_kills(history, frame)
