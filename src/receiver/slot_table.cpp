@@ -133,7 +133,7 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
   slot.state = State::kSealed;
   if (slot.redelivery_time || slot.fence != AttemptId{}) return;
   // One frame's crash ends every delivery of its worker, so last deliveries take place one at a
-  // time. The release or move of the other frame causes the next view.
+  // time. The release of the other frame causes the next view.
   const auto is_in_last_delivery = [&](const Slot& other) {
     return other.state == State::kDelivered && other.is_listed && is_last_delivery(other);
   };
@@ -171,7 +171,11 @@ void SlotTable::record_worker_loss(SlotIndex slot_index) {
   slot.is_possible_redelivery = true;
   is_changed_ = true;
   if (slot.is_listed && !is_handing_over_) {
-    deliver_frame(slot_index);
+    // The end of a last delivery lets the next one begin.
+    slot.state = State::kSealed;
+    for (SlotIndex index = 0; index < slots_.size(); ++index) {
+      if (slots_[index].is_listed && slots_[index].state == State::kSealed) deliver_frame(index);
+    }
   } else {
     finish_frame(slot_index, State::kSealed);
   }

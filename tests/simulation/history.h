@@ -76,6 +76,7 @@ struct ReceiverHistory {
   std::set<FrameKey> frames;           // Assigned to the receiver, or saved and not released.
   bool is_retired = false;
   bool has_been_retired = false;
+  bool has_been_drained = false;
   bool has_had_worker_fault = false;            // One that did not hit the whole farm.
   bool has_had_duplicate = false;               // Two machines have run a receiver with this name.
   std::optional<Duration> free_slot_time = 0s;  // Since when a slot has been free.

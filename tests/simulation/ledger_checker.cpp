@@ -233,6 +233,7 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
                            index, event.is_draining, event.is_retired, event.capacity_hz);
   ReceiverHistory& receiver = history_.receivers[index];
   receiver.is_retired = event.is_retired;
+  receiver.has_been_drained |= event.is_draining;
   if (event.is_draining) ++history_.event_counts["drained"];
   if (!event.is_retired) return;
   receiver.has_been_retired = true;

@@ -60,6 +60,7 @@ void LedgerChecker::check_failure(FrameKey key) {
   for (std::size_t index = 0; index < history_.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history_.receivers[index];
     require_property(index == frame.owner_index || receiver.has_been_retired ||
+                         (receiver.has_been_drained && receiver.has_had_worker_fault) ||
                          overlaps_any_interval(receiver.full_intervals, wait),
                      "P7: {} fails on one receiver, although receiver-{} could try it", key, index);
   }

@@ -126,12 +126,16 @@ void FrameMover::list_targets(TimePoint now) {
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto id = static_cast<ReceiverId>(index);
     const ReceiverRecord& receiver = state_.receivers[index];
-    if (!receiver.is_selected || receiver.is_retired) continue;
+    if (!receiver.is_selected || receiver.is_retired ||
+        receiver.worker_fault == WorkerFault::kFailing) {
+      continue;
+    }
     const ReceiverReport& report = farm_.get_receiver(id).report;
     possible_targets_.push_back(id);
     const auto waiting_count = std::ranges::count_if(
         report.workers.exhausted_frames, [&](FrameKey key) { return is_waiting(key, id); });
-    has_usable_slot_ |= waiting_count < receiver.profile.slot_count;
+    if (waiting_count >= receiver.profile.slot_count) continue;
+    has_usable_slot_ = true;
     if (!receiver.accepts_frames() || !farm_.is_receiver_up(state_, id, now) ||
         report.workers.stall_duration > report.workers.timeout / 2) {
       continue;

@@ -309,6 +309,7 @@ TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
   for (int count = 0; count < 2; ++count) lose_worker({0, 1});
   EXPECT_EQ(output_.redelivery_marks.size(), 5);  // Only slot 0 has its third delivery.
   receiver_->record_worker_loss(0);
+  EXPECT_EQ(output_.redelivery_marks.size(), 6);
   allow_quarantine({other});
   receiver_->complete_quarantine(0);
   receive_view(0, {other});
