@@ -86,7 +86,7 @@ class Sender::Implementation {
       request_outcomes(*replica, now);
     } else if (now - registration_time_ >= get_replica_timeout()) {
       registration_time_ = now;
-      request_registration();
+      request_registration(*replica, now);
     }
   }
 
@@ -139,9 +139,13 @@ class Sender::Implementation {
     }
   }
 
-  // The leader answers only on a direct connection.
-  void request_registration() {
+  // The leader refuses only on a direct connection, so a process that has to wait asks every
+  // replica.
+  void request_registration(ReplicaIndex current_replica, TimePoint now) {
+    first_request_time_ = std::min(first_request_time_, now);
+    const bool is_delayed = now - first_request_time_ >= options_.timing.frame_deadline;
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
+      if (replica != current_replica && !is_delayed) continue;
       send_report(replica, RegisterSender{options_.sender_id, options_.profile,
                                           options_.process_token, latest_incarnation_, activity_});
     }
@@ -180,6 +184,7 @@ class Sender::Implementation {
   TimePoint advance_time_ = kLongAgo;
   TimePoint expiry_start_time_ = kLongAgo;
   TimePoint registration_time_ = kLongAgo;
+  TimePoint first_request_time_ = kNever;  // For the registration.
   TimePoint status_time_ = kLongAgo;
   TimePoint outcome_request_time_ = kLongAgo;
   PieceTable table_;
