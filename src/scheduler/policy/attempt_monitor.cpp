@@ -13,7 +13,8 @@ AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController
       recent_lag_(recent_lag),
       recent_lag_time_(context.term_start_time),
       probe_interval_(context.timing.stall_timeout),
-      progress_time_(context.term_start_time) {}
+      progress_time_(context.term_start_time),
+      check_time_(context.term_start_time) {}
 
 void AttemptMonitor::add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes, TimePoint now) {
@@ -96,15 +97,18 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   }
 }
 
-// The attempt would have taken at least this long. An outage does not discard the sample, because
+// The attempt would have taken longer than predicted. A stall does not discard the sample, because
 // an overload in which every attempt expires looks like one.
 void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  attempt.sample.duration = now - attempt.admission_time;
-  if (attempt.is_in_window && attempt.admission_time > senders_.get_outage_time() &&
-      to_seconds(attempt.sample.duration) > admission_.get_estimate().duration_s) {
+  if (attempt.is_in_window && attempt.admission_time != kLongAgo &&
+      now - senders_.get_outage_time() > context_.timing.get_lag_timeout()) {
+    const Duration duration = std::max(now - attempt.admission_time,
+                                       convert_seconds(admission_.get_estimate().duration_s));
+    attempt.sample.duration =
+        std::min(scale_duration(duration, kLagMargin), context_.timing.frame_deadline);
     admission_.record_sample(attempt.sample);
     senders_.record_delay(attempt.missing_senders, now - std::min(attempt.due_time, now));
   }
@@ -189,6 +193,8 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
+  if (get_outage_end_time() > check_time_) outage_duration_ += now - check_time_;
+  check_time_ = now;
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);

@@ -37,13 +37,11 @@ class AttemptMonitor {
 
   // The attempts in the window: those whose frame is complete, and that do not lag.
   std::size_t get_open_count() const { return open_count_; }
-  // When building was last impossible, for lack of a leader, a sender, or any progress.
-  TimePoint get_outage_end_time() const;
+  // For how long in this term building was impossible, for lack of a leader, a sender, or any
+  // progress.
+  Duration get_outage_duration() const { return outage_duration_; }
   Duration get_recent_lag(TimePoint now) const;
   std::vector<SenderId> get_missing_senders(AttemptId id) const;
-  std::vector<SenderId> list_bottleneck_senders() const {
-    return senders_.list_bottleneck_senders();
-  }
   const SenderMonitor& get_senders() const { return senders_; }
 
  private:
@@ -66,6 +64,7 @@ class AttemptMonitor {
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   void record_timeout(const Attempt& attempt, TimePoint now);
   bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
+  TimePoint get_outage_end_time() const;
   Duration get_lag(const Attempt& attempt, TimePoint now) const;
   Duration get_own_timeout(ReceiverId receiver_id) const;
   Duration get_timeout(const Attempt& attempt, TimePoint now) const;
@@ -86,8 +85,10 @@ class AttemptMonitor {
   Duration recent_lag_;
   TimePoint recent_lag_time_;
   TimePoint latest_start_time_ = kLongAgo;
-  Duration probe_interval_;          // It doubles with each probe, until a frame is saved.
-  TimePoint progress_time_;          // When an attempt last advanced, or none was open.
+  Duration probe_interval_;  // It doubles with each probe, until a frame is saved.
+  TimePoint progress_time_;  // When an attempt last advanced, or none was open.
+  TimePoint check_time_;
+  Duration outage_duration_{};
   TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.
   SenderMonitor senders_{context_};
 };

@@ -44,9 +44,13 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   const bool was_up = is_sender_up(status.sender_id, now);
   SenderHealth& health = get_or_add(senders_, status.sender_id);
   if (!was_up) health.up_time = now;
-  health.queue_delay = std::max<Duration>(
-      std::clamp(status.queue_delay, 0us, to_microseconds(timing_.frame_deadline)),
-      health.queue_delay - (now - health.status_time));
+  const Duration queue_delay =
+      std::clamp(status.queue_delay, 0us, to_microseconds(timing_.frame_deadline));
+  const Duration interval = now - health.status_time;
+  health.queue_delay = std::max(queue_delay, health.queue_delay - interval);
+  health.mean_queue_delay += scale_duration(queue_delay - health.mean_queue_delay,
+                                            to_seconds(std::min(interval, get_sender_timeout())) /
+                                                to_seconds(timing_.frame_deadline / 2));
   health.status_time = now;
   health.is_disconnected = false;
   health.held_piece_count = status.held_piece_count;

@@ -20,7 +20,8 @@ struct SenderHealth {
   TimePoint status_time = kLongAgo;
   TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
   bool is_disconnected = false;
-  Duration queue_delay{};  // The highest that it has reported, less the time since then.
+  Duration queue_delay{};       // The highest that it has reported, less the time since then.
+  Duration mean_queue_delay{};  // Over about the last frame_deadline.
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   // Receivers that have reported a lost connection to it, in the burst that ended at

@@ -15,7 +15,9 @@ FrameAssigner::FrameAssigner(const PolicyContext& context, const Parts& parts,
       propose_command_(std::move(propose_command)),
       extender_(context.state, context.farm, parts.load) {}
 
-void FrameAssigner::queue_frame(FrameKey key, TimePoint now) { new_frames_[key] = {now}; }
+void FrameAssigner::queue_frame(FrameKey key, TimePoint now) {
+  new_frames_[key] = {.start_time = now, .outage_duration = parts_.attempts.get_outage_duration()};
+}
 
 void FrameAssigner::queue_revoked_frame(FrameKey key, TimePoint now) {
   if (state_.frames.at(key).is_incomplete()) return;
@@ -126,7 +128,8 @@ void FrameAssigner::admit_frames(TimePoint now) {
     }
     // A backlog that shrinks delays no frame by more than the outage that caused it.
     const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
-    if (end_time - std::max(wait.start_time, parts_.attempts.get_outage_end_time()) > max_delay) {
+    const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
+    if (end_time - wait.start_time - outage_duration > max_delay) {
       extender_.end_turn();
       propose_command_(parts_.expiry.create_bandwidth_drop(key), now);
     } else if (has_early_attempt) {

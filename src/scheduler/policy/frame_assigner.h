@@ -47,6 +47,7 @@ class FrameAssigner {
     TimePoint start_time;
     // After a silent failure, a receiver that has reported since this time is preferred.
     TimePoint report_time = kLongAgo;
+    Duration outage_duration{};  // AttemptMonitor::get_outage_duration at start_time.
   };
 
   bool has_credit() const;

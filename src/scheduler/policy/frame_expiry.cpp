@@ -51,8 +51,10 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     return create_bandwidth_drop({run.run_id, frame_id});
   } else {
     drop.reason = Outcome::kTransferTimeout;
-    drop.senders =
-        record->receiver_id ? attempts_.get_missing_senders(record->attempt) : run.senders;
+    const SenderMonitor& senders = attempts_.get_senders();
+    drop.senders = record->receiver_id && !senders.has_bottleneck()
+                       ? attempts_.get_missing_senders(record->attempt)
+                       : senders.list_bottleneck_senders();
   }
   return drop;
 }
@@ -77,7 +79,7 @@ DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key) const {
   return {key.run_id,
           {key.frame_id, key.frame_id},
           Outcome::kNoBandwidth,
-          attempts_.list_bottleneck_senders()};
+          attempts_.get_senders().list_bottleneck_senders()};
 }
 
 }  // namespace tfb

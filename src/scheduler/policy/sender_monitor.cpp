@@ -30,12 +30,18 @@ bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration
   });
 }
 
+bool SenderMonitor::has_bottleneck() const {
+  return std::ranges::any_of(context_.state.run.senders, [&](SenderId sender_id) {
+    return context_.farm.get_sender(sender_id).mean_queue_delay > context_.timing.progress_period;
+  });
+}
+
 // A queue is either in a sender, which reports it, or on its path, where the receivers notice it.
 std::vector<SenderId> SenderMonitor::list_bottleneck_senders() const {
-  const auto get_delay = [&](SenderId sender_id) {
+  const auto get_delay = [&, is_reported = has_bottleneck()](SenderId sender_id) {
     const std::size_t index = to_integer(sender_id);
-    return context_.farm.get_sender(sender_id).queue_delay +
-           (index < mean_delays_.size() ? mean_delays_[index] : 0ns);
+    if (is_reported) return context_.farm.get_sender(sender_id).mean_queue_delay;
+    return index < mean_delays_.size() ? mean_delays_[index] : 0ns;
   };
   std::vector<SenderId> senders = context_.state.run.senders;
   const Duration max_delay = get_delay(std::ranges::max(senders, {}, get_delay));
