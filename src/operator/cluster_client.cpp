@@ -48,7 +48,7 @@ ClusterView ClusterClient::collect_statuses(TimePoint deadline, Duration grace_p
     for (std::size_t index = 0; index < channels_.size(); ++index) {
       auto reply = channels_[index]->take_reply();
       if (auto* status = reply ? std::get_if<ReplicaStatus>(&*reply) : nullptr) {
-        if (status->cluster.recovery_obstacle == RecoveryObstacle::kSurveying) {
+        if (status->cluster.recovery_wait_reason == RecoveryWaitReason::kSurveying) {
           election_deadline = now + kElectionWait;
         }
         view.replicas[index].status = std::move(*status);

@@ -50,9 +50,9 @@ class StatusReader {
         add_symptom(FaultCause::kReplicaRecovering, {node}, now_);
       }
     }
-    if (status_.recovery_obstacle == RecoveryObstacle::kLogIncomplete) {
+    if (status_.recovery_wait_reason == RecoveryWaitReason::kLogIncomplete) {
       add_symptom(FaultCause::kLogIncomplete, all, start_time_);
-    } else if (status_.recovery_obstacle == RecoveryObstacle::kSendersAbsent) {
+    } else if (status_.recovery_wait_reason == RecoveryWaitReason::kSendersAbsent) {
       add_symptom(FaultCause::kSendersAbsent, all, start_time_);
     } else if (!view_.has_majority()) {
       add_symptom(FaultCause::kNoMajority, unreachable.empty() ? all : unreachable, now_);

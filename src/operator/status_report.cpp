@@ -249,7 +249,7 @@ Json describe_replicas(const ClusterView& view) {
   return {
       {"has_majority", view.has_majority()},
       {"leader", leader_index ? Json(view.replicas[*leader_index].name) : Json()},
-      {"recovery_obstacle", get_name(status.recovery_obstacle)},
+      {"recovery_obstacle", get_name(status.recovery_wait_reason)},
       {"term", status.term},
       {"answered_by", has_answer ? Json(view.replicas.at(status.replica_index).name) : Json()},
       {"ledger_record_count", status.ledger_record_count},

@@ -155,7 +155,7 @@ struct RunCounters {
 
 // One replica's view. Senders' liveness, rates and other replicas are known only to the leader.
 // Why the log does not continue although every replica is up.
-enum class RecoveryObstacle : std::uint8_t {
+enum class RecoveryWaitReason : std::uint8_t {
   kNone,
   kSurveying,  // The replicas wait for the answers of the nodes, which takes less than a second.
   kSendersAbsent,  // Most senders of the active run have not said which position they have seen.
@@ -163,16 +163,16 @@ enum class RecoveryObstacle : std::uint8_t {
   kCount
 };
 
-inline const char* get_name(RecoveryObstacle obstacle) {
+inline const char* get_name(RecoveryWaitReason wait_reason) {
   constexpr const char* kNames[] = {"none", "surveying", "senders_absent", "log_incomplete"};
-  return kNames[to_integer(obstacle)];
+  return kNames[to_integer(wait_reason)];
 }
 
 struct ClusterStatus {
   ReplicaIndex replica_index = 0;
   bool is_caught_up = false;  // If false, the other fields may be old or empty.
   std::optional<ReplicaIndex> leader_index;
-  RecoveryObstacle recovery_obstacle{};
+  RecoveryWaitReason recovery_wait_reason{};
   std::uint64_t term = 0;
   std::uint64_t ledger_record_count = 0;
   RunInfo run;

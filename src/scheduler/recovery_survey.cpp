@@ -71,7 +71,7 @@ void RecoverySurvey::receive_answer(ConnectionId connection, const KnownPosition
 void RecoverySurvey::receive_request(ReplicaIndex proposer, const SurveyRequest& request,
                                      std::uint64_t ledger_record_count, TimePoint now) {
   join_survey(request.survey_id, now);
-  obstacle_ = request.obstacle;
+  wait_reason_ = request.wait_reason;
   reply_.known_extent.record_count = ledger_record_count;
   output_.send_to_replica(proposer, encode(ReplicaMessage{reply_}));
   reply_.nodes.clear();
@@ -130,16 +130,16 @@ bool RecoverySurvey::advance_survey(TimePoint now) {
   join_survey(proposal_->survey_id, now);
   record_reply(reply_, now);
   reply_.nodes.clear();
-  obstacle_ = find_obstacle(now);
-  const Bytes request = encode(ReplicaMessage{SurveyRequest{proposal_->survey_id, obstacle_}});
+  wait_reason_ = find_wait_reason(now);
+  const Bytes request = encode(ReplicaMessage{SurveyRequest{proposal_->survey_id, wait_reason_}});
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer != options_.consensus.replica_index) output_.send_to_replica(peer, request);
   }
-  return obstacle_ == RecoveryObstacle::kNone;
+  return wait_reason_ == RecoveryWaitReason::kNone;
 }
 
-RecoveryObstacle RecoverySurvey::get_obstacle(TimePoint now) const {
-  return is_active(now) ? obstacle_ : RecoveryObstacle::kNone;
+RecoveryWaitReason RecoverySurvey::get_wait_reason(TimePoint now) const {
+  return is_active(now) ? wait_reason_ : RecoveryWaitReason::kNone;
 }
 
 bool RecoverySurvey::is_active(TimePoint now) const { return now < poll_time_ + kPollTimeout; }
@@ -201,16 +201,16 @@ bool RecoverySurvey::is_awaiting_answers(TimePoint now) const {
          now < proposal.receiver_deadline;
 }
 
-RecoveryObstacle RecoverySurvey::find_obstacle(TimePoint now) const {
+RecoveryWaitReason RecoverySurvey::find_wait_reason(TimePoint now) const {
   const Proposal& proposal = *proposal_;
   if (proposal.known_extent.position > proposal.log_extent.position ||
       proposal.known_extent.record_count > proposal.log_extent.record_count) {
-    return RecoveryObstacle::kLogIncomplete;
+    return RecoveryWaitReason::kLogIncomplete;
   }
-  if (is_awaiting_answers(now)) return RecoveryObstacle::kSurveying;
+  if (is_awaiting_answers(now)) return RecoveryWaitReason::kSurveying;
   // No frame can be built without these senders, so this wait has no timeout.
   const bool lacks_senders = 2 * proposal.unheard_run_senders.size() > proposal.run_sender_count;
-  return lacks_senders ? RecoveryObstacle::kSendersAbsent : RecoveryObstacle::kNone;
+  return lacks_senders ? RecoveryWaitReason::kSendersAbsent : RecoveryWaitReason::kNone;
 }
 
 }  // namespace tfb

@@ -37,7 +37,7 @@ class RecoverySurvey {
   // Polls the peers. Returns true if the log may continue. Requires begin_survey.
   bool advance_survey(TimePoint now);
 
-  RecoveryObstacle get_obstacle(TimePoint now) const;
+  RecoveryWaitReason get_wait_reason(TimePoint now) const;
   // True on every replica during a survey, and until end_survey or 0.5 s after it.
   bool is_active(TimePoint now) const;
   void end_survey() { poll_time_ = kLongAgo; }
@@ -65,7 +65,7 @@ class RecoverySurvey {
   void request_position(ConnectionId connection, NodeRole role, std::uint64_t survey_id);
   void record_reply(const SurveyReply& reply, TimePoint now);
   bool is_awaiting_answers(TimePoint now) const;
-  RecoveryObstacle find_obstacle(TimePoint now) const;
+  RecoveryWaitReason find_wait_reason(TimePoint now) const;
 
   const ReplicaOptions& options_;
   ReplicaOutput& output_;
@@ -76,7 +76,7 @@ class RecoverySurvey {
   TimePoint probe_time_ = kNever;
   SurveyReply reply_;  // The answers that this replica has not passed on yet.
   TimePoint poll_time_ = kLongAgo;
-  RecoveryObstacle obstacle_{};
+  RecoveryWaitReason wait_reason_{};
   std::optional<Proposal> proposal_;
 };
 

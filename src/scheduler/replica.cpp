@@ -195,7 +195,7 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   status.replica_index = options_.consensus.replica_index;
   status.is_caught_up = is_caught_up();
   status.leader_index = get_leader_index();
-  status.recovery_obstacle = get_recovery_obstacle();
+  status.recovery_wait_reason = get_recovery_wait_reason();
   status.term = get_term();
   const RateMeter::Reading& rates = committed_.get_rates();
   status.frame_rate_hz = rates.frame_rate_hz;

@@ -45,9 +45,9 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
     return consensus_.is_caught_up() && !restorer_.is_state_incomplete(consensus_);
   }
   std::optional<ReplicaIndex> get_leader_index() const { return consensus_.get_leader_index(); }
-  RecoveryObstacle get_recovery_obstacle() const {
+  RecoveryWaitReason get_recovery_wait_reason() const {
     const bool is_restoring = get_leader_index() && restorer_.is_state_incomplete(consensus_);
-    return is_restoring ? RecoveryObstacle::kSurveying : survey_.get_obstacle(now_);
+    return is_restoring ? RecoveryWaitReason::kSurveying : survey_.get_wait_reason(now_);
   }
   std::uint64_t get_term() const { return consensus_.get_term(); }
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }

@@ -244,9 +244,9 @@ bool ReplicaHost::is_voter() const {
   return status.is_caught_up && status.replicas.at(index_).is_voter;
 }
 
-RecoveryObstacle ReplicaHost::get_recovery_obstacle() const {
-  if (get_process() == nullptr) return RecoveryObstacle::kNone;
-  return get_replica_process()->get_replica().get_recovery_obstacle();
+RecoveryWaitReason ReplicaHost::get_recovery_wait_reason() const {
+  if (get_process() == nullptr) return RecoveryWaitReason::kNone;
+  return get_replica_process()->get_replica().get_recovery_wait_reason();
 }
 
 void ReplicaHost::submit_command(const OperatorCommand& command, CommandCallback on_result) const {

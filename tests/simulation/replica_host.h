@@ -27,7 +27,7 @@ class ReplicaHost : public Host {
   bool is_leader() const;
   // True if the process has caught up and votes.
   bool is_voter() const;
-  RecoveryObstacle get_recovery_obstacle() const;
+  RecoveryWaitReason get_recovery_wait_reason() const;
   std::uint64_t get_ledger_record_count() const { return disk_.ledger_record_count; }
   // `on_result` is not called if the process exits first.
   void submit_command(const OperatorCommand& command, CommandCallback on_result) const;

@@ -108,14 +108,14 @@ class Simulation {
     }
   }
 
-  // `find_obstacle` returns what has not happened yet, or an empty string.
-  void wait_until_resolved(const std::function<std::string()>& find_obstacle) {
+  // `find_wait_reason` returns what has not happened yet, or an empty string.
+  void wait_until_resolved(const std::function<std::string()>& find_wait_reason) {
     const ReceiverShape slowest =
         std::ranges::max(scenario_.receivers, {}, &ReceiverShape::processing_time);
     const Duration timeout = 20s + 20 * slowest.processing_time;
     const bool is_resolved =
-        environment_.run_until([&] { return find_obstacle().empty(); }, timeout);
-    require_property(is_resolved, "liveness: {}", find_obstacle());
+        environment_.run_until([&] { return find_wait_reason().empty(); }, timeout);
+    require_property(is_resolved, "liveness: {}", find_wait_reason());
   }
 
   void start_cluster() {
@@ -168,9 +168,9 @@ class Simulation {
   }
 
   std::string find_unready_node() const {
-    const RecoveryObstacle obstacle = context_.replicas.front()->get_recovery_obstacle();
-    if (obstacle != RecoveryObstacle::kNone) {
-      return fmt::format("the recovery waits with obstacle={}", get_name(obstacle));
+    const RecoveryWaitReason wait_reason = context_.replicas.front()->get_recovery_wait_reason();
+    if (wait_reason != RecoveryWaitReason::kNone) {
+      return fmt::format("the recovery waits with obstacle={}", get_name(wait_reason));
     }
     for (const SenderHost* sender : context_.senders) {
       if (!sender->is_registered()) return sender->get_name() + " is not registered";

@@ -150,10 +150,10 @@ class SchedulerNode final : ReplicaOutput {
   void log_state_change() {
     if (!std::exchange(was_caught_up_, replica_.is_caught_up()) && was_caught_up_)
       log_info("caught_up");
-    const RecoveryObstacle obstacle = replica_.get_recovery_obstacle();
-    if (std::exchange(logged_obstacle_, obstacle) != obstacle &&
-        obstacle > RecoveryObstacle::kSurveying) {
-      log_error("recovery_waiting", {{"cause", get_name(obstacle)}});
+    const RecoveryWaitReason wait_reason = replica_.get_recovery_wait_reason();
+    if (std::exchange(logged_wait_reason_, wait_reason) != wait_reason &&
+        wait_reason > RecoveryWaitReason::kSurveying) {
+      log_error("recovery_waiting", {{"cause", get_name(wait_reason)}});
     }
     const std::optional<ReplicaIndex> leader = replica_.get_leader_index();
     if (!leader || std::exchange(logged_term_, replica_.get_term()) == replica_.get_term()) return;
@@ -242,7 +242,7 @@ class SchedulerNode final : ReplicaOutput {
   std::unique_ptr<MetricsServer> metrics_server_;
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
-  RecoveryObstacle logged_obstacle_{};
+  RecoveryWaitReason logged_wait_reason_{};
   bool is_moved_ = false;
 };
 

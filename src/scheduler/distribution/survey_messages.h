@@ -22,7 +22,7 @@ struct LogExtent {
 // From the proposer, in each heartbeat period.
 struct SurveyRequest {
   std::uint64_t survey_id = 0;
-  RecoveryObstacle obstacle{};
+  RecoveryWaitReason wait_reason{};
 };
 
 struct SurveyReply {
