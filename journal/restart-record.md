@@ -44,5 +44,6 @@ complete, and there is nothing to ask.
 |---|---|---|
 | A surviving leader steps down when a recovery is due; its writes had kept it from becoming idle. Simulated, until all vote. | 181 ms | 79 ms |
 | That, and no survey. From the replicas' start to a leader: 4 x 100 real nodes, two replicas rolled back, 25 receivers paused; alternating runs on a busy machine. | 447, 458, 458 ms | 46, 50, 52 ms |
+| Drops in that scenario with an outage of 1.2 s, three further runs each. This also includes the new admission rules. | 50, 43, 37 | 0, 0, 0 |
 
 After a reboot the survey remains, but a reboot outlasts the frame deadline anyway.

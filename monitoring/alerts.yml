@@ -138,6 +138,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.node }} cannot write backups'
+      - alert: TfbLedgerDamaged
+        expr: increase(tfb_scheduler_damaged_ledger_segments_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} has found damage in its ledger'
       - alert: TfbLedgerIncomplete
         expr: tfb_scheduler_missing_ledger_records > 0
         for: 5m

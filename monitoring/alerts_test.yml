@@ -136,7 +136,14 @@ tests:
     input_series:
       - {series: 'tfb_scheduler_disk_available_bytes{cluster="c",node="a"}', values: 20e9 9e9}
       - {series: 'tfb_scheduler_missing_ledger_records{cluster="c",node="a"}', values: 7x300}
+      - {series: 'tfb_scheduler_damaged_ledger_segments_total{cluster="c",node="a"}', values: 0 0 1}
     alert_rule_test:
+      - {alertname: TfbLedgerDamaged, eval_time: 1s}
+      - alertname: TfbLedgerDamaged
+        eval_time: 2s
+        exp_alerts:
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations: {summary: 'a has found damage in its ledger'}
       - {alertname: TfbSchedulerDiskLow, eval_time: 0s}
       - alertname: TfbSchedulerDiskLow
         eval_time: 1s

@@ -18,7 +18,7 @@ struct CauseText {
 // In the order of FaultCause.
 constexpr CauseText kCauseTexts[] = {
     {"scheduler", "decisions_lost",
-     "A recovery lost committed decisions. The ledger is wrong for the frames just before it."},
+     "A recovery lost committed decisions. The run report has the frames that no node knew."},
     {"scheduler", "log_incomplete",
      "Every replica's log lacks committed decisions. Restore a newer disk, or force a recovery."},
     {"scheduler", "senders_absent",
