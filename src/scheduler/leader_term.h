@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "scheduler/distribution/replica_interface.h"
-#include "scheduler/policy/condition_observer.h"
 #include "scheduler/run_supervisor.h"
+#include "scheduler/supervision/condition_observer.h"
 #include "scheduler/supervision/supervisor.h"
 
 namespace tfb {

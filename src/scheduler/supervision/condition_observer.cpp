@@ -1,4 +1,4 @@
-#include "scheduler/policy/condition_observer.h"
+#include "scheduler/supervision/condition_observer.h"
 
 #include <utility>
 
