@@ -566,3 +566,23 @@ The first runs have only a partial check, without P4 to P7:
 | `--seed 962 --is-compound` | All | No violation; not repeated |
 
 No refusal occurred, so these runs are no evidence for P6, and none was above 1 kHz.
+
+## Audit of backups, frame moves and decision restoration
+
+A model that wrote none of the code since e75bf93 listed the promises, fixed its seeds, ran them, tried
+other cases of each repaired fault by hand, read the new state transitions, and reviewed the changed tests.
+
+### Seeds, fixed before any run
+
+Each is `python3 -m tfb_audit run --sender-count 6 --receiver-count 80 --period-us 8000` with:
+
+| Seed | Options |
+|---|---|
+| 9101 | `--is-permanent --ring-duration-s 20 --run-duration-s 50` |
+| 9102 | `--is-permanent --is-lossy --run-count 2 --run-duration-s 35` |
+| 9103 | `--is-compound --is-lossy --run-count 2 --run-duration-s 30` |
+| 9104 | `--is-restoring --is-lossy --run-count 2 --run-duration-s 30` |
+| 9105 | `--sender-link-mbit-s 20 --receiver-link-mbit-s 20 --ring-duration-s 20 --run-duration-s 70` |
+| 9106 | `--piece-scale 16 --overload-mbit-s 30 --run-duration-s 36` |
+| 9107 | `--stall-start-s 10 --run-duration-s 30` |
+| 9108 | `--is-lossy --scheduler-count 5 --run-count 3 --run-duration-s 22` |
