@@ -6,11 +6,13 @@ readonly RUFF_VERSION=0.16.9
 readonly BUILD_PACKAGES=(
   g++ cmake ninja-build ccache git pkgconf python3 iproute2 nftables
   "$RAFT_PACKAGE" libxxhash-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libspdlog-dev
-  libfmt-dev libsodium-dev libhttp-parser-dev libboost1.81-dev libzmq3-dev liburing-dev
+  libfmt-dev libsodium-dev libboost1.81-dev libzmq3-dev liburing-dev
   libgtest-dev libgmock-dev
 )
 readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy python3-numpy)
-readonly TEST_PACKAGES=(python3-pytest python3-pytest-xdist spin)
+readonly TEST_PACKAGES=(
+  python3-pytest python3-pytest-xdist python3-pip python3-setuptools python3-wheel spin
+)
 readonly SWEEP_PACKAGES=(python3-matplotlib)
 readonly FUZZ_PACKAGES=(clang libclang-rt-dev)
 

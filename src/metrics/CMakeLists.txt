@@ -1,1 +1,1 @@
-tfb_add_library(metrics tfb_net -l:libhttp_parser.a)
+tfb_add_library(metrics tfb_net)

@@ -1,10 +1,14 @@
 #include "metrics/metrics_server.h"
 
 #include <fmt/format.h>
-#include <http_parser.h>
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
 
 namespace tfb {
 namespace {
+
+namespace http = boost::beast::http;
 
 std::string format_response(std::string_view status, std::string_view body) {
   return fmt::format(
@@ -26,37 +30,26 @@ class MetricsServer::Client {
                  if (!(response_.empty() ? read_request() : write_response())) remove_client();
                }),
         timeout_timer_(server.loop_, [this] { remove_client(); }) {
-    http_parser_init(&parser_, HTTP_REQUEST);
-    parser_.data = this;
     timeout_timer_.set_timeout(server.request_timeout_);
   }
 
  private:
-  static int append_target(http_parser* parser, const char* text, std::size_t size) {
-    static_cast<Client*>(parser->data)->target_.append(text, size);
-    return 0;
-  }
-
-  static int complete_request(http_parser* parser) {
-    static_cast<Client*>(parser->data)->is_request_complete_ = true;
-    return 1;  // Stops the parser: there is one request for each connection.
-  }
-
   // Both return false when the connection is finished.
   bool read_request() {
-    static constexpr http_parser_settings kSettings{.on_url = append_target,
-                                                    .on_message_complete = complete_request};
     std::array<char, kMaxRequestBytes> buffer{};
     const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (count <= 0) return count < 0 && errno == EAGAIN;
     request_bytes_ += count;
-    http_parser_execute(&parser_, &kSettings, buffer.data(), count);
-    if (is_request_complete_) {
-      const bool is_found =
-          parser_.method == HTTP_GET && target_.substr(0, target_.find('?')) == "/metrics";
+    unparsed_input_.append(buffer.data(), count);
+    boost::beast::error_code error;
+    unparsed_input_.erase(0, parser_.put(boost::asio::buffer(unparsed_input_), error));
+    if (!error && parser_.is_header_done()) {
+      const auto target = parser_.get().target();
+      const bool is_found = parser_.get().method() == http::verb::get &&
+                            target.substr(0, target.find('?')) == "/metrics";
       response_ = is_found ? format_response("200 OK", server_.get_page())
                            : format_response("404 Not Found", "Expected GET /metrics\n");
-    } else if (parser_.http_errno != HPE_OK || request_bytes_ >= kMaxRequestBytes) {
+    } else if (error != http::error::need_more || request_bytes_ >= kMaxRequestBytes) {
       response_ = format_response("400 Bad Request", "The request is malformed or too long\n");
     }
     return response_.empty() || write_response();
@@ -76,10 +69,9 @@ class MetricsServer::Client {
 
   MetricsServer& server_;
   FileDescriptor socket_;
-  http_parser parser_{};
+  http::request_parser<http::empty_body> parser_;
   std::size_t request_bytes_ = 0;
-  bool is_request_complete_ = false;
-  std::string target_;
+  std::string unparsed_input_;
   std::string response_;  // The part that is not written yet.
   Watch watch_;
   Timer timeout_timer_;
