@@ -4,6 +4,7 @@
 
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
+#include "net/socket.h"
 #include "operator/selectors.h"
 #include "recording/replay/replay.h"
 #include "tfb/frame_monitor.h"
@@ -27,7 +28,7 @@ struct RecordArguments {
 
 struct ReplayArguments {
   OperatorOptions output;
-  std::string file;
+  std::vector<std::string> files;
   std::string data_directory;
   std::vector<std::string> sender_patterns;
   std::optional<double> rate_hz;
@@ -135,7 +136,8 @@ ExitStatus replay_frames(const ReplayArguments& arguments) {
     options.frame_period =
         convert_seconds(1 / check_range("--rate-hz", *arguments.rate_hz, 1e-3, 1e6));
   }
-  const LoadedRecording recording(arguments.file);
+  raise_descriptor_limit(arguments.files.size());
+  const LoadedRecording recording(arguments.files);
   options.frame_count = arguments.frame_count.value_or(recording.get_frame_count());
   return arguments.sender_patterns.empty() ? run_local_replay(arguments, recording, options)
                                            : run_sender_replay(arguments, recording, options);
@@ -165,11 +167,11 @@ void add_record_command(CLI::App& app) {
 void add_replay_command(CLI::App& app) {
   const auto arguments = std::make_shared<ReplayArguments>();
   CLI::App& command = add_json_command(
-      app, "replay", "Replay a recording to local consumers, or through local senders",
+      app, "replay", "Replay recordings to local consumers, or through local senders",
       "tfb replay sample.tfb --data-directory /dev/shm/replay\n"
       "  tfb replay sample.tfb --senders 'readout-*' --rate-hz 100 --frame-count 6000",
       arguments->output, [arguments] { return replay_frames(*arguments); });
-  command.add_option("file", arguments->file, "The recording")
+  command.add_option("files", arguments->files, "The recordings, in the order of their replay")
       ->required()
       ->check(CLI::ExistingFile);
   command.add_option("--data-directory", arguments->data_directory,

@@ -87,6 +87,15 @@ def test_consumer_reads_replayed_frames_without_a_copy(directory, start_command)
     assert (status, report["released_frame_count"]) == (0, 20)
 
 
+def test_replay_takes_several_files(directory, start_command):
+    replay = start_command("replay", SAMPLE, SAMPLE, SAMPLE)
+    consumer = tfb.FrameConsumer(directory)
+    for expected in SAMPLE_FRAMES * 3:
+        with consumer.acquire_frame(TIMEOUT_S) as frame:
+            assert describe_frame(frame) == expected
+    assert finish_command(replay)[0] == 0
+
+
 def test_exception_abandons_the_frame_until_it_fails(directory, start_command):
     replay = start_command("replay", SAMPLE, "--frame-count", "1")
     consumer = tfb.FrameConsumer(directory)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <filesystem>
 #include <optional>
 #include <vector>
@@ -12,10 +13,10 @@
 
 namespace tfb {
 
-// A recording that is verified as a whole, so that a replay never stops at a corrupt frame.
+// The frames of one or more files, verified first, so that a replay never stops at a corrupt frame.
 class LoadedRecording {
  public:
-  explicit LoadedRecording(const std::filesystem::path& path);
+  explicit LoadedRecording(const std::vector<std::string>& paths);
 
   std::uint64_t get_frame_count() const { return frames_.size(); }
   // The recording repeats: `index` may exceed the frame count.
@@ -23,7 +24,7 @@ class LoadedRecording {
   const std::vector<FrameView>& get_frames() const { return frames_; }
 
  private:
-  RecordingReader reader_;
+  std::deque<RecordingReader> readers_;
   std::vector<std::vector<PieceView>> piece_lists_;
   std::vector<FrameView> frames_;
 };
