@@ -3,6 +3,10 @@
 global:
   evaluation_interval: 1s
 rule_files: [alerts.yml]
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: ['localhost:9093']  # Debian's prometheus-alertmanager.
 scrape_configs:
   # A total stall fills the farm in about 20 s, so the schedulers are scraped every second.
   - job_name: tfb-schedulers
