@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/standard_streams.h"
 #include "operator/text.h"
 
 namespace tfb {
@@ -78,11 +79,12 @@ ExitStatus LedgerAccess::print_report(Json report, std::string (*format_text)(co
 ExitStatus LedgerAccess::check_answer() const {
   const std::uint64_t missing_count = ledger_->count_missing_records();
   if (missing_count > 0) {
-    fmt::print(stderr, "tfb: warning: the ledger lacks {} records; the answer may be incomplete\n",
-               missing_count);
+    print_diagnostic(
+        fmt::format("tfb: warning: the ledger lacks {} records; the answer may be incomplete\n",
+                    missing_count));
   }
   if (view_ && !view_->has_majority()) {
-    fmt::print(stderr, "tfb: warning: there is no scheduler majority; the answer may be old\n");
+    print_diagnostic("tfb: warning: there is no scheduler majority; the answer may be old\n");
     return ExitStatus::kUnavailable;
   }
   return missing_count > 0 ? ExitStatus::kIncomplete : ExitStatus::kSuccess;

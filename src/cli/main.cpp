@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "base/log.h"
 #include "cli/command_line.h"
+#include "cli/standard_streams.h"
 #include "config/cluster_config.h"
 
 namespace tfb {
@@ -21,7 +24,7 @@ void add_commands(CLI::App& app) {
 
 int report_error(const std::exception& error, ExitStatus status) {
   flush_log();
-  fmt::print(stderr, "tfb: error: {}\n", error.what());
+  print_diagnostic(fmt::format("tfb: error: {}\n", error.what()));
   return static_cast<int>(status);
 }
 
@@ -51,7 +54,10 @@ int run_command_line(int argument_count, char** arguments) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return static_cast<int>(app.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput);
+    std::ostringstream message;
+    const bool is_success = app.exit(error, std::cout, message) == 0;
+    print_diagnostic(message.str());
+    return static_cast<int>(is_success ? ExitStatus::kSuccess : ExitStatus::kBadInput);
   }
   return static_cast<int>(ExitStatus::kSuccess);
 }
@@ -61,6 +67,7 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
+    tfb::reserve_standard_descriptors();
     return tfb::run_command_line(argument_count, arguments);
   } catch (const tfb::ConfigError& error) {
     return tfb::report_error(error, tfb::ExitStatus::kBadInput);

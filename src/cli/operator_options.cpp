@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "cli/standard_streams.h"
 #include "config/cluster_config.h"
 #include "operator/errors.h"
 #include "operator/replica_channel.h"
@@ -18,8 +19,8 @@ constexpr double kMaxTimeoutSeconds = 1e6;
 
 ExitStatus report_error(const OperatorOptions& options, const std::string& message,
                         const std::vector<std::string>& node_names, ExitStatus status) {
-  fmt::print(stderr, "tfb: error: {}{}{}\n", message, node_names.empty() ? "" : ": ",
-             format_node_names(node_names));
+  print_diagnostic(fmt::format("tfb: error: {}{}{}\n", message, node_names.empty() ? "" : ": ",
+                               format_node_names(node_names)));
   if (options.prints_json) {
     fmt::print("{}\n", format_json({{"error", message}, {"nodes", node_names}}));
   }

@@ -8,6 +8,9 @@ namespace tfb {
 
 class Acceptor {
  public:
+  // For the node's files and outgoing connections, however many peers connect.
+  static constexpr int kReservedDescriptorCount = 64;
+
   using SocketCallback = std::function<void(FileDescriptor socket, const SocketAddress& peer)>;
 
   // Throws if the endpoint cannot be bound, or if it is not loopback and `has_cluster_key` is
@@ -21,6 +24,7 @@ class Acceptor {
   void accept_connections();
 
   FileDescriptor socket_;
+  std::int64_t first_reserved_descriptor_;
   SocketCallback on_socket_;
   Watch watch_;
   Timer resume_timer_;

@@ -5,9 +5,14 @@
 
 #include <optional>
 
+#include "base/time.h"
 #include "net/endpoint.h"
 
 namespace tfb {
+
+// A site's DNS server answers far sooner. A restarting sender waits for up to three names in turn,
+// which then costs a sixth of a frame's deadline.
+inline constexpr Duration kLookupTimeout = 100ms;
 
 class SocketAddress {
  public:

@@ -9,6 +9,8 @@ namespace tfb {
 struct NetworkCounters {
   std::atomic<std::uint64_t> rejected_handshake_count = 0;
   std::atomic<std::uint64_t> failed_dial_count = 0;
+  std::atomic<std::uint64_t> failed_lookup_count = 0;
+  std::atomic<std::uint64_t> failed_accept_count = 0;
   std::atomic<std::uint64_t> malformed_message_count = 0;  // Oversized ones included.
   std::atomic<std::uint64_t> queue_overflow_count = 0;
 };

@@ -13,9 +13,6 @@
 namespace tfb {
 namespace {
 
-// While attempts fail, a host name is looked up again this often.
-constexpr Duration kLookupPeriod = 2s;
-
 Duration add_jitter(Duration delay) {
   thread_local std::minstd_rand generator(std::random_device{}());
   return Duration(
@@ -34,7 +31,8 @@ class Dialer::Implementation {
         on_connected_(std::move(on_connected)),
         route_(parse_numeric_route(options_.endpoint, options_.source_address)),
         needs_lookup_(!route_),
-        timer_(loop, [this] { attempt_ ? handle_connect_timeout() : begin_attempt(); }) {}
+        timer_(loop, [this] { attempt_ ? handle_connect_timeout() : begin_attempt(); }),
+        lookup_timer_(loop, [this] { repeat_lookup(); }) {}
 
   void start_dialing() {
     if (std::exchange(is_dialing_, true)) return;
@@ -44,10 +42,8 @@ class Dialer::Implementation {
 
   void restart_dialing() {
     if (is_handshake_in_progress()) return;
-    retire_attempt();
-    is_dialing_ = true;
-    backoff_ = options_.min_backoff;
-    timer_.set_timeout({});
+    if (needs_lookup_) begin_lookup(false);
+    dial_now();
   }
 
   void reschedule_dialing() {
@@ -68,7 +64,8 @@ class Dialer::Implementation {
     route_ = parse_numeric_route(endpoint, options_.source_address);
     needs_lookup_ = !route_;
     lookup_callback_.reset();
-    next_lookup_time_ = {};
+    cancel_lookup_timer();
+    has_begun_lookup_ = false;
   }
 
   const std::string& get_last_error() const { return last_error_; }
@@ -86,16 +83,51 @@ class Dialer::Implementation {
     return add_jitter(std::max(std::exchange(backoff_, next), options_.get_min_delay()));
   }
 
+  void dial_now() {
+    retire_attempt();
+    is_dialing_ = true;
+    backoff_ = options_.min_backoff;
+    timer_.set_timeout({});
+  }
+
   // The previous address stays in use meanwhile, so a DNS outage breaks nothing that worked.
-  void begin_lookup() {
-    next_lookup_time_ = kNever;
+  void begin_lookup(bool is_from_budget) {
+    if (lookup_callback_) return;
+    has_begun_lookup_ = true;
     lookup_callback_ = std::make_shared<RouteCallback>(
-        [this](const std::optional<Route>& route, const std::string& error) {
-          next_lookup_time_ = loop_.get_time() + kLookupPeriod;
-          if (!route) return record_error(error);
-          if (!std::exchange(route_, route) && is_dialing_) restart_dialing();
-        });
+        std::bind_front(&Implementation::finish_lookup, this, is_from_budget));
     resolve_route(loop_, options_.endpoint, options_.source_address, lookup_callback_);
+  }
+
+  void finish_lookup(bool is_from_budget, const std::optional<Route>& route,
+                     const std::string& error) {
+    lookup_callback_.reset();
+    if (!route) return record_error(error);
+    const std::optional<Route> previous = std::exchange(route_, route);
+    if (previous && previous->destination.get_endpoint() == route->destination.get_endpoint()) {
+      return;
+    }
+    if (is_from_budget) options_.lookup_budget->record_change();
+    if (is_dialing_ && !is_handshake_in_progress()) dial_now();
+  }
+
+  // Lookups have their own timer, because an attempt to an abandoned address can take seconds.
+  void schedule_lookup() {
+    if (std::exchange(is_lookup_scheduled_, true)) return;
+    lookup_timer_.set_timeout(add_jitter(options_.lookup_budget->get_period()));
+  }
+
+  void cancel_lookup_timer() {
+    is_lookup_scheduled_ = false;
+    lookup_timer_.set_deadline(kNever);
+  }
+
+  void repeat_lookup() {
+    is_lookup_scheduled_ = false;
+    if (!lookup_callback_ && options_.lookup_budget->try_acquire(loop_.get_time())) {
+      begin_lookup(true);
+    }
+    if (is_dialing_) schedule_lookup();
   }
 
   void tune_socket(int socket) const {
@@ -106,7 +138,8 @@ class Dialer::Implementation {
   }
 
   void begin_attempt() {
-    if (needs_lookup_ && loop_.get_time() >= next_lookup_time_) begin_lookup();
+    if (needs_lookup_ && !has_begun_lookup_) begin_lookup(false);
+    if (needs_lookup_) schedule_lookup();
     if (!route_ || is_handshake_in_progress()) return timer_.set_timeout(take_backoff());
     try {
       attempt_ = std::make_unique<DialAttempt>(
@@ -137,6 +170,7 @@ class Dialer::Implementation {
                                         : overdue_attempt_.reset();
     }
     stop_dialing();
+    cancel_lookup_timer();
     last_error_.clear();
     stable_time_ = loop_.get_time() + kMaxBackoff;
     on_connected_(std::move(socket));
@@ -166,14 +200,16 @@ class Dialer::Implementation {
   std::optional<Route> route_;
   bool needs_lookup_;
   bool is_dialing_ = false;
-  TimePoint next_lookup_time_;
-  std::shared_ptr<RouteCallback> lookup_callback_;
+  bool has_begun_lookup_ = false;
+  bool is_lookup_scheduled_ = false;
+  std::shared_ptr<RouteCallback> lookup_callback_;  // Null unless a lookup is in progress.
   Duration backoff_{};
   TimePoint stable_time_;  // A connection that lasts until then resets the backoff.
   std::string last_error_;
   std::unique_ptr<DialAttempt> attempt_;
   std::unique_ptr<DialAttempt> overdue_attempt_;
   Timer timer_;  // The connect timeout while there is an attempt, otherwise the backoff.
+  Timer lookup_timer_;
 };
 
 Dialer::Dialer(EventLoop& loop, const Credentials& credentials, DialOptions options,

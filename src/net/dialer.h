@@ -4,6 +4,7 @@
 #include "base/transport_tuning.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
+#include "net/lookup_budget.h"
 #include "net/socket.h"
 
 namespace tfb {
@@ -25,6 +26,8 @@ struct DialOptions {
   std::function<Duration()> get_min_delay = [] { return Duration(); };
   // Called when an attempt has failed, before the next one is scheduled. It may stop the dialer.
   std::function<void(bool is_timeout)> on_failure{};
+  // For repeated lookups while the dialer fails. Dialers of one event loop may share it.
+  std::shared_ptr<LookupBudget> lookup_budget = std::make_shared<LookupBudget>();
 };
 
 class Dialer {
@@ -40,7 +43,7 @@ class Dialer {
   // Leads to one on_connected, never within this call. Call it again when that connection ends:
   // if it was short-lived, the backoff applies. It does nothing while the dialer is dialing.
   void start_dialing();
-  // Dials now and resets the backoff, unless a handshake is in progress.
+  // Dials now, looks up a host name and resets the backoff, unless a handshake is in progress.
   void restart_dialing();
   // Dials after the current backoff, whatever was planned, unless an attempt is in progress.
   void reschedule_dialing();

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/scheduling.h"
+#include "net/address_cache.h"
 #include "node/data_directory.h"
 #include "node/node_metrics.h"
 
@@ -17,13 +18,17 @@ PeerRole get_peer_role(NodeRole role) {
 }  // namespace
 
 std::uint64_t count_required_descriptors(const ClusterConfig& config, NodeRole role) {
-  constexpr std::uint64_t kFixedCount = 128;  // Files, replica connections, operators and metrics.
+  // Open files and replica connections, and a scheduler's 64 observers and 64 operators.
+  const std::uint64_t fixed_count = 48 + (role == NodeRole::kScheduler ? 128 : 0) +
+                                    MetricsServer::kMaxClientCount +
+                                    Acceptor::kReservedDescriptorCount;
   const std::uint64_t sender_count = count_nodes(config, NodeRole::kSender);
   const std::uint64_t receiver_count = count_nodes(config, NodeRole::kReceiver);
   const std::uint64_t peer_count = (role == NodeRole::kSender ? 0 : sender_count) +
                                    (role == NodeRole::kReceiver ? 0 : receiver_count);
-  // After a partition, each peer can have a dead connection beside its new one.
-  return kFixedCount + 2 * peer_count;
+  // After a partition, each peer can have a dead connection beside its new one. A quarter of the
+  // limit is for unauthenticated connections, or for the sockets of a receiver's name lookups.
+  return (fixed_count + 2 * peer_count) * 4 / 3;
 }
 
 std::uint64_t create_process_token() {
@@ -40,6 +45,7 @@ NodeContext::NodeContext(ClusterConfig cluster_config, NodeRole role, const std:
       replica_directory(config, node.data_directory),
       stop_signal(loop, exit_timeout) {
   raise_descriptor_limit(count_required_descriptors(config, role));
+  get_address_cache().open_file(node.data_directory / "host_addresses");
   if (role != NodeRole::kScheduler) disable_wakeup_preemption();
 }
 

@@ -13,6 +13,10 @@ void add_common_metrics(const NodeConfig& node, MetricsPage& page) {
                    counters.rejected_handshake_count);
   page.add_counter("failed_dials_total", "Connection attempts that failed.",
                    counters.failed_dial_count);
+  page.add_counter("failed_lookups_total", "Host name lookups that failed or met a DNS timeout.",
+                   counters.failed_lookup_count);
+  page.add_counter("failed_accepts_total", "Connections refused for lack of descriptors or memory.",
+                   counters.failed_accept_count);
   page.add_counter("malformed_messages_total", "Control connections closed for bad input.",
                    counters.malformed_message_count);
   page.add_counter("queue_overflows_total", "Control connections closed for a full output queue.",

@@ -12,6 +12,8 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
                                            DataGreeting greeting, std::function<void()> on_event) {
   on_event_ = std::move(on_event);
   entries_.resize(options.senders.size());
+  const auto lookup_budget =
+      std::make_shared<LookupBudget>(options.idle_redial_delay / kIdleDialGap);
   for (std::size_t count = 0; count < entries_.size(); ++count) {
     // Each receiver begins with another sender.
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
@@ -39,7 +41,8 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
                     // The kernel repeats the SYN once. More would keep a slow host saturated.
                     .connect_timeout = kSynTimeout + kMaxBackoff,
                     .get_min_delay = get_min_delay,
-                    .on_failure = handle_failure},
+                    .on_failure = handle_failure,
+                    .lookup_budget = lookup_budget},
         std::bind_front(&SenderConnections::add_connection, this, sender_id));
     entries_[index].dialer->start_dialing();
   }

@@ -47,11 +47,14 @@ class OperatorCluster(ManualCluster):
         super().__init__(directory, CLUSTER_FILE)
         self.nodes = {}
 
-    def start_cluster(self):
+    def initialize_cluster(self):
         for key_file in ("cluster.key", "operator.key"):
             subprocess.run([PROGRAM, "key", "generate", self.directory / key_file], check=True)
         for name in SCHEDULERS:
             self.run_operator("bootstrap", "--name", name)
+
+    def start_cluster(self):
+        self.initialize_cluster()
         for name in SCHEDULERS + SENDERS + RECEIVERS:
             self.start_node(name)
         self.wait_for_status(

@@ -113,7 +113,7 @@ def test_stalled_peers_leave_a_node_the_descriptors_for_the_others(operator_clus
     cluster = operator_cluster
     cluster.kill_node(SENDERS[0])
     options = ("--config", cluster.cluster_file, "--name", SENDERS[0])
-    sender = cluster.start_program("prlimit", "--nofile=136", PROGRAM, "sender", *options)
+    sender = cluster.start_program("prlimit", "--nofile=181", PROGRAM, "sender", *options)
     wait_until(lambda: len(cluster.select_records("sender_registered", sender=SENDERS[0])) == 2)
     node = cluster.run_json("config", "nodes")[len(SCHEDULERS)]
     with ExitStack() as connections:
@@ -198,7 +198,7 @@ def test_start_up_errors_name_their_cause(tmp_path):
         check=False,
     )
     assert result.returncode == 1
-    assert "needs 136 file descriptors, but the hard limit is 64" in result.stderr
+    assert "needs 181 file descriptors, but the hard limit is 64" in result.stderr
 
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace("2_000_000", "2e14"))
     result = cluster.run_command(*arguments)
