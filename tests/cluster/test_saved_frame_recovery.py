@@ -136,7 +136,12 @@ def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer
 def test_frame_survives_workers_that_exit_just_after_their_start(cluster, outage_s):
     data_directory = cluster.directory / "buffers/receiver-0"
     with tfb.FrameConsumer(data_directory) as worker:
-        worker.acquire_frame(TIMEOUT_S).abandon_frame()
+        frame = worker.acquire_frame(TIMEOUT_S)
+        # As at a process's exit, the receiver sees the frame and the worker go together.
+        cluster.nodes["receiver"].send_signal(signal.SIGSTOP)
+        frame.abandon_frame()
+    del frame
+    cluster.nodes["receiver"].send_signal(signal.SIGCONT)
     time.sleep(outage_s)
     for _ in range(2):
         with tfb.FrameConsumer(data_directory) as worker:

@@ -46,7 +46,10 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterReceiver&
   // A report is due after each probe, and as a heartbeat before the first one.
   const TimePoint due_time =
       std::clamp(first_time, health.report_time, health.report_time + kReceiverHeartbeatPeriod);
-  if (farm_.is_receiver_silent(entry->second, now) && now > due_time + kSilenceTimeout) {
+  // Other receivers take the frames meanwhile, so a process that is known to be a second one waits.
+  const bool do_both_run = health.report_time > first_time + kSilenceTimeout;
+  const Duration silence_timeout = do_both_run ? kRefusalDelay : kSilenceTimeout;
+  if (farm_.is_receiver_silent(entry->second, now) && now > due_time + silence_timeout) {
     return Verdict::kAdmit;
   }
   const bool is_refused =

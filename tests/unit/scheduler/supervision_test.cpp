@@ -165,6 +165,20 @@ TEST_F(SupervisionTest, DeliveryIsDeferredWhileTheHolderIsReported) {
   EXPECT_THAT(state_.deferrals, IsEmpty());
 }
 
+TEST_F(SupervisionTest, OnlyANewProcessReplacesABrieflySilentReceiver) {
+  RegisterReceiver stray = make_registration(0);
+  RegisterReceiver replacement = stray;
+  stray.process_token = 2;
+  replacement.process_token = 3;
+  EXPECT_EQ(guard_.check_registration(stray, now_), Verdict::kWait);
+  advance_time(1s);
+  EXPECT_EQ(guard_.check_registration(replacement, now_), Verdict::kWait);
+  farm_.note_probe(ReceiverId{0}, now_);
+  EXPECT_EQ(guard_.check_registration(replacement, now_ + 400ms), Verdict::kWait);
+  EXPECT_EQ(guard_.check_registration(stray, now_ + 1s), Verdict::kWait);
+  EXPECT_EQ(guard_.check_registration(replacement, now_ + 1s), Verdict::kAdmit);
+}
+
 TEST_F(SupervisionTest, SenderWithoutPiecesDoesNotDisplaceAPausedOne) {
   EXPECT_EQ(request_sender_name(SenderActivity::kNoPieces, 1500ms), Verdict::kWait);
   EXPECT_EQ(request_sender_name(SenderActivity::kPublishing, 300ms), Verdict::kWait);

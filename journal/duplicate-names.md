@@ -1,0 +1,19 @@
+# Two processes with one name
+
+The newest registration always won. A stray sender, which has no readout, then dropped every frame, and
+a stray receiver delivered the frames that the first one's workers held. The options were compared on
+paper; the simulator checks the chosen one.
+
+| Option | Verdict |
+|---|---|
+| A secret in the data directory | A wiped replacement lacks it, and a copied directory has it. |
+| The newcomer waits as a standby for ever | It takes over at the first pause of the working process. |
+| Refuse as soon as the incumbent is heard | A delayed message of a dead predecessor would end a real restart with status 4, which no supervisor repeats. |
+| Wait while the incumbent is heard, and refuse after 3 s (chosen) | A closed connection still admits at once. |
+
+Refusing creates a new trap: a stray sender that registers while the real one is down would lock it out.
+So a sender whose readout publishes displaces one whose readout never has.
+
+A paused receiver cannot be told from a dead one, so it is replaced. When it returns, the frames that
+its workers hold are fenced at the successor, like those of a move. Only a frame that the successor's
+worker has acquired by then is finished twice.
