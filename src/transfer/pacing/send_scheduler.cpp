@@ -18,8 +18,7 @@ std::uint64_t compute_max_write_bytes(std::uint64_t bytes_per_s) {
 
 SendScheduler::SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
                              UnacknowledgedBytesReader read_unacknowledged_bytes)
-    : bytes_per_s_(link_bytes_per_s),
-      max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
+    : max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
       max_write_count_(max_write_count),
       window_(std::move(read_unacknowledged_bytes)) {}
 
@@ -107,7 +106,6 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   piece.offset_bytes = write.end_bytes;
   piece.is_written = write.end_bytes == piece.size_bytes;
   const Piece* const next = piece.is_written ? find_next_piece(flow) : nullptr;
-  link_idle_time_ = std::max(link_idle_time_, now) + compute_link_time(byte_count, bytes_per_s_);
   write.is_followed =
       next != nullptr && piece.size_bytes < kCacheBlockBytes && get_due_time(flow, *next) <= now;
   if (write.is_followed) follower_id_ = receiver_id;
@@ -139,9 +137,7 @@ TimePoint SendScheduler::get_next_deadline() const {
   const TimePoint vacancy_time = writing_.size() < max_write_count_
                                      ? TimePoint()
                                      : std::ranges::min(writing_, {}, &Entry::time).time;
-  // The link's queue is refilled well before it is empty.
-  const TimePoint refill_time = link_idle_time_ - kQueueDelay / kQueueMargin;
-  return std::min(deadline, std::max(vacancy_time, refill_time));
+  return std::min(deadline, vacancy_time);
 }
 
 SendBacklog SendScheduler::get_backlog(TimePoint now) const {
@@ -219,8 +215,7 @@ SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
   if (now >= release_time_) release_waiting_flows(now);
   window_.poll_acknowledgements(now);
   std::erase_if(writing_, [&](const Entry& entry) { return entry.time <= now; });
-  const bool has_capacity = writing_.size() < max_write_count_ &&
-                            link_idle_time_ < now + kQueueDelay && !window_.is_full();
+  const bool has_capacity = writing_.size() < max_write_count_ && !window_.is_full();
   return has_capacity && !ready_.empty() ? find_flow(ready_.back().receiver_id) : nullptr;
 }
 

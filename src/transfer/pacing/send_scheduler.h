@@ -29,12 +29,12 @@ struct SendBacklog {
 };
 
 // Bytes are due by their PieceSchedule or by a grant. Of those that are due, the oldest frame's go
-// first, within the declared rate of the sender's link and the SendWindow. A connection carries its
+// first, within the SendWindow. A connection carries its
 // pieces one after another, in the order of add_piece. Methods ignore an unknown receiver or
 // attempt.
 class SendScheduler {
  public:
-  // link_bytes_per_s is 0 if it is not declared. max_write_count limits the writes in progress.
+  // link_bytes_per_s, or 0 if it is not declared, only limits the size of a write. max_write_count limits the writes in progress.
   SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
                 UnacknowledgedBytesReader read_unacknowledged_bytes);
 
@@ -106,7 +106,6 @@ class SendScheduler {
   void mark_ready(Flow& flow, TimePoint due_time);
   void release_waiting_flows(TimePoint now);
 
-  const std::uint64_t bytes_per_s_;
   const std::uint64_t max_write_bytes_;
   const std::size_t max_write_count_;
   std::vector<Flow> flows_;  // Indexed by ReceiverId.
@@ -114,7 +113,6 @@ class SendScheduler {
   std::vector<Entry> ready_;  // Newest first.
   std::vector<Entry> writing_;
   TimePoint release_time_ = kNever;      // No due time in waiting_ is earlier.
-  TimePoint link_idle_time_ = kLongAgo;  // When the link will have sent all that was written.
   SendWindow window_;
   std::optional<ReceiverId> follower_id_;  // Of the latest write, if it had is_followed.
   std::uint64_t latest_frame_bytes_ = 0;
