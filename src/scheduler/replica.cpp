@@ -111,6 +111,8 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
     return consensus_.receive_message(peer, payload->message, now);
   }
   if (const auto* receipt = std::get_if<ForwardReceipt>(&*decoded)) {
+    // A former leader's receipt would make this replica take reports that it cannot forward.
+    if (peer != consensus_.get_leader_index()) return true;
     link_.receive_receipt(*receipt, get_state().position, now);
     committed_.get_stream().set_report_gap_count(link_.get_gap_count());
     return true;
