@@ -5,6 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "config/placement.h"
+#include "preflight/farm_load.h"
+#include "preflight/placement_check.h"
+#include "protocol/backup_timing.h"
+#include "protocol/tuning.h"
+
 namespace tfb {
 namespace {
 
@@ -13,30 +19,43 @@ constexpr double kSlotHeadroom = 1.25;
 constexpr double kBalanceWindowSeconds = 60;
 constexpr double kMinShareFrames = 11;  // Below it, whole frames cannot always be within 10%.
 
-std::string describe_group(const NodeGroup& group) {
-  return group.names.size() == 1 ? group.names.front()
-                                 : group.names.front() + " to " + group.names.back();
+// With the packet headers. A link at this load has 1.25 times the rate of its payload.
+constexpr double kMaxLinkLoad = 0.85;
+// Above this load, a backlog drains for over twice as long as the outage that caused it.
+constexpr double kMaxAdvisedSenderLoad = 2.0 / 3;
+// A timeout, a pre-vote and one split vote, each of up to twice the election timeout.
+constexpr int kFailoverTimeoutCount = 5;
+
+std::string format_size(double bytes) {
+  return bytes < 1e9 ? fmt::format("{:.1f} MB", bytes / 1e6)
+                     : fmt::format("{:.1f} GB", bytes / 1e9);
+}
+
+double get_link_load(const NodeGroup& group, double node_bytes_per_s) {
+  return count_nodes_per_link(group) * node_bytes_per_s / get_payload_bytes_per_s(group.settings);
+}
+
+std::string describe_link_load(const NodeGroup& group, double link_load) {
+  return fmt::format("{}: the mean load is {:.1f}% of link_mbit_s = {}, a headroom of {:.1f}%",
+                     describe_group(group), 100 * link_load, group.settings.link_mbit_s,
+                     100 * (1 - link_load));
 }
 
 class ConfigChecker {
  public:
   explicit ConfigChecker(const ClusterConfig& config)
-      : config_(config), frame_rate_hz_(1 / to_seconds(config.frame_period)) {
-    for (const NodeGroup& group : config.groups) {
-      const double count = group.names.size();
-      capacity_hz_ += count * group.settings.capacity_hz;
-      slot_count_ += count * group.settings.slot_count;
-      frame_bytes_ += count * get_aligned_size(group.settings.piece_bytes);
-    }
-  }
+      : config_(config), load_(config), drop_age_s_(to_seconds(config.timing.get_drop_age())) {}
 
   Findings run_checks() {
     check_safety();
+    check_placement(config_, findings_);
     check_replicas();
+    check_failover();
     check_capacity();
     for (const NodeGroup& group : config_.groups) {
       if (group.role == NodeRole::kSender) check_sender_group(group);
       if (group.role == NodeRole::kReceiver) check_receiver_group(group);
+      if (group.role != NodeRole::kScheduler) report_memory(group);
     }
     return findings_;
   }
@@ -55,6 +74,9 @@ class ConfigChecker {
       add_finding(Severity::kWarning, "durability",
                   "release_on = \"saved\": a saved frame is lost with its receiver's buffers");
     }
+    if (count_nodes(config_, NodeRole::kReceiver) == 1) {
+      add_finding(Severity::kWarning, "durability", "with one receiver, no frame can get a backup");
+    }
   }
 
   void check_replicas() {
@@ -71,24 +93,40 @@ class ConfigChecker {
                             survives_host ? "leaves a majority" : "stops the cluster"));
   }
 
+  void check_failover() {
+    const Timing& timing = config_.timing;
+    const double failover_s =
+        to_seconds(kFailoverTimeoutCount * timing.election_timeout + timing.replica_timeout);
+    const double margin_s = to_seconds(timing.drop_margin);
+    add_finding(
+        select_severity(failover_s > drop_age_s_, failover_s > margin_s), "failover",
+        fmt::format("a change of leader takes up to {:.0f} ms; above {:.0f} ms outcomes can "
+                    "be late, and above {:.0f} ms frames are dropped",
+                    1e3 * failover_s, 1e3 * margin_s, 1e3 * drop_age_s_));
+  }
+
+  void report_memory(const NodeGroup& group) {
+    add_finding(Severity::kOk, "memory",
+                fmt::format("{}: each needs {} of memory", describe_group(group),
+                            format_size(get_memory_bytes(group.settings))));
+  }
+
   void check_capacity() {
-    const double utilisation = frame_rate_hz_ / capacity_hz_;
+    const double utilisation = load_.frame_rate_hz / load_.capacity_hz;
     add_finding(select_severity(utilisation > 1, utilisation > kMaxUtilisation), "capacity",
                 fmt::format("{:.1f} frames/s use {:.1f}% of the capacity_hz of {:.1f} in total "
                             "(expected at most {:.0f}%); a total stall fills the slots in {:.1f} s",
-                            frame_rate_hz_, 100 * utilisation, capacity_hz_, 100 * kMaxUtilisation,
-                            slot_count_ / frame_rate_hz_));
+                            load_.frame_rate_hz, 100 * utilisation, load_.capacity_hz,
+                            100 * kMaxUtilisation, load_.slot_count / load_.frame_rate_hz));
   }
 
   void check_sender_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
-    const double unsaved_count = frame_rate_hz_ * to_seconds(config_.timing.frame_deadline);
-    // Each busy receiver reconstructs one frame; after a stall every slot holds one.
-    const double busy_count =
-        std::min(1.0, frame_rate_hz_ / capacity_hz_) * count_nodes(config_, NodeRole::kReceiver);
-    const double min_count = std::ceil(unsaved_count + (config_.release_on_saved ? 0 : busy_count));
+    const double unsaved_count = load_.frame_rate_hz * to_seconds(config_.timing.frame_deadline);
+    const double min_count =
+        std::ceil(unsaved_count + (config_.release_on_saved ? 0 : load_.processing_count));
     const double max_count =
-        std::ceil(unsaved_count + (config_.release_on_saved ? 0 : slot_count_));
+        std::ceil(unsaved_count + (config_.release_on_saved ? 0 : load_.slot_count));
     const auto check_buffer = [&](std::string_view key, double value, double unit) {
       add_finding(
           select_severity(value < min_count * unit, value < max_count * unit), "sender_buffer",
@@ -103,52 +141,108 @@ class ConfigChecker {
                              ": no piece_bytes, so buffer, slot and link sizes omit these senders");
     }
     check_buffer("buffer_bytes", settings.buffer_bytes, get_aligned_size(settings.piece_bytes));
-    check_link_load(group, settings.piece_bytes * frame_rate_hz_);
+    check_ring_time(group);
+    const double link_load = check_link_declared(group) ? check_sender_link(group) : 0;
+    report_outage(group, link_load);
   }
 
-  void check_link_load(const NodeGroup& group, double bytes_per_s) {
-    if (group.settings.link_mbit_s == 0) return;
-    const double utilisation = bytes_per_s * 8 / 1e6 / group.settings.link_mbit_s;
-    add_finding(select_severity(utilisation > 1, utilisation > kMaxUtilisation), "link_load",
-                fmt::format("{}: the mean load is {:.1f}% of link_mbit_s = {}",
-                            describe_group(group), 100 * utilisation, group.settings.link_mbit_s));
+  // A ring is blocked by its oldest piece, which is held until its frame has backups.
+  void check_ring_time(const NodeGroup& group) {
+    const double buffer_time_s = load_.get_buffer_time_s(group);
+    const Duration backup_time =
+        get_hold_limit(convert_seconds(load_.max_processing_time_s)) + kBackupCopyTime;
+    const double hold_time_s =
+        drop_age_s_ + (config_.release_on_saved ? 0 : to_seconds(backup_time));
+    const bool is_short = buffer_time_s < hold_time_s;
+    add_finding(select_severity(false, is_short), "ring_time",
+                fmt::format("{}: a ring wraps in {:.1f} s, and a failed receiver or hung worker "
+                            "holds a piece for up to {:.1f} s{}",
+                            describe_group(group), buffer_time_s, hold_time_s,
+                            is_short ? "; a readout that uses a ring then drops every frame" : ""));
+  }
+
+  // Returns the link's load.
+  double check_sender_link(const NodeGroup& group) {
+    const double link_load = get_link_load(group, group.settings.piece_bytes * load_.frame_rate_hz);
+    add_finding(
+        select_severity(link_load > kMaxLinkLoad, link_load > kMaxAdvisedSenderLoad), "link_load",
+        fmt::format("{}; retries, backups and backlogs need {:.0f}%, and {:.0f}% is advised",
+                    describe_link_load(group, link_load), 100 * (1 - kMaxLinkLoad),
+                    100 * (1 - kMaxAdvisedSenderLoad)));
+    return link_load;
+  }
+
+  // The oldest frame of a backlog must pass the admission queue and a link before its drop age,
+  // and the whole backlog must fit into the free slots and into every sender's buffer.
+  void report_outage(const NodeGroup& group, double link_load) {
+    if (link_load >= 1) return;
+    const double used_count = load_.building_count + load_.processing_count;
+    const double held_count = config_.release_on_saved ? load_.building_count : used_count;
+    const auto [limit_s, cause] = std::min<std::pair<double, std::string_view>>(
+        {{(1 - kSlackShare) * (drop_age_s_ - load_.max_wire_time_s), "the deadline"},
+         {(load_.slot_count - used_count) / load_.frame_rate_hz, "the free slots"},
+         {load_.min_buffer_time_s - held_count / load_.frame_rate_hz,
+          "the smallest sender buffer"}});
+    const double outage_s = std::max(limit_s, 0.0);
+    std::string message =
+        fmt::format("{}: an outage of up to {:.2f} s costs no frame, limited by {}",
+                    describe_group(group), outage_s, cause);
+    if (link_load > 0) {
+      message +=
+          fmt::format("; its backlog drains in {:.1f} s", outage_s * link_load / (1 - link_load));
+    }
+    add_finding(Severity::kOk, "outage", message);
+  }
+
+  bool check_link_declared(const NodeGroup& group) {
+    if (group.settings.link_mbit_s != 0) return true;
+    if (!is_loopback_host(get_data_placement(group, 0).address)) {
+      add_finding(Severity::kWarning, "link_load",
+                  describe_group(group) + ": no link_mbit_s, so the link's headroom is unknown");
+    }
+    return false;
   }
 
   void check_receiver_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
-    const double share_hz = frame_rate_hz_ * settings.capacity_hz / capacity_hz_;
+    const double share_hz = load_.frame_rate_hz * settings.capacity_hz / load_.capacity_hz;
     const double share_frames = share_hz * kBalanceWindowSeconds;
     add_finding(select_severity(false, share_frames < kMinShareFrames), "balance",
                 fmt::format("{}: the share is {:.1f} frames in {} s, so the balance bound is {}",
                             describe_group(group), share_frames, kBalanceWindowSeconds,
                             share_frames < kMinShareFrames ? "1.1 frames instead of 10%" : "10%"));
-    if (frame_bytes_ == 0) return;
-    const double headroom = settings.slot_bytes / frame_bytes_;
+    if (load_.frame_bytes == 0) return;
+    const double headroom = settings.slot_bytes / load_.frame_bytes;
     add_finding(select_severity(headroom < 1, headroom < kSlotHeadroom), "slot_size",
                 fmt::format("{}: slot_bytes = {} is {:.2f} times the mean frame of {:.0f} bytes "
                             "(expected at least {}); a larger frame is dropped",
-                            describe_group(group), settings.slot_bytes, headroom, frame_bytes_,
+                            describe_group(group), settings.slot_bytes, headroom, load_.frame_bytes,
                             kSlotHeadroom));
-    check_link_load(group, share_hz * frame_bytes_);
-    if (settings.link_mbit_s != 0) check_deadline(group);
+    if (!check_link_declared(group)) return;
+    const double link_load = get_link_load(group, share_hz * load_.frame_bytes);
+    add_finding(select_severity(link_load > 1, link_load > kMaxLinkLoad), "link_load",
+                describe_link_load(group, link_load));
+    check_deadline(group);
+    if (settings.link_queue_kib != 0) return;
+    add_finding(Severity::kWarning, "link_queue",
+                describe_group(group) +
+                    ": no link_queue_kib, so pacing assumes a deep queue; a switch port with a "
+                    "shallow one loses packets");
   }
 
   void check_deadline(const NodeGroup& group) {
-    const double wire_s = frame_bytes_ * 8 / 1e6 / group.settings.link_mbit_s;
+    const double wire_s = load_.get_wire_time_s(group);
     const double retry_s = 2 * wire_s + to_seconds(config_.timing.stall_timeout);
-    const double limit_s = to_seconds(config_.timing.get_drop_age());
-    add_finding(select_severity(wire_s > limit_s, retry_s > limit_s), "deadline",
+    add_finding(select_severity(retry_s > drop_age_s_, false), "deadline",
                 fmt::format("{}: a mean frame takes {:.0f} ms at link_mbit_s = {}, and {:.0f} ms "
                             "with one retry; it is dropped after {:.0f} ms",
                             describe_group(group), 1e3 * wire_s, group.settings.link_mbit_s,
-                            1e3 * retry_s, 1e3 * limit_s));
+                            1e3 * retry_s, 1e3 * drop_age_s_));
   }
 
   const ClusterConfig& config_;
-  double frame_rate_hz_;
-  double capacity_hz_ = 0;
-  double slot_count_ = 0;
-  double frame_bytes_ = 0;
+  const FarmLoad load_;
+  const double drop_age_s_;
   Findings findings_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <linux/mman.h>
 #include <netinet/tcp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -13,6 +14,8 @@
 
 #include "node/data_directory.h"
 #include "node/node_context.h"
+#include "preflight/farm_load.h"
+#include "preflight/kernel_settings.h"
 #include "preflight/reachability.h"
 
 namespace tfb {
@@ -37,15 +40,23 @@ void check_limits(const ClusterConfig& config, const Nodes& nodes, Findings& fin
   findings.push_back({select_severity(limit.rlim_max < required_count, false), "descriptors",
                       fmt::format("a node needs {} file descriptors; the hard limit is {}",
                                   required_count, limit.rlim_max)});
-  if (!has_role(nodes, NodeRole::kScheduler) && !has_role(nodes, NodeRole::kSender)) return;
-  const std::uint64_t backlog =
-      std::strtoull(read_small_file("/proc/sys/net/core/somaxconn").c_str(), nullptr, 10);
-  const std::uint64_t peer_count =
-      count_nodes(config, NodeRole::kSender) + count_nodes(config, NodeRole::kReceiver);
+}
+
+void check_memory(const Nodes& nodes, Findings& findings) {
+  std::uint64_t required_bytes = 0;
+  for (const NodeConfig& node : nodes) required_bytes += get_memory_bytes(node.settings);
+  if (required_bytes == 0) return;
+  const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE);
   findings.push_back(
-      {select_severity(false, backlog < peer_count), "listen_backlog",
-       fmt::format("net.core.somaxconn = {}; after a restart, {} nodes connect at once", backlog,
-                   peer_count)});
+      {select_severity(required_bytes > memory_bytes, false), "memory",
+       fmt::format("the nodes need {} bytes; the machine has {}", required_bytes, memory_bytes)});
+  const std::string mode = read_small_file("/sys/kernel/mm/transparent_hugepage/shmem_enabled");
+  const bool has_huge_pages =
+      madvise(nullptr, 0, MADV_COLLAPSE) == 0 && mode.find("[deny]") == std::string::npos;
+  findings.push_back({select_severity(false, !has_huge_pages), "huge_pages",
+                      has_huge_pages ? "large buffers get huge pages"
+                                     : "they need Linux 6.1, and a shmem_enabled other than deny; "
+                                       "without them, clients map large buffers slowly"});
 }
 
 void check_kernel(Findings& findings) {
@@ -178,7 +189,9 @@ Findings check_host(const ClusterConfig& config, const std::string& host) {
     findings.push_back(check_key_file(config.operator_key_file));
   }
   check_limits(config, nodes, findings);
+  check_memory(nodes, findings);
   check_kernel(findings);
+  check_kernel_settings(config, nodes, findings);
   check_directories(nodes, findings);
   check_addresses(config, nodes, findings);
   if (!has_cluster_key) return findings;

@@ -50,7 +50,7 @@ void check_reachability(const ClusterConfig& config, NodeRole role,
   for (const Probe& probe : probes) {
     const std::string& error = probe.dialer->get_last_error();
     probes_by_result[probe.is_connected ? "authenticated"
-                     : error.empty()    ? "no answer"
+                     : error.empty()    ? "no answer from the node, or from DNS"
                                         : error]
         .push_back(&probe);
   }

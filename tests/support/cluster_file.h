@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fstream>
+#include <sstream>
 
 #include "config/cluster_config.h"
 #include "support/temporary_directory.h"
@@ -13,6 +14,15 @@ class ClusterFile {
   // Replaces the first occurrence of `old_text`, which must exist.
   ClusterFile& replace_text(const std::string& old_text, const std::string& new_text) {
     text.replace(text.find(old_text), old_text.size(), new_text);
+    return *this;
+  }
+
+  // Takes the first example of the manual's configuration page.
+  ClusterFile& read_example(const std::filesystem::path& docs_directory) {
+    std::ostringstream page;
+    page << std::ifstream(docs_directory / "configuration.md").rdbuf();
+    text = page.str().substr(page.str().find("```toml") + 7);
+    text.resize(text.find("```"));
     return *this;
   }
 

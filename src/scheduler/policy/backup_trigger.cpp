@@ -4,15 +4,6 @@
 
 namespace tfb {
 
-namespace {
-
-// Normally a frame waits for at most one other, so it is held for up to two processing times.
-constexpr int kHoldLimitPercent = 250;
-// On a fast farm, a worker's restart or a short pause causes no backup.
-constexpr Duration kMinHoldLimit = 5s;
-
-}  // namespace
-
 std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
   update_typical_hold_time(now);
   const auto previous_times = std::exchange(exposure_times_, {});
@@ -71,8 +62,7 @@ void BackupTrigger::update_typical_hold_time(TimePoint now) {
 bool BackupTrigger::is_held_too_long(const FrameRecord& frame, TimePoint now) const {
   const Duration processing_time(
       frame.receiver_id ? state_.get_receiver(*frame.receiver_id).get_stride() : 0);
-  const Duration limit = std::max(processing_time, typical_hold_time_) * kHoldLimitPercent / 100;
-  return get_hold_time(frame, now) > std::max(limit, kMinHoldLimit);
+  return get_hold_time(frame, now) > get_hold_limit(std::max(processing_time, typical_hold_time_));
 }
 
 }  // namespace tfb

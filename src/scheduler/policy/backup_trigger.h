@@ -1,12 +1,9 @@
 #pragma once
 
+#include "protocol/backup_timing.h"
 #include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
-
-// A receiver that is back within this time causes no backup. It leaves 7 of the promised 10 s for
-// the copies.
-inline constexpr Duration kBackupDelay = 3s;
 
 // Decides which saved frames need backups.
 class BackupTrigger {

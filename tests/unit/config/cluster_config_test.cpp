@@ -1,5 +1,4 @@
 #include <regex>
-#include <sstream>
 
 #include "support/cluster_file.h"
 #include "support/test_utilities.h"
@@ -10,12 +9,7 @@ namespace {
 constexpr const char* kKeys = "cluster_key_file = \"a.key\"\noperator_key_file = \"b.key\"\n";
 
 TEST(ClusterConfigTest, ReadsTheExampleOfTheManual) {
-  std::ostringstream manual;
-  manual << std::ifstream(TFB_DOCS_DIRECTORY "/configuration.md").rdbuf();
-  ClusterFile file;
-  file.text = manual.str().substr(manual.str().find("```toml") + 7);
-  file.text.resize(file.text.find("```"));
-  const ClusterConfig config = file.load_config();
+  const ClusterConfig config = ClusterFile().read_example(TFB_DOCS_DIRECTORY).load_config();
   EXPECT_EQ(count_nodes(config, NodeRole::kSender), 240);
   const NodeConfig receiver = find_node(config, NodeRole::kReceiver, "proc-1400");
   EXPECT_EQ(receiver.index, 1399);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "node/data_directory.h"
 #include "support/cluster_file.h"
 
 namespace tfb {
@@ -36,12 +37,31 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
       {"8_000_000", "741_375", "sender_buffer", kError},
       {"= 1024", "= 1024\nmax_piece_count = 723", "sender_buffer", kError},
       {"piece_bytes = 1024", "", "sender_buffer", kWarning},
-      {"= 1024", "= 1024\nlink_mbit_s = 3.1", "link_load", kOk},
+      {"= 1024", "= 1024\nlink_mbit_s = 4.7", "link_load", kOk},
+      {"= 1024", "= 1024\nlink_mbit_s = 3.66", "link_load", kWarning},
+      {"= 1024", "= 1024\nlink_mbit_s = 3.6", "link_load", kError},
+      {"\"127.0.0.1\"", "\"h[1-4]\"\nlink_mbit_s = 7", "link_load", kOk},
+      {"\"127.0.0.1\"", "\"h[1-2]\"\nlink_mbit_s = 7", "link_load", kError},
+      {"\"127.0.0.1\"", "\"h[1-4]\"", "link_load", kWarning},
       {"= 1024", "= 1024\nlink_mbit_s = 2.9", "link_load", kError},
       {"= 40", "= 40\nlink_mbit_s = 1.1", "link_load", kError},
       {"= 40", "= 40\nlink_mbit_s = 0.05", "deadline", kOk},
-      {"= 40", "= 40\nlink_mbit_s = 0.03", "deadline", kWarning},
+      {"= 40", "= 40\nlink_mbit_s = 0.03", "deadline", kError},
       {"= 40", "= 40\nlink_mbit_s = 0.015", "deadline", kError},
+      {"= 40", "= 40\nlink_mbit_s = 5", "link_queue", kWarning},
+      {"= 40", "= 40\nlink_mbit_s = 5\nlink_queue_kib = 64", "link_queue", kOk},
+      {"= 40", "= 40\nlink_mbit_s = 5\nslot_count = 2", "capacity", kOk},
+      {"= 40", "= 40\nlink_mbit_s = 5\nslot_count = 1", "capacity", kError},
+      {"8_000_000", "5_020_000", "ring_time", kOk},
+      {"8_000_000", "5_000_000", "ring_time", kWarning},
+      {"= 40", "= 40\n[timing]\nelection_timeout_ms = 60", "failover", kWarning},
+      {"= 40", "= 40\n[timing]\nelection_timeout_ms = 400", "failover", kError},
+      {"\"127.0.0.1\"", "\"h[1-2]\"", "placement", kOk},
+      {"\"127.0.0.1\"", "\"h[1-3]\"", "placement", kError},
+      {"= 1024", "= 1024\naddresses = '10.0.0.[1-3]'", "placement", kError},
+      {"= 1024", "= 1024\naddresses = '127.0.1.[1-5]'", "placement", kOk},
+      {"= 40", "= 40\ndata_addresses = '10.0.0.[0-10]'", "placement", kError},
+      {"\"127.0.0.1\"", "'h[1-4]'\naddresses = '10.0.0.[1-2]'", "placement", kError},
       {"[1-10]", "[1-1948]", "balance", kOk},
       {"[1-10]", "[1-1949]", "balance", kWarning},
       {"[1-3]", "[1-3]", "replicas", kOk},
@@ -53,6 +73,15 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
     const auto config = ClusterFile().replace_text(entry.old_text, entry.new_text).load_config();
     EXPECT_EQ(find_worst_severity(check_config(config), entry.check), entry.expected)
         << entry.check << " with " << entry.new_text;
+  }
+}
+
+TEST(ConfigCheckTest, ManualShowsTheSizingOfItsExample) {
+  const std::string page = read_small_file(TFB_PROJECT_DIRECTORY "/docs/sizing.md");
+  const auto config = ClusterFile().read_example(TFB_PROJECT_DIRECTORY "/docs").load_config();
+  for (const CheckFinding& finding : check_config(config)) {
+    EXPECT_EQ(finding.severity, kOk) << finding.message;
+    EXPECT_NE(page.find(finding.message), std::string::npos) << finding.message;
   }
 }
 

@@ -1,0 +1,57 @@
+#include "preflight/farm_load.h"
+
+#include <algorithm>
+
+#include "base/transport_tuning.h"
+
+namespace tfb {
+
+FarmLoad::FarmLoad(const ClusterConfig& config)
+    : frame_rate_hz(1 / to_seconds(config.frame_period)) {
+  for (const NodeGroup& group : config.groups) {
+    const double node_count = group.names.size();
+    frame_bytes += node_count * get_aligned_size(group.settings.piece_bytes);
+    if (group.settings.piece_bytes == 0) continue;
+    min_buffer_time_s = std::min(min_buffer_time_s, get_buffer_time_s(group));
+  }
+  for (const NodeGroup& group : config.groups) {
+    if (group.role != NodeRole::kReceiver) continue;
+    const NodeSettings& settings = group.settings;
+    const double node_count = group.names.size();
+    const double wire_time_s = get_wire_time_s(group);
+    const double processing_time_s = 1 / settings.capacity_hz;
+    const double rate_hz =
+        node_count *
+        std::min(settings.capacity_hz, settings.slot_count / (wire_time_s + processing_time_s));
+    capacity_hz += rate_hz;
+    slot_count += node_count * settings.slot_count;
+    building_count += rate_hz * wire_time_s;
+    processing_count += rate_hz * processing_time_s;
+    max_wire_time_s = std::max(max_wire_time_s, wire_time_s);
+    max_processing_time_s = std::max(max_processing_time_s, processing_time_s);
+  }
+  const double utilisation = std::min(1.0, frame_rate_hz / capacity_hz);
+  building_count *= utilisation;
+  processing_count *= utilisation;
+}
+
+double FarmLoad::get_wire_time_s(const NodeGroup& receivers) const {
+  const double bytes_per_s = get_payload_bytes_per_s(receivers.settings);
+  return bytes_per_s == 0 ? 0 : frame_bytes / bytes_per_s;
+}
+
+double FarmLoad::get_buffer_time_s(const NodeGroup& senders) const {
+  const NodeSettings& settings = senders.settings;
+  const std::uint64_t piece_count = settings.buffer_bytes / get_aligned_size(settings.piece_bytes);
+  return std::min<std::uint64_t>(piece_count, settings.max_piece_count) / frame_rate_hz;
+}
+
+double get_payload_bytes_per_s(const NodeSettings& settings) {
+  return settings.link_mbit_s * 1e6 / 8 * kPayloadFraction;
+}
+
+std::uint64_t get_memory_bytes(const NodeSettings& settings) {
+  return settings.buffer_bytes + (settings.slot_count + 1) * settings.slot_bytes;
+}
+
+}  // namespace tfb

@@ -1,0 +1,35 @@
+// The rates, sizes and times that follow from a cluster file. See docs/sizing.md.
+#pragma once
+
+#include <limits>
+
+#include "config/cluster_config.h"
+
+namespace tfb {
+
+struct FarmLoad {
+  explicit FarmLoad(const ClusterConfig& config);
+
+  // Of a mean frame on the link of a receiver; 0 if that is not declared.
+  double get_wire_time_s(const NodeGroup& receivers) const;
+  // How long an empty buffer lasts, for senders with piece_bytes.
+  double get_buffer_time_s(const NodeGroup& senders) const;
+
+  double frame_rate_hz;
+  double frame_bytes = 0;
+  double capacity_hz = 0;  // Less than declared where too few slots leave a worker idle.
+  double slot_count = 0;
+  double building_count = 0;  // Frames in transfer.
+  double processing_count = 0;
+  double min_buffer_time_s = std::numeric_limits<double>::infinity();
+  // Of the slowest receivers.
+  double max_wire_time_s = 0;
+  double max_processing_time_s = 0;
+};
+
+// What the declared link of a node carries after the packet headers; 0 if it is not declared.
+double get_payload_bytes_per_s(const NodeSettings& settings);
+// The buffers, and a receiver's copy of the frame that it backs up.
+std::uint64_t get_memory_bytes(const NodeSettings& settings);
+
+}  // namespace tfb

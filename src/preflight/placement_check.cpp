@@ -1,0 +1,78 @@
+#include "preflight/placement_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/placement.h"
+#include "net/address.h"
+
+namespace tfb {
+namespace {
+
+void check_entry_count(const NodeGroup& group, std::string_view key,
+                       const std::vector<std::string>& entries, Findings& findings) {
+  const std::size_t node_count = group.names.size();
+  if (entries.empty() || node_count % entries.size() == 0 ||
+      std::ranges::all_of(entries, is_loopback_host)) {
+    return;
+  }
+  findings.push_back(
+      {Severity::kError, "placement",
+       fmt::format("{}: {} has {} entries for {} names, which shifts nodes to the entries of "
+                   "others; expected one entry for each name, or equally many names for each entry",
+                   describe_group(group), key, entries.size(), node_count)});
+}
+
+// Only groups with `hosts` say which of their nodes share a machine.
+void check_shared_addresses(const ClusterConfig& config, Findings& findings) {
+  std::map<std::string_view, std::string_view> hosts_by_address;
+  for (const NodeGroup& group : config.groups) {
+    for (std::size_t index = 0; index < group.names.size() && !group.hosts.empty(); ++index) {
+      const std::string_view host = get_host(group, index);
+      for (const Placement& placement :
+           {get_control_placement(group, index), get_data_placement(group, index)}) {
+        const auto owner = hosts_by_address.try_emplace(placement.address, host).first->second;
+        if (owner == host || is_loopback_host(placement.address)) continue;
+        return findings.push_back(
+            {Severity::kError, "placement",
+             fmt::format("{}: the hosts {} and {} both have the address {}", group.names[index],
+                         owner, host, placement.address)});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::string describe_group(const NodeGroup& group) {
+  return group.names.size() == 1 ? group.names.front()
+                                 : group.names.front() + " to " + group.names.back();
+}
+
+std::size_t count_nodes_per_link(const NodeGroup& group) {
+  std::size_t max_count = 1;
+  for (std::size_t index = 0; index < group.names.size(); ++index) {
+    const Placement placement = get_data_placement(group, index);
+    if (placement.port_offset >= max_count && !is_loopback_host(placement.address)) {
+      max_count = placement.port_offset + 1;
+    }
+  }
+  return max_count;
+}
+
+bool is_loopback_host(std::string_view host) {
+  const auto address = parse_numeric_address({std::string(host)});
+  return address ? address->is_loopback() : host == "localhost";
+}
+
+void check_placement(const ClusterConfig& config, Findings& findings) {
+  for (const NodeGroup& group : config.groups) {
+    check_entry_count(group, "hosts", group.hosts, findings);
+    check_entry_count(group, "addresses", group.addresses, findings);
+    check_entry_count(group, "data_addresses", group.data_addresses, findings);
+  }
+  check_shared_addresses(config, findings);
+}
+
+}  // namespace tfb
