@@ -5,9 +5,11 @@ import re
 import shutil
 import socket
 import subprocess
+import threading
 import urllib.parse
 import urllib.request
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, get_loopback_prefix, wait_until
@@ -50,6 +52,23 @@ def monitored_cluster(tmp_path):
         cluster.stop_cluster()
 
 
+class AlertHandler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        alerts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.alert_names.update(alert["labels"]["alertname"] for alert in alerts)
+        self.send_response(200)
+        self.end_headers()
+
+
+@pytest.fixture
+def alertmanager():
+    with HTTPServer(("127.0.0.1", 0), AlertHandler) as server:
+        server.alert_names = set()
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
 def test_every_alert_has_a_passing_rule_test_and_a_runbook_entry():
     rule_tests = MONITORING_DIRECTORY / "alerts_test.yml"
     subprocess.run(["promtool", "test", "rules", rule_tests], check=True)
@@ -83,20 +102,23 @@ def test_stalled_clients_delay_no_frame_and_no_scrape(monitored_cluster):
         assert re.search(r'tfb_sender_outcomes_total{.*outcome="saved"} 100\n', page)
 
 
-def test_prometheus_alerts_before_a_stalled_farm_drops_a_frame(monitored_cluster):
+def test_prometheus_alerts_before_a_stalled_farm_drops_a_frame(monitored_cluster, alertmanager):
     cluster = monitored_cluster
     directory = shutil.copytree(MONITORING_DIRECTORY, cluster.directory / "prometheus")
     (directory / "targets.json").write_text(cluster.run_operator("config", "targets"))
+    config_file = directory / "prometheus.yml"
+    address = f"127.0.0.1:{alertmanager.server_port}"
+    config_file.write_text(config_file.read_text().replace("localhost:9093", address))
     cluster.start_program(
         "prometheus",
-        f"--config.file={directory}/prometheus.yml",
+        f"--config.file={config_file}",
         f"--storage.tsdb.path={directory}/data",
         f"--web.listen-address={PROMETHEUS_ADDRESS}",
     )
     wait_until(lambda: query_labels("tfb_farm_slots"), 60)
     # Nothing is released, so 256 slots are full after 25.6 s.
     cluster.start_run(1000, consumer_indexes=[], frame_period_ms=100)
-    wait_until(lambda: query_labels('ALERTS{alertname="TfbFarmFillingUp",alertstate="firing"}'))
+    wait_until(lambda: "TfbFarmFillingUp" in alertmanager.alert_names)
     assert cluster.get_status()["frames"]["dropped"] == 0
 
     wait_until(lambda: len(query_labels("tfb_node_info")) == len(cluster.nodes))
