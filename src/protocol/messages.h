@@ -230,6 +230,7 @@ struct ReceiverView {
   std::vector<ListedFrame> frames;
   std::vector<ListedFrame> backups;  // Each keeps its attempt; is_saved refers to the backup.
   WorkerFault worker_fault{};
+  LogPosition loss_position = 0;  // A recovery may have lost decisions before it.
 };
 
 struct RequiredFrame {

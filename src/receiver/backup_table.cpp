@@ -14,20 +14,27 @@ BackupTable::BackupTable(const std::vector<AttemptKey>& stored_backups, std::uin
                          BackupOutput& output)
     : sender_count_(sender_count), output_(output) {
   for (const AttemptKey& stored : stored_backups) {
-    backups_[stored.attempt] = {stored.key, SlotStatus::kComplete};
+    backups_[stored.attempt] = {stored.key, SlotStatus::kComplete, false,
+                                to_integer(stored.attempt)};
   }
 }
 
-void BackupTable::apply_view(const std::vector<ListedFrame>& listed_backups) {
-  std::erase_if(backups_, [&](const auto& entry) {
-    const auto listed = std::ranges::find(listed_backups, entry.first, &ListedFrame::attempt);
-    const bool is_listed = listed != listed_backups.end() && listed->key == entry.second.key;
-    if (!is_listed) output_.delete_backup({entry.second.key, entry.first});
-    return !is_listed;
-  });
-  for (const ListedFrame& listed : listed_backups) {
+void BackupTable::apply_view(const ReceiverView& view) {
+  for (auto next = backups_.begin(); next != backups_.end();) {
+    auto& [attempt, backup] = *next++;
+    const auto listed = std::ranges::find(view.backups, attempt, &ListedFrame::attempt);
+    if (listed != view.backups.end() && listed->key == backup.key) continue;
+    if (backup.status == SlotStatus::kComplete && backup.listed_position < view.loss_position) {
+      is_changed_ = std::exchange(backup.is_saved, false) || is_changed_;
+    } else {
+      output_.delete_backup({backup.key, attempt});
+      backups_.erase(std::prev(next));
+    }
+  }
+  for (const ListedFrame& listed : view.backups) {
     if (!backups_.contains(listed.attempt)) add_backup(listed);
     backups_.at(listed.attempt).is_saved = listed.is_saved;
+    backups_.at(listed.attempt).listed_position = view.position;
   }
 }
 

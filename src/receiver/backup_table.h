@@ -28,7 +28,8 @@ class BackupTable {
   BackupTable(const std::vector<AttemptKey>& stored_backups, std::uint32_t sender_count,
               BackupOutput& output);
 
-  void apply_view(const std::vector<ListedFrame>& listed_backups);
+  // Deletes the backups that `view` omits, except complete ones whose decisions may be lost.
+  void apply_view(const ReceiverView& view);
   // kWriting, then kComplete; kFailed if the file cannot be written; kMissing if it was complete
   // and is now absent or corrupt. Ignored if the backup was deleted meanwhile.
   void set_status(AttemptId attempt, SlotStatus status);
@@ -41,7 +42,8 @@ class BackupTable {
   struct Backup {
     FrameKey key;
     SlotStatus status{};
-    bool is_saved = false;  // In the latest view.
+    bool is_saved = false;            // In the latest view.
+    LogPosition listed_position = 0;  // The latest at which the log is known to have had it.
   };
 
   void add_backup(const ListedFrame& listed);

@@ -58,7 +58,7 @@ class Receiver::Implementation {
     journal_.record_view(view_);
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
-    backups_.apply_view(view_.backups);
+    backups_.apply_view(view_);
     output_.set_log_position(view_.position);
     forecaster_.apply_view(view_.frames, now);
     if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {

@@ -59,6 +59,7 @@ struct ReceiverOptions {
   std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
   std::vector<AttemptKey> stored_backups;
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kReceiverJournalBytes.
+  std::uint32_t max_piece_count = kMaxSenderCount;  // In one slot.
 };
 
 struct ReceiverCounters {

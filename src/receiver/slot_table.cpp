@@ -117,6 +117,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
 // slots, or for the receiver's retirement.
 bool SlotTable::can_build(const ListedFrame& frame) const {
   return frame.frame_bytes <= options_.profile.slot_bytes &&
+         frame.senders.size() <= options_.max_piece_count &&
          can_reach_source(frame, options_.sender_count);
 }
 

@@ -20,8 +20,8 @@ namespace {
 constexpr std::uint64_t kMinPrefaultSlotBytes = 8 << 20;
 
 MappedFile open_frame_buffer(const FrameStoreOptions& options) {
-  const auto header =
-      make_frame_buffer_header({options.slot_count, options.slot_bytes, options.sender_count});
+  const auto header = make_frame_buffer_header(
+      {options.slot_count, options.slot_bytes, options.sender_count + options.spare_piece_count});
   const auto can_keep = [&](const MappedFile& file) {
     if (get_buffer_header(file).format.version == 1) upgrade_frame_buffer(file);
     const auto stored = get_buffer_header(file).dimensions;
@@ -33,6 +33,10 @@ MappedFile open_frame_buffer(const FrameStoreOptions& options) {
     if (count == 0) {
       layout.is_resized->store(1);
       return false;
+    }
+    if (stored[0] == options.slot_count && stored[1] == options.slot_bytes &&
+        stored[2] >= options.sender_count) {
+      return true;
     }
     throw std::runtime_error(fmt::format(
         "{} holds {} frames with slot_count={}, slot_bytes={} and sender_count={}: keep these "
@@ -291,6 +295,9 @@ const std::vector<StoredSlot>& FrameStore::get_stored_slots() const {
 }
 const std::vector<SlotIndex>& FrameStore::get_damaged_slots() const {
   return implementation_->damaged_slots;
+}
+std::uint32_t FrameStore::get_max_piece_count() const {
+  return implementation_->layout.dimensions.sender_count;
 }
 std::span<std::uint8_t> FrameStore::get_slot_memory(SlotIndex slot_index) const {
   return implementation_->layout.get_payload(slot_index);

@@ -17,8 +17,10 @@ struct FrameStoreOptions {
   std::filesystem::path data_directory;  // Exists, and is locked by the caller.
   std::uint32_t slot_count = 0;
   std::uint64_t slot_bytes = 0;
-  std::uint32_t sender_count = 0;  // Limit on the pieces of a frame.
+  std::uint32_t sender_count = 0;
   bool prefaults_small_slots = false;
+  // Further entries in a new buffer's piece tables, for frames of runs that had more senders.
+  std::uint32_t spare_piece_count = 0;
 };
 
 struct SlotEvent {
@@ -49,6 +51,8 @@ class FrameStore {
   const std::vector<SlotIndex>& get_damaged_slots() const;
   // Returns the pieces of the sealed slot that holds `key`, valid until that slot is cleared.
   std::optional<std::vector<PieceView>> find_frame(FrameKey key) const;
+  // At least sender_count.
+  std::uint32_t get_max_piece_count() const;
   // Page-aligned, slot_bytes long, and valid for the life of the store.
   std::span<std::uint8_t> get_slot_memory(SlotIndex slot_index) const;
 

@@ -1,3 +1,4 @@
+import tempfile
 from functools import partial
 
 import pytest
@@ -24,3 +25,23 @@ def operator_cluster(tmp_path):
         yield cluster
     finally:
         cluster.stop_cluster()
+
+
+@pytest.fixture
+def run_with_saved_frame(tmp_path, monkeypatch):
+    """Starts a cluster of the given type, with `buffers` on tmpfs, and saves frame 0."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    clusters = []
+
+    def start_cluster(cluster_type):
+        clusters.append(cluster_type(tmp_path))
+        clusters[-1].save_frame()
+        return clusters[-1]
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as buffer_directory:
+        (tmp_path / "buffers").symlink_to(buffer_directory)
+        yield start_cluster
+        for cluster in clusters:
+            for child in cluster.children:
+                child.kill()
+                child.wait()

@@ -4,7 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
-import tempfile
+from functools import partial
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, wait_until
@@ -76,11 +76,15 @@ class BackupCluster(ManualCluster):
         self.owner = wait_until(lambda: self.select_records("frame_saved"))[0]["receiver"]
 
     def get_wait(self):
-        (frame,) = json.loads(self.run_operator("frames", "--waiting", "--json"))["frames"]
+        (frame,) = json.loads(
+            self.run_operator("frames", "--waiting", "--json", "--timeout", "30")
+        )["frames"]
         return frame
 
     def count_held_pieces(self):
-        senders = json.loads(self.run_operator("status", "--nodes", "--json"))["sender_nodes"]
+        senders = json.loads(self.run_operator("status", "--nodes", "--json", "--timeout", "30"))[
+            "sender_nodes"
+        ]
         return sum(sender["held_piece_count"] for sender in senders if sender["is_up"])
 
     def wait_for_backups(self, excluded_holders=()):
@@ -108,18 +112,9 @@ class BackupCluster(ManualCluster):
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    """The buffers are on tmpfs, frame 0 is saved, and no worker runs."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as buffer_directory:
-        (tmp_path / "buffers").symlink_to(buffer_directory)
-        instance = BackupCluster(tmp_path)
-        try:
-            instance.save_frame()
-            yield instance
-        finally:
-            for name in instance.nodes:
-                instance.kill_node(name)
+def cluster(run_with_saved_frame):
+    """No worker runs."""
+    return run_with_saved_frame(BackupCluster)
 
 
 def test_frame_survives_its_owner_a_sender_and_both_first_holders(cluster):
@@ -201,3 +196,39 @@ def test_frame_that_needs_a_dead_sender_is_listed_until_it_is_abandoned(cluster)
     wait_until(lambda: cluster.select_records("frame_released", result="lost"))
     assert cluster.get_status()["frames"]["pending"] == 0
     cluster.run_operator("abandon", "--run-id", "1")
+
+
+def test_frame_is_delivered_whole_after_one_of_its_senders_is_removed(cluster):
+    cluster.destroy_node(cluster.owner)
+    cluster.wait_for_backups()
+    cluster.run_operator("run", "stop", "--wait")
+    for name in cluster.nodes:
+        cluster.kill_node(name)
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("[0-2]", "[0-1]").replace("[2-4]", "[2-3]"))
+    for name in set(cluster.nodes) - {"sender-2"}:
+        cluster.start_node(name)
+    assert cluster.reconstruct_frame()
+
+
+def test_backups_outlive_a_forced_recovery_that_loses_their_decisions(cluster):
+    directory, old_copy = cluster.directory / "data/scheduler-0", cluster.directory / "old"
+    cluster.kill_node("scheduler-0")
+    shutil.copytree(directory, old_copy)
+    cluster.start_node("scheduler-0")
+    cluster.destroy_node(cluster.owner)
+    holders = cluster.wait_for_backups()
+    cluster.kill_node("scheduler-0")
+    cluster.kill_node(holders[0])
+    shutil.rmtree(directory)
+    old_copy.rename(directory)
+    cluster.run_operator("replica", "recover", "--name", "scheduler-0", "--force")
+    cluster.start_node("scheduler-0")
+    cluster.start_node(holders[0])
+    wait_until(cluster.has_majority)
+    for holder in holders:
+        wait_until(
+            partial(cluster.select_records, "backup_assigned", receiver=holder, source=holder)
+        )
+    cluster.run_operator("retire", cluster.owner)
+    assert cluster.reconstruct_frame()

@@ -3,7 +3,6 @@
 import json
 import shutil
 import signal
-import tempfile
 import time
 from pathlib import Path
 
@@ -80,19 +79,8 @@ class RecoveryCluster(ManualCluster):
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    """The receiver's data_directory is on tmpfs, and frame 0 is saved there."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as buffer_directory:
-        (tmp_path / "buffers").symlink_to(buffer_directory)
-        instance = RecoveryCluster(tmp_path)
-        try:
-            instance.save_frame()
-            yield instance
-        finally:
-            for child in instance.children:
-                child.kill()
-                child.wait()
+def cluster(run_with_saved_frame):
+    return run_with_saved_frame(RecoveryCluster)
 
 
 @pytest.fixture

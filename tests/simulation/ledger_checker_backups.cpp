@@ -31,9 +31,9 @@ void LedgerChecker::check_event(const BackupAssigned& event) {
   require_property(frame.owner_index && !frame.is_released,
                    "P7: {} gets a backup, but is unsaved or released", event.key);
   const auto is_on_holder = [&](const auto& entry) { return entry.second.holder_index == index; };
-  require_property(
-      !holder.frames.contains(event.key) && std::ranges::none_of(frame.backups, is_on_holder),
-      "P7: {} gets a second copy on receiver-{}", event.key, index);
+  require_property((event.source_id == event.receiver_id || !holder.frames.contains(event.key)) &&
+                       std::ranges::none_of(frame.backups, is_on_holder),
+                   "P7: {} gets a second copy on receiver-{}", event.key, index);
   require_property(event.incarnation == holder.incarnation && !holder.is_retired,
                    "P7: the backup of {} is assigned to a superseded incarnation", event.key);
   frame.backups[event.attempt] = {index, event.incarnation};

@@ -11,6 +11,8 @@ namespace {
 
 // Each file's checksums are verified at the start, and then this often.
 constexpr Duration kScrubPeriod = 10min;
+// A file gets its name when it is complete.
+constexpr const char* kPartialFileName = "backup.new";
 
 }  // namespace
 
@@ -22,6 +24,7 @@ BackupStore::BackupStore(EventLoop& loop, std::filesystem::path directory, Statu
       check_period_(check_period),
       check_timer_(loop, [this] { check_files(); }) {
   std::error_code error;
+  remove(directory_ / kPartialFileName, error);
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
     FrameKey key;
     LogPosition attempt = 0;
@@ -70,12 +73,17 @@ void BackupStore::write_backup(const AttemptKey& backup,
     bool is_written = false;
     try {
       create_synced_directories(directory_);
-      RecordingWriter writer(get_path(backup));
+      remove(directory_ / kPartialFileName);
+      RecordingWriter writer(directory_ / kPartialFileName);
       writer.write_frame({backup.key.run_id, backup.key.frame_id, pieces});
       writer.sync_file();
+      rename(directory_ / kPartialFileName, get_path(backup));
+      sync_directory(directory_);
       is_written = true;
     } catch (const std::runtime_error& error) {
       log_error("backup_not_written", {{"cause", error.what()}});
+      std::error_code ignored;
+      remove(directory_ / kPartialFileName, ignored);
     }
     loop_.get_task_queue()->post_task(
         std::bind_front(&BackupStore::finish_write, this, backup, is_written));

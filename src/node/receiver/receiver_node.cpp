@@ -16,6 +16,8 @@ constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
 constexpr Duration kEmptyDrainTimeout = 1s;
 // A faster receiver can get most of its slots filled in the first second of a run.
 constexpr double kMinPrefaultCapacityHz = 1;
+// A saved frame can still be fetched after this many senders were removed from the cluster file.
+constexpr std::uint32_t kSparePieceCount = 64;
 
 PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
@@ -75,7 +77,10 @@ class ReceiverNode final : ReceiverOutput {
              .slot_count = context.node.settings.slot_count,
              .slot_bytes = context.node.settings.slot_bytes,
              .sender_count = count_nodes(context.config, NodeRole::kSender),
-             .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz}),
+             .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz,
+             .spare_piece_count = std::min<std::uint32_t>(
+                 kSparePieceCount,
+                 kMaxSenderCount - count_nodes(context.config, NodeRole::kSender))}),
         store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
                      [this](std::uint32_t) { poll_workers(); }),
         slot_writer_(loop_, store_, context.node.settings.slot_count,
@@ -205,7 +210,8 @@ class ReceiverNode final : ReceiverOutput {
             .link_bytes_per_s =
                 static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8),
             .stored_backups = copier_.list_backups(),
-            .journal_memory = journal_file_.get_memory()};
+            .journal_memory = journal_file_.get_memory(),
+            .max_piece_count = store_.get_max_piece_count()};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {

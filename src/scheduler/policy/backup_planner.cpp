@@ -31,6 +31,7 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
     has_finished_transfer_ = has_finished_transfer_ || backup.status != SlotStatus::kBuilding;
     if (backup.status == SlotStatus::kComplete) {
       propose_command_(SaveBackup{backup.key, backup.attempt}, now);
+      propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {
       const auto cause = backup.status == SlotStatus::kFailed ? BackupDiscardCause::kWriteFailed
                                                               : BackupDiscardCause::kFileLost;

@@ -17,6 +17,13 @@ struct SaveBackup {
   AttemptId attempt{};
 };
 
+// Records a backup that its holder saved under decisions which a recovery has lost.
+struct RestoreBackup {
+  FrameKey key;
+  AttemptId attempt{};
+  ReceiverId holder_id{};
+};
+
 struct DiscardBackup {
   FrameKey key;
   AttemptId attempt{};

@@ -31,6 +31,24 @@ bool Transition::operator()(const SaveBackup& command) {
   return emit_event(BackupSaved{command.key, command.attempt, backup->holder_id});
 }
 
+// A receiver that joined after the recovery may have the files of an earlier cluster.
+bool Transition::operator()(const RestoreBackup& command) {
+  const auto [key, attempt, holder_id] = command;
+  FrameRecord* frame = find_saved_frame(key);
+  if (frame == nullptr || to_integer(attempt) >= state_.decision_loss.command_position ||
+      to_integer(holder_id) >= state_.decision_loss.receiver_count ||
+      frame->copies.find_backup(holder_id) != nullptr ||
+      frame->copies.find_backup(attempt) != nullptr || get_receiver(holder_id).is_retired) {
+    return false;
+  }
+  ReceiverRecord& holder = change_receiver(holder_id);
+  holder.backups.push_back(key);
+  frame->copies.backups.push_back({holder_id, attempt, false, holder_id});
+  emit_event(
+      BackupAssigned{key, attempt, holder_id, holder.incarnation, frame->frame_bytes, holder_id});
+  return (*this)(SaveBackup{key, attempt});
+}
+
 bool Transition::operator()(const DiscardBackup& command) {
   FrameRecord* frame = find_saved_frame(command.key);
   if (frame == nullptr) return false;

@@ -109,7 +109,7 @@ using Command =
                  ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
                  SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
                  AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
-                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery>;
+                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 2;

@@ -35,7 +35,9 @@ struct DecisionLoss {
   // and decided those of this run below this id.
   LogPosition uncertain_position = 0;
   FrameKey uncertain_end;
-  std::uint64_t command_count = 0;  // Of RecordLoss.
+  std::uint64_t command_count = 0;   // Of RecordLoss.
+  LogPosition command_position = 0;  // Of the latest RecordLoss.
+  std::size_t receiver_count = 0;    // Registered before it.
 };
 
 // Precedes and follows the commands that restore lost decisions.

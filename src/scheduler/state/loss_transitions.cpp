@@ -12,6 +12,8 @@ bool Transition::operator()(const RecordLoss& command) {
   skip_positions(command.min_position);
   DecisionLoss& loss = state_.decision_loss;
   ++loss.command_count;
+  loss.command_position = state_.position + 1;
+  loss.receiver_count = state_.receivers.size();
   for (PositionGap& gap : loss.gaps) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);

@@ -35,6 +35,7 @@ class Transition {
   bool operator()(const DiscardReport& command);
   bool operator()(const AssignBackup& command);
   bool operator()(const SaveBackup& command);
+  bool operator()(const RestoreBackup& command);
   bool operator()(const DiscardBackup& command);
   bool operator()(const ReleasePieces& command);
   bool operator()(const ChangeSource& command);
