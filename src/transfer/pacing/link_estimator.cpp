@@ -41,7 +41,7 @@ std::uint64_t LinkEstimator::get_window_bytes() const {
   const auto bytes_per_s = static_cast<double>(peak_bytes_per_s_);
   double queued_bytes = bytes_per_s * to_seconds(kQueueDelay);
   if (link_.queue_bytes > 0) {
-    queued_bytes = std::min(queued_bytes, link_.get_queue_bytes() / kQueueMargin);
+    queued_bytes = std::min(queued_bytes, static_cast<double>(link_.queue_bytes) / kQueueMargin);
   }
   return 1 + static_cast<std::uint64_t>(queued_bytes + bytes_per_s * to_seconds(kWakeupRoundTrip));
 }

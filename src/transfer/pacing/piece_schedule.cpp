@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/transport_tuning.h"
+#include "transfer/pacing/wire.h"
 
 namespace tfb {
 
@@ -30,8 +31,9 @@ Duration compute_link_time(std::uint64_t payload_bytes, std::uint64_t bytes_per_
 }
 
 double ReceiverLink::get_queue_bytes() const {
-  if (queue_bytes > 0) return static_cast<double>(queue_bytes);
-  return static_cast<double>(bytes_per_s) * to_seconds(kQueueDelay) * kQueueMargin * kQueueMargin;
+  const double usable_bytes =
+      static_cast<double>(bytes_per_s) * to_seconds(kQueueDelay) * kQueueMargin * kQueueMargin;
+  return queue_bytes > 0 ? std::min(usable_bytes, static_cast<double>(queue_bytes)) : usable_bytes;
 }
 
 Duration ReceiverLink::get_slack() const {
@@ -47,8 +49,13 @@ PieceSchedule::PieceSchedule(const ReceiverLink& link, SenderId sender_id, Frame
   // root of N chunks. Phases stay apart during the first chunks, so those may be larger.
   const double target_bytes =
       link.get_queue_bytes() / kQueueMargin / (2 * std::sqrt(std::max(link.sender_count, 1U)));
-  const auto chunk_count = static_cast<std::uint64_t>(
-      std::max(1.0, static_cast<double>(piece_bytes) / std::max(target_bytes, 1.0) - 1));
+  // A chunk below one packet would only add headers. One that just exceeds a packet would draw the
+  // kernel's tail loss probe, which a single packet in flight does not.
+  constexpr std::uint64_t kPacketBytes = kPacketPayloadBytes - sizeof(ChunkHeader);
+  const std::uint64_t chunk_count =
+      target_bytes < kPacketBytes ? (chunk_bytes_ + kPacketBytes - 1) / kPacketBytes
+                                  : static_cast<std::uint64_t>(std::max(
+                                        1.0, static_cast<double>(piece_bytes) / target_bytes - 1));
   chunk_bytes_ = (chunk_bytes_ + chunk_count - 1) / chunk_count;
   // The last chunk must also end within the interval.
   chunk_period_ = link.get_wire_time(frame_bytes - std::min(frame_bytes, chunk_bytes_)) /
