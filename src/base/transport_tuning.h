@@ -25,6 +25,8 @@ inline constexpr Duration kQueueDelay = 8ms;
 // Each planned use of a switch queue is this many times less than its size. The rest absorbs the
 // errors of the senders' timers, and the differences between pieces.
 inline constexpr int kQueueMargin = 2;
+// A queue that holds kQueueDelay with that margin, and as much again for the senders' phases.
+inline constexpr Duration kMaxQueueTime = kQueueDelay * kQueueMargin * kQueueMargin;
 // The time from a message to the reaction of a sleeping process, and back. It is also the shortest
 // poll period: a shorter one would save no wake-up.
 inline constexpr Duration kWakeupRoundTrip = 400us;

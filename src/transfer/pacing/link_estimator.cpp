@@ -7,6 +7,7 @@
 namespace tfb {
 
 void LinkEstimator::record_delivery(std::uint64_t payload_bytes, Duration duration) {
+  latest_excess_ = duration - link_.get_wire_time(payload_bytes);
   latest_bytes_per_s_ =
       static_cast<std::uint64_t>(static_cast<double>(payload_bytes) / kPayloadFraction /
                                  to_seconds(std::max(duration, kQueueDelay)));
@@ -30,10 +31,8 @@ void LinkEstimator::record_idle() {
     if (hold_count_ > 1) --hold_count_;
     return;
   }
-  // At a lower rate, the senders' schedules would cause congestion again.
-  if (latest_bytes_per_s_ >= link_.bytes_per_s - link_.bytes_per_s / kPiecesPerLoss) {
-    --remaining_hold_count_;
-  }
+  // The senders' schedule would put the difference into the queue, and congest it again.
+  if (latest_excess_ <= kMaxQueueTime) --remaining_hold_count_;
   is_peak_measured_ = requires_grants();
 }
 

@@ -17,7 +17,7 @@ class LinkEstimator {
   // The last frame under construction is complete.
   void record_idle();
 
-  // True from congestion until several frames have arrived at about the declared rate.
+  // True from congestion until several frames have arrived about as fast as by the schedule.
   bool requires_grants() const { return remaining_hold_count_ > 0; }
   // The limit of granted bytes in flight; at least 1.
   std::uint64_t get_window_bytes() const;
@@ -28,6 +28,7 @@ class LinkEstimator {
  private:
   const ReceiverLink link_;
   std::uint64_t latest_bytes_per_s_ = 0;
+  Duration latest_excess_{};  // Over the wire time at the declared rate.
   std::uint64_t peak_bytes_per_s_ = 0;
   bool is_congested_ = false;  // Since the link was last idle.
   bool is_peak_measured_ = false;

@@ -31,8 +31,7 @@ Duration compute_link_time(std::uint64_t payload_bytes, std::uint64_t bytes_per_
 }
 
 double ReceiverLink::get_queue_bytes() const {
-  const double usable_bytes =
-      static_cast<double>(bytes_per_s) * to_seconds(kQueueDelay) * kQueueMargin * kQueueMargin;
+  const double usable_bytes = static_cast<double>(bytes_per_s) * to_seconds(kMaxQueueTime);
   return queue_bytes > 0 ? std::min(usable_bytes, static_cast<double>(queue_bytes)) : usable_bytes;
 }
 

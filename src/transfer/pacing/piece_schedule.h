@@ -17,7 +17,7 @@ struct ReceiverLink {
   Duration get_wire_time(std::uint64_t payload_bytes) const {
     return compute_link_time(payload_bytes, bytes_per_s);
   }
-  // queue_bytes, but at most what kQueueDelay needs with every margin.
+  // queue_bytes, but at most kMaxQueueTime at the link's rate.
   double get_queue_bytes() const;
   // How long before its due time a chunk may be sent, so that several share one wake-up.
   Duration get_slack() const;
