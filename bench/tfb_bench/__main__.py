@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tfb_bench.benchmarks import define_benchmarks
 from tfb_bench.comparison import format_results, run_trial
-from tfb_bench.contestants import CONTESTANT_NAMES, BenchmarkError, prepare_contestant, run_git
+from tfb_bench.systems import SYSTEM_NAMES, BenchmarkError, prepare_system, run_git
 
 # The commit with the tag `baseline`. A clone may lack the tag.
 BASELINE_REVISION = "5af61094a45877b34710fd38806a9514b97969d1"
@@ -25,20 +25,25 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         "./dev bench",
         description=__doc__,
-        epilog="example: ./dev bench nominal rate --duration-s 10 --contestants current zmq",
+        epilog="example: ./dev bench nominal rate --duration-s 10 --systems current zmq",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
-    parser.add_argument("benchmarks", nargs="*", default=names, help="the benchmarks to run")
     parser.add_argument(
-        "--contestants",
+        "benchmarks",
+        nargs="*",
+        default=[name for name in names if name != "paced"],
+        help="the benchmarks to run; also paced, which needs link emulation",
+    )
+    parser.add_argument(
+        "--systems",
         nargs="+",
-        choices=CONTESTANT_NAMES,
-        default=CONTESTANT_NAMES,
+        choices=SYSTEM_NAMES,
+        default=SYSTEM_NAMES,
         help="ratios refer to the first",
     )
     parser.add_argument("--baseline", default=BASELINE_REVISION, help="commit of `baseline`")
     for option, default, description in (
-        ("--repeat-count", 3, "runs of each contestant"),
+        ("--repeat-count", 3, "runs of each system"),
         ("--duration-s", 20, "length of each run"),
         ("--sender-count", 240, "for nominal and rate"),
         ("--receiver-count", 1400, "for nominal and rate"),
@@ -56,9 +61,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_benchmarks(arguments: argparse.Namespace) -> None:
-    contestants = {
-        name: prepare_contestant(name, arguments.baseline) for name in arguments.contestants
-    }
+    systems = {name: prepare_system(name, arguments.baseline) for name in arguments.systems}
     benchmarks = define_benchmarks(
         arguments.sender_count,
         arguments.receiver_count,
@@ -74,9 +77,7 @@ def run_benchmarks(arguments: argparse.Namespace) -> None:
         for name in arguments.benchmarks:
             for trial in benchmarks[name]:
                 title = f"{name}: {trial.get_title()}"
-                results = run_trial(
-                    trial, contestants, arguments.repeat_count, arguments.duration_s
-                )
+                results = run_trial(trial, systems, arguments.repeat_count, arguments.duration_s)
                 print(f"\n{title}\n\n{format_results(results)}\n", flush=True)
                 print(json.dumps({"commit": commit, "trial": title, **results}), file=json_lines)
 

@@ -1,4 +1,4 @@
-"""The benchmarks. Each is a list of trials, which every contestant runs in turn."""
+"""The benchmarks. Each is a list of trials, which every system runs in turn."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -13,14 +13,14 @@ Measure = Callable[[Workload], Measurement]
 REAL_PIECE_BYTES = 9_000_000
 REAL_RATE_HZ = 357
 SWEEP_PIECE_BYTES = (256, 4096, 16384, 65536, 262144, 1048576, REAL_PIECE_BYTES)
-RATE_STEP = 2 ** (1 / 6)  # A highest rate is found to within this factor, 12%.
+RATE_STEP = 2 ** (1 / 12)  # A highest rate is found to within this factor, 6%.
 
 
 class Trial(Protocol):
     def get_title(self) -> str: ...
 
     def run(self, measure: Measure, previous: Figures | None) -> Figures:
-        """`previous` is the same contestant's last result, if any."""
+        """`previous` is the same system's last result, if any."""
 
 
 @dataclass(frozen=True)
@@ -72,15 +72,19 @@ def _list_rates(min_hz: float, max_hz: float) -> list[int]:
 def define_benchmarks(
     sender_count: int, receiver_count: int, min_rate_hz: int, max_rate_hz: int
 ) -> dict[str, list[Trial]]:
-    """The counts apply to `nominal` and `rate`, and the rate limits to `rate`."""
+    """The counts apply to `paced`, `nominal` and `rate`, and the rate limits to `rate`."""
     nominal = Workload(sender_count, receiver_count, 4096, REAL_RATE_HZ)
     real_sender = Workload(1, 64, REAL_PIECE_BYTES, REAL_RATE_HZ * 3 // 2, utilisation=0.67)
+    real_farm = Workload(16, 40, REAL_PIECE_BYTES, 60)
     return {
+        "paced": [FixedLoad(replace(nominal, link_mbit_s=45))],
         "nominal": [FixedLoad(nominal)],
         "rate": [RateSearch(nominal, _list_rates(min_rate_hz, max_rate_hz))],
         "real-sender": [
             RateSearch(real_sender, _list_rates(real_sender.rate_hz / 4, real_sender.rate_hz * 8))
         ],
+        "real-farm": [FixedLoad(real_farm)],
+        "real-farm-rate": [RateSearch(real_farm, _list_rates(50, 400))],
         "real-receiver": [FixedLoad(Workload(240, 1, REAL_PIECE_BYTES, 1, utilisation=0.8))],
         "sweep": [FixedLoad(Workload(4, 16, size, 40)) for size in SWEEP_PIECE_BYTES],
     }

@@ -1,4 +1,4 @@
-"""Alternates the contestants, and tabulates their results."""
+"""Alternates the systems, and tabulates their results."""
 
 from collections.abc import Mapping
 from functools import partial
@@ -6,25 +6,25 @@ from statistics import median
 from sys import stderr
 
 from tfb_bench.benchmarks import Figures, Trial
-from tfb_bench.contestants import Contestant
+from tfb_bench.systems import SystemRunner
 from tfb_bench.workload import Measurement, Workload
 
-Results = dict[str, list[Figures]]  # By contestant, one entry per repetition.
+Results = dict[str, list[Figures]]  # By system, one entry per repetition.
 
 
 def run_trial(
-    trial: Trial, contestants: Mapping[str, Contestant], repeat_count: int, duration_s: int
+    trial: Trial, systems: Mapping[str, SystemRunner], repeat_count: int, duration_s: int
 ) -> Results:
     """Prints each run to standard error. Every repetition has a new seed."""
 
     def measure(name: str, seed: int, workload: Workload) -> Measurement:
-        measurement = contestants[name](workload, duration_s, seed)
+        measurement = systems[name](workload, duration_s, seed)
         figures = " ".join(f"{key}={value:g}" for key, value in measurement.figures.items())
         verdict = "loss-free" if measurement.is_loss_free else "LOSS"
         print(f"  {name}, {workload}: {verdict} {figures}", file=stderr, flush=True)
         return measurement
 
-    results: Results = {name: [] for name in contestants}
+    results: Results = {name: [] for name in systems}
     for seed in range(1, repeat_count + 1):
         for name, runs in results.items():
             runs.append(trial.run(partial(measure, name, seed), runs[-1] if runs else None))
@@ -48,7 +48,7 @@ def _format_cell(key: str, values: list[float], reference_values: list[float] | 
 
 
 def format_results(results: Results) -> str:
-    """Returns a Markdown table. A ratio is the first contestant's median over that column's."""
+    """Returns a Markdown table. A ratio is the first system's median over that column's."""
     keys = dict.fromkeys(key for runs in results.values() for run in runs for key in run)
     rows = [["median (range)", *results], ["---"] * (len(results) + 1)]
     for key in keys:

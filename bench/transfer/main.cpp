@@ -41,6 +41,7 @@ void add_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--link-queue-kib", options.link_queue_kib, "As declared to the receivers");
   app.add_option("--sender-thread-count", options.sender_thread_count);
   app.add_option("--receiver-thread-count", options.receiver_thread_count);
+  app.add_flag("--copy", options.is_copying, "Copy large pieces instead of using sendfile");
   app.add_option("--sender-address", options.sender_address);
   app.add_option("--receiver-namespace", options.receiver_namespace, "Path of a network namespace");
 }
@@ -166,6 +167,7 @@ int main(int argc, char** argv) try {
   tfb::BenchmarkOptions options;
   tfb::add_options(app, options);
   CLI11_PARSE(app, argc, argv);
+  std::signal(SIGPIPE, SIG_IGN);
   tfb::run_benchmark(tfb::create_benchmark(options));
 } catch (const std::exception& error) {
   fmt::print(stderr, "transfer_benchmark: {}\n", error.what());

@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cstring>
 #include <list>
 #include <thread>
 
@@ -21,20 +20,16 @@ constexpr Incarnation kIncarnation{1};
 constexpr Duration kPauseDuration = 60ms;
 constexpr Duration kStartPollPeriod = 100ms;
 
-struct Buffer {
-  explicit Buffer(std::uint64_t size_bytes)
-      : file(check_system_call(memfd_create("buffer", 0), "memfd_create")) {
-    check_system_call(ftruncate(file.get(), static_cast<off_t>(size_bytes)), "ftruncate");
-    void* const address =
-        mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
-    check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
-    bytes = {static_cast<std::uint8_t*>(address), size_bytes};
-    std::memset(address, 1, size_bytes);
-  }
-
-  FileDescriptor file;
-  std::span<std::uint8_t> bytes;
-};
+// Like the nodes' buffers on tmpfs, it has huge pages.
+MappedFile create_buffer(std::uint64_t size_bytes) {
+  const FileDescriptor descriptor(check_system_call(memfd_create("buffer", 0), "memfd_create"));
+  check_system_call(ftruncate(descriptor.get(), static_cast<off_t>(size_bytes)), "ftruncate");
+  MappedFile file("/proc/self/fd/" + std::to_string(descriptor.get()), O_RDWR,
+                  PROT_READ | PROT_WRITE);
+  file.allocate_huge_pages();
+  std::ranges::fill(file.get_bytes(), 1);
+  return file;
+}
 
 AttemptId get_attempt(std::size_t frame_index) { return AttemptId{frame_index + 1}; }
 
@@ -79,11 +74,15 @@ void run_sender(const Benchmark& benchmark, std::size_t sender_index) {
   for (const auto& sizes : benchmark.piece_sizes) {
     region_bytes = std::max(region_bytes, sizes[sender_index]);
   }
-  const Buffer region(region_bytes);
+  const MappedFile region = create_buffer(region_bytes);
   EventLoop loop;
   const Credentials credentials =
       create_credentials(PeerRole::kSender, get_sender_name(sender_index));
-  PieceSender sender(loop, credentials, {{options.sender_address}, options.sender_thread_count});
+  PieceSender sender(loop, credentials,
+                     {{options.sender_address},
+                      options.sender_thread_count,
+                      0,
+                      options.is_copying ? nullptr : &region});
   benchmark.ports[sender_index] = sender.get_port();
   wait_for_start(benchmark, loop);
 
@@ -95,7 +94,7 @@ void run_sender(const Benchmark& benchmark, std::size_t sender_index) {
          ++index) {
       const std::uint64_t size = benchmark.piece_sizes[index][sender_index];
       if (offset + size > region_bytes) offset = 0;
-      const auto& piece = open_pieces.emplace_back(index, region.bytes.subspan(offset, size));
+      const auto& piece = open_pieces.emplace_back(index, region.get_bytes().subspan(offset, size));
       offset += size;
       sender.start_transfer({.attempt = get_attempt(index),
                              .key = {1, index},
@@ -128,7 +127,7 @@ void run_receiver(const Benchmark& benchmark, std::size_t receiver_index) {
     check_system_call(setns(file.get(), CLONE_NEWNET), "setns");
   }
   const std::uint64_t slot_bytes = std::ranges::max(benchmark.frame_sizes);
-  const Buffer slots(options.slot_count * slot_bytes + 1);
+  const MappedFile slots = create_buffer(options.slot_count * slot_bytes + 1);
   std::vector<bool> is_slot_used(options.slot_count);
   PieceReceiverCallbacks callbacks;
   callbacks.on_connection_event = [](SenderId, ConnectionEvent) {};
@@ -160,8 +159,8 @@ void run_receiver(const Benchmark& benchmark, std::size_t receiver_index) {
     assembly.attempt = get_attempt(index);
     assembly.key = {1, index};
     assembly.frame_bytes = benchmark.frame_sizes[index];
-    receiver.begin_assembly(assembly,
-                            slots.bytes.subspan(assembly.slot_index * slot_bytes, slot_bytes));
+    receiver.begin_assembly(
+        assembly, slots.get_bytes().subspan(assembly.slot_index * slot_bytes, slot_bytes));
   }
   while (true) loop.run_once();
 }

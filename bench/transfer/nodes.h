@@ -26,6 +26,7 @@ struct BenchmarkOptions {
   std::uint64_t link_queue_kib = 0;
   std::size_t sender_thread_count = 8;
   std::size_t receiver_thread_count = 8;
+  bool is_copying = false;
 
   std::string sender_address = "127.0.0.1";
   std::string receiver_namespace;

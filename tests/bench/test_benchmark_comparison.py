@@ -1,4 +1,4 @@
-"""The benchmark driver, with contestants whose limits are known."""
+"""The benchmark driver, with systems whose limits are known."""
 
 import pytest
 
@@ -23,18 +23,18 @@ def test_search_finds_the_highest_held_rate(previous_hz, limit_hz, expected_hz, 
     assert figures == {"rate_hz": expected_hz, "gb_per_s": expected_hz / 1000}
 
 
-def test_contestants_alternate_and_the_table_shows_the_worse_runs():
+def test_systems_alternate_and_the_table_shows_the_worse_runs():
     calls = []
 
-    def make_contestant(name, latencies_ms):
+    def make_system(name, latencies_ms):
         def run(workload, duration_s, seed):
             calls.append(name)
             return Measurement(latencies_ms[seed - 1] < 50, {"p50_ms": latencies_ms[seed - 1]})
 
         return run
 
-    contestants = {"a": make_contestant("a", [2, 9, 1]), "b": make_contestant("b", [8, 7, 90])}
-    table = format_results(run_trial(FixedLoad(WORKLOAD), contestants, 3, 1))
+    systems = {"a": make_system("a", [2, 9, 1]), "b": make_system("b", [8, 7, 90])}
+    table = format_results(run_trial(FixedLoad(WORKLOAD), systems, 3, 1))
     assert calls == ["a", "b"] * 3
     assert [[cell.strip() for cell in row.split("|")[1:-1]] for row in table.splitlines()[2:]] == [
         ["loss_free", "3 of 3", "2 of 3"],

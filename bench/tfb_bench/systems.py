@@ -10,9 +10,9 @@ from pathlib import Path
 from tfb_bench.workload import Measurement, Workload
 
 # Takes the workload, the duration in seconds and the seed.
-Contestant = Callable[[Workload, int, int], Measurement]
+SystemRunner = Callable[[Workload, int, int], Measurement]
 
-CONTESTANT_NAMES = ("current", "baseline", "tcp", "zmq")
+SYSTEM_NAMES = ("current", "baseline", "tcp", "zmq")
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = PROJECT_DIRECTORY / "build"
 
@@ -28,7 +28,7 @@ _NAMESPACE_PREFIX = [
 
 
 class BenchmarkError(Exception):
-    """A contestant could not be built or started."""
+    """A system could not be built or started."""
 
 
 def _run_program(arguments: list[str], exit_codes: tuple[int, ...] = (0,)) -> str:
@@ -51,6 +51,10 @@ def _run_tfb(launcher: Path, workload: Workload, duration_s: int, seed: int) -> 
     figures = {f"{name}_ms": report["latency_ms"][name] for name in _QUANTILES}
     for key in ("cpu_us_per_piece", "busiest_scheduler_cores", "startup_s"):
         figures[key] = report[key]
+    figures["node_cores"] = report["cpu_cores"]["sender"] + report["cpu_cores"]["receiver"]
+    if workload.link_mbit_s:
+        keys = {"link_drop_fraction", "tcp_segments_per_piece"} & report.keys()
+        figures |= {key: report[key] for key in sorted(keys)}
     for role, byte_count in report["max_private_bytes"].items():
         figures[f"{role}_private_mb"] = byte_count / 1e6
     return Measurement(
@@ -61,6 +65,8 @@ def _run_tfb(launcher: Path, workload: Workload, duration_s: int, seed: int) -> 
 def _run_static_baseline(
     transport: str, workload: Workload, duration_s: int, _: int
 ) -> Measurement:
+    if workload.link_mbit_s:
+        raise BenchmarkError(f"{transport} has no link emulation: use --systems current baseline")
     options = {
         "transport": transport,
         "senders": workload.sender_count,
@@ -97,7 +103,7 @@ def _build_revision(revision: str) -> Path:
     return directory / "build" / "bin" / "tfb-cluster"
 
 
-def prepare_contestant(name: str, baseline_revision: str) -> Contestant:
+def prepare_system(name: str, baseline_revision: str) -> SystemRunner:
     if name == "current":
         return partial(_run_tfb, BUILD_DIRECTORY / "bin" / "tfb-cluster")
     if name == "baseline":
