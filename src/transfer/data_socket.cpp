@@ -40,6 +40,11 @@ void tune_receiving_socket(Duration keepalive_period, int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, period_s);
 }
 
+void flush_acknowledgement(int socket) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
 void enable_reset_on_close(int socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);

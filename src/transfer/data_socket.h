@@ -11,6 +11,9 @@ namespace tfb {
 void tune_data_socket(int socket);
 // Also sends keepalive probes, so that firewalls remember the connection between runs.
 void tune_receiving_socket(Duration keepalive_period, int socket);
+// Sends a pending acknowledgement, and lets the next piece get one per two packets. After an idle
+// time, the kernel would otherwise acknowledge each packet.
+void flush_acknowledgement(int socket);
 // Makes close() discard unsent data and reset the connection, which leaves no kernel state behind.
 void enable_reset_on_close(int socket);
 

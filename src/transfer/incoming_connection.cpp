@@ -46,6 +46,7 @@ InputState IncomingConnection::process_input() {
       if (state != InputState::kMoreInput) return state;
     }
     if (result == ReadResult::kDrained) {
+      finish_pieces();
       update_low_water_mark();
       watch_.set_events(kEvents);
       return has_event_ ? InputState::kMoreInput : InputState::kIdle;
@@ -159,15 +160,19 @@ bool IncomingConnection::complete_piece() {
   }
   ++context_.counters.received_piece_count;
   assembly_->frame.complete_piece(sender_id_, reader_.get_checksum());
-  detect_loss();
+  completed_attempt_ = assembly_->frame.get_assembly().attempt;
   assembly_ = nullptr;
   return true;
 }
 
-void IncomingConnection::detect_loss() {
+// Pieces that arrive together share these system calls.
+void IncomingConnection::finish_pieces() {
+  const auto attempt = std::exchange(completed_attempt_, std::nullopt);
+  if (!attempt) return;
+  flush_acknowledgement(socket_.get());
   const std::uint32_t count = count_out_of_order_packets(socket_.get());
   if (std::exchange(out_of_order_count_, count) == count) return;
-  context_.grants.record_loss(assembly_->frame.get_assembly().attempt, context_.loop.get_time());
+  context_.grants.record_loss(*attempt, context_.loop.get_time());
 }
 
 // A large piece then wakes this process once per chunk instead of once per packet.

@@ -65,7 +65,7 @@ class IncomingConnection final : private Job {
   InputState accept_header();
   InputState begin_piece(const ChunkHeader& header);
   bool complete_piece();
-  void detect_loss();
+  void finish_pieces();
   void update_low_water_mark();
   InputState reject_input(std::string_view cause);
 
@@ -77,6 +77,7 @@ class IncomingConnection final : private Job {
   bool is_hung_up_ = false;
   bool has_failed_ = false;
   int low_water_bytes_ = 1;
+  std::optional<AttemptId> completed_attempt_;  // Of the latest piece, until the socket is drained.
   std::uint32_t out_of_order_count_ = 0;
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
