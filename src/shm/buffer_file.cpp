@@ -13,7 +13,7 @@ namespace {
 
 // A smaller file is mapped and unmapped within milliseconds anyway, and huge pages are zeroed at
 // once, also if they are never used. See journal/sender-restart.md.
-constexpr std::uint64_t kMinHugePageFileBytes = 256 << 20;
+constexpr std::uint64_t kMinHugePageFileBytes = 64 << 20;
 
 void check_format(const MappedFile& file, const BufferFormat& expected) {
   const std::string path = file.get_path().string();

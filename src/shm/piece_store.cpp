@@ -137,6 +137,7 @@ class PieceStore::Implementation {
     return {piece.segments.data(), piece.segments.size()};
   }
 
+  const MappedFile& get_file() const { return file_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
 
   std::vector<FrameKey> take_corrupt_pieces() {
@@ -365,6 +366,8 @@ std::optional<OverflowRange> PieceStore::poll_overflow_range() {
 std::span<const ByteView> PieceStore::get_segments(PieceHandle piece) const {
   return implementation_->get_segments(piece);
 }
+const MappedFile& PieceStore::get_file() const { return implementation_->get_file(); }
+
 ChecksumRecord& PieceStore::get_checksum_record(PieceHandle piece) {
   return implementation_->get_checksum_record(piece);
 }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/checksum_record.h"
+#include "base/mapped_file.h"
 #include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "tfb/outcome.h"
@@ -45,7 +46,9 @@ class PieceStore {
   // The payload, without empty segments. The result stays valid, and any thread may read it, until
   // release_piece.
   std::span<const ByteView> get_segments(PieceHandle piece) const;
-  // Valid for as long. The checksum is stored in the buffer.
+  // The file in whose mapping all segments lie.
+  const MappedFile& get_file() const;
+  // Valid until release_piece. The checksum is stored in the buffer.
   ChecksumRecord& get_checksum_record(PieceHandle piece);
   // For Sender::mark_piece_corrupt: the pieces whose bytes have changed since their first read.
   std::vector<FrameKey> take_corrupt_pieces();

@@ -52,7 +52,8 @@ class SenderNode final : SenderOutput {
   PieceSenderOptions make_transport_options() const {
     PieceSenderOptions options{.endpoint = context_.node.listen_endpoint,
                                .link_bytes_per_s = static_cast<std::uint64_t>(
-                                   context_.node.settings.link_mbit_s * 1e6 / 8)};
+                                   context_.node.settings.link_mbit_s * 1e6 / 8),
+                               .buffer_file = &store_.get_file()};
     if (const auto count = context_.node.settings.io_thread_count) options.max_thread_count = count;
     return options;
   }

@@ -150,7 +150,7 @@ TEST(SendSchedulerTest, WritesAtTheSameTimesIfAllSizesAndRatesAreScaled) {
     for (const auto& write : sender.writes) times_ms.push_back((write.time - kStart) / 1ms);
     return times_ms;
   };
-  EXPECT_THAT(list_write_times(1), testing::SizeIs(6));
+  EXPECT_THAT(list_write_times(1), testing::SizeIs(8));
   EXPECT_EQ(list_write_times(1), list_write_times(2200));
 }
 

@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <sys/mman.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "base/checksum.h"
@@ -7,6 +9,29 @@
 
 namespace tfb {
 namespace {
+
+TEST_F(TransferTest, SendsLargeAndSmallSegmentsFromTheBufferFile) {
+  std::signal(SIGPIPE, SIG_IGN);
+  start_cluster(1);
+  TestSender& sender = *senders_[0];
+  const FileDescriptor descriptor(memfd_create("buffer", MFD_CLOEXEC));
+  write_at_offset(descriptor.get(), 0, sender.region);
+  const MappedFile file("/proc/self/fd/" + std::to_string(descriptor.get()), O_RDONLY, PROT_READ);
+  sender.transport.reset();
+  sender.transport = std::make_unique<PieceSender>(
+      loop_, sender.credentials,
+      PieceSenderOptions{.endpoint = {"127.0.0.1", sender.port}, .buffer_file = &file});
+
+  TestFrame& frame = create_frame({8'300'107});
+  const ByteView bytes = file.get_bytes();
+  frame.pieces[0] = {bytes.subspan(5, 100),       bytes.subspan(77, 3'000'000),
+                     bytes.subspan(9, 7),         bytes.subspan(1, 300'000),
+                     bytes.subspan(0, 2'000'000), bytes.last(3'000'000)};
+  begin_frame(frame);
+  send_frame(frame);
+  expect_frame_built(frame);
+  sender.transport.reset();
+}
 
 // The slot maps one small file many times, so that the test needs little memory.
 TEST_F(TransferTest, CarriesAPieceBeyondFourGibibytes) {
