@@ -34,7 +34,8 @@ struct SendBacklog {
 // attempt.
 class SendScheduler {
  public:
-  // link_bytes_per_s, or 0 if it is not declared, only limits the size of a write. max_write_count limits the writes in progress.
+  // link_bytes_per_s, or 0 if it is not declared, only limits the size of a write. max_write_count
+  // limits the writes in progress.
   SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
                 UnacknowledgedBytesReader read_unacknowledged_bytes);
 
@@ -112,7 +113,7 @@ class SendScheduler {
   std::vector<Entry> waiting_;
   std::vector<Entry> ready_;  // Newest first.
   std::vector<Entry> writing_;
-  TimePoint release_time_ = kNever;      // No due time in waiting_ is earlier.
+  TimePoint release_time_ = kNever;  // No due time in waiting_ is earlier.
   SendWindow window_;
   std::optional<ReceiverId> follower_id_;  // Of the latest write, if it had is_followed.
   std::uint64_t latest_frame_bytes_ = 0;

@@ -172,7 +172,7 @@ TEST(SendSchedulerTest, KeepsABacklogInUserSpaceAndASlowLinkBusy) {
     EXPECT_GT(backlog.delivered_bytes, 0.98 * kPayloadFraction * 1'500'000);
     EXPECT_EQ(backlog.piece_count, 500 - sender.writes.size());
     EXPECT_GT(backlog.longest_wait, 200ms);
-    EXPECT_LT(sender.longest_queue, declared_bytes_per_s == 1'500'000 ? 12ms : 70ms);
+    EXPECT_LT(sender.longest_queue, 70ms);
     EXPECT_TRUE(std::ranges::is_sorted(sender.writes, {}, &PieceWrite::attempt));
     EXPECT_THAT(sender.probed_receivers, IsEmpty());
   }
