@@ -81,6 +81,15 @@ def add_duplicate_process(history, *exit_times_s):
     history.exits += [ProcessExit(process, time_s, 4, True) for time_s in exit_times_s]
 
 
+def displace_receiver(history, _):
+    history.faults_by_node["receiver-1"] = [{"kind": "duplicate", "start_s": 30, "end_s": 31}]
+    history.ledger.append({"type": "receiver_registered", "receiver": "receiver-1", "time_s": 31})
+
+
+def return_frame(_, frame):
+    frame.returns.append({"receiver": frame.owners[0], "frame_id": KEY[1], "time_s": 0.5})
+
+
 def overload_sender(history, frame, named_sender):
     """The link could carry every piece of sender 0, and `frame` has a tenth of their bytes."""
     keys = {"piece_scale": 16, "overload_start_s": 0, "overload_duration_s": 1}
@@ -110,6 +119,8 @@ DEFECTS = {
     ),
     "by 7.000 s": ("P2", lambda history, _: add_duplicate_process(history, 8)),
     "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
+    "displaced a running": ("P2", displace_receiver),
+    "returned a healthy frame": ("P2", return_frame),
     "90.0% of the link's": (
         "P9",
         lambda history, frame: overload_sender(history, frame, "sender-0"),
@@ -148,7 +159,7 @@ def test_checker_finds_defect(recorded_history, message):
 
 
 def fail_frame_by_kills(history, frame):
-    """Records six deliveries, a kill of the worker in each, and the failure with its file."""
+    """Records six deliveries on two receivers, a kill in each, and the failure with its file."""
     first = replace(frame.deliveries[0], release_s=None)
     frame.deliveries = [
         replace(first, acquire_s=17 + index, is_redelivery=index > 0) for index in range(6)
@@ -157,15 +168,26 @@ def fail_frame_by_kills(history, frame):
         {"node": first.receiver, "kind": "kill_clients", "start_s": time_s, "end_s": time_s + 0.1}
         for time_s in (17.5, 18.5, 19.5, 20.5, 21.5, 22.5)
     ]
-    history.faults_by_node[first.receiver] += kills
+    for delivery, kill in zip(frame.deliveries[3:], kills[3:], strict=True):
+        delivery.receiver = kill["node"] = "second"
+    for kill in kills:
+        history.faults_by_node[kill["node"]].append(kill)
     frame.releases[0].update(result="failed", time_s=22.6)
     history.quarantined[KEY_FILE_NAME] = {frame.pieces["digest"]}
     return kills
 
 
+def use_one_receiver(history, frame, kills):
+    receiver = frame.deliveries[0].receiver
+    history.faults_by_node[receiver] += kills[3:]
+    for delivery in frame.deliveries:
+        delivery.receiver = receiver
+
+
 # Each takes the history, the frame and the kills of fail_frame_by_kills.
 WRONG_FAILURES = {
     "five deliveries": lambda _, frame, __: frame.deliveries.pop(),
+    "one receiver": use_one_receiver,
     "no delivery": lambda _, frame, __: frame.deliveries.clear(),
     "kill before the first delivery": lambda _, __, kills: kills[0].update(start_s=16),
     "two kills in one delivery": lambda _, __, kills: kills[1].update(start_s=17.8),

@@ -69,6 +69,7 @@ class FrameChecker:
         for key in self.history.foreign_frames:
             yield "P2", f"frame {key} was built, but is not part of the workload"
         yield from self.check_superseded_exits()
+        yield from self.check_takeovers()
         for key, frame in self.history.frames.items():
             violations = [*self.check_outcome(frame), *self.check_deliveries(frame)]
             if frame.outcome == "saved":
@@ -101,6 +102,17 @@ class FrameChecker:
                 for entry in self.history.exits
             ):
                 yield "P2", f"expected the exit status 4 by {deadline_s:.3f} s: {fault}"
+
+    def check_takeovers(self) -> Violations:
+        """A second process does not register while the first has no fault."""
+        history = self.history
+        for record in history.ledger:
+            if record["type"] != "receiver_registered":
+                continue
+            time_s = record["time_s"]
+            faults = history.find_faults(record["receiver"], time_s - EXIT_TIMEOUT_S, time_s)
+            if [fault["kind"] for fault in faults] == ["duplicate"]:
+                yield "P2", f"a second process displaced a running receiver: {record}"
 
     def check_outcome(self, frame: Frame) -> Violations:
         pieces = frame.pieces
@@ -146,6 +158,10 @@ class FrameChecker:
         receivers = {delivery.receiver for delivery in deliveries}
         if frame.outcome == "saved" and not receivers <= self.list_valid_owners(frame):
             yield "P2", f"saved on {frame.owners}, but delivered as {deliveries}"
+        for record in frame.returns:
+            faults = self.history.find_faults(record["receiver"], 0, record["time_s"])
+            if not faults and not self.history.plan.is_poison(record["frame_id"]):
+                yield "P2", f"a receiver without a fault returned a healthy frame: {record}"
         for earlier, later in itertools.pairwise(deliveries):
             faults = self.history.find_faults(earlier.receiver, frame.time_s, later.acquire_s)
             kinds = {fault["kind"] for fault in faults}
@@ -224,6 +240,9 @@ class FrameChecker:
             is_expected &= has_file and not is_reconstructed
         else:
             is_expected = results == ["reconstructed"] and is_reconstructed
+        if results == ["failed"]:
+            receivers = {delivery.receiver for delivery in frame.deliveries}
+            is_expected &= len(receivers) >= FAILURE_RECEIVER_COUNT
         if not is_expected:
             yield "P7", f"saved, released as {results}, with the deliveries {frame.deliveries}"
 

@@ -95,6 +95,8 @@ def list_events(plan: Plan, fault: Fault, targets: tuple) -> Iterator[Event]:
         yield replace(pause, at_s=fault.start_s - STEP_S, target=paused)
     if successor := fault.successor:
         start_s = fault.start_s + fault.duration_s + successor.start_s
+        if fault.role != "scheduler":  # Only one of the two faults may target the clients.
+            later_targets = select_targets(plan, successor)
         yield from list_events(plan, replace(successor, start_s=start_s), later_targets)
 
 
