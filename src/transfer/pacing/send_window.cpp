@@ -12,6 +12,8 @@ namespace tfb {
 namespace {
 
 constexpr std::size_t kMaxProbeCredit = kProbeBudget * kPiecesPerLoss;
+// The span of the probes, which is just below the time after which TCP retransmits.
+constexpr Duration kCongestedStallTime = kOverdueDelay * (1 << (kProbeBudget - 1));
 
 }  // namespace
 
@@ -22,7 +24,7 @@ void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uin
                              TimePoint now) {
   if (writes_.empty()) silence_time_ = poll_time_ = now;
   writes_.insert(std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id),
-                 {receiver_id, attempt, payload_bytes, now});
+                 {receiver_id, attempt, payload_bytes, now, now});
   ++pending_count_;
   pending_bytes_ += payload_bytes;
   oldest_time_ = std::min(oldest_time_, now);
@@ -55,20 +57,23 @@ void SendWindow::poll_acknowledgements(TimePoint now) {
   if (now + (is_full() ? Duration() : kOverdueDelay - kQueueDelay) < get_next_poll_time()) return;
   if (const TimePoint write_time = collect_acknowledgements(now); write_time != kLongAgo) {
     // Only the silence up to the previous poll is certain: this process may have been paused.
-    path_delay_ = std::min(std::max(path_delay_, poll_time_ - silence_time_), now - write_time);
+    if (poll_time_ - silence_time_ >= get_stall_time()) path_delay_ = poll_time_ - silence_time_;
+    path_delay_ = std::min(path_delay_, now - write_time);
     silence_time_ = now;
-  } else if (now - get_period() >= std::max(silence_time_, oldest_time_)) {
+    if (was_full_at_poll_ && poll_time_ - oldest_time_ >= get_period()) congestion_time_ = now;
+  } else if (now - get_stall_time() >= std::max(silence_time_, oldest_time_)) {
     overtaking_time_ = now;
   }
-  if (now - period_time_ >= get_period() && delivered_bytes_ > period_start_bytes_) {
-    previous_period_bytes_ =
-        delivered_bytes_ - std::exchange(period_start_bytes_, delivered_bytes_);
-    period_time_ = now;
-  }
-  count_pending_writes();
-  select_probe_targets(now);
   poll_time_ = now;
+  count_pending_writes();
+  if (now - period_time_ >= get_period() && delivered_bytes_ > period_start_bytes_) {
+    update_rate(now);
+  }
+  if (round_.progress_count >= kProbeBudget * min_write_count_) update_min_write_count();
+  select_probe_targets(now);
   was_full_at_poll_ = is_full();
+  round_.is_count_limited |=
+      was_full_at_poll_ && is_congested() && pending_count_ == min_write_count_;
 }
 
 TimePoint SendWindow::get_next_poll_time() const {
@@ -80,14 +85,58 @@ TimePoint SendWindow::get_next_poll_time() const {
 }
 
 bool SendWindow::is_full() const {
-  const std::uint64_t period_bytes =
-      std::max(previous_period_bytes_, delivered_bytes_ - period_start_bytes_);
-  return pending_count_ >= kQueueMargin && pending_bytes_ > kQueueMargin * period_bytes;
+  return pending_count_ >= min_write_count_ && pending_bytes_ > get_window_bytes();
+}
+
+std::uint64_t SendWindow::get_window_bytes() const {
+  const auto period_bytes = static_cast<std::uint64_t>(bytes_per_s_ * to_seconds(get_period()));
+  return kQueueMargin *
+         std::max(period_bytes, is_congested() ? 0 : delivered_bytes_ - period_start_bytes_);
+}
+
+// A write may take longer than the window lasts because of its own receiver or path. The number of
+// writes then grows for as long as the total rate grows at least half as much.
+void SendWindow::update_min_write_count() {
+  const Round round = std::exchange(round_, {});
+  const double write_rate =
+      static_cast<double>(round.byte_count) / to_seconds(round.duration + 1ns);
+  const std::size_t count = min_write_count_;
+  const std::size_t earlier_count = std::exchange(earlier_write_count_, 0);
+  const double earlier_rate = std::exchange(earlier_write_rate_, write_rate);
+  if (!round.is_count_limited) {
+    min_write_count_ = std::clamp<std::size_t>(2 * pending_count_, kQueueMargin, count);
+  } else if (earlier_count > 0 && 2 * write_rate * static_cast<double>(count) <
+                                      earlier_rate * static_cast<double>(earlier_count + count)) {
+    min_write_count_ = std::max<std::size_t>(earlier_count / 2, kQueueMargin);
+  } else {
+    earlier_write_count_ = count;
+    min_write_count_ += earlier_count > 0 ? count : count / 2;
+  }
+}
+
+// On a shared link, acknowledgements come in bursts, which must not count as the rate. Without a
+// queue, a gap only means that there was nothing to send.
+void SendWindow::update_rate(TimePoint now) {
+  const Duration elapsed = now - std::exchange(period_time_, now);
+  const std::uint64_t byte_count =
+      delivered_bytes_ - std::exchange(period_start_bytes_, delivered_bytes_);
+  const double sample = static_cast<double>(byte_count) / to_seconds(elapsed);
+  const double weight_s = to_seconds(is_congested() ? elapsed : kOverdueDelay);
+  bytes_per_s_ += (sample - bytes_per_s_) * weight_s /
+                  (weight_s + to_seconds(kCongestedStallTime + path_delay_));
+  if (!is_congested()) bytes_per_s_ = std::max(bytes_per_s_, sample);
 }
 
 std::vector<ReceiverId> SendWindow::take_probe_targets() {
   return std::exchange(probe_targets_, {});
 }
+
+// Behind a queue, gaps between acknowledgements are normal, and must not let more writes into it.
+Duration SendWindow::get_stall_time() const {
+  return is_congested() ? kCongestedStallTime + path_delay_ : get_period();
+}
+
+bool SendWindow::is_congested() const { return silence_time_ - congestion_time_ < kMaxBackoff; }
 
 Duration SendWindow::get_period() const { return kOverdueDelay + path_delay_; }
 
@@ -103,7 +152,12 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
     }
     const bool is_acknowledged = socket_bytes == 0;
     if (is_acknowledged || socket_bytes < write.pending_bytes) {
-      delivered_bytes_ += std::exchange(write.pending_bytes, socket_bytes) - socket_bytes;
+      const std::uint64_t byte_count =
+          std::exchange(write.pending_bytes, socket_bytes) - socket_bytes;
+      delivered_bytes_ += byte_count;
+      ++round_.progress_count;
+      round_.byte_count += byte_count;
+      round_.duration += now - std::exchange(write.progress_time, now);
       write.probe_time = now + get_period();
       latest_time = std::max(latest_time, write.begin_time);
     }
@@ -134,7 +188,9 @@ void SendWindow::count_pending_writes() {
   pending_count_ = pending_bytes_ = 0;
   oldest_time_ = kNever;
   for (const Write& write : writes_) {
-    if (write.begin_time < overtaking_time_) continue;
+    if (write.begin_time < overtaking_time_ &&
+        (!write.is_complete() || write.progress_time + get_stall_time() <= poll_time_))
+      continue;
     ++pending_count_;
     pending_bytes_ += write.pending_bytes;
     oldest_time_ = std::min(oldest_time_, write.begin_time);

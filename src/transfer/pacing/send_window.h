@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "base/time.h"
+#include "base/transport_tuning.h"
 #include "protocol/ids.h"
 
 namespace tfb {
@@ -12,12 +12,12 @@ namespace tfb {
 // Returns the bytes in the receiver's socket that are unsent or unacknowledged, headers included.
 using UnacknowledgedBytesReader = std::function<std::uint64_t(ReceiverId receiver_id)>;
 
-// The window is kQueueMargin times the bytes that were acknowledged in one period, which is
-// kOverdueDelay plus the path's delay. Behind a slow link of any rate, the queue outside this
-// process is therefore two periods long, and on a fast one the window triples per round trip.
+// The window is kQueueMargin times what is acknowledged in one period: kOverdueDelay plus the
+// path's delay. That bounds the queue outside this process behind a slow link of any rate, and on a
+// fast one the window triples per round trip.
 //
-// A write is *overtaken* once a later one is acknowledged, or after a period without any
-// acknowledgement. It then waits for its own receiver or path, and does not count.
+// A write without progress is *overtaken* once a later one is acknowledged, or after a period
+// without any acknowledgement. It then waits for its own receiver or path, and does not count.
 class SendWindow {
  public:
   explicit SendWindow(UnacknowledgedBytesReader read_bytes);
@@ -45,12 +45,26 @@ class SendWindow {
     AttemptId attempt{};
     std::uint64_t pending_bytes = 0;  // Payload that is not yet counted as delivered.
     TimePoint begin_time;
+    TimePoint progress_time;
     TimePoint probe_time = kNever;  // kNever until end_write.
 
     bool is_complete() const { return probe_time != kNever; }
   };
 
+  // The acknowledgements since min_write_count_ was last updated.
+  struct Round {
+    std::size_t progress_count = 0;
+    std::uint64_t byte_count = 0;
+    Duration duration{};  // The sum over the writes.
+    bool is_count_limited = false;
+  };
+
   Duration get_period() const;
+  Duration get_stall_time() const;
+  bool is_congested() const;
+  std::uint64_t get_window_bytes() const;
+  void update_rate(TimePoint now);
+  void update_min_write_count();
   // Returns the begin_time of the latest write with progress, or kLongAgo.
   TimePoint collect_acknowledgements(TimePoint now);
   void select_probe_targets(TimePoint now);
@@ -69,9 +83,16 @@ class SendWindow {
   bool was_full_at_poll_ = false;
   TimePoint silence_time_;  // Since when an acknowledgement has been awaited in vain.
   Duration path_delay_{};   // The longest silence, unless a write has been faster since.
+  TimePoint congestion_time_ = kLongAgo;  // When the window was last full of delayed writes.
   TimePoint period_time_ = kLongAgo;
   std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.
-  std::uint64_t previous_period_bytes_ = 0;
+  double bytes_per_s_ = 0;
+
+  std::size_t min_write_count_ = kQueueMargin;
+  Round round_;
+  // Before min_write_count_ was increased: its value, or 0, and the bytes per second of one write.
+  std::size_t earlier_write_count_ = 0;
+  double earlier_write_rate_ = 0;
 
   std::size_t probe_credit_;  // A delivered write adds 1, and a probe costs kPiecesPerLoss.
   std::vector<ReceiverId> probe_targets_;

@@ -189,6 +189,18 @@ TEST(SendSchedulerTest, KeepsItsRateWhenThePathBecomesLong) {
   EXPECT_THAT(sender.probed_receivers, IsEmpty());
 }
 
+TEST(SendSchedulerTest, RegainsItsRateWhenThePathBecomesLongDuringAnOverload) {
+  for (const Duration round_trip : {30ms, 60ms, 120ms}) {
+    ModelSender sender;
+    sender.bytes_per_s = 1'500'000;
+    sender.offer_pieces(200);
+    sender.bytes_per_s = 0;
+    sender.round_trip = round_trip;
+    sender.offer_pieces(4000);
+    EXPECT_LT(sender.offer_pieces(200), round_trip) << round_trip / 1ms;
+  }
+}
+
 TEST(SendSchedulerTest, ProbesADeadReceiverEverMoreRarelyAndServesTheOthers) {
   ModelSender sender;
   sender.dead_receiver_id = ReceiverId{20};
