@@ -79,7 +79,10 @@ void ReplicaLinks::reschedule_dialers(const Link* excluded_link) {
 
 void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
   local_host_ = get_local_address(socket.get()).get_endpoint().host;
-  set_replica_link_timeout(context_, socket.get());
+  // One link keeps its long timeout, so that it survives a path that has become longer than the
+  // short one.
+  if (links_.size() < 3 || replica != context_.node.index % links_.size())
+    set_replica_link_timeout(context_, socket.get());
   links_[replica].connection.emplace(context_.loop, std::move(socket), kLimits,
                                      context_.replica_directory.intercept_addresses(
                                          std::bind_front(callbacks_.on_message, replica)),

@@ -56,6 +56,15 @@ def test_delay_adds_to_the_latency(run_scenario):
     assert output.report["latency_ms"]["p50"] >= 30  # Status, assignment and piece.
 
 
+def test_sender_whose_path_becomes_long_drops_no_frame(run_scenario):
+    output = run_scenario(
+        make_event(1, "delay", "senders:1", 3, delay_ms=200),
+        receivers=[{**RECEIVERS, "count": 40, "processing_time_s": 0.2}],
+        duration_s=5,
+    )
+    assert output.report["latency_ms"]["max"] >= 600
+
+
 def test_undeclared_slow_link_stalls_no_other_frame(run_scenario):
     output = run_scenario(make_event(0.5, "limit_link", "receivers:0", link_mbit_s=0.1))
     assert len(output.list_saved_frame_ids(receiver="receiver-0")) < 12  # Its share is 25.
