@@ -91,6 +91,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.node }} receives corrupt or unauthenticated input'
+      - alert: TfbLookupsFailing
+        expr: increase(tfb_failed_lookups_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'DNS fails or times out for {{ $labels.node }}'
+      - alert: TfbConnectionsRefused
+        expr: increase(tfb_failed_accepts_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} lacks descriptors or memory for new connections'
       - alert: TfbMetricsMissing
         expr: count by (cluster, role) (up{job=~"tfb-.*"} == 0)
         for: 1m

@@ -156,6 +156,24 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, node: a, severity: warning}
             exp_annotations: {summary: 'a lacks 7 ledger records'}
+  - name: A host lacks DNS and descriptors
+    interval: 1s
+    input_series:
+      - {series: 'tfb_failed_lookups_total{cluster="c",node="r"}', values: 0x5 1x5}
+      - {series: 'tfb_failed_accepts_total{cluster="c",node="r"}', values: 0x5 1x5}
+    alert_rule_test:
+      - {alertname: TfbLookupsFailing, eval_time: 5s}
+      - {alertname: TfbConnectionsRefused, eval_time: 5s}
+      - alertname: TfbLookupsFailing
+        eval_time: 6s
+        exp_alerts:
+          - exp_labels: {cluster: c, node: r, severity: warning}
+            exp_annotations: {summary: 'DNS fails or times out for r'}
+      - alertname: TfbConnectionsRefused
+        eval_time: 6s
+        exp_alerts:
+          - exp_labels: {cluster: c, node: r, severity: warning}
+            exp_annotations: {summary: 'r lacks descriptors or memory for new connections'}
   - name: A receiver has faults
     interval: 1s
     input_series:
