@@ -1,10 +1,10 @@
 cmake_minimum_required(VERSION 3.25)
-project(tfb VERSION 0.1.0 LANGUAGES C CXX)
+project(tfb VERSION 0.2.0 LANGUAGES C CXX)
 
 include(cmake/Modules.cmake)
 
-if(NOT PROJECT_IS_TOP_LEVEL)
-  # As a dependency, only the client library is built: it does not need Raft.
+option(TFB_CLIENT_ONLY "Build only the client library, which does not need Raft" OFF)
+if(TFB_CLIENT_ONLY OR NOT PROJECT_IS_TOP_LEVEL)
   foreach(module base recording shm client)
     add_subdirectory(src/${module})
   endforeach()

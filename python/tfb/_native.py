@@ -104,10 +104,11 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
 
 
 def _load_library() -> ctypes.CDLL:
-    """Loads the library of this source tree's build, or else the installed one."""
+    """Loads the copy that pip installed, that of this source tree's build, or the system's."""
     name = "libtfb.so.0"
-    build_path = Path(__file__).resolve().parents[2] / "build" / "lib" / name
-    loaded = ctypes.CDLL(str(build_path) if build_path.exists() else name)
+    directory = Path(__file__).resolve().parent
+    paths = (directory / name, directory.parent.parent / "build" / "lib" / name)
+    loaded = ctypes.CDLL(next((str(path) for path in paths if path.exists()), name))
     for function_name, (return_type, argument_types) in _SIGNATURES.items():
         function = getattr(loaded, f"tfb_{function_name}")
         function.restype = return_type

@@ -1,12 +1,14 @@
 """Installs the project outside the checkout in each way, and builds frames with the examples."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from string import Template
 
 import pytest
 
@@ -129,13 +131,47 @@ def test_package_serves_python_and_pkg_config(tmp_path, package_prefix):
     check_main_job(tmp_path, package_prefix, readout, [tmp_path / "reconstruction"], environment)
 
 
+def test_python_client_installs_with_pip(tmp_path, package_prefix):
+    source, target = tmp_path / "source", tmp_path / "site-packages"
+    run_program("git", "clone", "--quiet", PROJECT_DIRECTORY, source)
+    options = ("--no-index", "--no-deps", "--no-build-isolation", "--target", target)
+    run_program(sys.executable, "-m", "pip", "install", *options, source)
+    shutil.rmtree(source)
+    version = run_program(package_prefix / "bin/tfb", "--version").strip()
+    assert (target / f"tfb-{version}.dist-info").is_dir()
+    examples = package_prefix / "share/tfb/examples"
+    clients = [[sys.executable, examples / f"{role}.py"] for role in ("readout", "reconstruction")]
+    # Unbuffered workers would interleave their lines.
+    environment = os.environ | {"PYTHONPATH": str(target), "PYTHONUNBUFFERED": ""}
+    check_main_job(tmp_path, package_prefix, *clients, environment)
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.+)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_packaged_manual_has_this_release_and_no_broken_link(package_prefix):
+    manual = package_prefix / "share/doc/tfb"
+    version = run_program(package_prefix / "bin/tfb", "--version").strip()
+    assert re.findall(r"## ([\d.]+)", (manual / "CHANGELOG.md").read_text())[0] == version
+    broken_links = []
+    for page in {manual / "README.md", *manual.rglob("*.md")}:
+        for path, anchor in re.findall(r"\]\(([^\s:#)]*)#?([\w-]*)\)", page.read_text()):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.relative_to(manual)}: {path}#{anchor}")
+    assert sorted(broken_links) == []
+
+
 @pytest.mark.parametrize("role", ["scheduler", "sender", "receiver"])
 def test_systemd_unit_has_a_valid_command_line(package_prefix, role):
     unit = (package_prefix / f"lib/systemd/system/tfb-{role}@.service").read_text()
     (command,) = (line for line in unit.splitlines() if line.startswith("ExecStart=/usr/"))
-    program, *arguments = command.removeprefix("ExecStart=/usr/").replace("%i", "absent").split()
     missing_file = str(package_prefix / "absent.toml")
-    arguments[arguments.index("--config") + 1] = missing_file
+    variables = dict(re.findall(r"^Environment=(\w+)=(.*)", unit, re.MULTILINE))
+    command = Template(command).substitute(variables, TFB_CONFIG=missing_file)
+    program, *arguments = command.removeprefix("ExecStart=/usr/").replace("%i", "absent").split()
     result = subprocess.run(
         [package_prefix / program, *arguments], stderr=subprocess.PIPE, text=True, check=False
     )
