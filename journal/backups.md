@@ -35,6 +35,21 @@ but a slot's sync from the first source could then acknowledge bytes that the se
 | A clock that runs only while frames are released | It stops when the run ends, so the last frames never get a backup. |
 | A multiple of the median of each receiver's oldest frame (chosen) | After a stall the median falls before the last old frames are done, so it may fall by only 1 s per second. |
 
+The median alone was wrong too. With three of five workers hung, the other two carried the load, the
+median grew as in a stall, and the hung frames had no backup after 25 s. It is now capped by the age of
+the frames that were finished last, which grows only while nobody finishes one.
+
+## Found by the audit
+
+Holders deleted every file that their view omitted. After a forced recovery that had lost the backups'
+decisions, these were the last copies. A holder now keeps a file from before such a recovery, and
+reports it until the log has it again. Recording every unknown file was rejected: a directory can
+outlive a cluster whose successor uses the same run and frame ids.
+
+A backup can outlive a change of the senders. A frame with more pieces than the new cluster file has
+senders aborted each receiver that fetched it. Piece tables now have 64 spare entries, and a larger
+frame waits.
+
 ## Frames that were recorded as lost although a copy existed
 
 `saved_frame_loss_test.cpp` reproduced two cases at e75bf93. A new leader acted on a report of a

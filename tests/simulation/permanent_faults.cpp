@@ -80,8 +80,6 @@ void check_backups(const ClusterContext& context) {
     if (!frame.owner_index || frame.is_released || time - frame.save_time < kBackupDeadline)
       continue;
     const ReceiverHost& owner = *context.receivers[*frame.owner_index];
-    // If most workers are stopped, no frame is held much longer than the others.
-    if (is_reachable(context, owner) && 2 * healthy_count < std::ssize(context.receivers)) continue;
     const auto backup_count =
         std::ranges::count_if(context.receivers, [&, key = key](const ReceiverHost* host) {
           return is_reachable(context, *host) && host->has_backup(key);

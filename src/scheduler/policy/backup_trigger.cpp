@@ -33,30 +33,49 @@ Duration BackupTrigger::get_hold_time(const FrameRecord& frame, TimePoint now) c
   return farm_.get_position_clock().get_age(frame.copies.save_position, now);
 }
 
-// The median of the receivers' oldest frames, which grows like every hold time while the whole farm
-// stalls. It falls by at most a second per second, so the stall's last frames stay within the
-// limit.
+BackupTrigger::ReceiverSample BackupTrigger::sample_receiver(const ReceiverRecord& receiver,
+                                                             TimePoint now) const {
+  ReceiverSample sample{.finished_count = static_cast<std::int64_t>(receiver.assignment_count) -
+                                          std::ssize(receiver.frames)};
+  for (const FrameKey key : receiver.frames) {
+    const FrameRecord& frame = state_.frames.at(key);
+    if (frame.is_saved && frame.attempt == AttemptId{}) {
+      sample.hold_time = std::max(sample.hold_time, get_hold_time(frame, now));
+    }
+  }
+  return sample;
+}
+
+// It grows like every hold time only while most receivers hold frames and none finishes one. It
+// falls by at most a second per second, so the last frames of such a stall stay within the limit.
 void BackupTrigger::update_typical_hold_time(TimePoint now) {
+  const auto find_median = [](std::vector<Duration>& values) {
+    const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+    std::ranges::nth_element(values, median);
+    return *median;
+  };
   std::vector<Duration> hold_times;
-  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
-    const ReceiverRecord& receiver = state_.receivers[index];
+  std::vector<Duration> finished_hold_times;
+  const auto previous = std::exchange(samples_, {});
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    const std::size_t index = samples_.size();
+    const ReceiverSample& sample = samples_.emplace_back(sample_receiver(receiver, now));
     if (!receiver.is_selected || receiver.is_draining ||
         !farm_.is_receiver_up(state_, static_cast<ReceiverId>(index), now)) {
       continue;
     }
-    Duration& hold_time = hold_times.emplace_back();
-    for (const FrameKey key : receiver.frames) {
-      const FrameRecord& frame = state_.frames.at(key);
-      if (frame.is_saved && frame.attempt == AttemptId{}) {
-        hold_time = std::max(hold_time, get_hold_time(frame, now));
-      }
+    hold_times.push_back(sample.hold_time);
+    if (index < previous.size() && sample.finished_count > previous[index].finished_count) {
+      finished_hold_times.push_back(previous[index].hold_time);
     }
   }
-  typical_hold_time_ -= std::min(typical_hold_time_, now - std::exchange(update_time_, now));
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  if (!finished_hold_times.empty()) finished_age_ = find_median(finished_hold_times);
+  finished_age_ += elapsed;
+  typical_hold_time_ -= std::min(typical_hold_time_, elapsed);
   if (hold_times.empty()) return;
-  const auto median = hold_times.begin() + (std::ssize(hold_times) - 1) / 2;
-  std::ranges::nth_element(hold_times, median);
-  typical_hold_time_ = std::max(typical_hold_time_, *median);
+  typical_hold_time_ =
+      std::max(typical_hold_time_, std::min(find_median(hold_times), finished_age_));
 }
 
 bool BackupTrigger::is_held_too_long(const FrameRecord& frame, TimePoint now) const {

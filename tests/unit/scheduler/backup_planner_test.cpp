@@ -134,6 +134,20 @@ TEST_F(BackupPlannerTest, StallOfAllWorkersCausesNoBackupButAWorkerThatStaysHung
   EXPECT_EQ(count_backups(), 2);
 }
 
+TEST_F(BackupPlannerTest, MostWorkersHangWhileTheOthersCarryTheLoad) {
+  constexpr std::uint32_t kHungCount = 30;
+  save_frames(kHungCount);
+  const ReceiverRecord& receiver = state_.receivers[kHungCount];
+  for (FrameKey key{kRunId, 100}; key.frame_id < 170; ++key.frame_id) {
+    apply_to_state(AssignFrame{key, ReceiverId{kHungCount}, receiver.incarnation,
+                               receiver.assignment_count + 1, UINT64_MAX, 64, 64});
+    apply_to_state(SaveFrame{key, state_.frames.at(key).attempt});
+    apply_to_state(ReleaseFrame{key, receiver.incarnation});
+    advance_by(100ms);
+  }
+  EXPECT_EQ(count_backups(), 2 * kHungCount);
+}
+
 TEST_F(BackupPlannerTest, SilenceOfAllReceiversCausesNoBackup) {
   save_frames(kReceiverCount);
   silence_receivers(kReceiverCount);
