@@ -30,12 +30,6 @@ struct CopySource {
   std::string address;  // HOST:PORT.
 };
 
-// A sender can take this many attempts after `latest_attempt`, within its horizon.
-struct SendCredit {
-  AttemptId latest_attempt{};
-  std::uint64_t attempt_count = UINT32_MAX;
-};
-
 // One frame to build in one slot.
 struct Assembly {
   AttemptId attempt{};

@@ -60,7 +60,6 @@ struct SenderStatus {
   std::uint16_t batch_timestamp = 0;        // Echoes the latest DecisionBatch.
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
-  SendCredit credit;
   SenderActivity activity{};
 };
 

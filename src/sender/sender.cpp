@@ -126,7 +126,6 @@ class Sender::Implementation {
         now - status_time_ < options_.timing.get_lag_timeout() / (kMissedPeriodCount + 1))
       return;
     status_time_ = now;
-    status.credit = output_.update_credit();
     status.queue_delay = to_microseconds(output_.get_queue_delay());
     send_report(replica, std::move(status));
   }

@@ -85,8 +85,6 @@ class PieceSender::Implementation {
 
   std::uint16_t get_port() const { return listener_.get_port(); }
 
-  SendCredit update_credit() { return context_.scheduler.update_credit(context_.loop.get_time()); }
-
   SendBacklog get_backlog() const {
     return context_.scheduler.get_backlog(context_.loop.get_time());
   }
@@ -154,8 +152,6 @@ void PieceSender::end_transfer(AttemptId attempt) { implementation_->end_transfe
 void PieceSender::flush_transfers() { implementation_->flush_transfers(); }
 
 std::uint16_t PieceSender::get_port() const { return implementation_->get_port(); }
-
-SendCredit PieceSender::update_credit() { return implementation_->update_credit(); }
 
 SendBacklog PieceSender::get_backlog() const { return implementation_->get_backlog(); }
 

@@ -53,7 +53,6 @@ class PieceSender {
   void flush_transfers();
 
   std::uint16_t get_port() const;
-  SendCredit update_credit();
   SendBacklog get_backlog() const;
   PieceSenderCounters get_counters() const;
 

@@ -18,7 +18,6 @@ class PieceTransmitter {
   void end_transfer(const Transfer& transfer);
   // Call it at the end of every step. Returns the deadline of the next call.
   TimePoint flush_transfers();
-  SendCredit update_credit() { return scheduler_.update_credit(process_.get_local_time()); }
   SendBacklog get_backlog() const { return scheduler_.get_backlog(process_.get_local_time()); }
 
  private:

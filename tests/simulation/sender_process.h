@@ -28,7 +28,6 @@ class SenderProcess : public Process, private SenderOutput {
   void start_transfer(const Transfer& transfer) override;
   void end_transfer(AttemptId attempt) override;
   Duration get_queue_delay() const override { return transmitter_.get_backlog().longest_wait; }
-  SendCredit update_credit() override { return transmitter_.update_credit(); }
   void report_outcome(PieceHandle piece, Outcome outcome) override;
   void release_piece(PieceHandle piece) override;
   void announce_run(const RunInfo& run) override;

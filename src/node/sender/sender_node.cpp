@@ -116,7 +116,6 @@ class SenderNode final : SenderOutput {
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
   Duration get_queue_delay() const override { return transport_.get_backlog().longest_wait; }
-  SendCredit update_credit() override { return transport_.update_credit(); }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
     store_.report_outcome(piece, outcome);
   }

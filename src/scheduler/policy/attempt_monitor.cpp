@@ -114,15 +114,6 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   }
 }
 
-bool AttemptMonitor::has_sender_credit() const {
-  return std::ranges::all_of(context_.state.run.senders, [&](SenderId sender_id) {
-    const SendCredit& credit = context_.farm.get_sender(sender_id).credit;
-    return std::cmp_less(
-        std::distance(attempts_.upper_bound(credit.latest_attempt), attempts_.end()),
-        credit.attempt_count);
-  });
-}
-
 void AttemptMonitor::remove_attempt(AttemptId id) {
   if (auto node = attempts_.extract(id)) set_in_window(node.mapped(), false);
 }

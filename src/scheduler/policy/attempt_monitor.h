@@ -42,7 +42,6 @@ class AttemptMonitor {
   Duration get_outage_duration() const { return outage_duration_; }
   Duration get_recent_lag(TimePoint now) const;
   std::vector<SenderId> get_missing_senders(AttemptId id) const;
-  bool has_sender_credit() const;
   const SenderMonitor& get_senders() const { return senders_; }
 
  private:

@@ -51,7 +51,6 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   health.mean_queue_delay += scale_duration(queue_delay - health.mean_queue_delay,
                                             to_seconds(std::min(interval, get_sender_timeout())) /
                                                 to_seconds(timing_.frame_deadline / 2));
-  health.credit = status.credit;
   health.status_time = now;
   health.is_disconnected = false;
   health.held_piece_count = status.held_piece_count;

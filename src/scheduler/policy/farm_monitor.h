@@ -22,7 +22,6 @@ struct SenderHealth {
   bool is_disconnected = false;
   Duration queue_delay{};       // The highest that it has reported, less the time since then.
   Duration mean_queue_delay{};  // Over about the last frame_deadline.
-  SendCredit credit;
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   // Receivers that have reported a lost connection to it, in the burst that ended at

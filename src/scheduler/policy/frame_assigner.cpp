@@ -122,7 +122,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
       continue;
     }
     const std::size_t open_count = parts_.attempts.get_open_count();
-    if (!extender_.is_turn_open() && !has_early_attempt && !parts_.attempts.has_sender_credit()) {
+    if (!extender_.is_turn_open() && !parts_.admission.has_room(open_count)) {
       window_full_time_ = now;
       return;
     }

@@ -52,8 +52,6 @@ void SendScheduler::add_piece(const Transfer& transfer, std::uint64_t size_bytes
   Flow& flow = obtain_flow(transfer.receiver_id);
   if (transfer.frame_bytes > 0) latest_frame_bytes_ = transfer.frame_bytes;
   const Duration wire_time = flow.greeting.link.get_wire_time(latest_frame_bytes_);
-  mean_wire_time_ += (wire_time - mean_wire_time_) / 8;
-  latest_attempt_ = std::max(latest_attempt_, transfer.attempt);
   flow.pieces.push_back({transfer.attempt, transfer.receiver_incarnation, transfer.key.frame_id,
                          latest_frame_bytes_, size_bytes, transfer.publish_time,
                          reserve_interval(flow.pieces, wire_time, now)});
@@ -107,7 +105,6 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
                    piece.size_bytes};
   piece.offset_bytes = write.end_bytes;
   piece.is_written = write.end_bytes == piece.size_bytes;
-  written_count_ += piece.is_written;
   const Piece* const next = piece.is_written ? find_next_piece(flow) : nullptr;
   write.is_followed =
       next != nullptr && piece.size_bytes < kCacheBlockBytes && get_due_time(flow, *next) <= now;
@@ -153,20 +150,6 @@ SendBacklog SendScheduler::get_backlog(TimePoint now) const {
     backlog.longest_wait = std::max(backlog.longest_wait, now - entry.due_time);
   }
   return backlog;
-}
-
-// The measured rate times a horizon. Without a backlog, that rate is only a lower bound.
-SendCredit SendScheduler::update_credit(TimePoint now) {
-  constexpr Duration kHorizon = 425ms;
-  const double interval_s = to_seconds(now - std::exchange(credit_time_, now));
-  piece_rate_hz_ = (piece_rate_hz_ * to_seconds(kHorizon) +
-                    static_cast<double>(std::exchange(written_count_, 0))) /
-                   (to_seconds(kHorizon) + interval_s);
-  const std::size_t queued_count = count_queued_pieces();
-  auto limit =
-      static_cast<std::size_t>(piece_rate_hz_ * to_seconds(kHorizon + mean_wire_time_ / 4)) + 2;
-  if (get_backlog(now).longest_wait < kOverdueDelay) limit = std::max(limit, queued_count + 32);
-  return {latest_attempt_, limit - std::min(limit, queued_count)};
 }
 
 std::size_t SendScheduler::count_queued_pieces() const {

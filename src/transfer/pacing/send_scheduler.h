@@ -61,7 +61,6 @@ class SendScheduler {
 
   // The connections that need a tail probe. Call it after begin_write has returned nullopt.
   std::vector<ReceiverId> take_probe_targets() { return window_.take_probe_targets(); }
-  SendCredit update_credit(TimePoint now);
   SendBacklog get_backlog(TimePoint now) const;
   // The pieces that are not completely written.
   std::size_t count_queued_pieces() const;
@@ -115,11 +114,6 @@ class SendScheduler {
   std::vector<Entry> ready_;  // Newest first.
   std::vector<Entry> writing_;
   TimePoint release_time_ = kNever;  // No due time in waiting_ is earlier.
-  AttemptId latest_attempt_{};
-  Duration mean_wire_time_{};
-  std::size_t written_count_ = 0;  // Since credit_time_.
-  TimePoint credit_time_ = kLongAgo;
-  double piece_rate_hz_ = 0;
   SendWindow window_;
   std::optional<ReceiverId> follower_id_;  // Of the latest write, if it had is_followed.
   std::uint64_t latest_frame_bytes_ = 0;
