@@ -1,6 +1,8 @@
 #include "operator/finding.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "operator/drop_report.h"
 
@@ -61,6 +63,23 @@ bool is_minor(const Finding& finding) {
   }
 }
 
+// A moment's silence or lateness of one node must not join the finding of another that drops
+// frames.
+auto make_incidental_test(const std::vector<Symptom>& symptoms) {
+  std::map<FaultCause, std::set<NodeId>> dropping_nodes;
+  for (const Symptom& symptom : symptoms) {
+    if (symptom.cost.drop_count == 0 || symptom.nodes.empty()) continue;
+    dropping_nodes[symptom.cause].insert(symptom.nodes.begin(), symptom.nodes.end());
+  }
+  return [dropping_nodes](const Symptom& symptom) {
+    const auto nodes = dropping_nodes.find(symptom.cause);
+    return nodes != dropping_nodes.end() && symptom.cost.drop_count == 0 &&
+           symptom.end_time - symptom.start_time < kBriefTime &&
+           std::ranges::none_of(symptom.nodes,
+                                [&](NodeId node) { return nodes->second.contains(node); });
+  };
+}
+
 void sort_findings(std::vector<Finding>& findings, microseconds now) {
   const auto get_class = [&](const Finding& finding) {
     return std::pair(!finding.is_active && now - finding.end_time > kRecentTime, is_minor(finding));
@@ -85,12 +104,16 @@ void sort_findings(std::vector<Finding>& findings, microseconds now) {
 }  // namespace
 
 std::vector<Finding> form_findings(std::vector<Symptom> symptoms, microseconds now) {
-  std::stable_sort(symptoms.begin(), symptoms.end(), [](const Symptom& left, const Symptom& right) {
-    return std::pair(left.cause, left.start_time) < std::pair(right.cause, right.start_time);
+  const auto is_incidental = make_incidental_test(symptoms);
+  std::ranges::stable_sort(symptoms, {}, [&](const Symptom& symptom) {
+    return std::tuple(symptom.cause, is_incidental(symptom), symptom.start_time);
   });
   std::vector<Finding> findings;
+  bool was_incidental = false;
   for (const Symptom& symptom : symptoms) {
-    if (findings.empty() || findings.back().cause != symptom.cause ||
+    const bool is_same_kind =
+        std::exchange(was_incidental, is_incidental(symptom)) == is_incidental(symptom);
+    if (findings.empty() || !is_same_kind || findings.back().cause != symptom.cause ||
         !continues_finding(findings.back(), symptom)) {
       findings.push_back({.cause = symptom.cause, .start_time = symptom.start_time});
     }

@@ -194,6 +194,7 @@ struct SenderSnapshot {
   std::vector<FrameAssigned> open_attempts;
   RunCatalog run_catalog;
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
+  std::vector<RunId> excluded_run_ids;       // The runs of the catalog that lack this sender.
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.

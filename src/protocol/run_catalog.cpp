@@ -10,7 +10,7 @@ void RunCatalog::record_change(const RunInfo& run) {
     *stopping = run;
     if (!run.is_active()) stopping_runs.erase(stopping);
   }
-  if (run.state != RunState::kRunning) return;
+  if (run.state != RunState::kRunning || run.run_id == 0) return;
   entries.try_emplace(run.run_id);
   // The lowest id goes first, so that one which was typed too high never locks out the others.
   while (entries.size() > kMaxRunCount &&
@@ -25,7 +25,11 @@ void RunCatalog::record_change(const RunInfo& run) {
 
 void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& next,
                                      bool is_automatic) {
-  entries[previous.run_id].next_run_id = next.run_id;
+  if (previous.run_id == 0) return;
+  Entry& last = entries[previous.run_id];
+  if (last.next_run_id != 0 || has_started(next.run_id) || next.first_frame_id < last.boundary)
+    return;
+  last.next_run_id = next.run_id;
   entries[next.run_id] = {.previous_run_id = previous.run_id,
                           .boundary = next.first_frame_id,
                           .is_automatic = is_automatic};
@@ -34,10 +38,31 @@ void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& nex
   stopping.end_frame_id = next.first_frame_id;
 }
 
+bool RunCatalog::is_consistent() const {
+  std::size_t reached_count = 0;
+  for (auto first = entries.begin(); first != entries.end(); ++first) {
+    if (first->first == 0 || first->second.previous_run_id != 0) continue;
+    ++reached_count;
+    for (auto entry = first; entry->second.next_run_id != 0; ++reached_count) {
+      const auto next = entries.find(entry->second.next_run_id);
+      if (next == entries.end() || next->second.previous_run_id != entry->first ||
+          next->second.boundary < entry->second.boundary)
+        return false;
+      entry = next;
+    }
+  }
+  return reached_count == entries.size();
+}
+
 RunId RunCatalog::find_unused_run_id(RunId previous_run_id) const {
   RunId run_id = previous_run_id + 1;
   while (has_started(run_id)) run_id = std::max(run_id, forgotten_run_id) + 1;
   return run_id;
+}
+
+void RunCatalog::add_to_list(RunId run_id, std::vector<RunId>& run_ids) const {
+  std::erase_if(run_ids, [&](RunId id) { return id == run_id || !entries.contains(id); });
+  run_ids.push_back(run_id);
 }
 
 std::vector<RunId> RunCatalog::list_series(RunId run_id) const {

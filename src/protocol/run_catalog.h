@@ -28,11 +28,15 @@ struct RunCatalog {
   // `previous` is the latest run. It is stopping from now on, at `next.first_frame_id`.
   void record_continuation(const RunInfo& previous, const RunInfo& next, bool is_automatic);
 
+  // True if the entries form series, with ascending boundaries. The other methods require it.
+  bool is_consistent() const;
   bool has_started(RunId run_id) const {
     return run_id <= forgotten_run_id || entries.contains(run_id);
   }
   // Returns the next one after `previous_run_id`.
   RunId find_unused_run_id(RunId previous_run_id) const;
+  // Also removes the forgotten runs from `run_ids`, which bounds it.
+  void add_to_list(RunId run_id, std::vector<RunId>& run_ids) const;
   // Oldest first. A run that has not started is its own series.
   std::vector<RunId> list_series(RunId run_id) const;
   RunId find_last_of_series(RunId run_id) const;

@@ -117,11 +117,19 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
 }
 
 // The next run takes over the frames that wait for an excluded sender, if they have half of their
-// time left for the transfer.
+// time left for the transfer. They get half of the free slots at most, so they displace no new
+// frame.
 FrameId RunBoundaries::find_exclusion_boundary(
     const std::vector<SenderId>& remaining_senders) const {
+  std::int64_t free_slot_count = 0;
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.is_selected && receiver.accepts_frames())
+      free_slot_count += receiver.profile.slot_count;
+  }
+  for (const auto& [key, frame] : state_.frames) free_slot_count -= frame.is_saved;
   FrameId boundary = find_end_frame_id(state_.run);
-  for (; boundary > state_.run.first_frame_id; --boundary) {
+  for (; boundary > state_.run.first_frame_id && free_slot_count >= 2;
+       --boundary, free_slot_count -= 2) {
     const auto entry = tracker_.get_frames().find(boundary - 1);
     if (entry == tracker_.get_frames().end() ||
         now_ - entry->second.first_piece_time > timing_.get_drop_age() / 2 ||

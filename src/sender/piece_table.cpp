@@ -155,7 +155,9 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
 void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   has_snapshot_ = true;
   history_ = snapshot.history;
-  catalog_ = snapshot.run_catalog;
+  run_ = snapshot.run;
+  catalog_ = snapshot.run_catalog.is_consistent() ? snapshot.run_catalog : RunCatalog{};
+  excluded_run_ids_ = snapshot.excluded_run_ids;
   catalog_.record_change({snapshot.run.run_id, RunState::kRunning});  // Version 1 has no catalog.
   resolve_keys();
   unserved_attempts_.clear();
@@ -258,6 +260,7 @@ void PieceTable::drop_pieces(const FramesDropped& drop) {
 
 void PieceTable::apply_run_change(const RunInfo& run) {
   catalog_.record_change(run);
+  if (!run.contains_sender(options_.sender_id)) catalog_.add_to_list(run.run_id, excluded_run_ids_);
   history_.record_run(run.run_id, run.is_active());
   const bool is_latest = catalog_.find_last_of_series(run.run_id) == run.run_id;
   change_run(is_latest ? run : run_);
@@ -296,10 +299,10 @@ void PieceTable::announce_run() {
   output_.announce_run(*announced);
 }
 
-// True also for a stopped run, whose senders only the leader knows.
 bool PieceTable::is_run_sender(FrameKey key) const {
   const RunInfo& run = catalog_.get_run(run_, key.frame_id);
-  return key.run_id != run.run_id || run.contains_sender(options_.sender_id);
+  return key.run_id == run.run_id ? run.contains_sender(options_.sender_id)
+                                  : std::ranges::count(excluded_run_ids_, key.run_id) == 0;
 }
 
 void PieceTable::change_run(const RunInfo& run) {

@@ -94,6 +94,7 @@ class PieceTable {
   bool has_snapshot_ = false;
   RunInfo run_;
   RunCatalog catalog_;
+  std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;

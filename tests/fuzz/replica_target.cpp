@@ -15,12 +15,13 @@ class SingleReplica : private ReplicaOutput {
  public:
   SingleReplica()
       : replica_({.consensus = {.replica_count = 1, .snapshot_interval_entries = 16},
-                  .senders = std::vector(kNodeCount, SenderProfile{"sender"})},
+                  .senders = {{"0"}, {"1"}}},
                  make_bootstrap_state(), *this, now_) {
     while (!replica_.is_leader()) advance_by(5ms);
     for (std::uint8_t index = 0; index < kNodeCount; ++index) {
       const std::string name(1, static_cast<char>(index));
-      send_message(encode(NodeMessage{RegisterSender{SenderId{index}, {"sender"}, 1}}));
+      send_message(
+          encode(NodeMessage{RegisterSender{SenderId{index}, {std::to_string(index)}, 1}}));
       send_message(encode(NodeMessage{RegisterReceiver{{name, {}, 2, 1024, 1}, 1}}));
     }
     const ClusterStatus status = replica_.get_status(now_);

@@ -58,7 +58,7 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
       farm_.note_sender_registered(registration->sender_id, now);
     }
     if (const auto* drop = std::get_if<FramesDropped>(&event); drop != nullptr && is_serving) {
-      drops_.record_drop(*drop, state_, now);
+      drops_.record_drop(*drop, state_, farm_, now);
     }
     records.push_back({entry.unix_time, std::move(event)});
   }

@@ -151,6 +151,7 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   snapshot.run_catalog = state_.run_catalog;
   if (to_integer(sender_id) < state_.senders.size()) {
     snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
+    snapshot.excluded_run_ids = state_.senders[to_integer(sender_id)].excluded_run_ids;
     snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
   }
   for (const auto& [key, frame] : state_.frames) {

@@ -9,9 +9,12 @@ constexpr Duration kRetentionTime = 60s;  // Prometheus' default scrape interval
 }  // namespace
 
 // A drop that names both ends of its paths counts for the end that they have in common.
-void DropMeter::record_drop(const FramesDropped& drop, const ClusterState& state, TimePoint now) {
-  const bool names_most_senders = 2 * drop.senders.size() > state.run.senders.size();
-  if (drop.senders.empty() || (drop.receiver_id && names_most_senders)) {
+void DropMeter::record_drop(const FramesDropped& drop, const ClusterState& state,
+                            const FarmMonitor& farm, TimePoint now) {
+  const bool is_receiver_at_fault =
+      drop.receiver_id && 2 * drop.senders.size() > state.run.senders.size() &&
+      std::ranges::all_of(drop.senders, [&](SenderId id) { return farm.is_sender_up(id, now); });
+  if (drop.senders.empty() || is_receiver_at_fault) {
     drop_times_[{drop.reason, std::nullopt, drop.receiver_id}] = now;
     return;
   }

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "scheduler/state/cluster_state.h"
+#include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
 
 // Remembers who was responsible for the drops of the last minute, for the status and the alerts.
 class DropMeter {
  public:
-  void record_drop(const FramesDropped& drop, const ClusterState& state, TimePoint now);
+  void record_drop(const FramesDropped& drop, const ClusterState& state, const FarmMonitor& farm,
+                   TimePoint now);
   std::vector<RecentDrop> list_recent_drops(TimePoint now) const;
 
  private:

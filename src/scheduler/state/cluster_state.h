@@ -18,7 +18,8 @@ struct SenderRecord {
   Incarnation incarnation{};
   std::uint64_t process_token = 0;
   NodeCondition condition{};
-  DiscardReport discards;  // As recorded in the ledger.
+  DiscardReport discards;               // As recorded in the ledger.
+  std::vector<RunId> excluded_run_ids;  // The runs of the catalog that lack this sender.
 };
 
 struct ReceiverRecord {

@@ -99,6 +99,10 @@ bool Transition::start_run(const RunInfo& run) {
     receiver.is_selected =
         matches_selector(run.receivers, receiver.profile.name, receiver.profile.labels);
   }
+  for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+    if (run.contains_sender(static_cast<SenderId>(index))) continue;
+    state_.run_catalog.add_to_list(run.run_id, state_.senders[index].excluded_run_ids);
+  }
   return change_run(state_.run) && emit_sender_list();
 }
 

@@ -40,18 +40,6 @@ class SenderRenumbering {
   std::map<std::string, SenderId> ids_;
 };
 
-// Version 1 stored no catalog. This result is the same whichever snapshot a replica started from.
-RunCatalog rebuild_run_catalog(const ClusterState& state) {
-  RunCatalog catalog{.forgotten_run_id = state.history.forgotten_run_id};
-  for (const auto& [first, span] : state.history.ranges.spans) {
-    catalog.record_change({.run_id = first.run_id, .state = RunState::kRunning});
-  }
-  if (state.run.run_id != 0) {
-    catalog.record_change({.run_id = state.run.run_id, .state = RunState::kRunning});
-  }
-  return catalog;
-}
-
 }  // namespace
 
 bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names) {
@@ -74,7 +62,9 @@ bool Transition::operator()(const ListSenders& command) {
       !std::ranges::all_of(state_.run_catalog.stopping_runs, is_unaffected)) {
     return false;
   }
-  if (state_.listed_sender_count == 0) state_.run_catalog = rebuild_run_catalog(state_);
+  // Version 1 had ascending run ids and no catalog. Its snapshots and its log must give equal
+  // states.
+  if (state_.listed_sender_count == 0) state_.run_catalog = {.forgotten_run_id = state_.run.run_id};
   SenderRenumbering renumbering(state_.senders, names);
   for (auto& [run_id, senders] : state_.run_senders) {
     const auto stored = state_.run_piece_ids.extract(run_id);

@@ -47,6 +47,22 @@ TEST_F(DiagnosisTest, ASilentSenderExplainsItsDropsAndRetries) {
       "retry_count": 1, "is_active": true})");
 }
 
+TEST_F(DiagnosisTest, DropsAreActiveWhileTheyLast) {
+  add_drop(10s, Outcome::kNoBandwidth, {SenderId{2}});
+  expect_members(find_faults(11s)[0],
+                 R"({"cause": "no_bandwidth", "nodes": ["s2"], "is_active": true})");
+  expect_members(find_faults(13s)[0], R"({"is_active": false})");
+}
+
+TEST_F(DiagnosisTest, ABriefSilenceDoesNotShareTheBlameForDrops) {
+  add_condition(10s, NodeRole::kSender, 2, NodeCondition::kSilent);
+  add_condition(11s, NodeRole::kSender, 0, NodeCondition::kSilent);
+  add_condition(11200ms, NodeRole::kSender, 0, NodeCondition::kRecovered);
+  add_drop(11700ms, Outcome::kSchedulerUnavailable, {SenderId{2}});
+  expect_members(find_faults(12s)[0], R"({"nodes": ["s2"], "drop_count": 5})");
+  expect_members(find_faults(12s)[1], R"({"nodes": ["s0"], "is_active": false})");
+}
+
 TEST_F(DiagnosisTest, AQuickSenderRestartIsFound) {
   add_event(10s, SenderRegistered{SenderId{1}, {}, {"s1"}});
   expect_members(find_faults(11s)[0], R"({"cause": "sender_down", "nodes": ["s1"]})");

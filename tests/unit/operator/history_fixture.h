@@ -11,11 +11,13 @@ namespace tfb {
 class HistoryTest : public testing::Test {
  public:
   HistoryTest() {
-    nodes.add_status({.senders = {{{"s0"}}, {{"s1"}}, {{"s2"}}, {{"s3"}}}});
+    ClusterStatus status;
     add_event(0s, LeaderElected{1, 0});
     for (std::uint16_t index = 0; index < 4; ++index) {
-      add_event(0s, SenderRegistered{SenderId{index}, {}, {"s" + std::to_string(index)}});
+      status.senders.push_back({{"s" + std::to_string(index)}});
+      add_event(0s, SenderRegistered{SenderId{index}, {}, status.senders.back().profile});
     }
+    nodes.add_status(status);
     for (std::uint32_t index = 0; index < 8; ++index) {
       const Labels labels{{"rack", index < 4 ? "a" : "b"}, {"model", "x"}};
       add_event(0s,

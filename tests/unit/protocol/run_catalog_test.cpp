@@ -34,6 +34,15 @@ TEST(RunCatalogTest, RangeIsSplitAtTheBoundaries) {
                            FieldsAre(10, FrameRange{200, 200})));
 }
 
+TEST(RunCatalogTest, CycleIsInconsistent) {
+  RunCatalog catalog = make_series();
+  catalog.record_continuation({10}, {7, RunState::kRunning, 300}, false);
+  EXPECT_TRUE(catalog.is_consistent());
+  catalog.entries.at(10).next_run_id = 7;
+  catalog.entries.at(7).previous_run_id = 10;
+  EXPECT_FALSE(catalog.is_consistent());
+}
+
 TEST(RunCatalogTest, HighIdNeverLocksOutTheLowerOnes) {
   RunCatalog catalog;
   catalog.record_change({UINT64_MAX, RunState::kRunning});
