@@ -38,8 +38,10 @@ auto read_list(const json& object, const char* key, Parser parse_element) {
 PlannedRun parse_run(const json& run) {
   return {read_number<std::uint64_t>(run, "run_id"),
           read_number<std::uint64_t>(run, "first_frame_id", 0),
-          read_number<std::uint64_t>(run, "frame_count"), read_number<double>(run, "start_s", 0),
-          run.value("excluded_senders", std::vector<std::uint32_t>())};
+          read_number<std::uint64_t>(run, "frame_count"),
+          read_number<double>(run, "start_s", 0),
+          run.value("excluded_senders", std::vector<std::uint32_t>()),
+          read_number<std::uint64_t>(run, "run_id_count", 1)};
 }
 
 SenderGroup parse_sender_group(const json& group) {

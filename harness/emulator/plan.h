@@ -16,6 +16,7 @@ struct PlannedRun {
   std::uint64_t frame_count = 0;
   double start_s = 0;
   std::vector<std::uint32_t> excluded_senders;
+  std::uint64_t run_id_count = 1;  // The later ids are for the runs that continue this one.
 
   bool includes_sender(std::uint32_t sender_index) const;
 };

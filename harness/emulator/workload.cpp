@@ -159,13 +159,17 @@ void fill_pattern(const Plan& plan, std::uint32_t sender_index, std::span<std::u
 std::uint32_t count_invalid_pieces(const Plan& plan, const FrameView& frame) {
   const std::uint32_t sender_count = plan.get_sender_count();
   auto unexpected_count = static_cast<std::uint32_t>(frame.pieces.size());
-  const auto run = std::ranges::find(plan.runs, frame.run_id, &PlannedRun::run_id);
+  const auto run = std::ranges::find_if(plan.runs, [&](const PlannedRun& planned_run) {
+    return frame.run_id - planned_run.run_id < planned_run.run_id_count;
+  });
   if (run == plan.runs.end()) return std::max(unexpected_count, 1U);
   const PlannedFrame planned = get_planned_frame(plan, *run, frame.frame_id);
   std::uint32_t invalid_count = 0;
   for (std::uint32_t sender_index = 0; sender_index < sender_count; ++sender_index) {
     if (!run->includes_sender(sender_index)) continue;
     const PieceView* piece = frame.find_piece(sender_index);
+    // Only the ledger has the senders of a continuation, so the checker compares the piece count.
+    if (piece == nullptr && frame.run_id != run->run_id) continue;
     if (piece != nullptr) --unexpected_count;
     if (piece == nullptr || !is_piece_valid(plan, planned, *piece)) ++invalid_count;
   }

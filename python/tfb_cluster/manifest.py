@@ -27,6 +27,7 @@ from tfb_cluster.scenario_parser import load_scenario
 
 MANIFEST_FORMAT = "tfb-cluster-manifest"
 MANIFEST_VERSION = 1
+_MAX_SERIES_LENGTH = 1000
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class RunPlan:
     first_frame_id: int
     frame_count: int
     start_s: float
+    run_id_count: int = 1  # From run_id on: for this run, and for those that continue it.
 
 
 @dataclass
@@ -117,9 +119,20 @@ def plan_runs(scenario: Scenario) -> list[RunPlan]:
     )
     start_times = [0.0, *(end_s for _, end_s in restarts)]
     stop_times = [*(at_s for at_s, _ in restarts), scenario.duration_s]
+    step = (
+        _MAX_SERIES_LENGTH
+        if any(group.auto_exclude_after_s for group in scenario.sender_groups)
+        else 1
+    )
     return [
-        RunPlan(run_id, scenario.first_frame_id, scenario.count_frames(stop_s - start_s), start_s)
-        for run_id, (start_s, stop_s) in enumerate(zip(start_times, stop_times, strict=True), 1)
+        RunPlan(
+            1 + index * step,
+            scenario.first_frame_id,
+            scenario.count_frames(stop_s - start_s),
+            start_s,
+            step,
+        )
+        for index, (start_s, stop_s) in enumerate(zip(start_times, stop_times, strict=True))
         if start_s < stop_s
     ]
 
@@ -137,6 +150,7 @@ class OutputDirectory:
         self.ledger_file = path / "ledger.jsonl"
         self.compressed_ledger_file = path / "ledger.jsonl.gz"  # Written by `host` instead.
         self.status_file = path / "status.json"
+        self.drop_sample_file = path / "drop_samples.jsonl"
         self.events_file = path / "events.json"
         self.diagnose_file = path / "diagnose.json"
 

@@ -181,6 +181,7 @@ class SenderGroup(NodeGroup):
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
     ring_duration_s: float | None = None
+    auto_exclude_after_s: float | None = None
 
     @property
     def mean_piece_bytes(self) -> float:

@@ -57,6 +57,7 @@ _SENDER_CONVERTERS: dict[str, Converter] = {
     "delay_ms": DELAY_MS,
     "jitter_ms": DELAY_MS,
     "ring_duration_s": DURATION_S,
+    "auto_exclude_after_s": Number(1, 86_400),
     **_LINK_CONVERTERS,
 }
 _RECEIVER_CONVERTERS: dict[str, Converter] = {

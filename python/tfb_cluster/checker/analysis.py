@@ -6,7 +6,9 @@ from typing import Any
 
 from tfb_cluster.checker.balance import BalanceResult, check_balance
 from tfb_cluster.checker.deliveries import check_deliveries
+from tfb_cluster.checker.drop_samples import check_drop_samples
 from tfb_cluster.checker.drops import DropAnalysis, check_drops
+from tfb_cluster.checker.exclusions import check_exclusions
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History, load_history
 from tfb_cluster.checker.occupancy import Occupancy
@@ -25,6 +27,7 @@ class Analysis:
     balance: BalanceResult
     is_run_report_equal: bool
     diagnoses: list[dict[str, Any]]
+    active_drop_sample_counts: dict[str, int]
 
 
 def _check_shares(history: History, occupancy: Occupancy, findings: Findings) -> BalanceResult:
@@ -52,6 +55,7 @@ def analyze_run(paths: list[Path], external_faults: list[Fault]) -> Analysis:
     history = load_history(directories, external_faults, findings)
     check_pieces(history, findings)
     check_deliveries(history, findings)
+    check_exclusions(history, findings)
     occupancy = Occupancy(history)
     occupancy.check_slot_counts(findings)
     drops = check_drops(history, occupancy, findings)
@@ -63,4 +67,5 @@ def analyze_run(paths: list[Path], external_faults: list[Fault]) -> Analysis:
         _check_shares(history, occupancy, findings),
         compare_run_reports(history, directories, findings),
         compare_diagnoses(history, directories),
+        check_drop_samples(history, directories, findings),
     )

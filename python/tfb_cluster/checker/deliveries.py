@@ -33,7 +33,9 @@ def _may_be_redelivered(history: History, delivery: Delivery, until_s: float) ->
 
 def _find_delivery_defect(history: History, row: int, delivery: Delivery) -> str | None:
     frame = history.ledger.frames[row]
-    sender_count = len(history.scenario.senders)
+    sender_count = len(history.scenario.senders) - len(
+        history.ledger.series.get_excluded_senders(row)
+    )
     if frame.outcome != Outcome.SAVED:
         return f"delivered, but its outcome is {frame.outcome.name.lower()}"
     if delivery.receiver_index not in frame.owners:

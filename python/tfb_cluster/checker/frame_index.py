@@ -11,7 +11,11 @@ class FrameIndex:
     def __init__(self, scenario: Scenario) -> None:
         self.runs = plan_runs(scenario)
         self._first_rows = [0, *accumulate(run.frame_count for run in self.runs)]
-        self._position_by_run_id = {run.run_id: position for position, run in enumerate(self.runs)}
+        self._position_by_run_id = {
+            run.run_id + offset: position
+            for position, run in enumerate(self.runs)
+            for offset in range(run.run_id_count)
+        }
         period_s = scenario.frame_period_ns / 1e9
         self.nominal_times_s = [
             run.start_s + index * period_s for run in self.runs for index in range(run.frame_count)
@@ -33,6 +37,14 @@ class FrameIndex:
     def find_row(self, run_id: int, frame_id: int) -> int | None:
         rows = self.find_rows(run_id, frame_id, frame_id)
         return rows.start if rows else None
+
+    def find_row_after(self, start_s: float, duration_s: float) -> int | None:
+        """Returns the frame that is due after `duration_s`, if one run lasts all that time."""
+        for run in self.runs:
+            row = bisect_right(self.nominal_times_s, start_s + duration_s)
+            if run.start_s <= start_s and row in self.get_run_rows(run.run_id):
+                return row
+        return None
 
     def get_run_rows(self, run_id: int) -> range:
         position = self._position_by_run_id[run_id]

@@ -9,6 +9,7 @@ from typing import Any
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.records import DROP_REASONS, EvidenceError, Outcome
+from tfb_cluster.checker.run_series import RunSeries
 from tfb_cluster.scenario import Action, Scenario
 
 Record = dict[str, Any]
@@ -54,11 +55,12 @@ class Ledger:
     def __init__(self, scenario: Scenario, index: FrameIndex, findings: Findings) -> None:
         self.frames = [LedgerFrame() for _ in range(len(index))]
         self.election_count = 0
+        self.series = RunSeries(index)
+        self.drop_records: list[tuple[int, int]] = []  # The index and the unix_time_us of each.
         self._scenario = scenario
         self._index = index
         self._findings = findings
         self._receivers: dict[int, _ReceiverState] = defaultdict(_ReceiverState)
-        self._last_run_changes: dict[int, Record] = {}
         self._stray_frame_ids = {
             event.frame_id
             for event in scenario.events
@@ -70,7 +72,8 @@ class Ledger:
             "leader_elected": self._apply_election,
             "receiver_registered": self._apply_registration,
             "receiver_changed": self._apply_receiver_change,
-            "run_changed": self._apply_run_change,
+            "run_changed": self.series.apply_change,
+            "run_continued": self.series.apply_continuation,
             "frames_dropped": self._apply_drop,
             "pieces_released": self._apply_piece_release,
             "records_missing": self._report_gap,
@@ -95,7 +98,7 @@ class Ledger:
                         frame_handlers[record["type"]](record, row, receiver_index)
             except (ValueError, LookupError, TypeError, AttributeError) as error:
                 raise EvidenceError(f"ledger line {line_number}: {error!r}") from error
-        self._check_run_ranges()
+        self.series.check_ranges(self._findings)
 
     def _add_violation(self, promise: Promise, message: str, record: Record, row: int) -> None:
         message = f"ledger record {record['index']}: {message}"
@@ -114,9 +117,6 @@ class Ledger:
 
     def _apply_election(self, _: Record) -> None:
         self.election_count += 1
-
-    def _apply_run_change(self, record: Record) -> None:
-        self._last_run_changes[record["run_id"]] = record
 
     def _apply_receiver_change(self, record: Record) -> None:
         self._receivers[_get_node_index(record["receiver"])].is_retired = record["is_retired"]
@@ -196,6 +196,8 @@ class Ledger:
             promise = Promise.EXACTLY_ONCE if frame.owners else Promise.OUTCOME
             self._add_violation(promise, f"saved after {frame.outcome.name.lower()}", record, row)
             return
+        if row not in self.series.get_rows(record["run_id"]):
+            self._add_violation(Promise.OUTCOME, "saved outside the range of its run", record, row)
         current = frame.attempts[-1] if frame.attempts else None
         if not current or current.attempt_id != record["attempt"] or current.revocation_cause:
             message = f"saved by attempt={record['attempt']}, which is not current"
@@ -204,6 +206,7 @@ class Ledger:
         frame.owners.append(receiver_index)
 
     def _apply_drop(self, record: Record) -> None:
+        self.drop_records.append((record["index"], record["unix_time_us"]))
         first_id, last_id = record["first_frame_id"], record["last_frame_id"]
         rows = self._index.find_rows(record["run_id"], first_id, last_id)
         is_stray = first_id == last_id and first_id in self._stray_frame_ids
@@ -249,15 +252,3 @@ class Ledger:
             message = "pieces released without a backup on another receiver"
             self._add_violation(Promise.DURABILITY, message, record, row)
         frame.are_pieces_released = True
-
-    def _check_run_ranges(self) -> None:
-        for run in self._index.runs:
-            record = self._last_run_changes.get(run.run_id, {})
-            found = (record.get("first_frame_id"), record.get("end_frame_id"))
-            expected = (run.first_frame_id, run.first_frame_id + run.frame_count)
-            if found != expected:
-                self._findings.add_violation(
-                    Promise.OUTCOME,
-                    f"the ledger has the frame id range {found} for run_id={run.run_id}: "
-                    f"expected {expected}",
-                )

@@ -25,7 +25,7 @@ def _load_first_document(paths: list[Path]) -> Any:
 
 
 def _count_run_totals(history: History, run_id: int) -> dict[str, Any]:
-    rows = history.index.get_run_rows(run_id)
+    rows = history.ledger.series.get_rows(run_id)
     frames = history.ledger.frames[rows.start : rows.stop]
     outcomes = Counter(frame.outcome for frame in frames)
     results = Counter(frame.release_result for frame in frames if frame.owners)
@@ -45,18 +45,21 @@ def compare_run_reports(
 ) -> bool:
     """Returns whether `tfb run report` gave the checker's totals for every run."""
     are_equal = True
-    for run in history.index.runs:
+    for run_id in history.ledger.series.list_run_ids():
         document = _load_first_document(
-            [directory.get_run_report_file(run.run_id) for directory in directories]
+            [directory.get_run_report_file(run_id) for directory in directories]
         )
         if document is None:
             are_equal = False
             continue
-        for key, expected in _count_run_totals(history, run.run_id).items():
+        # The report of an earlier version lacks the later reasons.
+        zero_counts = {reason.name.lower(): 0 for reason in DROP_REASONS}
+        document["dropped_by_reason"] = zero_counts | document.get("dropped_by_reason", {})
+        for key, expected in _count_run_totals(history, run_id).items():
             if document.get(key) != expected:
                 are_equal = False
                 findings.errors.append(
-                    f"`tfb run report` has {key}={document.get(key)} for run_id={run.run_id}: "
+                    f"`tfb run report` has {key}={document.get(key)} for run_id={run_id}: "
                     f"expected {expected}"
                 )
     return are_equal

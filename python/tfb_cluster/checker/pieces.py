@@ -25,6 +25,7 @@ class _ReadoutChecker:
         self._findings = findings
         self._client = ProcessId(Role.READOUT, readout.sender_index)
         self._stray_rows = history.list_stray_rows()
+        self._member_mask = history.ledger.series.get_member_mask(readout.sender_index)
         timeline = history.timeline
         self._client_exits = timeline.get_intervals(self._client, EXIT_ACTIONS)
         self._client_stops = timeline.get_intervals(self._client, STOP_ACTIONS)
@@ -73,6 +74,8 @@ class _ReadoutChecker:
             outcome = Outcome(readout.outcomes[row])
             if outcome == Outcome.NONE:
                 is_exempt = deadline_s == math.inf or self._client_exits.overlaps(due_s, deadline_s)
+            elif not self._member_mask[row]:
+                is_exempt = True
             elif outcome == Outcome.DUPLICATE_PIECE:
                 is_exempt = row in self._stray_rows
             else:  # The scheduler no longer remembers the frame or its run.
@@ -102,6 +105,7 @@ class _ReadoutChecker:
         """A saved frame has a piece of this readout, and a gap in the record has a cause."""
         kinds = self._readout.kinds
         withheld = select_values(kinds, set(PieceKind) - set(PUBLISHED_KINDS))
+        withheld = intersect_masks(withheld, self._member_mask)
         for row in find_rows(intersect_masks(withheld, saved_mask)):
             if row not in self._stray_rows and self._history.due_times_s[row] > self._record_loss_s:
                 message = f"saved, but the piece is {PieceKind(kinds[row]).name.lower()}"

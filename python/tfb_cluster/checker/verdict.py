@@ -80,6 +80,7 @@ def build_report(analysis: Analysis) -> Report:
         ),
         "is_run_report_equal": analysis.is_run_report_equal,
         "diagnoses": analysis.diagnoses,
+        "active_drop_sample_counts": analysis.active_drop_sample_counts,
         "host_count": history.manifests[0].host_count,
         **measure_resources(history),
         **measure_links(history),

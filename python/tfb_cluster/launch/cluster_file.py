@@ -10,6 +10,7 @@ from tfb_cluster.launch.workload import Workload
 from tfb_cluster.scenario import ProcessId, Role, number_groups
 from tfb_cluster.toml_table import format_table
 
+_SCHEDULER_METRICS_PORT = 7450
 _FIRST_SENDER_PORT = 7500
 
 
@@ -38,7 +39,7 @@ def format_cluster_file(placement: Placement, layout: Layout, workload: Workload
         }
         tables.append(format_table(f"[[{role}_group]]", {**common_keys, **keys}))
 
-    add_group(Role.SCHEDULER, range(scenario.scheduler_count))
+    add_group(Role.SCHEDULER, range(scenario.scheduler_count), metrics_port=_SCHEDULER_METRICS_PORT)
     for indexes, senders in number_groups(scenario.sender_groups):
         add_group(
             Role.SENDER,
@@ -47,6 +48,7 @@ def format_cluster_file(placement: Placement, layout: Layout, workload: Workload
             piece_bytes=senders.piece_bytes or None,
             buffer_bytes=workload.compute_sender_buffer_bytes(senders),
             max_piece_count=buffer_sizes.compute_max_piece_count(scenario),
+            auto_exclude_after_s=senders.auto_exclude_after_s,
             link_mbit_s=senders.get_declared_link_mbit_s(),
         )
     for indexes, receivers in number_groups(scenario.receiver_groups):

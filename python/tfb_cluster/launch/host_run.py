@@ -169,6 +169,7 @@ class HostRun:
     async def _control_runs(self) -> None:
         if self._control is not None:
             self._start_task(self._control.show_progress())
+            self._start_task(self._control.include_repaired_senders())
             await self._try_step(self._control.restart_runs())
             await self._control.stop_last_run()
 

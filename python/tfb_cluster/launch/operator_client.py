@@ -68,6 +68,14 @@ class OperatorClient:
             *("--wait", "--timeout", timeout_s),
         )
 
+    async def try_include_senders(self, names: Iterable[str]) -> None:
+        """Does nothing if a sender or its connections are not ready."""
+        await self.children.run_command(
+            *self.build_arguments(
+                "run", "restart", "--include", *names, "--timeout", _STATUS_TIMEOUT_S
+            )
+        )
+
     async def save_output(self, path: Path, *arguments: object) -> int:
         """Writes the standard output of a command to `path`, and returns its exit code."""
         with path.open("w") as output:

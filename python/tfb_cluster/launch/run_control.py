@@ -1,14 +1,16 @@
 """Acts as the operator of a scenario: starts and stops its runs, and saves what `tfb` reports."""
 
 import asyncio
+from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import pairwise
 from typing import Any
 
 from tfb_cluster.errors import SetupError
 from tfb_cluster.launch.cluster import Cluster
+from tfb_cluster.launch.drop_sampler import DropSampler
 from tfb_cluster.manifest import RunPlan, plan_runs
-from tfb_cluster.scenario import Role
+from tfb_cluster.scenario import ProcessId, RangeTarget, Role
 
 _COMMAND_TIMEOUT_S = 60
 # A later run is started this long before its first frame, if the previous one has stopped.
@@ -27,6 +29,8 @@ class RunControl:
         self._operator = cluster.operator
         self._timeline = cluster.timeline
         self._runs = plan_runs(cluster.scenario)
+        self._run_ids = {run.run_id for run in self._runs}
+        self._inclusion_lock = asyncio.Lock()
 
     async def start_first_run(self, timeout_s: float, requires_all_nodes: bool = True) -> None:
         await self._operator.start_run(self._runs[0], timeout_s, requires_all_nodes)
@@ -52,9 +56,29 @@ class RunControl:
         while (status := await self._operator.get_status("--nodes")) is None or _has_data(status):
             await asyncio.sleep(_RELEASE_POLL_PERIOD_S)
 
+    async def include_repaired_senders(self) -> None:
+        """Includes each excluded sender again once its faults have ended."""
+        while self._runs[0].run_id_count > 1:
+            await asyncio.sleep(_PROGRESS_PERIOD_S)
+            faulty_names = {
+                ProcessId(Role.SENDER, index).name
+                for event in self._cluster.scenario.events
+                if event.at_s <= self._timeline.get_time() < event.end_s + _PROGRESS_PERIOD_S
+                for target in event.target
+                if isinstance(target, RangeTarget) and target.role in (Role.SENDER, Role.READOUT)
+                for index in target.indexes
+            }
+            async with self._inclusion_lock:
+                status = await self._operator.get_status()
+                if status is None or status["run"]["state"] != "running":
+                    continue
+                if names := set(status["senders"]["excluded_nodes"]) - faulty_names:
+                    await self._operator.try_include_senders(names)
+
     async def show_progress(self) -> None:
+        sampler = DropSampler(self._operator, self._cluster.layout.output.drop_sample_file)
         while True:
-            status = await self._operator.get_status()
+            status = await sampler.sample_status()
             self._timeline.progress.show_status(
                 f"{max(self._timeline.get_time(), 0):7.2f} s  "
                 f"of {self._cluster.scenario.duration_s:g}  "
@@ -71,10 +95,10 @@ class RunControl:
             save_output(output.diagnose_file, "diagnose", "--json"),
             *(
                 save_output(
-                    output.get_run_report_file(run.run_id),
-                    *("run", "report", "--json", "--run-id", run.run_id),
+                    output.get_run_report_file(run_id),
+                    *("run", "report", "--json", "--run-id", run_id),
                 )
-                for run in self._runs
+                for run_id in self._run_ids
             ),
         )
         if exit_code != 0:
@@ -107,7 +131,18 @@ class RunControl:
     async def _stop_run(self, run: RunPlan) -> None:
         period_s = self._cluster.scenario.frame_period_ns / 1e9
         await self._timeline.sleep_until(run.start_s + (run.frame_count - 1) * period_s)
-        await self._operator.stop_run(run, _COMMAND_TIMEOUT_S)
+        async with self._inclusion_lock:
+            last_run_id = await self._find_last_run_id(run)
+            await self._operator.stop_run(replace(run, run_id=last_run_id), _COMMAND_TIMEOUT_S)
+        self._run_ids.update(range(run.run_id, await self._find_last_run_id(run) + 1))
+
+    async def _find_last_run_id(self, run: RunPlan) -> int:
+        """Returns the id of the latest run that continues `run`, or else its own."""
+        while run.run_id_count > 1:
+            if (status := await self._operator.get_status()) is not None:
+                run_id: int = status["run"]["run_id"]
+                return run_id if 0 <= run_id - run.run_id < run.run_id_count else run.run_id
+        return run.run_id
 
 
 def _has_data(status: dict[str, Any]) -> bool:
