@@ -13,8 +13,12 @@ void JobPool::add_job(std::function<void()> job) {
   const std::lock_guard lock(state_->mutex);
   state_->jobs.push_back(std::move(job));
   if (state_->thread_count == max_thread_count_) return;
-  std::thread(run_jobs, state_).detach();
-  ++state_->thread_count;
+  try {
+    std::thread(run_jobs, state_).detach();
+    ++state_->thread_count;
+  } catch (const std::system_error&) {  // At the process's task limit, the running threads suffice.
+    if (state_->thread_count == 0) throw;
+  }
 }
 
 void JobPool::run_jobs(const std::shared_ptr<State>& state) {

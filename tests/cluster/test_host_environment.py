@@ -64,15 +64,24 @@ def start_busy_run(cluster, frame_count):
     cluster.wait_for_status(lambda status: status["frames"]["saved"] > 10)
 
 
+def add_firewall_rule(rule):
+    table = f"table inet site {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+    subprocess.run(["nft", table], check=True)
+
+
+@pytest.mark.parametrize("is_old_address_silent", [False, True])
 @run_on_isolated_host
-def test_sender_returns_at_another_address_without_a_drop(tmp_path):
+def test_sender_returns_at_another_address_without_a_drop(tmp_path, is_old_address_silent):
     cluster, dns_server = create_named_cluster(tmp_path)
-    start_busy_run(cluster, 200)
+    start_busy_run(cluster, 400)
+    time.sleep(2)  # The lookups of the start-up are then old.
+    if is_old_address_silent:
+        add_firewall_rule("ip daddr 127.2.0.2 drop; ip saddr 127.2.0.2 drop")
     cluster.kill_node(SENDERS[1])
     time.sleep(0.3)
     dns_server.addresses["sender-1.test"] = "127.2.1.2"
     cluster.start_node(SENDERS[1])
-    assert cluster.finish_run(200)["reconstructed"] == 200
+    assert cluster.finish_run(400)["reconstructed"] == 400
 
 
 @run_on_isolated_host
@@ -114,9 +123,7 @@ def test_lookups_of_down_senders_are_concurrent_and_then_rare(tmp_path):
 @run_on_isolated_host
 def test_connections_outlast_a_firewall_that_forgets_idle_ones(tmp_path):
     idle_timeout_s = 18
-    rules = """table inet site { chain input {
-        type filter hook input priority 0; ct state invalid drop; }; }"""
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    add_firewall_rule("ct state invalid drop")
     for name, value in (("loose", 0), ("timeout_established", idle_timeout_s)):
         Path(f"/proc/sys/net/netfilter/nf_conntrack_tcp_{name}").write_text(str(value))
     server = socket.create_server(("127.0.0.1", 0))
