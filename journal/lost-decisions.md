@@ -22,4 +22,20 @@ they last saw in transfer is dropped only if its running receiver confirms that.
 
 A recovery that finds the loss in its survey still waits for an operator, because a newer disk is better than any journal.
 
-Registrations are not restored: the decision stream lacks the process tokens. A process that registered in the lost part exits as superseded.
+## Copies that the recovered log does not list
+
+**Wrong guess:** moves and backups need no restoration, because the leader makes them again. It cannot once the first owner is gone and
+the senders have released the pieces: the holders and the new owner deleted the last copies, which their views omitted. Listing the other lost decisions
+showed the same effect for a receiver with a new name, a late receiver, a lost undrain, and a run with an added sender.
+
+| Option | Verdict |
+|---|---|
+| Repeat every kind of decision | Kept for moves, backups and the sender list. Not enough alone: a journal ends after 8 s, and a rule may refuse the command. |
+| Reopen the frame in the ledger when a late receiver reports it | Rejected: `frame_records_lost` is a frame's last record, and the state cannot tell it from a release. |
+| The receiver delivers such an orphaned frame by itself | Chosen: it needs no knowledge of why the log lacks the frame. It costs a second delivery if the log has given the frame to another receiver. |
+| Treat every frame from before the recovery as orphaned | Rejected: a receiver that was retired long before would deliver again. The replica now says whether the receiver's own position was lost. |
+
+Registrations are not restored, because the decision stream lacks the process tokens. At first such a process exited as superseded, and nothing restarted it.
+An incarnation is a log position, so a lower one in a later view can only mean a loss, and the process now registers again.
+
+The simulator has no forced recoveries: its checkers follow one ledger that never forks. Real processes and a property test of the plan cover them.

@@ -35,7 +35,9 @@ std::string get_name(BackupDiscardCause cause) {
                              "holder_restarted", "holder_retired", "replaced"});
 }
 
-std::string get_name(ReturnCause cause) { return select_name(cause, {"queued", "exhausted"}); }
+std::string get_name(ReturnCause cause) {
+  return select_name(cause, {"queued", "exhausted", "records_lost"});
+}
 
 std::string get_name(ReleaseResult result) {
   return select_name(result, {"reconstructed", "failed", "lost", "unknown"});

@@ -232,6 +232,8 @@ struct ReceiverView {
   std::vector<ListedFrame> backups;  // Each keeps its attempt; is_saved refers to the backup.
   WorkerFault worker_fault{};
   LogPosition loss_position = 0;  // A recovery may have lost decisions before it.
+  // If the subscription's position is of lost decisions: the end of their positions. Otherwise 0.
+  LogPosition gap_end_position = 0;
 };
 
 struct RequiredFrame {

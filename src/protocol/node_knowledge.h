@@ -10,19 +10,23 @@ namespace tfb {
 
 // The sizes of the nodes' journals. A sender's has 8 to 16 s of decisions at 357 Hz.
 inline constexpr std::size_t kSenderJournalBytes = 640 << 10;
-inline constexpr std::size_t kReceiverJournalBytes = 8 << 10;
+inline constexpr std::size_t kReceiverJournalBytes = 24 << 10;
 
 struct KnownFrame {
   FrameKey key;
   bool is_saved = false;
   std::uint64_t frame_bytes = 0;
+  bool has_open_attempt = false;
 };
 
 struct NodeKnowledge {
   LogPosition position = 0;          // The highest that the node has acted on.
   bool is_stored = false;            // It is from the file of an earlier process, which may be old.
   LogPosition journal_position = 0;  // A sender's journal has every decision after it.
-  std::vector<KnownFrame> frames;    // A receiver's, at `position`.
+  std::vector<KnownFrame> frames;    // A receiver's, at `position`, like the next two.
+  std::vector<KnownFrame> backups;
+  // Saved under lost decisions and absent from the log. The receiver delivers them by itself.
+  std::vector<FrameKey> orphaned_frames;
 };
 
 struct JournalCheckpoint {

@@ -51,8 +51,9 @@ enum class WorkerFault : std::uint8_t {
 };
 
 enum class ReturnCause : std::uint8_t {
-  kQueued,     // The receiver has a WorkerFault.
-  kExhausted,  // The frame has ended max_delivery_count of its workers.
+  kQueued,       // The receiver has a WorkerFault.
+  kExhausted,    // The frame has ended max_delivery_count of its workers.
+  kRecordsLost,  // A recovery has lost the records of the move, or of the owner's retirement.
   kCount
 };
 

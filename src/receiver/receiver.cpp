@@ -40,7 +40,8 @@ class Receiver::Implementation {
 
   void receive_view(ReceiverView next, TimePoint now) {
     if (is_superseded_ || next.position <= view_.position) return;
-    const bool was_registered = is_registered();
+    // A later view has a lower incarnation only if a recovery has lost the registration.
+    const bool was_registered = is_registered() && next.incarnation >= view_.incarnation;
     // The leader saves a frame only on a report that follows its completion.
     const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
                               next.incarnation != view_.incarnation ||
@@ -50,12 +51,13 @@ class Receiver::Implementation {
     is_superseded_ =
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
+    if (!is_superseded_ && !is_registered()) return;
+    auto orphaned_frames = table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
       return table_.begin_handover();
     }
-    if (!is_registered()) return;
-    journal_.record_view(view_);
+    journal_.record_view(view_, std::move(orphaned_frames));
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     table_.apply_view(view_.frames);
     backups_.apply_view(view_);
@@ -88,6 +90,7 @@ class Receiver::Implementation {
   void receive_refusal() {
     if (is_registered() || std::exchange(is_superseded_, true)) return;
     report_time_ = kLongAgo;
+    table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
     table_.begin_handover();
   }
 

@@ -23,7 +23,7 @@ class ReceiverOutput : public BackupOutput {
  public:
   // Discards the message if the replica is not connected.
   virtual void send_to_replica(ReplicaIndex replica, ByteView message) = 0;
-  // Called once, after the registration. The transport keeps a connection to every sender.
+  // Called after each registration. The transport keeps a connection to every sender.
   virtual void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) = 0;
   // When every piece is verified and the slot is sealed and synced, call
   // Receiver::complete_assembly. Pieces for attempts that are neither begun nor above the position

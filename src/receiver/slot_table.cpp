@@ -30,11 +30,27 @@ SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
   }
 }
 
+std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey>& keys) {
+  std::vector<FrameKey> marked_keys;
+  for (Slot& slot : slots_) {
+    const bool has_frame =
+        get_status(slot.state).value_or(SlotStatus::kComplete) == SlotStatus::kComplete;
+    slot.is_orphaned = has_frame && std::ranges::count(keys, slot.key) > 0;
+    if (!slot.is_orphaned) continue;
+    marked_keys.push_back(slot.key);
+    if (slot.state == State::kComplete) slot.state = State::kSealed;
+    slot.is_listed = slot.is_quarantine_allowed = slot.is_possible_redelivery = true;
+    slot.fence = {};
+  }
+  return marked_keys;
+}
+
 void SlotTable::apply_view(const std::vector<ListedFrame>& frames) {
   has_view_ = true;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
-    if (slot.state == State::kEmpty) continue;
+    if (slot.is_orphaned && slot.state == State::kSealed) deliver_frame(index);
+    if (slot.is_orphaned || slot.state == State::kEmpty) continue;
     const auto frame =
         std::find_if(frames.begin(), frames.end(),
                      [&](const ListedFrame& candidate) { return candidate.key == slot.key; });
@@ -149,6 +165,12 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
   }
 }
 
+void SlotTable::deliver_sealed_frames() {
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].is_listed && slots_[index].state == State::kSealed) deliver_frame(index);
+  }
+}
+
 void SlotTable::complete_assembly(AttemptId attempt) {
   for (Slot& slot : slots_) {
     if (slot.state != State::kBuilding || slot.attempt != attempt) continue;
@@ -174,9 +196,7 @@ void SlotTable::record_worker_loss(SlotIndex slot_index) {
   if (slot.is_listed && !is_handing_over_) {
     // The end of a last delivery lets the next one begin.
     slot.state = State::kSealed;
-    for (SlotIndex index = 0; index < slots_.size(); ++index) {
-      if (slots_[index].is_listed && slots_[index].state == State::kSealed) deliver_frame(index);
-    }
+    deliver_sealed_frames();
   } else {
     finish_frame(slot_index, State::kSealed);
   }
@@ -211,10 +231,15 @@ TimePoint SlotTable::get_next_deadline() const {
 }
 
 void SlotTable::finish_frame(SlotIndex slot_index, State state) {
-  slots_[slot_index].state = state;
+  Slot& slot = slots_[slot_index];
+  slot.state = state;
   is_changed_ = true;
-  if (!has_view_ || is_handing_over_ || slots_[slot_index].is_listed) return;
+  // No view follows the release of an orphaned frame.
+  const bool was_orphaned = state != State::kSealed && std::exchange(slot.is_orphaned, false);
+  if (was_orphaned) slot.is_listed = false;
+  if (!has_view_ || is_handing_over_ || slot.is_listed) return;
   discard_frame(slot_index);
+  if (was_orphaned) deliver_sealed_frames();
   if (unplaced_frames_.empty()) return;
   advance_frame(slot_index, unplaced_frames_.back());
   unplaced_frames_.pop_back();
@@ -246,10 +271,10 @@ void SlotTable::apply_handover(const std::vector<RequiredFrame>& frames) {
     Slot& slot = slots_[index];
     if (!slot.is_listed) continue;
     const auto frame = std::ranges::find(frames, slot.key, &RequiredFrame::key);
-    slot.is_listed = frame != frames.end();
+    slot.is_listed = slot.is_orphaned || frame != frames.end();
     if (!slot.is_listed) {
       withdraw_offer(index);
-    } else if (frame->is_last_copy && slot.state == State::kSealed) {
+    } else if ((slot.is_orphaned || frame->is_last_copy) && slot.state == State::kSealed) {
       deliver_frame(index);
     }
   }
@@ -282,7 +307,7 @@ WorkerReport SlotTable::create_worker_report(const WorkerWatchdog& watchdog, Wor
     if (const auto worker = watchdog.find_hung_worker(index, slot.key, now)) {
       report.hung_workers.push_back(*worker);
     }
-    if (!slot.is_listed) continue;
+    if (!slot.is_listed || slot.is_orphaned) continue;
     const bool is_sealed = slot.state == State::kSealed;
     const bool is_offered = slot.state == State::kDelivered && !watchdog.is_held(index);
     if (is_sealed && slot.fence != AttemptId{}) report.confirmed_fences.push_back(slot.fence);

@@ -11,6 +11,9 @@ class SlotTable {
  public:
   SlotTable(const ReceiverOptions& options, ReceiverOutput& output);
 
+  // These frames are delivered although no view or HandoverReply lists them. Returns those of
+  // `keys` that wait in a slot. Nothing is output before the next apply_view or apply_handover.
+  std::vector<FrameKey> mark_orphaned_frames(const std::vector<FrameKey>& keys);
   // Makes the slots match `frames`, the receiver's frames in the committed log.
   void apply_view(const std::vector<ListedFrame>& frames);
   void complete_assembly(AttemptId attempt);
@@ -58,7 +61,8 @@ class SlotTable {
     State state = State::kEmpty;
     FrameKey key;
     AttemptId attempt{};
-    bool is_listed = false;      // In the latest view or HandoverReply.
+    bool is_listed = false;  // In the latest view or HandoverReply, or orphaned.
+    bool is_orphaned = false;
     bool is_incomplete = false;  // As in ListedFrame, like the next two.
     bool is_quarantine_allowed = false;
     AttemptId fence{};
@@ -76,6 +80,7 @@ class SlotTable {
   bool is_last_delivery(const Slot& slot) const;
   void withdraw_offer(SlotIndex slot_index);
   void deliver_frame(SlotIndex slot_index);
+  void deliver_sealed_frames();
   void finish_frame(SlotIndex slot_index, State state);
   std::optional<SlotIndex> find_slot(FrameKey key) const;
 

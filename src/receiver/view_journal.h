@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/record_journal.h"
 #include "protocol/messages.h"
@@ -16,10 +18,24 @@ class ViewJournal {
     knowledge_.is_stored = true;
   }
 
-  void record_view(const ReceiverView& view) {
-    knowledge_ = {view.position};
+  // Returns the saved frames that `view` may omit only because a recovery has lost decisions.
+  std::vector<FrameKey> find_orphaned_frames(const ReceiverView& view) const {
+    std::vector<FrameKey> keys = knowledge_.orphaned_frames;
+    for (const KnownFrame& frame : knowledge_.frames) {
+      if (frame.is_saved && knowledge_.position <= view.gap_end_position) keys.push_back(frame.key);
+    }
+    for (const ListedFrame& frame : view.frames) std::erase(keys, frame.key);
+    return keys;
+  }
+
+  void record_view(const ReceiverView& view, std::vector<FrameKey> orphaned_frames) {
+    knowledge_ = {.position = view.position, .orphaned_frames = std::move(orphaned_frames)};
     for (const ListedFrame& frame : view.frames) {
-      knowledge_.frames.push_back({frame.key, frame.is_saved, frame.frame_bytes});
+      knowledge_.frames.push_back(
+          {frame.key, frame.is_saved, frame.frame_bytes, frame.attempt != AttemptId{}});
+    }
+    for (const ListedFrame& backup : view.backups) {
+      knowledge_.backups.push_back({backup.key, backup.is_saved, backup.frame_bytes});
     }
     records_.begin_segment(encode(knowledge_));
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "scheduler/run_supervisor.h"
 
 namespace tfb {
 namespace {
@@ -80,6 +81,7 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
   } else if (consensus.get_uncommitted_entry_count() == 0) {
     LossEvidence evidence = collect_evidence();
     evidence.journals = std::exchange(journals_, {});
+    evidence.sender_list = make_sender_list(options_);
     if (is_state_incomplete(consensus))
       evidence.forced_recovery_term = consensus.get_forced_recovery_term();
     const CommandBatch batch{

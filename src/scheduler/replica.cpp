@@ -71,7 +71,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           return true;
                         },
                         [&](const SubscribeReceiver& subscription) {
-                          committed_.get_views().add_subscriber(connection, subscription.name);
+                          committed_.get_views().add_subscriber(connection, subscription);
                           survey_.add_receiver(connection, subscription.name, now);
                           restorer_.add_node(connection, subscription.name, subscription.knowledge);
                           return true;

@@ -12,14 +12,24 @@ namespace {
 struct SavedFrame {
   ReceiverId receiver_id{};
   std::uint64_t size_bytes = 0;
+  LogPosition position = 0;  // At which it was in the slot, or 0 if it was being fetched.
   std::optional<ReleaseResult> result;
 };
+
+template <typename Value>
+auto select_frames(const std::map<FrameKey, Value>& values, RunFrames frames) {
+  return std::ranges::subrange(values.lower_bound({frames.run_id, frames.range.first}),
+                               values.upper_bound({frames.run_id, frames.range.last}));
+}
 
 // Applies the ordinary commands to a copy of the state, so that every rule is checked.
 class RestorationPlanner {
  public:
   RestorationPlanner(ClusterState state, const LossEvidence& evidence)
       : state_(std::move(state)), evidence_(evidence), replayed_position_(evidence.kept_position) {
+    for (const auto& [key, frame] : state_.frames) {
+      owner_positions_[key] = frame.copies.slot_position;
+    }
     read_receivers();
     read_journals();
   }
@@ -35,10 +45,14 @@ class RestorationPlanner {
           ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
     }
     replay_journals();
-    for (const auto& [key, frame] : saved_frames_) restore_saved_frame(key, frame);
+    for (const auto& [key, frame] : saved_frames_) {
+      restore_saved_frame(key, frame);
+      restore_owner(key, frame.receiver_id, frame.position);
+    }
+    for (const auto& [key, size_bytes] : backup_sizes_) restore_from_backup(key, size_bytes);
     settle_open_frames();
     RecordLoss loss{.known_position = evidence_.known_position,
-                    .is_uncertain = has_journal_gap_ || !evidence_.has_running_sender};
+                    .is_uncertain = is_incomplete_ || !evidence_.has_running_sender};
     for (const JournalReport& journal : evidence_.journals) {
       loss.restored_position = std::max(loss.restored_position, journal.position);
     }
@@ -55,9 +69,16 @@ class RestorationPlanner {
   void read_receivers() {
     for (const auto& [name, knowledge] : evidence_.receivers) {
       if (!state_.receiver_ids.contains(name)) continue;
+      const ReceiverId receiver_id = state_.receiver_ids.at(name);
+      free_slot_counts_[receiver_id] =
+          state_.get_receiver(receiver_id).profile.slot_count - std::ssize(knowledge.frames);
+      for (const KnownFrame& backup : knowledge.backups) {
+        backup_sizes_[backup.key] = backup.frame_bytes;
+      }
       for (const KnownFrame& frame : knowledge.frames) {
-        if (frame.is_saved)
-          saved_frames_[frame.key] = {state_.receiver_ids.at(name), frame.frame_bytes};
+        const LogPosition position = frame.has_open_attempt ? 0 : knowledge.position;
+        if (!frame.is_saved || position < saved_frames_[frame.key].position) continue;
+        saved_frames_[frame.key] = {receiver_id, frame.frame_bytes, position};
       }
     }
   }
@@ -66,6 +87,9 @@ class RestorationPlanner {
     for (const JournalReport& journal : evidence_.journals) {
       for (const JournalSegment& segment : journal.segments) {
         checkpoints_[segment.checkpoint.position] = &segment.checkpoint;
+        if (!segment.checkpoint.run.is_active()) {
+          idle_position_ = std::max(idle_position_, segment.checkpoint.position);
+        }
         Decoder decoder(segment.decisions);
         for (Decisions decisions; decoder.read_value(decisions);) {
           if (decisions.position > evidence_.kept_position) read_decisions(decisions);
@@ -79,7 +103,8 @@ class RestorationPlanner {
     for (const LedgerEvent& event : decisions.events) {
       const auto* release = std::get_if<FrameReleased>(&event);
       if (release == nullptr || !is_original_receiver(release->receiver_id)) continue;
-      saved_frames_[release->key] = {release->receiver_id, release->payload_bytes, release->result};
+      saved_frames_[release->key] = {release->receiver_id, release->payload_bytes,
+                                     decisions.position, release->result};
     }
   }
 
@@ -112,7 +137,7 @@ class RestorationPlanner {
     }
   }
 
-  // Backups and moves of saved frames are not repeated: the leader makes them again if needed.
+  // Unfinished backups and moves are not repeated: the leader makes them again if needed.
   void replay_event(const LedgerEvent& event) {
     std::visit(
         Overloaded{
@@ -122,12 +147,16 @@ class RestorationPlanner {
               if (is_original_receiver(assignment.receiver_id)) assign_frame(assignment);
             },
             [&](const AttemptRevoked& revocation) { revoke_attempt(revocation); },
-            [&](const FrameSaved& save) {
-              if (save.is_copy) return;
-              if (is_original_receiver(save.receiver_id)) save_frame(save);
-              settle_frames({save.key.run_id, {save.key.frame_id, save.key.frame_id}},
-                            Outcome::kSaved);
+            [&](const FrameSaved& save) { replay_save(save); },
+            [&](const BackupSaved& backup) {
+              if (!is_original_receiver(backup.receiver_id)) return;
+              add_command(SaveBackup{backup.key, backup.attempt});
+              add_command(RestoreBackup{backup.key, backup.attempt, backup.receiver_id});
             },
+            [&](const BackupDiscarded& backup) {
+              add_command(DiscardBackup{backup.key, backup.attempt, backup.cause});
+            },
+            [&](const PiecesReleased& release) { add_command(ReleasePieces{release.key}); },
             [&](const FrameReleased& release) { release_frame(release.key, release.result); },
             [&](const FramesDropped& drop) {
               add_command(DropFrames{drop.run_id, drop.range, drop.reason, drop.senders});
@@ -136,7 +165,7 @@ class RestorationPlanner {
               settle_frames({loss.run_id, loss.range}, loss.outcome);
             },
             [&](const RunContinued& change) {
-              if (has_senders(change.run)) {
+              if (has_senders(change.run, state_.senders.size())) {
                 add_command(ContinueRun{change.previous_run_id, change.run, change.is_automatic});
               }
             },
@@ -149,6 +178,40 @@ class RestorationPlanner {
         event);
   }
 
+  void replay_save(const FrameSaved& save) {
+    const FrameKey key = save.key;
+    if (is_original_receiver(save.receiver_id)) {
+      save_frame(save);
+      restore_owner(key, save.receiver_id, replayed_position_);
+    } else {
+      is_incomplete_ |= save.is_copy;
+    }
+    if (state_.history.find_outcome(key)) return;
+    settle_frames({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kSaved);
+  }
+
+  // `receiver_id` owned the saved frame at `position`. The latest such claim counts.
+  void restore_owner(FrameKey key, ReceiverId receiver_id, LogPosition position) {
+    const FrameRecord* frame = state_.find_frame(key);
+    if (frame == nullptr || position <= evidence_.kept_position ||
+        position < owner_positions_[key]) {
+      return;
+    }
+    owner_positions_[key] = position;
+    add_command(RestoreOwner{key, receiver_id});
+    is_incomplete_ |= frame->receiver_id != receiver_id;
+  }
+
+  // A frame of which only a backup is known gets an owner, which then fetches it from the holder.
+  void restore_from_backup(FrameKey key, std::uint64_t size_bytes) {
+    for (auto& [receiver_id, free_slot_count] : free_slot_counts_) {
+      if (state_.history.find_outcome(key)) return;
+      if (free_slot_count <= 0) continue;
+      save_frame({.key = key, .receiver_id = receiver_id, .payload_bytes = size_bytes});
+      if (state_.history.find_outcome(key)) --free_slot_count;
+    }
+  }
+
   // The decisions before the checkpoint are gone, and only their outcomes are known.
   void restore_checkpoint(const JournalCheckpoint& checkpoint) {
     const std::size_t command_count = commands_.size();
@@ -159,14 +222,14 @@ class RestorationPlanner {
     start_run(checkpoint.run);
     restore_outcomes(checkpoint.outcomes);
     update_run(checkpoint.run);
-    has_journal_gap_ |= commands_.size() > command_count;
+    is_incomplete_ |= commands_.size() > command_count;
   }
 
-  // Frees the slots of the saved frames that their receivers no longer had.
+  // Frees the slots of the saved frames that no receiver had any longer.
   void release_absent_frames() {
     for (const auto& [key, frame] : std::map(state_.frames)) {
       if (!frame.is_saved || !frame.receiver_id || saved_frames_.contains(key) ||
-          frame.copies.save_position > evidence_.kept_position) {
+          backup_sizes_.contains(key) || frame.copies.save_position > evidence_.kept_position) {
         continue;
       }
       const NodeKnowledge* owner = find_knowledge(*frame.receiver_id);
@@ -184,10 +247,13 @@ class RestorationPlanner {
 
   void settle_frames(RunFrames frames, Outcome outcome) {
     const auto [run_id, range] = frames;
+    if (range.first > range.last) return;
     if (is_drop(outcome)) return add_command(DropFrames{run_id, range, outcome});
-    for (auto entry = saved_frames_.lower_bound({run_id, range.first});
-         entry != saved_frames_.end() && entry->first <= FrameKey{run_id, range.last}; ++entry) {
-      restore_saved_frame(entry->first, entry->second);
+    for (const auto& [key, frame] : select_frames(saved_frames_, frames)) {
+      restore_saved_frame(key, frame);
+    }
+    for (const auto& [key, size_bytes] : select_frames(backup_sizes_, frames)) {
+      restore_from_backup(key, size_bytes);
     }
     add_command(SettleFrames{run_id, range, outcome == Outcome::kSaved});
   }
@@ -260,9 +326,9 @@ class RestorationPlanner {
     }
   }
 
-  bool has_senders(const RunInfo& run) const {
+  static bool has_senders(const RunInfo& run, std::size_t sender_count) {
     return std::ranges::all_of(run.senders,
-                               [&](SenderId id) { return to_integer(id) < state_.senders.size(); });
+                               [&](SenderId id) { return to_integer(id) < sender_count; });
   }
 
   void start_run(RunInfo run) {
@@ -270,12 +336,17 @@ class RestorationPlanner {
     // A run that the journals do not mention may have started after the recovery.
     const bool may_end_active_run =
         evidence_.forced_recovery_term != 0 || journal_run_ids_.contains(state_.run.run_id);
-    if (state_.run_catalog.has_started(run.run_id) || !has_senders(run) ||
+    const bool uses_present_list =
+        has_senders(run, evidence_.sender_list.names.size()) &&
+        (replayed_position_ > idle_position_ || !has_senders(run, state_.senders.size()));
+    if (state_.run_catalog.has_started(run.run_id) ||
+        !(uses_present_list || has_senders(run, state_.senders.size())) ||
         (state_.run.is_active() && !may_end_active_run)) {
       return;
     }
     for (const RunInfo& stopping : std::vector(state_.run_catalog.stopping_runs)) end_run(stopping);
     if (state_.run.is_active()) end_run(state_.run);
+    if (uses_present_list) add_command(evidence_.sender_list);
     run.state = RunState::kRunning;
     add_command(RunChanged{std::move(run)});
   }
@@ -312,11 +383,17 @@ class RestorationPlanner {
   const LossEvidence& evidence_;
   std::map<LogPosition, const JournalCheckpoint*> checkpoints_;
   std::map<LogPosition, std::vector<LedgerEvent>> events_;
+  std::map<ReceiverId, std::ptrdiff_t> free_slot_counts_;
+  // Of the latest checkpoint between runs. A change of the sender list, which restarts the
+  // senders, leaves one.
+  LogPosition idle_position_ = 0;
   std::map<FrameKey, SavedFrame> saved_frames_;
+  std::map<FrameKey, std::uint64_t> backup_sizes_;
+  std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
   std::set<RunId> journal_run_ids_;
-  bool has_journal_gap_ = false;
+  bool is_incomplete_ = false;  // Some lost decisions cannot be repeated.
   std::vector<Command> commands_;
 };
 

@@ -14,6 +14,7 @@ struct LossEvidence {
   bool has_running_sender = false;
   std::vector<JournalReport> journals;
   std::map<std::string, NodeKnowledge> receivers;  // By name.
+  ListSenders sender_list;                         // Of the leader's cluster file.
 };
 
 // Every returned command applies to `state`, in order. No outcome of `state` changes.

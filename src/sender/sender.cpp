@@ -60,9 +60,10 @@ class Sender::Implementation {
       is_full_status_due_ = true;
       journal_.record_snapshot(snapshot);
       table_.apply_snapshot(snapshot, now);
-    } else if (is_registered()) {
+    } else if (is_registered() && snapshot.incarnation > incarnation_) {
       is_superseded_ = true;
     } else {
+      incarnation_ = {};  // A recovery may have lost the registration.
       registration_time_ = kLongAgo;
       is_joining_run_ = snapshot.run.is_active();
     }

@@ -19,6 +19,9 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     const std::size_t index = (count + to_integer(greeting.receiver_id)) % entries_.size();
     entries_[index].host = options.senders[index].endpoint.host;
     const auto sender_id = static_cast<SenderId>(index);
+    if (entries_[index].connection) close_connection(sender_id);
+    mark_unreachable(sender_id);
+    entries_[index].is_suspended = false;
     greeting.sender_id = sender_id;
     // A restarted sender serves the receivers that have frames before it greets all the others.
     const auto get_min_delay = [this, sender_id, idle_delay = options.idle_redial_delay] {

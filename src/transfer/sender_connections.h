@@ -10,7 +10,8 @@ class SenderConnections {
  public:
   explicit SenderConnections(ReceiverContext& context) : context_(context) {}
 
-  // `on_event` is called when take_events has something new.
+  // `on_event` is called when take_events has something new. Another call replaces every
+  // connection.
   void connect_to_senders(const Credentials& credentials, const PieceReceiverOptions& options,
                           DataGreeting greeting, std::function<void()> on_event);
   // Null while the sender is disconnected.

@@ -19,7 +19,7 @@ buffer_bytes = 2_000_000
 
 
 class EditedCluster(OperatorCluster):
-    def change_senders(self, names, wiped_names=()):
+    def change_senders(self, names, wiped_names=(), schedulers=SCHEDULERS):
         for name in self.nodes:
             self.nodes[name].terminate()
         for name in list(self.nodes):
@@ -32,7 +32,7 @@ class EditedCluster(OperatorCluster):
                 name=name, prefix=get_loopback_prefix(), host=40 + int(name[-1])
             )
         self.cluster_file.write_text(text.replace("\n[[", "\n\n[["))
-        for name in SCHEDULERS + names + RECEIVERS:
+        for name in schedulers + names + RECEIVERS:
             self.start_node(name)
         self.wait_for_status(
             lambda status: (

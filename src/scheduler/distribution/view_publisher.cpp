@@ -47,9 +47,9 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
 ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
     : state_(state), output_(output) {}
 
-void ViewPublisher::add_subscriber(ConnectionId connection, const std::string& name) {
+void ViewPublisher::add_subscriber(ConnectionId connection, const SubscribeReceiver& subscription) {
   remove_subscriber(connection);
-  subscribers_[connection] = {name};
+  subscribers_[connection] = {subscription.name, subscription.knowledge.position};
   index_subscriber(connection);
 }
 
@@ -83,11 +83,20 @@ void ViewPublisher::note_all_changed() {
 }
 
 void ViewPublisher::send_views() {
+  const DecisionLoss& loss = state_.decision_loss;
+  if (std::exchange(loss_command_count_, loss.command_count) != loss.command_count) {
+    note_all_changed();
+  }
   for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
     Subscriber& subscriber = subscribers_.at(outdated_.front());
     subscriber.is_outdated = false;
-    output_.send_to_node(outdated_.front(),
-                         encode(ReceiverMessage{create_view(subscriber.receiver_id)}));
+    // A receiver that knows of lost decisions waits for their restoration.
+    const PositionGap* gap = loss.find_original_gap(subscriber.known_position);
+    if (gap == nullptr || gap->is_loss_recorded) {
+      ReceiverView view = create_view(subscriber.receiver_id);
+      view.gap_end_position = gap != nullptr ? gap->last : 0;
+      output_.send_to_node(outdated_.front(), encode(ReceiverMessage{std::move(view)}));
+    }
     outdated_.pop_front();
   }
 }

@@ -16,7 +16,7 @@ class ViewPublisher {
  public:
   ViewPublisher(const ClusterState& state, ReplicaOutput& output);
 
-  void add_subscriber(ConnectionId connection, const std::string& name);
+  void add_subscriber(ConnectionId connection, const SubscribeReceiver& subscription);
   // Returns the receiver if `connection` was the last one of its name.
   std::optional<ReceiverId> remove_subscriber(ConnectionId connection);
   void note_change(ReceiverId receiver_id);
@@ -28,6 +28,7 @@ class ViewPublisher {
  private:
   struct Subscriber {
     std::string name;
+    LogPosition known_position = 0;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;
   };
@@ -45,6 +46,7 @@ class ViewPublisher {
   std::vector<Connections> registered_;  // Indexed by ReceiverId.
   std::set<std::pair<std::string, ConnectionId>> unregistered_;
   std::deque<ConnectionId> outdated_;
+  std::uint64_t loss_command_count_ = 0;
 };
 
 }  // namespace tfb

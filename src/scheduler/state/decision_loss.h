@@ -17,12 +17,18 @@ struct PositionGap {
   LogPosition last = 0;
   std::size_t receiver_count = 0;  // Registered before the gap.
   bool is_loss_recorded = false;
+  LogPosition kept_position = 0;  // The value of `before` without any restoration.
 };
 
 struct DecisionLoss {
-  const PositionGap* find_gap(LogPosition position) const {
+  // Also finds a position whose decisions have been restored.
+  const PositionGap* find_original_gap(LogPosition position) const {
     const auto gap = std::ranges::lower_bound(gaps, position, {}, &PositionGap::last);
-    return gap != gaps.end() && position > gap->before ? &*gap : nullptr;
+    return gap != gaps.end() && position > gap->kept_position ? &*gap : nullptr;
+  }
+  const PositionGap* find_gap(LogPosition position) const {
+    const PositionGap* gap = find_original_gap(position);
+    return gap != nullptr && position > gap->before ? gap : nullptr;
   }
   // Every sender has its piece, so the lost decisions ended before it.
   void record_new_frame(FrameKey key) {
@@ -53,6 +59,12 @@ struct SettleFrames {
   RunId run_id = 0;
   FrameRange range;
   bool is_saved = false;  // Otherwise nobody knows.
+};
+
+// Lost decisions have copied a saved frame into a slot of `receiver_id`.
+struct RestoreOwner {
+  FrameKey key;
+  ReceiverId receiver_id{};
 };
 
 }  // namespace tfb

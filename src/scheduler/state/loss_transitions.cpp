@@ -33,12 +33,37 @@ bool Transition::operator()(const SettleFrames& command) {
   return !holes.empty();
 }
 
+bool Transition::operator()(const RestoreOwner& command) {
+  const auto [key, receiver_id] = command;
+  FrameRecord* frame = find_saved_frame(key);
+  if (frame == nullptr || !has_receiver(receiver_id)) return false;
+  if (frame->receiver_id == receiver_id) return (*this)(SaveFrame{key, frame->attempt});
+  const ReceiverRecord& current = get_receiver(receiver_id);
+  if (current.is_retired || current.frames.size() >= current.profile.slot_count) return false;
+  cancel_move(key);
+  end_attempt(key, RevocationCause::kRecordsLost, {});
+  if (const auto former_id = std::exchange(frame->receiver_id, receiver_id)) {
+    std::erase(change_receiver(*former_id).frames, key);
+    emit_event(FrameReturned{key, *former_id, ReturnCause::kRecordsLost});
+  }
+  ReceiverRecord& owner = change_receiver(receiver_id);
+  owner.frames.push_back(key);
+  const std::uint64_t number = ++owner.assignment_count;
+  frame->attempt = AttemptId{position_};
+  emit_event(FrameAssigned{key, frame->attempt, receiver_id, owner.incarnation, number, number,
+                           frame->frame_bytes, frame->payload_bytes, /*is_saved=*/true});
+  return (*this)(SaveFrame{key, frame->attempt});
+}
+
 void Transition::skip_positions(LogPosition last_position) {
   if (last_position <= state_.position) return;
   std::vector<PositionGap>& gaps = state_.decision_loss.gaps;
   if (gaps.size() == kMaxGapCount) gaps.erase(gaps.begin());
-  gaps.push_back(
-      {std::exchange(state_.position, last_position), last_position, state_.receivers.size()});
+  gaps.push_back({.before = state_.position,
+                  .last = last_position,
+                  .receiver_count = state_.receivers.size(),
+                  .kept_position = state_.position});
+  state_.position = last_position;
 }
 
 // The senders may lack the pieces because they have released them.

@@ -48,6 +48,7 @@ class Transition {
   bool operator()(const SetWorkerFault& command);
   bool operator()(const RecordLoss& command);
   bool operator()(const SettleFrames& command);
+  bool operator()(const RestoreOwner& command);
 
  private:
   bool emit_event(LedgerEvent event) {

@@ -84,6 +84,14 @@ class ReceiverTest : public testing::Test {
     receive_view(0, {{kKey, {}, true}});
   }
 
+  // The next view is from a log that has lost the save.
+  void lose_save_decision() {
+    build_frame();
+    receive_view(1, {{kKey, {}, true}});
+    output_.is_withdrawable = true;
+    view_.gap_end_position = view_.position;
+  }
+
   void receive_reply(LogPosition position, std::vector<RequiredFrame> frames) {
     const ReceiverMessage reply{HandoverReply{position, std::move(frames)}};
     ASSERT_TRUE(receiver_->receive_message(encode(reply), now_));
@@ -160,6 +168,44 @@ TEST_F(ReceiverTest, RepeatsAnUnansweredReportWithBackoff) {
     repeat_times.push_back(now_ - start_time);
   }
   EXPECT_THAT(repeat_times, ElementsAre(80ms, 160ms, 320ms));
+}
+
+TEST_F(ReceiverTest, KeepsAnOrphanedFrameUntilAWorkerReleasesIt) {
+  lose_save_decision();
+  receive_view(0, {});
+  receive_view(0, {});
+  lose_worker({0});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
+  EXPECT_EQ(output_.report.credit_limit, kSlotCount - 1);
+  receiver_->release_slot(0);
+  receiver_->advance_time(now_);
+  EXPECT_EQ(output_.report.credit_limit, kSlotCount);
+  EXPECT_THAT(output_.report.slots, IsEmpty());
+}
+
+TEST_F(ReceiverTest, QuarantinesAnOrphanedFrameWithoutADecision) {
+  lose_save_decision();
+  receive_view(0, {});
+  for (int count = 0; count < 3; ++count) lose_worker({0});
+  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, DeliversAnOrphanedFrameAfterItsRetirement) {
+  lose_save_decision();
+  view_.is_retired = true;
+  receive_view(0, {});
+  receive_reply(view_.position, {});
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
+  EXPECT_FALSE(receiver_->is_handed_over());
+  receiver_->release_slot(0);
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
+TEST_F(ReceiverTest, DiscardsARestoredFrameThatALaterViewOmits) {
+  lose_save_decision();
+  receive_view(1, {{kKey, {}, true}});
+  receive_view(1, {});
+  EXPECT_EQ(output_.report.credit_limit, 1 + kSlotCount);
 }
 
 TEST_F(ReceiverTest, DiscardsACompleteFrameThatWasRevoked) {

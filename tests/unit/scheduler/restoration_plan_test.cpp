@@ -40,6 +40,12 @@ struct DivergedLog {
         ReleaseFrame{{lost.run.run_id, frame_id}, lost.receivers[receiver_index].incarnation});
   }
 
+  void move_frame(FrameKey key, ReceiverId receiver_id) {
+    commit_command(
+        BeginMove{key, receiver_id, lost.get_receiver(receiver_id).incarnation, UINT64_MAX});
+    commit_command(FinishMove{key, AttemptId{lost.position}});
+  }
+
   void begin_journal_segment() { journal = {{lost.position, lost.run, lost.history.ranges}}; }
 
   void add_running_sender() {
@@ -82,7 +88,14 @@ struct DivergedLog {
 
 void commit_random_command(DivergedLog& log, FrameId frame_id, std::mt19937_64& random) {
   const FrameKey key{kRunId, frame_id};
-  const std::uint64_t choice = random() % 20;
+  const std::uint64_t choice = random() % 25;
+  const auto receiver_id = static_cast<ReceiverId>(random() % kReceiverCount);
+  if (choice > 22) return log.move_frame(key, receiver_id);
+  if (choice == 22) return log.commit_command(ReleasePieces{key});
+  if (choice >= 20) {
+    log.commit_command(AssignBackup{key, receiver_id});
+    return log.commit_command(SaveBackup{key, AttemptId{log.lost.position}});
+  }
   if (choice < 5) return log.assign_frame(frame_id, random() % kReceiverCount);
   if (choice < 9) return log.save_frame(frame_id);
   if (choice == 9)
@@ -110,6 +123,13 @@ TEST(RestorationPlan, CompleteKnowledgeRestoresEveryFrameAndCredit) {
     ASSERT_TRUE(log.kept.has_position(log.lost.position));
     ASSERT_EQ(encode(log.kept.history), encode(log.lost.history));
     ASSERT_EQ(encode(log.kept.counters), encode(log.lost.counters));
+    for (const auto& [key, frame] : log.lost.frames) {
+      const FrameCopies& copies = log.kept.frames.at(key).copies;
+      ASSERT_EQ(copies.are_pieces_released, frame.copies.are_pieces_released);
+      for (const BackupRecord& backup : frame.copies.backups) {
+        ASSERT_NE(copies.find_backup(backup.attempt), nullptr);
+      }
+    }
     for (std::size_t index = 0; index < kReceiverCount; ++index) {
       ASSERT_EQ(log.kept.receivers[index].frames, log.lost.receivers[index].frames);
       ASSERT_EQ(log.kept.receivers[index].assignment_count,
@@ -131,6 +151,31 @@ TEST(RestorationPlan, ReceiversDecideTheFramesThatTheSendersSawInTransfer) {
   EXPECT_EQ(log.find_outcome(1), Outcome::kUnknown);
   EXPECT_EQ(log.find_outcome(2), std::nullopt);
   EXPECT_EQ(log.find_outcome(3), Outcome::kUnknown);
+}
+
+TEST(RestorationPlan, TheLatestClaimOfAReceiverDecidesTheOwner) {
+  DivergedLog log;
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.kept = log.lost;
+  log.add_receiver(0);
+  for (const std::size_t index : {3, 1, 2}) {
+    log.move_frame({kRunId, 0}, static_cast<ReceiverId>(index));
+    log.add_receiver(index);
+  }
+  log.force_recovery();
+  EXPECT_EQ(log.kept.frames.at({kRunId, 0}).receiver_id, ReceiverId{2});
+}
+
+TEST(RestorationPlan, TheClaimOfAFormerOwnerDoesNotUndoAMoveInTheJournal) {
+  DivergedLog log;
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.add_receiver(0);
+  log.move_frame({kRunId, 0}, ReceiverId{1});
+  log.add_running_sender();
+  log.force_recovery();
+  EXPECT_EQ(log.kept.frames.at({kRunId, 0}).receiver_id, ReceiverId{1});
 }
 
 TEST(RestorationPlan, WithoutKnowledgeAbsentPiecesProveNoDropAndNoLoss) {

@@ -220,6 +220,17 @@ TEST_F(SenderTest, StopsActingWhenAnotherProcessRegisters) {
   EXPECT_THAT(output_.transfers, IsEmpty());
 }
 
+TEST_F(SenderTest, RegistersAgainOnlyIfASnapshotHasAnEarlierIncarnation) {
+  receive_message(SenderSnapshot{++position_, Incarnation{0}});
+  receive_events({});
+  EXPECT_FALSE(sender_->is_superseded());
+  EXPECT_THAT(output_.registrations, ElementsAre(0));
+  receive_message(SenderSnapshot{++position_, Incarnation{2}, kToken});
+  EXPECT_TRUE(sender_->is_registered());
+  receive_message(SenderSnapshot{++position_, Incarnation{3}, kToken + 1});
+  EXPECT_TRUE(sender_->is_superseded());
+}
+
 TEST_F(SenderTest, HoldsPiecesAfterTheLossOfItsStateUntilItKnowsTheSavedFrames) {
   for (const bool may_have_lost_state : {true, false}) {  // The second process inherits the loss.
     sender_.emplace(SenderOptions{.stored_state = output_.stored_state,
