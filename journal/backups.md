@@ -37,7 +37,9 @@ but a slot's sync from the first source could then acknowledge bytes that the se
 
 The median alone was wrong too. With three of five workers hung, the other two carried the load, the
 median grew as in a stall, and the hung frames had no backup after 25 s. It is now capped by the age of
-the frames that were finished last, which grows only while nobody finishes one.
+the frames that were finished last, which grows only while nobody finishes one. Estimating that age
+from the oldest frame of each receiver that finished one failed in seeds 30326 and 31610: a stuck or
+moved frame stood in for the finished one.
 
 ## Found by the audit
 

@@ -22,6 +22,11 @@ struct CheckedOutput : ReceiverOutput {
     check_invariant(!std::exchange(is_slot_used.at(assembly.slot_index), true),
                     "the slot is empty");
     check_invariant(assembly.frame_bytes <= kSlotBytes, "the frame fits its slot");
+    check_senders(assembly);
+  }
+  // The copy from a receiver uses no sender, and may have pieces of removed ones.
+  static void check_senders(const Assembly& assembly) {
+    if (assembly.source) return;
     for (const SenderId sender_id : assembly.senders) {
       check_invariant(to_integer(sender_id) < kSenderCount, "the sender exists");
     }
@@ -36,7 +41,7 @@ struct CheckedOutput : ReceiverOutput {
   bool withdraw_slot(SlotIndex slot_index) override { return slot_index == 0; }
   void clear_slot(SlotIndex slot_index) override { is_slot_used.at(slot_index) = false; }
   void quarantine_slot(SlotIndex /*slot_index*/) override {}
-  void begin_backup(const Assembly& /*assembly*/) override {}
+  void begin_backup(const Assembly& assembly) override { check_senders(assembly); }
   void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 

@@ -4,6 +4,16 @@
 
 namespace tfb {
 
+namespace {
+
+Duration find_median(std::vector<Duration>& values) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+}  // namespace
+
 std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
   update_typical_hold_time(now);
   const auto previous_times = std::exchange(exposure_times_, {});
@@ -29,49 +39,45 @@ std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
   return keys;
 }
 
-Duration BackupTrigger::get_hold_time(const FrameRecord& frame, TimePoint now) const {
-  return farm_.get_position_clock().get_age(frame.copies.save_position, now);
+Duration BackupTrigger::get_age(LogPosition position, TimePoint now) const {
+  return farm_.get_position_clock().get_age(position, now);
 }
 
-BackupTrigger::ReceiverSample BackupTrigger::sample_receiver(const ReceiverRecord& receiver,
-                                                             TimePoint now) const {
-  ReceiverSample sample{.finished_count = static_cast<std::int64_t>(receiver.assignment_count) -
-                                          std::ssize(receiver.frames)};
-  for (const FrameKey key : receiver.frames) {
-    const FrameRecord& frame = state_.frames.at(key);
-    if (frame.is_saved && frame.attempt == AttemptId{}) {
-      sample.hold_time = std::max(sample.hold_time, get_hold_time(frame, now));
-    }
+void BackupTrigger::update_finished_age(const std::vector<HeldFrame>& previous_frames,
+                                        TimePoint now) {
+  std::vector<Duration> ages;
+  for (const HeldFrame& frame : previous_frames) {
+    if (!state_.frames.contains(frame.key)) ages.push_back(get_age(frame.slot_position, now));
   }
-  return sample;
+  // The other reconstructed frames were saved after the previous update.
+  const std::uint64_t count =
+      state_.counters.release_counts[to_integer(ReleaseResult::kReconstructed)];
+  ages.resize(
+      std::max(ages.size(), count - std::min(count, std::exchange(reconstructed_count_, count))));
+  if (!ages.empty()) finished_age_ = find_median(ages);
 }
 
 // It grows like every hold time only while most receivers hold frames and none finishes one. It
 // falls by at most a second per second, so the last frames of such a stall stay within the limit.
 void BackupTrigger::update_typical_hold_time(TimePoint now) {
-  const auto find_median = [](std::vector<Duration>& values) {
-    const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-    std::ranges::nth_element(values, median);
-    return *median;
-  };
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  finished_age_ += elapsed;
+  update_finished_age(std::exchange(held_frames_, {}), now);
   std::vector<Duration> hold_times;
-  std::vector<Duration> finished_hold_times;
-  const auto previous = std::exchange(samples_, {});
-  for (const ReceiverRecord& receiver : state_.receivers) {
-    const std::size_t index = samples_.size();
-    const ReceiverSample& sample = samples_.emplace_back(sample_receiver(receiver, now));
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverRecord& receiver = state_.receivers[index];
     if (!receiver.is_selected || receiver.is_draining ||
         !farm_.is_receiver_up(state_, static_cast<ReceiverId>(index), now)) {
       continue;
     }
-    hold_times.push_back(sample.hold_time);
-    if (index < previous.size() && sample.finished_count > previous[index].finished_count) {
-      finished_hold_times.push_back(previous[index].hold_time);
+    Duration& hold_time = hold_times.emplace_back();
+    for (const FrameKey key : receiver.frames) {
+      const FrameRecord& frame = state_.frames.at(key);
+      if (!frame.is_saved || frame.attempt != AttemptId{}) continue;
+      held_frames_.push_back({key, frame.copies.slot_position});
+      hold_time = std::max(hold_time, get_age(frame.copies.slot_position, now));
     }
   }
-  const Duration elapsed = now - std::exchange(update_time_, now);
-  if (!finished_hold_times.empty()) finished_age_ = find_median(finished_hold_times);
-  finished_age_ += elapsed;
   typical_hold_time_ -= std::min(typical_hold_time_, elapsed);
   if (hold_times.empty()) return;
   typical_hold_time_ =
@@ -81,7 +87,8 @@ void BackupTrigger::update_typical_hold_time(TimePoint now) {
 bool BackupTrigger::is_held_too_long(const FrameRecord& frame, TimePoint now) const {
   const Duration processing_time(
       frame.receiver_id ? state_.get_receiver(*frame.receiver_id).get_stride() : 0);
-  return get_hold_time(frame, now) > get_hold_limit(std::max(processing_time, typical_hold_time_));
+  return get_age(frame.copies.save_position, now) >
+         get_hold_limit(std::max(processing_time, typical_hold_time_));
 }
 
 }  // namespace tfb

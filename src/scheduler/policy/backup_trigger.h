@@ -14,13 +14,13 @@ class BackupTrigger {
   std::vector<FrameKey> find_due_frames(TimePoint now);
 
  private:
-  struct ReceiverSample {
-    Duration hold_time{};  // Of its oldest frame.
-    std::int64_t finished_count = 0;
+  struct HeldFrame {
+    FrameKey key;
+    LogPosition slot_position = 0;
   };
 
-  ReceiverSample sample_receiver(const ReceiverRecord& receiver, TimePoint now) const;
-  Duration get_hold_time(const FrameRecord& frame, TimePoint now) const;
+  void update_finished_age(const std::vector<HeldFrame>& previous_frames, TimePoint now);
+  Duration get_age(LogPosition position, TimePoint now) const;
   void update_typical_hold_time(TimePoint now);
   bool is_held_too_long(const FrameRecord& frame, TimePoint now) const;
 
@@ -28,8 +28,10 @@ class BackupTrigger {
   const FarmMonitor& farm_;
   // Since when no running receiver is known to have the frame in a slot.
   std::map<FrameKey, TimePoint> exposure_times_;
-  std::vector<ReceiverSample> samples_;  // Of the latest update; indexed by ReceiverId.
-  Duration finished_age_{};              // The present age of the frames that were finished last.
+  // Both as of the latest update.
+  std::vector<HeldFrame> held_frames_;
+  std::uint64_t reconstructed_count_ = UINT64_MAX;
+  Duration finished_age_{};  // The present age of the frames that were finished last.
   Duration typical_hold_time_{};
   TimePoint update_time_ = kLongAgo;
 };
