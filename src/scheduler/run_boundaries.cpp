@@ -108,7 +108,7 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
     // delay. Its readout, which may wait for the run, gets the same time again.
     const double lead_count =
         std::ceil(tracker_.estimate_frame_rate_hz(now_) * to_seconds(2 * timing_.drop_margin));
-    const FrameId end = find_end_frame_id(state_.run);
+    const FrameId end = find_lowest_free_frame_id();
     next.first_frame_id = end + std::min(static_cast<FrameId>(lead_count), kMaxFrameId + 1 - end);
   }
   next.run_id = run_id;
@@ -116,18 +116,30 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
   return {state_.run.run_id, std::move(next)};
 }
 
+// A skip or an overflow can drop frames ahead of the others, and their pieces are then gone.
+FrameId RunBoundaries::find_lowest_free_frame_id() const {
+  FrameId frame_id = find_end_frame_id(state_.run);
+  const auto& spans = state_.history.ranges.spans;
+  for (auto entry = spans.lower_bound({state_.run.run_id, frame_id});
+       entry != spans.end() && entry->first.run_id == state_.run.run_id &&
+       entry->first.frame_id - frame_id <= FrameTracker::kOutlierDistance;
+       ++entry) {
+    frame_id = entry->second.last + 1;
+  }
+  return frame_id;
+}
+
 // The next run takes over the frames that wait for an excluded sender, if they have half of their
 // time left for the transfer. They get half of the free slots at most, so they displace no new
 // frame.
 FrameId RunBoundaries::find_exclusion_boundary(
     const std::vector<SenderId>& remaining_senders) const {
-  std::int64_t free_slot_count = 0;
+  std::int64_t free_slot_count = -std::ssize(state_.frames);
   for (const ReceiverRecord& receiver : state_.receivers) {
     if (receiver.is_selected && receiver.accepts_frames())
       free_slot_count += receiver.profile.slot_count;
   }
-  for (const auto& [key, frame] : state_.frames) free_slot_count -= frame.is_saved;
-  FrameId boundary = find_end_frame_id(state_.run);
+  FrameId boundary = find_lowest_free_frame_id();
   for (; boundary > state_.run.first_frame_id && free_slot_count >= 2;
        --boundary, free_slot_count -= 2) {
     const auto entry = tracker_.get_frames().find(boundary - 1);

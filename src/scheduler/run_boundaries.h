@@ -24,6 +24,7 @@ class RunBoundaries {
  private:
   std::optional<FrameId> find_first_common_frame_id() const;
   FrameId extend_start(FrameId frame_id) const;
+  FrameId find_lowest_free_frame_id() const;
   FrameId find_exclusion_boundary(const std::vector<SenderId>& remaining_senders) const;
   bool has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const;
 

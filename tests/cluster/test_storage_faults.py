@@ -61,7 +61,12 @@ def test_replica_with_a_full_disk_costs_no_frame_and_completes_its_ledger_later(
         ).count('"frame_released"')
 
     assert count_stored_releases() < FRAME_COUNT
+    expected = {"cause": "disk_full", "nodes": [name], "is_active": True}.items()
+    cluster.wait_for_output(
+        ["diagnose"], lambda report: any(expected <= f.items() for f in report["findings"])
+    )
     (private_directory / "filler").unlink()
+    assert not any(replica["is_disk_full"] for replica in cluster.get_status()["replicas"])
     wait_until(lambda: count_stored_releases() == FRAME_COUNT)
 
 

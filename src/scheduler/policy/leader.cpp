@@ -270,7 +270,11 @@ void Leader::drop_expired_frames(TimePoint now) {
     propose_command(drop, now);
   }
   for (const FrameRange gap : tracker_.take_expired_gaps(now)) {
-    propose_command(DropFrames{run.run_id, gap, Outcome::kMissingPiece, run.senders}, now);
+    for (const auto& [run_id, range] : state_.run_catalog.resolve_range(run.run_id, gap)) {
+      propose_command(
+          DropFrames{run_id, range, Outcome::kMissingPiece, state_.get_run(range.first).senders},
+          now);
+    }
   }
   if (run.state == RunState::kStopping && tracker_.get_frames().empty()) {
     propose_command(RunChanged{{.run_id = run.run_id, .state = RunState::kStopped}}, now);

@@ -39,6 +39,7 @@ bool Transition::operator()(const RegisterSender& command) {
   if (!is_successor(command, previous)) return false;
   state_.senders.resize(std::max(state_.senders.size(), index + 1));
   state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};
+  state_.senders[index].excluded_run_ids = previous.excluded_run_ids;
   return emit_event(SenderRegistered{command.sender_id, Incarnation{position_}, command.profile});
 }
 
