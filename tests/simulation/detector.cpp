@@ -17,12 +17,34 @@ void Detector::start_run() {
   if (run_id > 1 && context_.senders.size() > 1 && random.draw_bool(0.3)) {
     request.senders.excluded_name_patterns = {context_.senders.back()->get_name()};
   }
+  if (context_.scenario.has_run_series) {
+    request.run_id = get_first_run_id(run_id);
+    request.first_frame_id = 0;
+    request.is_start_open = true;
+  }
   repeat_until_done(context_, {fmt::format("start run {}", run_id), request}, [this, run_id] {
     state_ = State::kRunning;
     next_frame_ = {run_id, context_.scenario.first_frame_id};
     last_frame_time_ = Duration::max();
     generate_frame(run_id);
+    if (context_.scenario.has_run_series) change_senders(run_id);
   });
+}
+
+void Detector::change_senders(RunId run_id) {
+  context_.environment.schedule_after(
+      context_.get_random().draw_log_duration(20ms, 4s), [this, run_id] {
+        if (!is_running() || run_id != next_frame_.run_id) return;
+        ContinueRunRequest request{get_first_run_id(run_id)};
+        for (const SenderHost* sender : context_.senders) {
+          // A stray piece must stay in the minority.
+          const bool is_excluded = !stray_sender_index_ && context_.get_random().draw_bool(0.25);
+          (is_excluded ? request.excluded_patterns : request.included_patterns)
+              .push_back(sender->get_name());
+        }
+        execute_command(context_, {"change senders", request},
+                        [this, run_id](const CommandResult&) { change_senders(run_id); });
+      });
 }
 
 void Detector::stop_run() {

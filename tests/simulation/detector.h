@@ -40,6 +40,7 @@ class Detector {
   enum class State : std::uint8_t { kStopped, kStarting, kRunning, kStopping };
 
   void generate_frame(RunId run_id);
+  void change_senders(RunId run_id);
   void publish_piece(std::size_t sender_index, FrameKey key);
   std::uint64_t get_piece_bytes(std::size_t sender_index, FrameKey key) const;
   void wait_until_stopped();

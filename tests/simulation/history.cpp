@@ -12,9 +12,16 @@ bool History::is_dropped(RunId run_id, FrameRange range) const {
          std::prev(next_drop)->second.range.last >= range.first;
 }
 
-bool History::is_run_sender(RunId run_id, SenderId sender_id) const {
-  const auto run = runs.find(run_id);
-  return run != runs.end() && std::ranges::binary_search(run->second.info.senders, sender_id);
+const RunInfo& History::get_run(FrameKey key) const {
+  const auto& parts = runs.at(key.run_id).parts;
+  const auto part = std::find_if(parts.rbegin(), std::prev(parts.rend()), [&](const auto& entry) {
+    return entry.second.first_frame_id <= key.frame_id;
+  });
+  return part->second;
+}
+
+bool History::is_run_sender(FrameKey key, SenderId sender_id) const {
+  return runs.contains(key.run_id) && std::ranges::binary_search(get_run(key).senders, sender_id);
 }
 
 bool History::is_in_run(FrameKey key) const {

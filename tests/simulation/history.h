@@ -28,6 +28,23 @@ struct DeliveryHistory {
   std::uint32_t crash_count = 0;  // While the receiver process was running.
 };
 
+// The checkers treat a series of runs as one run, numbered from 1. With Scenario::has_run_series,
+// series 1 has the run ids from 999,000, series 2 those from 998,000, and so on.
+constexpr RunId get_first_run_id(RunId series_id) { return (1000 - series_id) * 1000; }
+constexpr RunId get_series_id(RunId run_id) {
+  return run_id < 100'000 ? run_id : 1000 - run_id / 1000;
+}
+
+struct SeriesOrder {
+  bool operator()(RunId left, RunId right) const {
+    return get_series_id(left) < get_series_id(right);
+  }
+  bool operator()(FrameKey left, FrameKey right) const {
+    return FrameKey{get_series_id(left.run_id), left.frame_id} <
+           FrameKey{get_series_id(right.run_id), right.frame_id};
+  }
+};
+
 struct FrameHistory {
   // From the ledger.
   std::vector<AssignmentHistory> assignments;
@@ -47,7 +64,7 @@ struct FrameHistory {
   std::optional<Duration> report_time;   // Of the first outcome at any readout.
   Duration last_publish_time{};
   std::uint64_t payload_bytes = 0;
-  bool is_dropped_at_readout = false;
+  std::vector<SenderId> dropping_senders;  // They have told their readout of a drop.
 
   // From reconstruction.
   std::uint32_t delivery_count = 0;
@@ -86,19 +103,20 @@ struct ReceiverHistory {
 };
 
 struct RunHistory {
-  RunInfo info;
+  RunInfo info;  // Spans the series.
+  std::map<RunId, RunInfo> parts;
   std::map<FrameId, FramesDropped> drops;  // By the first frame id.
   std::uint64_t saved_count = 0;
   FrameId saved_end_frame_id = 0;  // One past the highest saved frame id.
 };
 
 struct History {
-  std::map<FrameKey, FrameHistory> frames;
+  std::map<FrameKey, FrameHistory, SeriesOrder> frames;
   std::unordered_map<AttemptId, FrameAssigned> attempts;
   std::unordered_set<AttemptId> completed_attempts;  // Complete and synced on their receiver.
   std::unordered_set<AttemptId> destroyed_backups;   // By a fault.
   std::unordered_map<Incarnation, std::uint64_t> credit_limits;  // The highest that was sent.
-  std::map<RunId, RunHistory> runs;
+  std::map<RunId, RunHistory, SeriesOrder> runs;
   std::vector<ReceiverHistory> receivers;  // In the order of Scenario::receivers.
   std::map<ReceiverId, std::size_t> receiver_indexes;
   std::vector<TimeInterval> sender_outages;
@@ -110,7 +128,9 @@ struct History {
   bool is_dropped(FrameKey key) const {
     return is_dropped(key.run_id, {key.frame_id, key.frame_id});
   }
-  bool is_run_sender(RunId run_id, SenderId sender_id) const;
+  // The run of the series that has the frame. Requires that the series has started.
+  const RunInfo& get_run(FrameKey key) const;
+  bool is_run_sender(FrameKey key, SenderId sender_id) const;
   // False for a frame id before the run's first, or after the last that its stop committed.
   bool is_in_run(FrameKey key) const;
 };

@@ -79,13 +79,35 @@ void LedgerChecker::check_event(const RunChanged& event) {
                            info.run_id, kRunStateNames[to_integer(info.state)], info.first_frame_id,
                            info.end_frame_id.value_or(UINT64_MAX));
   RunHistory& run = history_.runs[info.run_id];
-  run.info = info;
-  if (info.state != RunState::kStopped) return;
-  // A stray piece may have left a drop beyond the end.
+  run.parts[info.run_id] = info;
+  run.info = run.parts.rbegin()->second;
+  run.info.first_frame_id = run.parts.begin()->second.first_frame_id;
+  // A stop before a boundary leaves the later runs empty.
+  for (auto part = run.parts.rbegin(); run.info.end_frame_id && part != run.parts.rend(); ++part) {
+    run.info.end_frame_id = part->second.end_frame_id;
+    if (run.info.end_frame_id > part->second.first_frame_id) break;
+  }
+  if (run.info.state == RunState::kStopped) check_stopped_run(run);
+}
+
+void LedgerChecker::check_stopped_run(const RunHistory& run) const {
+  const RunInfo& info = run.info;
+  require_property(
+      std::ranges::none_of(run.parts, [](const auto& part) { return part.second.is_active(); }),
+      "P1: run {} stopped before a run that it continues", info.run_id);
+  for (auto entry = history_.frames.lower_bound({info.run_id, 0});
+       entry != history_.frames.lower_bound({info.run_id, info.first_frame_id}); ++entry) {
+    const FrameHistory& frame = entry->second;
+    const bool is_healthy = scenario_.is_tolerated() && frame.is_generated && !frame.is_drop_forced;
+    require_property(!frame.owner_index && !is_healthy, "P1: the run starts after {}",
+                     entry->first);
+  }
+  // A stray piece may have left a drop outside the run.
   const FrameId end_frame_id = info.end_frame_id.value();
   std::uint64_t outcome_count = run.saved_count;
   for (const auto& [first, drop] : run.drops) {
-    if (first < end_frame_id) outcome_count += std::min(drop.range.last + 1, end_frame_id) - first;
+    outcome_count += std::clamp(drop.range.last + 1, info.first_frame_id, end_frame_id) -
+                     std::clamp(first, info.first_frame_id, end_frame_id);
   }
   require_property(run.saved_end_frame_id <= end_frame_id,
                    "P1: run {} ends at frame id {}, before a saved frame", info.run_id,
@@ -97,10 +119,12 @@ void LedgerChecker::check_event(const RunChanged& event) {
 
 void LedgerChecker::check_event(const RunContinued& event) {
   ++history_.event_counts[event.is_automatic ? "run_continued.automatic" : "run_continued.manual"];
-  require_property(history_.runs.at(event.previous_run_id).info.state == RunState::kRunning &&
-                       !history_.runs.contains(event.run.run_id),
-                   "ledger: run {} cannot continue run {}", event.run.run_id,
-                   event.previous_run_id);
+  const RunHistory& run = history_.runs.at(event.previous_run_id);
+  require_property(
+      run.info.state == RunState::kRunning && run.info.run_id == event.previous_run_id &&
+          !run.parts.contains(event.run.run_id) &&
+          run.saved_end_frame_id <= event.run.first_frame_id,
+      "ledger: run {} cannot continue run {}", event.run.run_id, event.previous_run_id);
 }
 
 void LedgerChecker::check_event(const SendersListed& event) {
@@ -172,7 +196,11 @@ void LedgerChecker::check_event(const FrameSaved& event) {
                    "P2: {} is saved, but its receiver has not synced every piece", event.key);
   require_property(event.is_copy == frame.owner_index.has_value(), "P1: {} is saved twice",
                    event.key);
-  require_property(!frame.is_dropped_at_readout,
+  const RunInfo& frame_run = history_.get_run(event.key);
+  require_property(frame_run.run_id == event.key.run_id, "P2: {} is saved, but belongs to run {}",
+                   event.key, frame_run.run_id);
+  require_property(std::ranges::none_of(frame.dropping_senders,
+                                        std::bind_front(&RunInfo::contains_sender, &frame_run)),
                    "P1: {} is saved, but a readout was told otherwise", event.key);
   if (!event.is_copy) {
     check_first_outcome(event.key.run_id, {event.key.frame_id, event.key.frame_id});

@@ -49,6 +49,7 @@ class LedgerChecker {
 
   void check_move_end(FrameKey key, std::size_t target_index, bool is_saved);
   void check_failure(FrameKey key);
+  void check_stopped_run(const RunHistory& run) const;
   void check_first_outcome(RunId run_id, FrameRange range) const;
   void set_slot_used(std::size_t receiver_index, FrameKey key, bool is_used);
   std::size_t get_receiver_index(ReceiverId receiver_id) const;

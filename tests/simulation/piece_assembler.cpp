@@ -129,8 +129,11 @@ bool PieceAssembler::record_chunk(FrameAssembly& frame, SenderId sender_id,
                                   const ChunkMessage& chunk) const {
   if (!frame.is_missing(sender_id)) return false;
   const Assembly& assembly = frame.get_assembly();
-  require_property(chunk.payload_key == assembly.key, "P2: sender-{} sends a piece of {} for {}",
-                   to_integer(sender_id), chunk.payload_key, assembly.key);
+  require_property(
+      chunk.payload_key.frame_id == assembly.key.frame_id &&
+          get_series_id(chunk.payload_key.run_id) == get_series_id(assembly.key.run_id),
+      "P2: sender-{} sends a piece of {} for {}", to_integer(sender_id), chunk.payload_key,
+      assembly.key);
   if (!frame.allocate_piece(sender_id, chunk.piece_bytes)) {
     require_property(!has_known_size(assembly),
                      "P2: the pieces of {} exceed the frame_bytes={} of its assignment",

@@ -145,7 +145,7 @@ void ReceiverProcess::begin_transfer(const Assembly& assembly) {
                        assignment->second.incarnation == incarnation_,
                    "P2: {} builds {} without a committed assignment", host_.get_name(),
                    assembly.key);
-  require_property(assembly.senders == history.runs.at(assembly.key.run_id).info.senders &&
+  require_property(assembly.senders == history.get_run(assembly.key).senders &&
                        assembly.frame_bytes <= context_.scenario.get_slot_bytes(),
                    "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
                    assembly.key);

@@ -22,6 +22,9 @@ ReplicaOptions make_options(const ClusterContext& context, ReplicaIndex index,
   options.consensus.restart_record = restart_record;
   options.initial_record_count = context.replicas[index]->get_ledger_record_count();
   for (const SenderHost* sender : context.senders) options.senders.push_back(sender->get_profile());
+  for (const SenderProfile& sender : options.senders) {
+    if (scenario.has_run_series) options.auto_exclusion_delays[sender.name] = kAutoExclusionDelay;
+  }
   for (const ReceiverHost* receiver : context.receivers) {
     options.receivers.push_back(receiver->get_profile());
   }

@@ -111,6 +111,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
       return scenario;
     }
     scenario.faults = draw_faults(scenario, random);
+    scenario.has_run_series = selected_profile != Profile::kFullShape && random.draw_bool(0.2);
   }
   return scenario;
 }

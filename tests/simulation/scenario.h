@@ -114,6 +114,8 @@ struct ReceiverShape {
   double get_capacity_hz() const { return worker_count / to_seconds(processing_time); }
 };
 
+inline constexpr Duration kAutoExclusionDelay = 1s;
+
 struct Scenario {
   Profile profile{};
   std::uint32_t replica_count = 3;
@@ -123,6 +125,9 @@ struct Scenario {
   std::uint32_t snapshot_interval_entries = 8192;
 
   FrameId first_frame_id = 0;
+  // Runs have open starts and descending ids, and others continue them: with other senders at an
+  // operator's request, and after kAutoExclusionDelay.
+  bool has_run_series = false;
   Duration frame_period{};
   Duration publish_jitter{};
   std::uint32_t min_piece_bytes = 1;

@@ -27,20 +27,29 @@ void SenderHost::publish_piece(FrameKey key, PieceKind kind, std::uint64_t size_
   const bool is_duplicate = frame.publishing_senders[to_integer(sender_id_)];
   frame.publishing_senders[to_integer(sender_id_)] = true;
   frame.is_piece_destroyed |= has_had_duplicate_;
-  if (!frame.publish_time && context_.history.is_run_sender(key.run_id, sender_id_)) {
+  if (!frame.publish_time && context_.history.is_run_sender(key, sender_id_)) {
     frame.publish_time = context_.environment.get_time();
   }
   if (!is_duplicate) {
     frame.last_publish_time = context_.environment.get_time();
     frame.payload_bytes += size_bytes;
   }
-  const PublishedPiece piece{allocate_handle(), key, kind, size_bytes, get_local_time()};
+  const PublishedPiece piece{allocate_handle(), stamp_key(key), kind, size_bytes, get_local_time()};
   disk_.pieces.emplace(piece.handle, BufferedPiece{piece, ++published_count_, is_duplicate});
   unread_handles_.push_back(piece.handle);
 }
 
 void SenderHost::publish_overflow_range(FrameKey key) {
-  if (readout_stop_count == 0 && is_powered()) unread_overflows_.push_back(key);
+  if (readout_stop_count == 0 && is_powered()) unread_overflows_.push_back(stamp_key(key));
+}
+
+// A readout may use any run id of the series, also one that its sender has not heard of yet.
+FrameKey SenderHost::stamp_key(FrameKey key) const {
+  const auto run = context_.history.runs.find(key.run_id);
+  if (!context_.scenario.has_run_series || run == context_.history.runs.end()) return key;
+  return {
+      get_first_run_id(key.run_id) + context_.get_random().draw_bits() % run->second.parts.size(),
+      key.frame_id};
 }
 
 void SenderHost::expect_duplicate() {
@@ -96,7 +105,7 @@ void SenderHost::check_outcome(const BufferedPiece& buffered, Outcome outcome) {
   context_.environment.write_trace(TraceLevel::kPieces, "{}: {} has outcome {}", get_name(), key,
                                    tfb::get_name(outcome));
   FrameHistory& frame = history.frames[key];
-  if (!history.is_run_sender(key.run_id, sender_id_)) return;
+  if (!history.is_run_sender(key, sender_id_)) return;
   if (outcome == Outcome::kDuplicatePiece) {
     return require_property(buffered.is_duplicate, "P3: {} rejects its first piece of {}",
                             get_name(), key);
@@ -112,7 +121,7 @@ void SenderHost::check_outcome(const BufferedPiece& buffered, Outcome outcome) {
     // Without its disk and without a scheduler, a sender cannot recognize a repeated piece.
     require_property(!frame.owner_index, "P1: {} reports {} as {}, but it is saved", get_name(),
                      key, tfb::get_name(outcome));
-    frame.is_dropped_at_readout = true;
+    frame.dropping_senders.push_back(sender_id_);
   }
   if (!frame.report_time) frame.report_time = context_.environment.get_time();
 }
@@ -121,7 +130,7 @@ void SenderHost::check_release(const BufferedPiece& buffered, Outcome outcome) c
   const FrameKey key = buffered.piece.key;
   context_.environment.write_trace(TraceLevel::kPieces, "{}: {} released", get_name(), key);
   const FrameHistory& frame = context_.history.frames[key];
-  if (buffered.is_duplicate || !context_.history.is_run_sender(key.run_id, sender_id_)) return;
+  if (buffered.is_duplicate || !context_.history.is_run_sender(key, sender_id_)) return;
   require_property(!frame.owner_index || frame.is_released || frame.are_pieces_released ||
                        context_.scenario.release_on_saved,
                    "P3: {} releases its piece of {}, with outcome {}, before reconstruction does",

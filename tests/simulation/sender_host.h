@@ -45,6 +45,7 @@ class SenderHost : public Host {
   void handle_power_loss() override;
   void replace_disk(SenderDisk disk);
   PieceHandle allocate_handle();
+  FrameKey stamp_key(FrameKey key) const;
   void check_outcome(const BufferedPiece& buffered, Outcome outcome);
   void check_release(const BufferedPiece& buffered, Outcome outcome) const;
 
