@@ -111,7 +111,8 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
       return scenario;
     }
     scenario.faults = draw_faults(scenario, random);
-    scenario.has_run_series = selected_profile != Profile::kFullShape && random.draw_bool(0.2);
+    scenario.has_run_series =
+        selected_profile != Profile::kFullShape && seed % 20 >= 13 && seed % 20 <= 15;
   }
   return scenario;
 }
