@@ -2,6 +2,8 @@
 // dispatcher. So this header is compiled once per instruction set, with internal linkage.
 #pragma once
 
+// The default of at most 512 bytes does not cover the latency of memory under load.
+#define XXH_PREFETCH_DIST 3072
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
