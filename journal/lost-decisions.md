@@ -38,4 +38,7 @@ showed the same effect for a receiver with a new name, a late receiver, a lost u
 Registrations are not restored, because the decision stream lacks the process tokens. At first such a process exited as superseded, and nothing restarted it.
 An incarnation is a log position, so a lower one in a later view can only mean a loss, and the process now registers again.
 
+With a fixed wait of 0.6 s, a loaded host restored before its nodes had connected, and recorded a saved frame as `unknown`. The leader now waits
+up to 3 s for the nodes that the log has as up. Without any timeout, one dead receiver would stop the recovery.
+
 The simulator has no forced recoveries: its checkers follow one ledger that never forks. Real processes and a property test of the plan cover them.

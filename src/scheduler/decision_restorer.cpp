@@ -10,6 +10,9 @@ namespace {
 
 // A running node that can reach the leader has connected by then.
 constexpr Duration kConnectTimeout = 3 * kReceiverRedialPeriod;
+// After a forced recovery, the wait for a known node, which a loaded host may delay. A later
+// restoration interrupts a working cluster, so it waits only for kConnectTimeout.
+constexpr Duration kAbsenceTimeout = 3s;
 // A journal that arrives later starts another restoration.
 constexpr Duration kJournalTimeout = 500ms;
 
@@ -18,6 +21,7 @@ constexpr Duration kJournalTimeout = 500ms;
 void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_name,
                                 NodeKnowledge knowledge) {
   is_check_due_ |= is_lost(knowledge.position);
+  awaited_receivers_.erase(receiver_name);
   Node& node = nodes_[connection];
   node.receiver_name = std::move(receiver_name);
   node.knowledge = std::move(knowledge);
@@ -63,8 +67,7 @@ bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint 
     if (is_state_incomplete(consensus) || std::ranges::any_of(nodes_, [&](const auto& entry) {
           return needs_restoration(entry.second);
         })) {
-      phase_ = Phase::kCollecting;
-      connect_deadline_ = now + kConnectTimeout;
+      begin_collection(is_state_incomplete(consensus), now);
     }
   }
   return phase_ != Phase::kIdle;
@@ -73,7 +76,7 @@ bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint 
 void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
                                     std::chrono::microseconds unix_time) {
   if (!update_restoration(consensus, now) || phase_ != Phase::kCollecting ||
-      now < connect_deadline_ || now < journal_deadline_) {
+      is_awaiting_nodes(now) || now < journal_deadline_) {
     return;
   }
   if (request_next_journal()) {
@@ -90,6 +93,25 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
     consensus.submit_entry(encode(batch), now);
     phase_ = Phase::kCommitting;
   }
+}
+
+void DecisionRestorer::begin_collection(bool is_forced, TimePoint now) {
+  phase_ = Phase::kCollecting;
+  connect_deadline_ = now + kConnectTimeout;
+  absence_deadline_ = is_forced ? now + kAbsenceTimeout : now;
+  awaited_receivers_.clear();
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.is_presumed_up()) awaited_receivers_.insert(receiver.profile.name);
+  }
+  for (const auto& entry : nodes_) awaited_receivers_.erase(entry.second.receiver_name);
+}
+
+bool DecisionRestorer::is_awaiting_nodes(TimePoint now) const {
+  if (now < connect_deadline_) return true;
+  const auto is_sender = [](const auto& entry) { return entry.second.receiver_name.empty(); };
+  return now < absence_deadline_ &&
+         (!awaited_receivers_.empty() ||
+          std::ranges::count_if(nodes_, is_sender) < std::ssize(state_.run.senders));
 }
 
 // A position beyond the last term is from no log.

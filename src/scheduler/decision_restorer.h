@@ -1,6 +1,8 @@
 // Notices that nodes have acted on decisions which the log lacks, and collects what they know.
 #pragma once
 
+#include <set>
+
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/restoration_plan.h"
 
@@ -35,6 +37,8 @@ class DecisionRestorer {
     bool is_journal_requested = false;
   };
 
+  void begin_collection(bool is_forced, TimePoint now);
+  bool is_awaiting_nodes(TimePoint now) const;
   bool is_lost(LogPosition position) const;
   bool needs_restoration(const Node& node) const;
   // Returns false if no sender can add to the journals.
@@ -51,6 +55,8 @@ class DecisionRestorer {
   enum class Phase : std::uint8_t { kIdle, kCollecting, kCommitting };
   Phase phase_ = Phase::kIdle;
   TimePoint connect_deadline_;
+  TimePoint absence_deadline_;
+  std::set<std::string> awaited_receivers_;
   TimePoint journal_deadline_ = kLongAgo;
   std::vector<JournalReport> journals_;
 };

@@ -19,10 +19,6 @@ constexpr Duration kFirstProbeDelay = 150ms;
 constexpr Duration kMinProbePeriod = 200ms;
 constexpr std::uint64_t kProbeId = 0;  // No survey has it.
 
-bool is_down(NodeCondition condition) {
-  return condition == NodeCondition::kSilent || condition == NodeCondition::kDisconnected;
-}
-
 }  // namespace
 
 void RecoverySurvey::add_sender(ConnectionId connection, SenderId sender_id, TimePoint now) {
@@ -114,7 +110,7 @@ std::set<NodeName> RecoverySurvey::list_awaited_receivers(const ClusterState& fi
   std::set<NodeName> reachable;
   std::set<NodeName> timed_out;
   for (const ReceiverRecord& receiver : final_state.receivers) {
-    if (receiver.is_retired || is_down(receiver.condition)) continue;
+    if (!receiver.is_presumed_up()) continue;
     const NodeName node{NodeRole::kReceiver, receiver.profile.name};
     const auto entry = unreachable_receivers_.find(node);
     const bool is_timed_out =

@@ -271,7 +271,7 @@ class RestorationPlanner {
     add_command(AssignFrame{assignment.key, assignment.receiver_id, receiver.incarnation, number,
                             std::max(number, assignment.credit_limit), assignment.frame_bytes,
                             assignment.payload_bytes, receiver.next_turn, receiver.next_turn,
-                            assignment.age});
+                            assignment.age, /*is_restored=*/true});
   }
 
   void revoke_attempt(const AttemptRevoked& revocation) {

@@ -15,7 +15,18 @@ namespace {
 // once, also if they are never used. See journal/sender-restart.md.
 constexpr std::uint64_t kMinHugePageFileBytes = 64 << 20;
 
-void check_format(const MappedFile& file, const BufferFormat& expected) {
+// Must precede the reservation, whose small pages would have to be copied.
+void request_huge_pages(int descriptor, const std::filesystem::path& path,
+                        std::uint64_t size_bytes) {
+  if (size_bytes < kMinHugePageFileBytes || space(path).available < size_bytes) return;
+  check_system_call(ftruncate(descriptor, static_cast<off_t>(size_bytes)), "ftruncate");
+  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
+  if (file.is_on_tmpfs()) file.allocate_huge_pages();
+}
+
+}  // namespace
+
+void check_buffer_format(const MappedFile& file, const BufferFormat& expected) {
   const std::string path = file.get_path().string();
   if (file.get_bytes().size() < sizeof(BufferHeader) ||
       get_buffer_header(file).format.magic != expected.magic) {
@@ -35,17 +46,6 @@ void check_format(const MappedFile& file, const BufferFormat& expected) {
                                          file.get_bytes().size(), header.file_bytes));
   }
 }
-
-// Must precede the reservation, whose small pages would have to be copied.
-void request_huge_pages(int descriptor, const std::filesystem::path& path,
-                        std::uint64_t size_bytes) {
-  if (size_bytes < kMinHugePageFileBytes || space(path).available < size_bytes) return;
-  check_system_call(ftruncate(descriptor, static_cast<off_t>(size_bytes)), "ftruncate");
-  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
-  if (file.is_on_tmpfs()) file.allocate_huge_pages();
-}
-
-}  // namespace
 
 void reserve_space(int descriptor, const std::filesystem::path& path, std::uint64_t size_bytes) {
   struct stat status {};
@@ -103,7 +103,7 @@ MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader
                                  const std::function<bool(const MappedFile&)>& can_keep) {
   if (exists(path)) {
     const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
-    check_format(file, header.format);
+    check_buffer_format(file, header.format);
     if (can_keep(file)) {
       MappedFile kept_file(path, O_RDWR, PROT_READ | PROT_WRITE);  // An upgrade changes the size.
       reserve_space(kept_file.get_descriptor(), path, kept_file.get_bytes().size());
@@ -138,7 +138,7 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
   wait_for_node_file(path, timeout, [&] {
     file.reset();  // A replaced file occupies its space while it is open.
     if (!exists(path)) return false;
-    check_format(file.emplace(path, flags, PROT_READ), format);
+    check_buffer_format(file.emplace(path, flags, PROT_READ), format);
     return get_buffer_header(*file).format.version == format.version &&
            (is_usable == nullptr || is_usable(*file)) &&
            file->try_lock(kClientLockOffset, /*is_shared=*/true) && !file->is_deleted();

@@ -46,6 +46,9 @@ inline constexpr std::int64_t kClientLockOffset = 0;
 
 const BufferHeader& get_buffer_header(const MappedFile& file);
 
+// Throws std::runtime_error if the magic number, the version or the size is wrong.
+void check_buffer_format(const MappedFile& file, const BufferFormat& expected);
+
 // Throws std::runtime_error that names the parameter unless minimum <= value <= maximum.
 void check_parameter_range(std::string_view name, std::uint64_t value, std::uint64_t minimum,
                            std::uint64_t maximum);

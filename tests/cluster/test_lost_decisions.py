@@ -145,6 +145,28 @@ def test_receiver_whose_name_is_lost_delivers_its_frame_after_a_restart(cluster)
     cluster.deliver_frame(NEW_RECEIVER)
 
 
+def test_frame_is_restored_on_a_receiver_whose_undrain_is_lost(cluster):
+    cluster.start_run_at_zero()
+    for name in RECEIVERS[1:-1]:
+        cluster.run_operator("drain", name)
+    cluster.stop_survivor()
+    cluster.run_operator("drain", RECEIVERS[0])
+    cluster.run_operator("undrain", RECEIVERS[1])
+    assert cluster.save_frame() == RECEIVERS[1]
+    cluster.force_recovery()
+    cluster.deliver_frame(RECEIVERS[1])
+    assert cluster.wait_for_result() == "reconstructed"
+
+
+def test_nodes_start_with_damaged_journals(cluster):
+    for name, content in ((SENDERS[0], b""), (RECEIVERS[0], b"UFBJOURN" * 100)):
+        cluster.kill_node(name)
+        path = cluster.get_data_directory(name) / "decisions.journal"
+        path.write_bytes(content)
+        cluster.restart_node(name)
+        assert path.with_suffix(".journal.damaged").read_bytes() == content
+
+
 def test_frame_that_only_its_holders_know_is_delivered(cluster):
     cluster.start_run_at_zero()
     cluster.stop_survivor()

@@ -26,6 +26,10 @@ struct ReceiverRecord {
   static constexpr std::size_t kVersion1FieldCount = 13;
   VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
   bool is_in_service() const { return !is_draining && !is_shutting_down && !is_retired; }
+  bool is_presumed_up() const {
+    return !is_retired && condition != NodeCondition::kSilent &&
+           condition != NodeCondition::kDisconnected;
+  }
   bool accepts_frames() const { return is_in_service() && worker_fault == WorkerFault::kNone; }
 
   ReceiverProfile profile;

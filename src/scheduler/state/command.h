@@ -18,6 +18,7 @@ struct BeginTerm {
 };
 
 struct AssignFrame {
+  static constexpr std::size_t kVersion1FieldCount = 10;
   FrameKey key;
   ReceiverId receiver_id{};
   Incarnation incarnation{};
@@ -28,6 +29,8 @@ struct AssignFrame {
   VirtualTime turn = 0;          // The receiver's turn that this assignment uses.
   VirtualTime virtual_time = 0;  // The earliest turn that was available.
   std::chrono::microseconds age{};
+  // It repeats a lost decision. The receiver's return to service may be lost too.
+  bool is_restored = false;
 };
 
 // Opens an attempt that copies a saved frame into the slot that its receiver has reserved.

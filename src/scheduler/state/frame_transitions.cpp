@@ -14,7 +14,8 @@ bool Transition::operator()(const AssignFrame& command) {
   const bool has_credit = command.number == current.assignment_count + 1 &&
                           command.number <= command.credit_limit &&
                           current.frames.size() < current.profile.slot_count;
-  if (!is_assignable || !has_credit || !current.accepts_frames() ||
+  const bool is_accepted = command.is_restored ? !current.is_retired : current.accepts_frames();
+  if (!is_assignable || !has_credit || !is_accepted ||
       command.frame_bytes > current.profile.slot_bytes) {
     return false;
   }
