@@ -35,6 +35,20 @@ bool is_reachable(const ClusterContext& context, const ReceiverHost& host) {
          context.network.is_reachable(host, *context.receivers.front());
 }
 
+// True if no receiver has saved a frame for half of kBackupDeadline, although the load continues.
+bool has_farm_stalled(const History& history, TimeInterval period) {
+  std::vector<Duration> times{period.begin, period.end};
+  for (const ReceiverHistory& receiver : history.receivers) {
+    times.insert(times.end(), std::ranges::lower_bound(receiver.save_times, period.begin),
+                 receiver.save_times.end());
+  }
+  std::ranges::sort(times);
+  const auto is_stall = [](Duration begin, Duration end) {
+    return end - begin > kBackupDeadline / 2;
+  };
+  return std::ranges::adjacent_find(times, is_stall) != times.end();
+}
+
 }  // namespace
 
 // Each phase begins lasting faults, which end with a later phase, and ends with a check.
@@ -80,6 +94,8 @@ void check_backups(const ClusterContext& context) {
     if (!frame.owner_index || frame.is_released || time - frame.save_time < kBackupDeadline)
       continue;
     const ReceiverHost& owner = *context.receivers[*frame.owner_index];
+    if (is_reachable(context, owner) && has_farm_stalled(context.history, {frame.save_time, time}))
+      continue;
     const auto backup_count =
         std::ranges::count_if(context.receivers, [&, key = key](const ReceiverHost* host) {
           return is_reachable(context, *host) && host->has_backup(key);
