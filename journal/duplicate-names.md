@@ -14,6 +14,10 @@ paper; the simulator checks the chosen one.
 Refusing creates a new trap: a stray sender that registers while the real one is down would lock it out.
 So a sender whose readout publishes displaces one whose readout never has.
 
+The first version took a node that the leader had never heard for a dead one, so a waiting stray won
+when all replicas restarted. A new leader now lets the nodes reconnect first. That wait would cost frames
+when every process restarts, so it does not apply to one that has the incumbent's journal.
+
 A paused receiver cannot be told from a dead one, so it is replaced. When it returns, the frames that
 its workers hold are fenced at the successor, like those of a move. Only a frame that the successor's
 worker has acquired by then is finished twice.

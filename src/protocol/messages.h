@@ -27,6 +27,7 @@ struct RegisterSender {
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
   SenderActivity activity{};
+  bool is_restart = false;  // The data directory is that of `previous_incarnation`, or a copy.
 };
 
 struct RegisterReceiver {
@@ -35,6 +36,7 @@ struct RegisterReceiver {
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
   std::string copy_address;  // HOST:PORT, where other receivers fetch saved frames.
+  bool is_restart = false;   // As in RegisterSender.
 };
 
 struct PieceReport {

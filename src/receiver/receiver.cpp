@@ -126,8 +126,9 @@ class Receiver::Implementation {
     if (is_registered()) return send_report(now);
     report_time_ = now + kRegistrationRetryPeriod;
     if (view_.position != 0) {
+      const bool is_restart = journal_.get_knowledge().position >= to_integer(view_.incarnation);
       send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_});
+                                        copy_address_, is_restart});
     }
   }
 

@@ -144,11 +144,13 @@ class Sender::Implementation {
   // replica.
   void request_registration(ReplicaIndex current_replica, TimePoint now) {
     first_request_time_ = std::min(first_request_time_, now);
+    const bool is_restart = journal_.get_knowledge().position >= to_integer(latest_incarnation_);
     const bool is_delayed = now - first_request_time_ >= options_.timing.frame_deadline;
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
       if (replica != current_replica && !is_delayed) continue;
-      send_report(replica, RegisterSender{options_.sender_id, options_.profile,
-                                          options_.process_token, latest_incarnation_, activity_});
+      send_report(replica,
+                  RegisterSender{options_.sender_id, options_.profile, options_.process_token,
+                                 latest_incarnation_, activity_, is_restart});
     }
   }
 

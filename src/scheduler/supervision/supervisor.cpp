@@ -13,7 +13,7 @@ using Verdict = TakeoverGuard::Verdict;
 
 Supervisor::Supervisor(Leader& leader, const FarmMonitor& farm, const Timing& timing, TimePoint now)
     : leader_(leader),
-      guard_(leader.get_state(), farm, timing),
+      guard_(leader.get_state(), farm, timing, now),
       deferrer_(leader.get_state(), farm),
       workers_(leader.get_state(), farm, now),
       mover_(leader.get_state(), farm, timing, std::bind_front(&Leader::propose_command, &leader)),

@@ -25,6 +25,10 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterSender& r
   Duration silence_timeout = do_both_run ? kSilenceTimeout : 0s;
   // A process without pieces can save no frame, while a paused incumbent still can.
   if (registration.activity == SenderActivity::kNoPieces) silence_timeout = timing_.frame_deadline;
+  if (!registration.is_restart &&
+      may_be_reconnecting(health.status_time, std::max(silence_timeout, kSilenceTimeout), now)) {
+    return Verdict::kWait;
+  }
   if (!farm_.is_sender_up(registration.sender_id, now) &&
       now > health.status_time + silence_timeout) {
     return Verdict::kAdmit;
@@ -38,8 +42,7 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterReceiver&
   if (entry == state_.receiver_ids.end()) return Verdict::kAdmit;
   const ReceiverRecord& incumbent = state_.get_receiver(entry->second);
   const ReceiverHealth& health = farm_.get_receiver(entry->second);
-  if (incumbent.process_token == registration.process_token || incumbent.is_retired ||
-      health.is_disconnected) {
+  if (incumbent.process_token == registration.process_token || incumbent.is_retired) {
     return Verdict::kAdmit;
   }
   const TimePoint first_time = record_request(registration.process_token, now);
@@ -48,6 +51,13 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterReceiver&
       std::clamp(first_time, health.report_time, health.report_time + kReceiverHeartbeatPeriod);
   // Other receivers take the frames meanwhile, so a process that is known to be a second one waits.
   const bool do_both_run = health.report_time > first_time + kSilenceTimeout;
+  if (health.is_disconnected && !do_both_run) return Verdict::kAdmit;
+  // Receivers report to followers too, so only a replica that has restarted has never heard one.
+  const Duration reconnect_timeout =
+      health.report_time == kLongAgo ? timing_.frame_deadline : kSilenceTimeout;
+  if (!registration.is_restart && may_be_reconnecting(health.report_time, reconnect_timeout, now)) {
+    return Verdict::kWait;
+  }
   const Duration silence_timeout = do_both_run ? kRefusalDelay : kSilenceTimeout;
   if (farm_.is_receiver_silent(entry->second, now) && now > due_time + silence_timeout) {
     return Verdict::kAdmit;

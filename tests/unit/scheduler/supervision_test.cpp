@@ -81,7 +81,7 @@ class SupervisionTest : public testing::Test {
   SenderStatus incumbent_status_{.activity = SenderActivity::kPublishing};
   FrameMover mover_{
       state_, farm_, {}, [this](const Command& command, TimePoint) { return try_apply(command); }};
-  TakeoverGuard guard_{state_, farm_, {}};
+  TakeoverGuard guard_{state_, farm_, {}, now_};
 };
 
 TEST_F(SupervisionTest, MoveNeedsTheOwnersConfirmationOfThatAttempt) {
@@ -177,6 +177,34 @@ TEST_F(SupervisionTest, OnlyANewProcessReplacesABrieflySilentReceiver) {
   EXPECT_EQ(guard_.check_registration(replacement, now_ + 400ms), Verdict::kWait);
   EXPECT_EQ(guard_.check_registration(stray, now_ + 1s), Verdict::kWait);
   EXPECT_EQ(guard_.check_registration(replacement, now_ + 1s), Verdict::kAdmit);
+}
+
+TEST_F(SupervisionTest, RestartedReplicaAdmitsOnlyRestartsBeforeTheNodesCanReconnect) {
+  const FarmMonitor empty_farm{Timing{}};
+  TakeoverGuard guard(state_, empty_farm, {}, now_);
+  const auto check_verdicts = [&](auto registration) {
+    registration.process_token = 2;
+    EXPECT_EQ(guard.check_registration(registration, now_ + 1s), Verdict::kWait);
+    registration.is_restart = true;
+    EXPECT_EQ(guard.check_registration(registration, now_ + 1s), Verdict::kAdmit);
+    registration.is_restart = false;
+    EXPECT_EQ(guard.check_registration(registration, now_ + 2s), Verdict::kAdmit);
+  };
+  check_verdicts(make_registration(0));
+  check_verdicts(RegisterSender{});
+}
+
+TEST_F(SupervisionTest, WorkerGetsItsTimeoutAgainAfterAStallOfTheFarm) {
+  WorkerMonitor monitor(state_, farm_, now_);
+  for (ReceiverReport& report : reports_) report.workers = {5s, 1min, /*is_blocked=*/true};
+  advance_time(1min);
+  EXPECT_THAT(monitor.find_changes(15, now_), IsEmpty());
+  reports_[1].workers = reports_[2].workers = {};
+  advance_time(4999ms);
+  EXPECT_THAT(monitor.find_changes(15, now_), IsEmpty());
+  advance_time(1ms);
+  apply_commands(monitor.find_changes(15, now_));
+  EXPECT_EQ(state_.receivers[0].worker_fault, WorkerFault::kBlocked);
 }
 
 TEST_F(SupervisionTest, SenderWithoutPiecesDoesNotDisplaceAPausedOne) {
