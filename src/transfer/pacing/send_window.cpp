@@ -23,9 +23,9 @@ SendWindow::SendWindow(UnacknowledgedBytesReader read_bytes)
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                              TimePoint now) {
   if (writes_.empty()) silence_time_ = poll_time_ = now;
-  writes_.insert(std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id),
-                 {receiver_id, attempt, payload_bytes, now, now});
-  ++pending_count_;
+  const auto next = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
+  pending_count_ += next == writes_.end() || next->receiver_id != receiver_id;
+  writes_.insert(next, {receiver_id, attempt, payload_bytes, now, now});
   pending_bytes_ += payload_bytes;
   oldest_time_ = std::min(oldest_time_, now);
 }
@@ -187,11 +187,13 @@ void SendWindow::select_probe_targets(TimePoint now) {
 void SendWindow::count_pending_writes() {
   pending_count_ = pending_bytes_ = 0;
   oldest_time_ = kNever;
+  std::optional<ReceiverId> receiver_id;
   for (const Write& write : writes_) {
     if (write.begin_time < overtaking_time_ &&
         (!write.is_complete() || write.progress_time + get_stall_time() <= poll_time_))
       continue;
-    ++pending_count_;
+    // A second write to one socket adds nothing to the rate.
+    pending_count_ += std::exchange(receiver_id, write.receiver_id) != write.receiver_id;
     pending_bytes_ += write.pending_bytes;
     oldest_time_ = std::min(oldest_time_, write.begin_time);
   }
