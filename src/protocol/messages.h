@@ -114,6 +114,7 @@ struct ReceiverReport {
   // Backups that wait for a decision: kMissing is a lost file, and kFailed a write error.
   std::vector<SlotReport> backups;
   WorkerReport workers;
+  std::uint64_t peak_bytes_per_s = 0;  // The highest at which pieces have arrived, or 0.
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.

@@ -5,6 +5,11 @@
 
 namespace tfb {
 
+std::uint64_t ProgressForecaster::RateSample::get_bytes_per_s(TimePoint now) const {
+  return static_cast<std::uint64_t>(static_cast<double>(byte_count) /
+                                    to_seconds(std::max<Duration>(now - start_time, 1us)));
+}
+
 void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, TimePoint now) {
   std::erase_if(attempts_, [&](const auto& entry) {
     return std::ranges::find(frames, entry.first, &ListedFrame::attempt) == frames.end();
@@ -12,68 +17,110 @@ void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, Time
   for (const ListedFrame& frame : frames) {
     if (frame.attempt == AttemptId{} || frame.is_incomplete || attempts_.contains(frame.attempt))
       continue;
-    const std::uint64_t total_bytes =
-        frame.frame_bytes + (attempts_.empty() ? 0 : attempts_.rbegin()->second.pending_bytes);
-    const TimePoint check_time =
+    if (get_next_deadline() == kNever) link_sample_ = RateSample{now};
+    if (has_incomplete_frame_) link_sample_.reset();
+    const TimePoint milestone_time =
         now + timing_.get_first_milestone(compute_wire_time(frame.frame_bytes, link_bytes_per_s_));
-    attempts_[frame.attempt] = {
-        frame.frame_bytes, total_bytes, total_bytes, frame.senders.size(), now,
-        check_time,        check_time};
+    attempts_[frame.attempt] = {.frame_bytes = frame.frame_bytes,
+                                .missing_count = frame.senders.size(),
+                                .since_start = {now},
+                                .since_milestone = {now},
+                                .progress_time = now,
+                                .check_time = now + timing_.progress_period,
+                                .milestone_time = milestone_time,
+                                .end_time = milestone_time};
   }
+  has_incomplete_frame_ = std::ranges::any_of(frames, &ListedFrame::is_incomplete);
 }
 
 bool ProgressForecaster::check_progress(const std::vector<SlotReport>& slots, TimePoint now) {
+  record_progress(slots, now);
   bool is_report_due = false;
-  std::uint64_t pending_bytes = 0;
   for (auto& [id, attempt] : attempts_) {
-    const auto slot = std::ranges::find(slots, id, &SlotReport::attempt);
-    if (slot == slots.end() || slot->status != SlotStatus::kBuilding) {
-      attempt.check_time = kNever;
-      attempt.pending_bytes = pending_bytes;
-      continue;
-    }
-    if (!slot->missing_senders.empty()) {
-      pending_bytes += attempt.frame_bytes - std::min(slot->received_bytes, attempt.frame_bytes);
-    }
-    if (now < attempt.check_time) continue;
-    is_report_due |= check_attempt(attempt, pending_bytes, slot->missing_senders.size(), now);
+    if (now >= attempt.check_time) is_report_due |= check_attempt(attempt, now);
   }
   return is_report_due;
 }
 
-bool ProgressForecaster::check_attempt(Attempt& attempt, std::uint64_t pending_bytes,
-                                       std::size_t missing_count, TimePoint now) const {
-  const bool has_progress =
-      pending_bytes < attempt.pending_bytes || missing_count < attempt.missing_count;
-  attempt.pending_bytes = pending_bytes;
-  attempt.missing_count = missing_count;
+void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, TimePoint now) {
+  std::uint64_t new_bytes = 0;
+  std::uint64_t pending_bytes = 0;
+  for (auto& [id, attempt] : attempts_) {
+    const auto slot = std::ranges::find(slots, id, &SlotReport::attempt);
+    if (slot == slots.end() || slot->status != SlotStatus::kBuilding) attempt.check_time = kNever;
+    if (slot == slots.end()) continue;
+    const std::size_t missing_count = slot->missing_senders.size();
+    const std::uint64_t received_bytes = missing_count == 0
+                                             ? attempt.frame_bytes
+                                             : std::min(slot->received_bytes, attempt.frame_bytes);
+    // A piece begins anew after a reconnection.
+    new_bytes += received_bytes - std::min(received_bytes, attempt.received_bytes);
+    pending_bytes += attempt.frame_bytes - received_bytes;
+    if (new_bytes > 0 || missing_count < attempt.missing_count) {
+      attempt.has_progress = true;
+      attempt.progress_time = now;
+    }
+    attempt.received_bytes = received_bytes;
+    attempt.missing_count = missing_count;
+    attempt.pending_bytes = pending_bytes;
+    attempt.since_start.byte_count += new_bytes;
+    attempt.since_milestone.byte_count += new_bytes;
+  }
+  if (link_sample_) {
+    link_sample_->byte_count += new_bytes;
+    // A shorter sample could be one read of a socket's buffer.
+    const bool has_whole_frame = pending_bytes == 0 && !attempts_.empty() &&
+                                 link_sample_->byte_count >= attempts_.rbegin()->second.frame_bytes;
+    if (now - link_sample_->start_time < timing_.progress_period && !has_whole_frame) return;
+    peak_bytes_per_s_ = std::max(peak_bytes_per_s_, link_sample_->get_bytes_per_s(now));
+  }
+  link_sample_ = RateSample{now};
+}
+
+bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
+  const bool has_progress = std::exchange(attempt.has_progress, false);
   attempt.check_time = now + timing_.progress_period;
-  if (!has_progress) return !std::exchange(attempt.is_stalled, true);
+  if (attempt.check_time <= attempt.milestone_time) return false;
+  // The senders spread their pieces over the wire time, which can leave long gaps.
+  const Duration wire_time =
+      compute_wire_time(attempt.since_start.byte_count + attempt.pending_bytes, link_bytes_per_s_);
+  const bool is_on_schedule = now - attempt.since_start.start_time < wire_time &&
+                              now - attempt.progress_time < timing_.get_first_milestone(wire_time);
+  if (!has_progress && !is_on_schedule) {
+    attempt.since_milestone = {now};
+    return !std::exchange(attempt.is_stalled, true);
+  }
   attempt.is_stalled = false;
-  const Duration elapsed = now - attempt.start_time;
-  const std::uint64_t received_bytes =
-      attempt.total_bytes - std::min(pending_bytes, attempt.total_bytes);
-  const Duration remaining = convert_seconds(std::min(
-      to_seconds(timing_.frame_deadline), to_seconds(elapsed) * static_cast<double>(pending_bytes) /
-                                              static_cast<double>(received_bytes + 1)));
+  set_next_milestone(attempt, now);
+  return true;
+}
+
+void ProgressForecaster::set_next_milestone(Attempt& attempt, TimePoint now) const {
+  const Duration elapsed = now - attempt.since_start.start_time;
+  // A delay that has ended must not make the forecast late.
+  const std::uint64_t bytes_per_s =
+      std::max(attempt.since_start.get_bytes_per_s(now),
+               std::exchange(attempt.since_milestone, {now}).get_bytes_per_s(now));
+  const Duration remaining =
+      std::min(timing_.frame_deadline, compute_wire_time(attempt.pending_bytes, bytes_per_s + 1));
   if (now >= attempt.end_time)
     attempt.overrun_start_time = std::min(attempt.overrun_start_time, now);
   const Duration overrun = now - std::min(attempt.overrun_start_time, now);
   attempt.end_time = attempt.check_time + remaining;
-  attempt.check_time += std::min(elapsed, std::max(remaining, overrun));
-  return true;
+  // A silent failure shows only at the next milestone, which must leave time for a retry.
+  const Duration max_interval =
+      std::max(timing_.get_lag_timeout(), timing_.get_first_milestone(elapsed + remaining) / 2);
+  attempt.milestone_time =
+      attempt.check_time + std::min({elapsed, std::max(remaining, overrun), max_interval});
 }
 
 void ProgressForecaster::add_forecasts(std::vector<SlotReport>& slots, TimePoint now) {
+  record_progress(slots, now);
   for (SlotReport& slot : slots) {
     const auto entry = attempts_.find(slot.attempt);
-    if (entry == attempts_.end()) continue;
-    Attempt& attempt = entry->second;
-    if (slot.status != SlotStatus::kBuilding) {
-      attempt.check_time = kNever;
-      continue;
-    }
-    slot.forecast = {attempt.is_stalled, to_microseconds(attempt.check_time - now),
+    if (entry == attempts_.end() || slot.status != SlotStatus::kBuilding) continue;
+    const Attempt& attempt = entry->second;
+    slot.forecast = {attempt.is_stalled, to_microseconds(attempt.milestone_time - now),
                      to_microseconds(attempt.end_time - now)};
   }
 }

@@ -7,8 +7,9 @@
 
 namespace tfb {
 
-// Decides when a receiver's attempts have news for the leader: at milestones, and when one stalls
-// or resumes. Each milestone at least doubles the time since the start, or is at the expected end.
+// Decides when a receiver reports its attempts to the leader: at milestones, and when one stalls or
+// resumes. The time between milestones doubles, up to a fixed part of the attempt's duration, so
+// their number hardly depends on that duration.
 class ProgressForecaster {
  public:
   ProgressForecaster(const Timing& timing, std::uint64_t link_bytes_per_s)
@@ -19,27 +20,44 @@ class ProgressForecaster {
   bool check_progress(const std::vector<SlotReport>& slots, TimePoint now);
   void add_forecasts(std::vector<SlotReport>& slots, TimePoint now);
   TimePoint get_next_deadline() const;
+  std::uint64_t get_peak_bytes_per_s() const { return peak_bytes_per_s_; }
 
  private:
-  // Older attempts have the link first, so these amounts include theirs.
+  struct RateSample {
+    std::uint64_t get_bytes_per_s(TimePoint now) const;
+
+    TimePoint start_time;
+    std::uint64_t byte_count = 0;
+  };
+
   struct Attempt {
     std::uint64_t frame_bytes = 0;
-    std::uint64_t total_bytes = 0;
-    std::uint64_t pending_bytes = 0;
+    std::uint64_t received_bytes = 0;
     std::size_t missing_count = 0;
-    TimePoint start_time;
+    // Older attempts have the link first, so these amounts include theirs.
+    std::uint64_t pending_bytes = 0;
+    RateSample since_start;
+    RateSample since_milestone;
+    TimePoint progress_time;
     TimePoint check_time;
+    TimePoint milestone_time;
     TimePoint end_time;
     TimePoint overrun_start_time = kNever;  // When it first missed its end_time.
+    bool has_progress = false;              // Since the last check.
     bool is_stalled = false;
   };
 
-  bool check_attempt(Attempt& attempt, std::uint64_t pending_bytes, std::size_t missing_count,
-                     TimePoint now) const;
+  void record_progress(const std::vector<SlotReport>& slots, TimePoint now);
+  bool check_attempt(Attempt& attempt, TimePoint now) const;
+  void set_next_milestone(Attempt& attempt, TimePoint now) const;
 
   Timing timing_;
   std::uint64_t link_bytes_per_s_;
   std::map<AttemptId, Attempt> attempts_;
+  // Empty if pieces may have arrived before their attempt was timed.
+  std::optional<RateSample> link_sample_;
+  bool has_incomplete_frame_ = false;  // In the latest view.
+  std::uint64_t peak_bytes_per_s_ = 0;
 };
 
 }  // namespace tfb

@@ -159,7 +159,8 @@ class Receiver::Implementation {
         .link_bytes_per_s = options_.link_bytes_per_s,
         .view_position = view_.position,
         .backups = backups_.create_reports(),
-        .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now)});
+        .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now),
+        .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s()});
     lost_senders_.clear();
     is_repeat_ = true;
   }

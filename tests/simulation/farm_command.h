@@ -47,7 +47,8 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
       {"leader-kill", FarmFault::kLeaderKill},
       {"rack-loss", FarmFault::kRackLoss},
       {"sender-pause", FarmFault::kSenderPause},
-      {"sender-restart", FarmFault::kSenderRestart}};
+      {"sender-restart", FarmFault::kSenderRestart},
+      {"sender-delay", FarmFault::kSenderDelay}};
   static const std::map<std::string, BottleneckKind> bottlenecks{
       {"sender-link", BottleneckKind::kSenderLink},
       {"sender-uplink", BottleneckKind::kSenderUplink},

@@ -19,6 +19,9 @@ Fault make_fault(FarmFault fault, Duration start_time, const Scenario& scenario)
     const Target rack{TargetRole::kReceivers, 0, scenario.links->receivers_per_rack};
     return {FaultKind::kPowerLoss, start_time, 5s, rack};
   }
+  if (fault == FarmFault::kSenderDelay) {
+    return {FaultKind::kDelay, start_time, 8s, {TargetRole::kSenders}, {}, 200ms};
+  }
   const FaultKind kind = fault == FarmFault::kSenderPause ? FaultKind::kPause : FaultKind::kKill;
   return {kind, start_time, 500ms, {TargetRole::kSenders}};
 }

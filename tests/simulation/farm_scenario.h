@@ -5,7 +5,13 @@
 
 namespace tfb::simulation {
 
-enum class FarmFault : std::uint8_t { kLeaderKill, kRackLoss, kSenderPause, kSenderRestart };
+enum class FarmFault : std::uint8_t {
+  kLeaderKill,
+  kRackLoss,
+  kSenderPause,
+  kSenderRestart,
+  kSenderDelay
+};
 
 // The defaults are the real farm: 6 Tb/s.
 struct FarmOptions {

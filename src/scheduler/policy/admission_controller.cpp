@@ -1,6 +1,7 @@
 #include "scheduler/policy/admission_controller.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/tuning.h"
 
@@ -22,28 +23,28 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   update_mean(mean.open_count, static_cast<double>(sample.open_count));
   update_mean(mean.duration_s, to_seconds(std::max(sample.duration, 1ns)));
   update_mean(mean.wire_time_s, to_seconds(sample.wire_time));
+  update_mean(mean.undeclared_time_s, to_seconds(sample.undeclared_time));
   update_mean(mean.frame_bytes, static_cast<double>(sample.frame_bytes + 1));
   const double overhead = (mean.duration_s - mean.wire_time_s) / mean.frame_bytes;
   if (is_first || overhead < mean.overhead_s_per_byte) mean.overhead_s_per_byte = overhead;
   test_base_duration(span);
 }
 
-// Behind a queue, the duration falls in proportion to the window. If it has not fallen half as
-// much, the path itself has become longer.
+// Behind a queue, the duration is proportional to the open attempts. If it stays the same while
+// they double or fall by a quarter, the path itself has become longer.
 void AdmissionController::test_base_duration(double span) {
   FlowEstimate& mean = estimate_;
-  const bool is_changing =
-      !has_queue() || mean.duration_s > reference_.duration_s * (1 + kSlackShare / 2);
+  const bool is_changing = !has_queue() || std::abs(mean.duration_s - reference_.duration_s) >
+                                               reference_.duration_s * kSlackShare / 2;
   stale_weight_ = is_changing ? 1 : stale_weight_ * (1 - 1 / span);
-  if (stale_weight_ > kSlackShare / 2 || mean.open_count >= reference_.open_count) {
+  if (stale_weight_ > kSlackShare / 2) {
     reference_ = mean;
-  } else if (mean.open_count <= reference_.open_count * (1 - kSlackShare)) {
-    if (mean.duration_s >= reference_.duration_s * (1 - kSlackShare / 2)) {
-      // A wrong conclusion, from a capacity that varies, must leave the attempts time to finish.
-      const double base_s = std::min(mean.duration_s, drop_age_s_ / 2);
-      mean.overhead_s_per_byte =
-          std::max(mean.overhead_s_per_byte, (base_s - mean.wire_time_s) / mean.frame_bytes);
-    }
+  } else if (mean.open_count >= 2 * reference_.open_count ||
+             mean.open_count <= reference_.open_count * (1 - kSlackShare)) {
+    // A wrong conclusion, from a capacity that varies, must leave the attempts time to finish.
+    const double base_s = std::min(mean.duration_s, drop_age_s_ / 2);
+    mean.overhead_s_per_byte =
+        std::max(mean.overhead_s_per_byte, (base_s - mean.wire_time_s) / mean.frame_bytes);
     reference_ = mean;
   }
 }
@@ -62,10 +63,17 @@ Duration AdmissionController::predict_drain_time(std::size_t open_count) const {
       std::min(static_cast<double>(open_count + 1) / get_rate_hz(), drop_age_s_));
 }
 
-Duration AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
+Duration AdmissionController::get_queue_delay() const {
+  if (!has_queue()) return {};
+  return convert_seconds(std::min(estimate_.duration_s - get_base_duration_s(), get_allowance_s()));
+}
+
+AttemptOverhead AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
+  if (estimate_.sample_count == 0) return {};
   // Part of the overhead is constant, so a frame that is far above the mean would be misjudged.
-  return convert_seconds(estimate_.overhead_s_per_byte *
-                         std::min(static_cast<double>(frame_bytes + 1), estimate_.frame_bytes));
+  const double byte_count = std::min(static_cast<double>(frame_bytes + 1), estimate_.frame_bytes);
+  return {convert_seconds(estimate_.overhead_s_per_byte * byte_count),
+          convert_seconds(estimate_.undeclared_time_s * byte_count / estimate_.frame_bytes)};
 }
 
 std::size_t AdmissionController::get_max_turn_length() const {

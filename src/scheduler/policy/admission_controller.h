@@ -14,16 +14,24 @@ struct FlowEstimate {
   double duration_s = 0;
   double wire_time_s = 0;
   double frame_bytes = 0;
-  // What an attempt without a queue needs beyond its declared wire time: the round trip through the
-  // log, and links that are not declared.
+  double undeclared_time_s = 0;  // The part of wire_time_s that no declared link explains.
+  // What an attempt without a queue needs beyond its wire time, such as the round trip through the
+  // log.
   double overhead_s_per_byte = 0;
 };
 
 struct AttemptSample {
   std::size_t open_count = 0;  // At its start, itself included.
   Duration duration{};
-  Duration wire_time{};  // On its receiver's declared link.
+  Duration wire_time{};  // On its receiver's link.
   std::uint64_t frame_bytes = 0;
+  Duration undeclared_time{};  // wire_time less the declared one.
+};
+
+// What an attempt needs beyond the wire time that the leader knows.
+struct AttemptOverhead {
+  Duration latency{};
+  Duration undeclared_time{};  // Applies to a receiver that has not yet measured its link.
 };
 
 // The window of open attempts: the rate that the farm has shown, times the duration of an attempt
@@ -41,9 +49,12 @@ class AdmissionController {
 
   bool has_room(std::size_t open_count) const;
   bool has_queue() const;
+  bool is_overloaded() const { return get_rate_hz() < offered_rate_hz_; }
+  // The mean time that attempts spend in queues.
+  Duration get_queue_delay() const;
   // When an attempt that starts behind `open_count` others has passed the bottleneck.
   Duration predict_drain_time(std::size_t open_count) const;
-  Duration get_overhead(std::uint64_t frame_bytes) const;
+  AttemptOverhead get_overhead(std::uint64_t frame_bytes) const;
   // How long attempts may queue, and how much time a backlog leaves for a retry.
   Duration get_allowance() const { return convert_seconds(get_allowance_s()); }
   // How many frames one receiver can build in a row within that time.
@@ -59,8 +70,8 @@ class AdmissionController {
   FlowEstimate estimate_;
   double drop_age_s_;
   double offered_rate_hz_ = 0;
-  FlowEstimate reference_;   // From before the window began to shrink.
-  double stale_weight_ = 1;  // In the averages, of the samples from before the duration rose.
+  FlowEstimate reference_;   // From when the duration became steady.
+  double stale_weight_ = 1;  // In the averages, of the samples from before the duration changed.
 };
 
 }  // namespace tfb

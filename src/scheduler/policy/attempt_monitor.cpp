@@ -14,6 +14,7 @@ AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController
       recent_lag_time_(context.term_start_time),
       probe_interval_(context.timing.stall_timeout),
       progress_time_(context.term_start_time),
+      save_time_(context.term_start_time),
       check_time_(context.term_start_time) {}
 
 void AttemptMonitor::add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id,
@@ -28,12 +29,18 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   Attempt& attempt = attempts_.at(id);
   if (open_count_ == 0) progress_time_ = now;
   set_in_window(attempt, true);
-  attempt.sample = {.open_count = open_count_,
-                    .wire_time = context_.farm.get_wire_time(attempt.receiver_id, frame_bytes),
-                    .frame_bytes = frame_bytes};
+  attempt.sample = {.open_count = open_count_, .frame_bytes = frame_bytes};
+  update_wire_time(attempt);
   admission_.record_start(attempt.sample.wire_time);
   attempt.start_position = context_.state.position;
   uncommitted_attempts_.push_back(id);
+}
+
+void AttemptMonitor::update_wire_time(Attempt& attempt) const {
+  AttemptSample& sample = attempt.sample;
+  sample.wire_time = context_.farm.get_wire_time(attempt.receiver_id, sample.frame_bytes);
+  sample.undeclared_time = sample.wire_time - context_.farm.get_declared_wire_time(
+                                                  attempt.receiver_id, sample.frame_bytes);
 }
 
 void AttemptMonitor::set_in_window(Attempt& attempt, bool is_in_window) {
@@ -50,7 +57,8 @@ void AttemptMonitor::record_commit(LogPosition position, TimePoint now) {
     latest_start_time_ = now;
     if (attempt.due_time != kNever) continue;
     attempt.due_time = attempt.report_due_time =
-        now + context_.timing.get_first_milestone(attempt.sample.wire_time);
+        now + context_.timing.get_first_milestone(attempt.sample.wire_time -
+                                                  attempt.sample.undeclared_time);
   }
 }
 
@@ -59,6 +67,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   if (entry == attempts_.end() || entry->second.start_position == 0 || !report.forecast) return;
   Attempt& attempt = entry->second;
   const ProgressForecast& forecast = *report.forecast;
+  update_wire_time(attempt);
   attempt.report_time = report_time;
   attempt.missing_senders = report.missing_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
@@ -76,15 +85,16 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  progress_time_ = now;
+  progress_time_ = save_time_ = now;
   probe_interval_ = context_.timing.stall_timeout;
   retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
   if (attempt.due_time == kNever) return;
+  update_wire_time(attempt);
   attempt.sample.duration = now - attempt.admission_time;
+  attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
   if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
     admission_.record_sample(attempt.sample);
   }
-  senders_.record_delay(attempt.missing_senders, now - std::min(attempt.due_time, now));
   const Duration lag = get_lag(attempt, now);
   recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
   recent_lag_time_ = now;
@@ -110,7 +120,6 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
     attempt.sample.duration =
         std::min(scale_duration(duration, kLagMargin), context_.timing.frame_deadline);
     admission_.record_sample(attempt.sample);
-    senders_.record_delay(attempt.missing_senders, now - std::min(attempt.due_time, now));
   }
 }
 
@@ -125,8 +134,13 @@ TimePoint AttemptMonitor::get_outage_end_time() const {
 // How much later the attempt is than the latest saved one was. Time in which this replica did not
 // run does not count, nor time in which a live receiver may have waited for a silent sender.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
+  // Retransmissions and dials back off for up to the length of the silence. A retry is quicker only
+  // if its wire time is less.
+  TimePoint resume_time = senders_.get_silence_time();
+  if (attempt.report_due_time == kNever)
+    resume_time += std::min(senders_.get_silence_duration(), attempt.sample.wire_time);
   return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
-                         attempt.report_due_time > now ? senders_.get_silence_time() : kLongAgo});
+                         attempt.report_due_time > now ? resume_time : kLongAgo});
 }
 
 // It decays by the allowance of an empty farm in one drop age.
@@ -156,10 +170,11 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   if (context_.farm.get_receiver(attempt.receiver_id).is_disconnected) {
     return RevocationCause::kReceiverDisconnected;
   }
-  if (attempt.due_time > now || get_lag(attempt, now) < get_timeout(attempt, now)) return {};
-  if (attempt.report_due_time > now &&
-      senders_.is_any_queued(attempt.missing_senders,
-                             now - attempt.due_time - get_timeout(attempt, now)))
+  if (attempt.due_time > now) return {};
+  const Duration excess_lag =
+      get_lag(attempt, now) - get_timeout(attempt, now) - admission_.get_queue_delay();
+  if (excess_lag < 0ns) return {};
+  if (attempt.report_due_time > now && senders_.is_any_queued(attempt.missing_senders, excess_lag))
     return {};
   // A later attempt that is saved shows that the senders and the network work. While no attempts
   // start, a retry is the probe for that.
@@ -195,13 +210,16 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     stall_time_ = now;
   if (get_outage_end_time() > check_time_) outage_duration_ += now - check_time_;
   check_time_ = now;
+  if (admission_.is_overloaded()) overload_time_ = now;
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);
     if (!cause || revocations.size() == max_count) continue;
-    const TimePoint end_time =
-        std::min(context_.get_drop_time(attempt.key),
-                 cause == RevocationCause::kSlowTransfer ? attempt.end_time : kNever);
+    // An attempt that is expected to finish yields only to a retry that is clearly quicker.
+    TimePoint end_time = context_.get_drop_time(attempt.key);
+    if (cause == RevocationCause::kSlowTransfer && attempt.end_time < end_time) {
+      end_time = now + scale_duration(attempt.end_time - now, 1 / kLagMargin);
+    }
     if (!can_retry(attempt.key, attempt.receiver_id, end_time)) continue;
     if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
     revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
@@ -209,9 +227,12 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   return revocations;
 }
 
-std::vector<SenderId> AttemptMonitor::get_missing_senders(AttemptId id) const {
+std::vector<SenderId> AttemptMonitor::list_responsible_senders(AttemptId id) const {
   const auto entry = attempts_.find(id);
-  return entry == attempts_.end() ? std::vector<SenderId>{} : entry->second.missing_senders;
+  return entry == attempts_.end() ||
+                 (entry->second.report_time == kLongAgo && stall_time_ == check_time_)
+             ? senders_.list_bottleneck_senders()
+             : entry->second.missing_senders;
 }
 
 }  // namespace tfb

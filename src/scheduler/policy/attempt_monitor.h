@@ -40,8 +40,12 @@ class AttemptMonitor {
   // For how long in this term building was impossible, for lack of a leader, a sender, or any
   // progress.
   Duration get_outage_duration() const { return outage_duration_; }
+  TimePoint get_save_time() const { return save_time_; }
+  // When the farm last carried less than the offered rate.
+  TimePoint get_overload_time() const { return overload_time_; }
   Duration get_recent_lag(TimePoint now) const;
-  std::vector<SenderId> get_missing_senders(AttemptId id) const;
+  // Those that the attempt lacks, or those that hold up the farm if it has no report.
+  std::vector<SenderId> list_responsible_senders(AttemptId id) const;
   const SenderMonitor& get_senders() const { return senders_; }
 
  private:
@@ -60,6 +64,7 @@ class AttemptMonitor {
     bool is_in_window = false;
   };
 
+  void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   void record_timeout(const Attempt& attempt, TimePoint now);
@@ -87,9 +92,11 @@ class AttemptMonitor {
   TimePoint latest_start_time_ = kLongAgo;
   Duration probe_interval_;  // It doubles with each probe, until a frame is saved.
   TimePoint progress_time_;  // When an attempt last advanced, or none was open.
+  TimePoint save_time_;
   TimePoint check_time_;
   Duration outage_duration_{};
   TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.
+  TimePoint overload_time_ = kLongAgo;
   SenderMonitor senders_{context_};
 };
 

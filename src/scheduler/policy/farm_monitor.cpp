@@ -1,6 +1,8 @@
 #include "scheduler/policy/farm_monitor.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace tfb {
 
@@ -33,6 +35,7 @@ bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, Ti
   } else {
     record_lost_paths(health, report, now);
   }
+  record_missing_senders(report, now);
   health.report = report;
   health.report_time = now;
   health.probe_time = kNever;
@@ -46,15 +49,24 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   if (!was_up) health.up_time = now;
   const Duration queue_delay =
       std::clamp(status.queue_delay, 0us, to_microseconds(timing_.frame_deadline));
-  const Duration interval = now - health.status_time;
-  health.queue_delay = std::max(queue_delay, health.queue_delay - interval);
-  health.mean_queue_delay += scale_duration(queue_delay - health.mean_queue_delay,
-                                            to_seconds(std::min(interval, get_sender_timeout())) /
-                                                to_seconds(timing_.frame_deadline / 2));
+  health.queue_delay = std::max(queue_delay, health.queue_delay - (now - health.status_time));
   health.status_time = now;
   health.is_disconnected = false;
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
+}
+
+void FarmMonitor::record_missing_senders(const ReceiverReport& report, TimePoint now) {
+  if (now - decay_time_ >= timing_.progress_period) {
+    const double factor = std::exp(-to_seconds(now - std::exchange(decay_time_, now)) /
+                                   (kSlackShare * to_seconds(timing_.get_drop_age())));
+    for (SenderHealth& sender : senders_) sender.missing_count *= factor;
+  }
+  for (const SlotReport& slot : report.slots) {
+    if (!slot.forecast) continue;
+    for (const SenderId sender_id : slot.missing_senders)
+      ++get_or_add(senders_, sender_id).missing_count;
+  }
 }
 
 void FarmMonitor::record_lost_paths(ReceiverHealth& health, const ReceiverReport& report,
@@ -120,6 +132,14 @@ bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) cons
   };
   return is_overdue(health.probe_time, timing_.get_lag_timeout()) ||
          is_overdue(health.report_time, kMissedPeriodCount * kReceiverHeartbeatPeriod);
+}
+
+Duration FarmMonitor::get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
+  const Duration measured_time =
+      compute_wire_time(frame_bytes, get_receiver(receiver_id).report.peak_bytes_per_s);
+  // A rate that was measured during a fault must leave the receiver frames that correct it.
+  return std::max(get_declared_wire_time(receiver_id, frame_bytes),
+                  std::min(measured_time, timing_.get_drop_age() / 2));
 }
 
 Duration FarmMonitor::get_sender_timeout() const {

@@ -20,8 +20,9 @@ struct SenderHealth {
   TimePoint status_time = kLongAgo;
   TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
   bool is_disconnected = false;
-  Duration queue_delay{};       // The highest that it has reported, less the time since then.
-  Duration mean_queue_delay{};  // Over about the last frame_deadline.
+  Duration queue_delay{};  // The highest that it has reported, less the time since then.
+  // The milestones at which its piece was missing. All senders' counts decay together.
+  double missing_count = 0;
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   // Receivers that have reported a lost connection to it, in the burst that ended at
@@ -35,6 +36,7 @@ struct LeaderEstimates {
   FlowEstimate flow;
   double frame_rate_hz = 0;
   Duration recent_lag{};
+  bool is_shedding = false;
 };
 
 // What one replica has heard from the nodes. Followers keep it too, so that a new leader knows
@@ -67,9 +69,11 @@ class FarmMonitor {
   // After this long without a status, a sender is down.
   Duration get_sender_timeout() const;
   // On the receiver's declared link, or 0 without one.
-  Duration get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
+  Duration get_declared_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
     return compute_wire_time(frame_bytes, get_receiver(receiver_id).report.link_bytes_per_s);
   }
+  // At the lower of the receiver's declared and measured rates.
+  Duration get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const;
   const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
   const SenderHealth& get_sender(SenderId sender_id) const;
   // Returns the latest report of the receiver's current incarnation, or nullptr.
@@ -85,6 +89,7 @@ class FarmMonitor {
                                           TimePoint now) const;
 
  private:
+  void record_missing_senders(const ReceiverReport& report, TimePoint now);
   void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
 
   Timing timing_;
@@ -92,6 +97,7 @@ class FarmMonitor {
   PositionClock position_clock_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
+  TimePoint decay_time_ = kLongAgo;  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
 };

@@ -13,7 +13,8 @@ FrameAssigner::FrameAssigner(const PolicyContext& context, const Parts& parts,
       state_(context.state),
       parts_(parts),
       propose_command_(std::move(propose_command)),
-      extender_(context.state, context.farm, parts.load) {}
+      extender_(context.state, context.farm, parts.load),
+      shed_time_(context.farm.get_estimates().is_shedding ? context.outage_start_time : kLongAgo) {}
 
 void FrameAssigner::queue_frame(FrameKey key, TimePoint now) {
   new_frames_[key] = {.start_time = now, .outage_duration = parts_.attempts.get_outage_duration()};
@@ -112,7 +113,6 @@ void FrameAssigner::assign_frames(TimePoint now) {
 }
 
 void FrameAssigner::admit_frames(TimePoint now) {
-  const Duration max_delay = context_.timing.get_drop_age() - parts_.admission.get_allowance();
   for (auto next = new_frames_.begin(); next != new_frames_.end();) {
     const auto [key, wait] = *next++;
     const FrameRecord* record = state_.find_frame(key);
@@ -126,12 +126,11 @@ void FrameAssigner::admit_frames(TimePoint now) {
       window_full_time_ = now;
       return;
     }
-    // A backlog that shrinks delays no frame by more than the outage that caused it.
     const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
-    const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
-    if (end_time - wait.start_time - outage_duration > max_delay) {
+    if (must_shed(key, wait, end_time, now)) {
+      shed_time_ = now;
       extender_.end_turn();
-      propose_command_(parts_.expiry.create_bandwidth_drop(key), now);
+      propose_command_(parts_.expiry.create_bandwidth_drop(key, now), now);
     } else if (has_early_attempt) {
       extender_.end_turn();
       const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
@@ -142,21 +141,30 @@ void FrameAssigner::admit_frames(TimePoint now) {
   }
 }
 
-// The deadline test: an attempt starts only on a link that needs at most this long.
-Duration FrameAssigner::get_max_wire_time(std::uint64_t frame_bytes,
-                                          Duration available_time) const {
-  Duration overhead = parts_.admission.get_overhead(frame_bytes);
-  // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
-  if (parts_.attempts.get_open_count() == 0) overhead = std::min(overhead, 0ns);
-  return available_time - overhead;
+// A backlog that shrinks delays no frame by more than the outage that caused it. One that does not
+// is cut back until the admitted frames have time for a retry.
+bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time,
+                              TimePoint now) const {
+  const Duration retry_time = parts_.admission.get_allowance();
+  if (is_shedding(now)) return end_time + retry_time > context_.get_drop_time(key);
+  const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
+  return parts_.admission.is_overloaded() && end_time - wait.start_time - outage_duration >
+                                                 context_.timing.get_drop_age() - retry_time / 2;
+}
+
+// An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
+AttemptOverhead FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
+  return parts_.attempts.get_open_count() == 0 ? AttemptOverhead{}
+                                               : parts_.admission.get_overhead(frame_bytes);
 }
 
 bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver,
                               Duration available_time) const {
   const FrameRecord& record = state_.frames.at(key);
   const std::uint64_t frame_bytes = record.is_incomplete() ? 0 : record.frame_bytes;
-  const auto wire_time = parts_.turns.find_min_wire_time(frame_bytes, failed_receiver);
-  return wire_time && *wire_time <= get_max_wire_time(frame_bytes, available_time);
+  return parts_.turns.has_fast_receiver(
+      frame_bytes, {.max_duration = available_time, .overhead = get_overhead(frame_bytes)},
+      failed_receiver);
 }
 
 // A saved frame cannot be reassigned, so it waits for a trusted receiver.
@@ -173,7 +181,8 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const FrameTracker::Frame& tracked = context_.tracker.get_frames().at(key.frame_id);
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
-  const Duration max_wire_time = get_max_wire_time(frame_bytes, context_.get_drop_time(key) - now);
+  const Duration available_time = context_.get_drop_time(key) - now;
+  const AttemptOverhead overhead = get_overhead(frame_bytes);
   if (record != nullptr) extender_.end_turn();
   auto choice = extender_.find_extension(frame_bytes);
   if (!choice) {
@@ -182,7 +191,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     choice =
         parts_.turns.choose_receiver(frame_bytes,
                                      {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
-                                      scale_duration(max_wire_time, 1 - kSlackShare)},
+                                      scale_duration(available_time, 1 - kSlackShare), overhead},
                                      now);
     if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr)
@@ -192,9 +201,14 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   // A receiver's delay before it reconnects grows with the outage, up to this.
   const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
                                             kReceiverRedialPeriod * 5 / 3);
-  if (choice && context_.farm.get_wire_time(choice->receiver_id, frame_bytes) > max_wire_time) {
+  if (choice &&
+      parts_.turns.predict_duration(choice->receiver_id, frame_bytes, overhead) > available_time) {
     extender_.end_turn();
-    propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
+    // A link that is only busy may become free sooner than predicted.
+    if (context_.farm.get_wire_time(choice->receiver_id, frame_bytes) + overhead.latency >
+        available_time) {
+      propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
+    }
   } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);

@@ -39,6 +39,10 @@ class FrameAssigner {
   void assign_frames(TimePoint now);
   // Assigns the frames that lack only the pieces of senders that are down.
   void assign_blocked_frames(TimePoint now);
+  // True if the backlog has recently failed to shrink.
+  bool is_shedding(TimePoint now) const {
+    return now - shed_time_ < context_.timing.get_drop_age() / 2;
+  }
   // The deadline test for a retry on any receiver with credit but `failed_receiver`.
   bool can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time) const;
 
@@ -54,7 +58,8 @@ class FrameAssigner {
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
                             TimePoint now) const;
-  Duration get_max_wire_time(std::uint64_t frame_bytes, Duration available_time) const;
+  AttemptOverhead get_overhead(std::uint64_t frame_bytes) const;
+  bool must_shed(FrameKey key, const Wait& wait, TimePoint end_time, TimePoint now) const;
   void admit_frames(TimePoint now);
   void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
@@ -70,6 +75,7 @@ class FrameAssigner {
   std::map<FrameKey, Wait> new_frames_;      // Complete, and not yet admitted.
   std::map<FrameKey, Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
   TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
+  TimePoint shed_time_;                      // When a frame was last shed from the backlog.
 };
 
 }  // namespace tfb

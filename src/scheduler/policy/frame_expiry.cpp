@@ -47,14 +47,11 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
   } else if (frame.last_piece_time - frame.first_piece_time > half_age) {
     drop.senders = {frame.last_sender};
-  } else if (record == nullptr) {
-    return create_bandwidth_drop({run.run_id, frame_id});
+  } else if (record == nullptr || attempts_.get_overload_time() > frame.first_piece_time) {
+    return create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;
-    const SenderMonitor& senders = attempts_.get_senders();
-    drop.senders = record->receiver_id && !senders.has_bottleneck()
-                       ? attempts_.get_missing_senders(record->attempt)
-                       : senders.list_bottleneck_senders();
+    drop.senders = attempts_.list_responsible_senders(record->attempt);
   }
   return drop;
 }
@@ -75,10 +72,12 @@ DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frame
   return drop;
 }
 
-DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key) const {
+// A bottleneck that passes no frame at all is a broken path.
+DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const {
+  const bool is_stalled = now - attempts_.get_save_time() > context_.timing.get_drop_age() / 2;
   return {key.run_id,
           {key.frame_id, key.frame_id},
-          Outcome::kNoBandwidth,
+          is_stalled ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,
           attempts_.get_senders().list_bottleneck_senders()};
 }
 

@@ -14,7 +14,7 @@ class FrameExpiry {
   std::vector<DropFrames> find_drops(TimePoint now) const;
   // Names the cause that took most of the frame's time.
   DropFrames create_drop(FrameId frame_id, TimePoint now) const;
-  DropFrames create_bandwidth_drop(FrameKey key) const;
+  DropFrames create_bandwidth_drop(FrameKey key, TimePoint now) const;
   // For frames that the sender reports it will never send.
   DropFrames create_reported_drop(SenderId sender_id, RunFrames frames, Outcome reason,
                                   TimePoint now) const;

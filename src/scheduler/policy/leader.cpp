@@ -256,7 +256,8 @@ void Leader::revoke_failed_attempts(TimePoint now) {
 TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe_time_); }
 
 LeaderEstimates Leader::get_estimates(TimePoint now) const {
-  return {admission_.get_estimate(), load_.get_frame_rate_hz(), attempts_.get_recent_lag(now)};
+  return {admission_.get_estimate(), load_.get_frame_rate_hz(), attempts_.get_recent_lag(now),
+          assigner_.is_shedding(now)};
 }
 
 void Leader::drop_expired_frames(TimePoint now) {

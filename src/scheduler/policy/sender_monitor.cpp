@@ -8,20 +8,13 @@ void SenderMonitor::update_silences(TimePoint now) {
   bool is_any_slow = false;
   for (const SenderId sender_id : context_.state.run.senders) {
     if (context_.farm.is_sender_heard(sender_id, context_.timing.get_lag_timeout(), now)) continue;
+    const Duration duration = now - std::max(context_.farm.get_sender(sender_id).status_time,
+                                             context_.farm.get_restart_time());
+    silence_duration_ = silence_time_ == now ? std::max(silence_duration_, duration) : duration;
     silence_time_ = now;
     is_any_slow |= context_.farm.is_sender_up(sender_id, now);
   }
   if (silence_time_ == now && !is_any_slow) outage_time_ = now;
-}
-
-void SenderMonitor::record_delay(const std::vector<SenderId>& missing_senders, Duration delay) {
-  if (delay == 0ns) return;
-  mean_delays_.resize(context_.state.senders.size());
-  for (Duration& mean : mean_delays_) mean -= mean / kAverageSampleCount;
-  for (const SenderId sender_id : missing_senders) {
-    if (to_integer(sender_id) < mean_delays_.size())
-      mean_delays_[to_integer(sender_id)] += delay / kAverageSampleCount;
-  }
 }
 
 bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration delay) const {
@@ -30,22 +23,15 @@ bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration
   });
 }
 
-bool SenderMonitor::has_bottleneck() const {
-  return std::ranges::any_of(context_.state.run.senders, [&](SenderId sender_id) {
-    return context_.farm.get_sender(sender_id).mean_queue_delay > context_.timing.progress_period;
-  });
-}
-
-// A queue is either in a sender, which reports it, or on its path, where the receivers notice it.
+// Every piece is missing for the wire time, and those of a bottleneck for longer.
 std::vector<SenderId> SenderMonitor::list_bottleneck_senders() const {
-  const auto get_delay = [&, is_reported = has_bottleneck()](SenderId sender_id) {
-    const std::size_t index = to_integer(sender_id);
-    if (is_reported) return context_.farm.get_sender(sender_id).mean_queue_delay;
-    return index < mean_delays_.size() ? mean_delays_[index] : 0ns;
+  const auto get_count = [&](SenderId sender_id) {
+    return context_.farm.get_sender(sender_id).missing_count;
   };
   std::vector<SenderId> senders = context_.state.run.senders;
-  const Duration max_delay = get_delay(std::ranges::max(senders, {}, get_delay));
-  std::erase_if(senders, [&](SenderId sender_id) { return 2 * get_delay(sender_id) < max_delay; });
+  const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
+  const double threshold = (get_count(fastest) + get_count(slowest)) / 2;
+  std::erase_if(senders, [&](SenderId sender_id) { return get_count(sender_id) < threshold; });
   return senders;
 }
 

@@ -10,23 +10,21 @@ class SenderMonitor {
   explicit SenderMonitor(const PolicyContext& context) : context_(context) {}
 
   void update_silences(TimePoint now);
-  // An attempt was `delay` overdue, and had last reported these senders as missing.
-  void record_delay(const std::vector<SenderId>& missing_senders, Duration delay);
 
-  // When the status of any sender was last overdue.
+  // When the status of any sender was last overdue, and for how long it had then been silent.
   TimePoint get_silence_time() const { return silence_time_; }
+  Duration get_silence_duration() const { return silence_duration_; }
   // When a sender was last down while none was merely slow, which tells an outage from an overload.
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
-  bool has_bottleneck() const;
   std::vector<SenderId> list_bottleneck_senders() const;
 
  private:
   const PolicyContext& context_;
   TimePoint silence_time_ = kLongAgo;
+  Duration silence_duration_{};
   TimePoint outage_time_ = kLongAgo;
-  std::vector<Duration> mean_delays_;  // By SenderId: a moving average of record_delay.
 };
 
 }  // namespace tfb

@@ -68,8 +68,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                                                             TimePoint now) {
   std::size_t lookahead_count = preference.lookahead_count;
   std::optional<Choice> earliest;
-  std::optional<Duration> min_wire_time;
-  std::optional<Choice> slow_choice;
+  Duration min_duration = Duration::max();
+  std::optional<Choice> fastest;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
     const auto [turn, receiver_id] = key;
@@ -80,13 +80,13 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     ++next;
     if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
-    if (const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
-        wire_time > preference.max_wire_time) {
-      if (!slow_choice) {
-        slow_choice = {receiver_id, turn, turn};
-        min_wire_time = find_min_wire_time(frame_bytes, {});
+    if (const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
+        duration > preference.max_duration) {
+      if (duration < min_duration) {
+        fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
+        min_duration = duration;
       }
-      if (wire_time > min_wire_time) continue;
+      continue;
     }
     if (!earliest) earliest = {receiver_id, turn, turn};
     // A receiver takes at most one turn early, or it would get every frame of a failed group.
@@ -101,7 +101,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     if (lookahead_count-- == 0) break;
   }
-  return earliest ? std::optional(apply_deficit(*earliest, now)) : slow_choice;
+  return earliest ? std::optional(apply_deficit(*earliest, now)) : fastest;
 }
 
 // The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.
@@ -152,17 +152,36 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
   return Choice{std::get<ReceiverId>(*best), turn, turn};
 }
 
-std::optional<Duration> TurnQueue::find_min_wire_time(
-    std::uint64_t frame_bytes, std::optional<ReceiverId> excluded_receiver) const {
-  std::optional<Duration> min_time;
-  for (const auto& [turn, id] : trusted_) {
-    if (id == excluded_receiver || state_.get_receiver(id).profile.slot_bytes < frame_bytes)
-      continue;
-    min_time =
-        std::min(min_time.value_or(Duration::max()), monitor_.get_wire_time(id, frame_bytes));
-    if (min_time == 0ns) break;
+Duration TurnQueue::predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                                     const AttemptOverhead& overhead) const {
+  const bool is_measured = monitor_.get_receiver(receiver_id).report.peak_bytes_per_s > 0;
+  const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes) +
+                             (is_measured ? 0ns : overhead.undeclared_time);
+  const double pending_frame_count =
+      static_cast<double>(count_pending_bytes(receiver_id)) / static_cast<double>(frame_bytes + 1);
+  return scale_duration(wire_time, 1 + pending_frame_count) + overhead.latency;
+}
+
+std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {
+  const std::vector<SlotReport>& slots = monitor_.get_receiver(receiver_id).report.slots;
+  std::uint64_t byte_count = 0;
+  for (const FrameKey key : state_.get_receiver(receiver_id).frames) {
+    const FrameRecord& frame = state_.frames.at(key);
+    if (frame.attempt == AttemptId{} || frame.is_incomplete()) continue;
+    const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
+    byte_count += frame.frame_bytes -
+                  (slot == slots.end() ? 0 : std::min(slot->received_bytes, frame.frame_bytes));
   }
-  return min_time;
+  return byte_count;
+}
+
+bool TurnQueue::has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
+                                  ReceiverId excluded_receiver) const {
+  return std::ranges::any_of(trusted_, [&](const auto& entry) {
+    const ReceiverId id = entry.second;
+    return id != excluded_receiver && state_.get_receiver(id).profile.slot_bytes >= frame_bytes &&
+           predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration;
+  });
 }
 
 std::vector<ReceiverId> TurnQueue::list_next_receivers(std::size_t count) const {

@@ -20,10 +20,10 @@ class TurnQueue {
   struct Preference {
     // For a retry: the receiver has reported since then, and its last attempt did not fail.
     TimePoint report_time = kLongAgo;
-    bool avoids_repeated_failures = false;  // Its last two attempts did not both fail.
-    std::size_t lookahead_count = 0;        // How many receivers may be passed over.
-    Duration max_wire_time =
-        Duration::max();  // If no link is that fast, the fastest are preferred.
+    bool avoids_repeated_failures = false;    // Its last two attempts did not both fail.
+    std::size_t lookahead_count = 0;          // How many receivers may be passed over.
+    Duration max_duration = Duration::max();  // If none is that fast, the fastest are preferred.
+    AttemptOverhead overhead{};
   };
 
   TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
@@ -43,9 +43,12 @@ class TurnQueue {
   std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
   // Returns the most promising suspect.
   std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
-  // Among the trusted receivers whose slots fit the frame.
-  std::optional<Duration> find_min_wire_time(std::uint64_t frame_bytes,
-                                             std::optional<ReceiverId> excluded_receiver) const;
+  // Of an attempt on the receiver, behind the transfers that it already has.
+  Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                            const AttemptOverhead& overhead) const;
+  // True if a trusted receiver could build the frame within preference.max_duration.
+  bool has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
+                         ReceiverId excluded_receiver) const;
   std::vector<ReceiverId> list_next_receivers(std::size_t count) const;
   std::size_t get_trusted_count() const { return trusted_.size(); }
   std::size_t get_suspect_count() const { return suspects_.size(); }
@@ -64,6 +67,7 @@ class TurnQueue {
 
   Entry& get_entry(ReceiverId receiver_id);
   Choice apply_deficit(Choice choice, TimePoint now);
+  std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
   bool is_trusted(ReceiverId receiver_id, TimePoint now);

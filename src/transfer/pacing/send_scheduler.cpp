@@ -122,6 +122,7 @@ void SendScheduler::end_write(ReceiverId receiver_id, TimePoint now) {
   Flow* const flow = find_flow(receiver_id);
   if (flow == nullptr || flow->state != FlowState::kWriting) return;
   window_.end_write(receiver_id, now);
+  flow->permission_time = now;
   dequeue_flow(*flow);
   update_flow(*flow, now);
 }

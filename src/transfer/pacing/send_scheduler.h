@@ -83,7 +83,7 @@ class SendScheduler {
     bool requires_grants = false;
     DataGreeting greeting;
     Feedback grant;
-    TimePoint permission_time;  // Of the connection or the latest feedback.
+    TimePoint permission_time;  // Of the connection, the latest feedback, or a write's end.
     boost::container::small_vector<Piece, 1> pieces;
   };
   struct Entry {

@@ -251,7 +251,7 @@ TEST_F(LeaderTest, AFrameThatExpiresBetweenTwoAttemptsNamesNodes) {
       RevokeAttempt{key, leader_->get_state().frames.at(key).attempt}, now_));
   advance_by(30ms);
   ASSERT_EQ(count_outcomes(Outcome::kTransferTimeout), 1);
-  EXPECT_EQ(list_commands<DropFrames>()[0].senders.size(), kSenderCount);
+  EXPECT_THAT(list_commands<DropFrames>()[0].senders, testing::ElementsAre(SenderId{1}));
 }
 
 TEST_F(LeaderTest, RefusesOnlyWhileEverySlotIsInUse) {
