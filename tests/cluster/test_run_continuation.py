@@ -149,9 +149,10 @@ def test_run_id_typed_too_high_leaves_the_lower_ones_usable(operator_cluster):
     assert "run_id=47110 has been used" in refusal["error"]
 
 
-def test_dead_sender_is_excluded_automatically_and_included_without_a_drop(run_scenario):
+@pytest.mark.parametrize("action", ["kill", "isolate"])
+def test_dead_sender_is_excluded_automatically_and_included_without_a_drop(run_scenario, action):
     output = run_scenario(
-        make_event(1, "kill", "senders:1", 4),
+        make_event(1, action, "senders:1", 4),
         senders=[SENDER_GROUP | {"auto_exclude_after_s": 2}],
         duration_s=11,
         allows_drops=True,

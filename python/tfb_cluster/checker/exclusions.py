@@ -36,8 +36,10 @@ def _check_not_early(history: History, index: int, rows: range, findings: Findin
 def _check_not_late(history: History, outages: list[IntervalSet], findings: Findings) -> None:
     """No exclusion is due while a scheduler fails, or most senders do."""
     for index, group in enumerate(history.scenario.senders):
-        for start_s, end_s in outages[index] if group.auto_exclude_after_s else ():
-            due_s = start_s + (group.auto_exclude_after_s or 0) + _EXCLUSION_MARGIN_S
+        if group.auto_exclude_after_s is None:
+            continue
+        for start_s, end_s in outages[index]:
+            due_s = start_s + group.auto_exclude_after_s + _EXCLUSION_MARGIN_S
             row = history.index.find_row_after(start_s, due_s - start_s)
             failed_count = sum(other.overlaps(start_s, due_s) for other in outages)
             if (

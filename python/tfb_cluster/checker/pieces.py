@@ -92,6 +92,10 @@ class _ReadoutChecker:
 
     def check_agreement(self, saved_mask: bytes, dropped_mask: bytes) -> None:
         """Reasons may differ: a sender that reaches no scheduler cannot learn the ledger's."""
+        # The piece of an excluded sender is not saved, whatever becomes of its frame.
+        saved_mask = intersect_masks(saved_mask, self._member_mask)
+        if 0 in self._member_mask:
+            dropped_mask = select_values(saved_mask, [0])
         for outcomes in (self._readout.outcomes, self._readout.duplicate_outcomes):
             for own, other_mask in (([Outcome.SAVED], dropped_mask), (DROP_REASONS, saved_mask)):
                 for row in find_rows(intersect_masks(select_values(outcomes, own), other_mask)):

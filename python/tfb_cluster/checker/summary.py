@@ -118,6 +118,9 @@ def _summarize_readout(index: int, record: ReadoutRecord, send_limits: list[int]
     for rows in find_ranges(select_values(record.outcomes, REJECTIONS)):
         for column in (record.outcome_times, record.release_times):
             column[rows.start : rows.stop] = array("I", [NEVER] * len(rows))
+    # The frame of such a piece is saved only if its sender was cut off and has been excluded.
+    for rows in find_ranges(select_values(record.outcomes, [Outcome.SCHEDULER_UNAVAILABLE])):
+        record.release_times[rows.start : rows.stop] = array("I", [NEVER] * len(rows))
     return HostSummary(
         record.tick_ns,
         record.due_times,
