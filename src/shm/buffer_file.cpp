@@ -137,8 +137,13 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
   std::optional<MappedFile> file;
   wait_for_node_file(path, timeout, [&] {
     file.reset();  // A replaced file occupies its space while it is open.
-    if (!exists(path)) return false;
-    check_buffer_format(file.emplace(path, flags, PROT_READ), format);
+    try {
+      file.emplace(path, flags, PROT_READ);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) throw;
+      return false;
+    }
+    check_buffer_format(*file, format);
     return get_buffer_header(*file).format.version == format.version &&
            (is_usable == nullptr || is_usable(*file)) &&
            file->try_lock(kClientLockOffset, /*is_shared=*/true) && !file->is_deleted();
