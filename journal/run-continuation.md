@@ -20,7 +20,7 @@ Only the last was built; the others were rejected on paper.
 
 At 240 x 1,400 with `auto_exclude_after_s = 3` (`scenarios/auto_exclusion.toml`, on a 32-core machine
 with a load average above 100 from other work), a wiped sender cost 786 frames, which is 2.2 s. The runs
-after the exclusion and after the inclusion dropped none.
+after the exclusion and after the inclusion dropped none. An isolated sender cost 799 frames.
 
 ## What was wrong on the way
 
@@ -35,6 +35,8 @@ after the exclusion and after the inclusion dropped none.
   dropped in the name of the new run's senders, none of which it had.
 - **Membership from the latest run only.** A sender that was down during its exclusion told its readout
   `saved` for pieces that no frame contains. The state now lists the runs that exclude each sender.
+- **Expecting every readout to agree with the ledger.** A cut-off sender reports `scheduler_unavailable`
+  for frames that are then saved without it. That is true of its piece, and it cannot know more.
 - **Trusting the catalog's links.** The fuzzer made a cycle of runs, and the sender looped.
 
 ## The start

@@ -134,7 +134,7 @@ void FrameTracker::remove_frames(FrameRange range) {
 
 std::chrono::microseconds FrameTracker::get_age(FrameKey key, TimePoint now) const {
   const auto entry = frames_.find(key.frame_id);
-  if (key.run_id != state_.run.run_id || entry == frames_.end()) return {};
+  if (key != state_.get_frame_key(key.frame_id) || entry == frames_.end()) return {};
   return to_microseconds(now - entry->second.first_piece_time);
 }
 
