@@ -18,8 +18,8 @@ struct SavedFrame {
 
 template <typename Value>
 auto select_frames(const std::map<FrameKey, Value>& values, RunFrames frames) {
-  return std::ranges::subrange(values.lower_bound({frames.run_id, frames.range.first}),
-                               values.upper_bound({frames.run_id, frames.range.last}));
+  return std::map<FrameKey, Value>(values.lower_bound({frames.run_id, frames.range.first}),
+                                   values.upper_bound({frames.run_id, frames.range.last}));
 }
 
 // Applies the ordinary commands to a copy of the state, so that every rule is checked.
