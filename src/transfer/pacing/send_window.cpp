@@ -164,7 +164,7 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
     socket_bytes -= std::min(socket_bytes, write.pending_bytes + sizeof(ChunkHeader));
     if (!is_acknowledged) return false;
     overtaking_time_ = std::max(overtaking_time_, write.begin_time);
-    ++probe_credit_;
+    probe_credit_ += write.is_probed && !is_congested() ? kPiecesPerLoss : 1;
     return true;
   });
   return latest_time;
@@ -180,6 +180,7 @@ void SendWindow::select_probe_targets(TimePoint now) {
     if (probe_credit_ < kPiecesPerLoss || probe_targets_.size() == kProbeBudget) return;
     probe_credit_ -= kPiecesPerLoss;
     write.probe_time = now + (now - write.begin_time);
+    write.is_probed = true;
     probe_targets_.push_back(write.receiver_id);
   }
 }

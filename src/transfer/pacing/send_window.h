@@ -47,6 +47,7 @@ class SendWindow {
     TimePoint begin_time;
     TimePoint progress_time;
     TimePoint probe_time = kNever;  // kNever until end_write.
+    bool is_probed = false;
 
     bool is_complete() const { return probe_time != kNever; }
   };
@@ -94,7 +95,8 @@ class SendWindow {
   std::size_t earlier_write_count_ = 0;
   double earlier_write_rate_ = 0;
 
-  std::size_t probe_credit_;  // A delivered write adds 1, and a probe costs kPiecesPerLoss.
+  // A delivered write adds 1. A probe costs kPiecesPerLoss, which its success refunds.
+  std::size_t probe_credit_;
   std::vector<ReceiverId> probe_targets_;
 };
 
