@@ -75,7 +75,7 @@ def define_benchmarks(
     """The counts apply to `paced`, `nominal` and `rate`, and the rate limits to `rate`."""
     nominal = Workload(sender_count, receiver_count, 4096, REAL_RATE_HZ)
     real_sender = Workload(1, 64, REAL_PIECE_BYTES, REAL_RATE_HZ * 3 // 2, utilisation=0.67)
-    real_farm = Workload(16, 40, REAL_PIECE_BYTES, 60)
+    real_farm = Workload(16, 40, REAL_PIECE_BYTES, 100)
     return {
         "paced": [FixedLoad(replace(nominal, link_mbit_s=45))],
         "nominal": [FixedLoad(nominal)],

@@ -58,8 +58,9 @@ std::uint64_t get_unacknowledged_bytes(int socket) {
 
 bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcpi_retransmits > 1; }
 
-std::uint32_t count_out_of_order_packets(int socket) {
-  return read_tcp_info(socket).tcpi_rcv_ooopack;
+InputStatistics get_input_statistics(int socket) {
+  const tcp_info info = read_tcp_info(socket);
+  return {info.tcpi_rcv_ooopack, info.tcpi_advmss};
 }
 
 }  // namespace tfb

@@ -22,8 +22,14 @@ std::uint64_t get_unacknowledged_bytes(int socket);
 
 // Several retransmission timeouts in a row: a new connection is faster than the next one.
 bool is_in_retransmission_backoff(int socket);
-// Packets that arrived behind a gap since the connection began. Unlike the sender's count of
-// retransmissions, it does not rise with delay.
-std::uint32_t count_out_of_order_packets(int socket);
+
+struct InputStatistics {
+  // Packets that arrived behind a gap since the connection began. Unlike the sender's count of
+  // retransmissions, it does not rise with delay.
+  std::uint32_t out_of_order_count = 0;
+  std::uint32_t packet_payload_bytes = 0;
+};
+
+InputStatistics get_input_statistics(int socket);
 
 }  // namespace tfb

@@ -169,8 +169,8 @@ bool IncomingConnection::complete_piece() {
 void IncomingConnection::finish_pieces() {
   const auto attempt = std::exchange(completed_attempt_, std::nullopt);
   if (!attempt) return;
-  flush_acknowledgement(socket_.get());
-  const std::uint32_t count = count_out_of_order_packets(socket_.get());
+  const auto [count, packet_bytes] = get_input_statistics(socket_.get());
+  if (received_bytes_ > packet_bytes) flush_acknowledgement(socket_.get());
   if (std::exchange(out_of_order_count_, count) == count) return;
   context_.grants.record_loss(*attempt, context_.loop.get_time());
 }
