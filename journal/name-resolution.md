@@ -1,0 +1,37 @@
+# Name resolution
+
+**Problem.** Lookups shared four threads, each failing dialer repeated its own every 2 s, and an answer was
+reused for those 2 s. That was too many lookups for DNS while senders were down, and too few for a sender
+that returned at a new address.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| The schedulers distribute the senders' addresses | Not built. A scheduler sees a sender's control interface, which need not be the one that its name selects, so pieces could take the wrong network unnoticed. A restarted replica would also send the whole table to every receiver. |
+| A growing lookup period for each dialer | Not built. The load is still proportional to the down senders, and a sender that returns after an hour waits for the longest period. |
+| One budget for each receiver, whose period grows with the farm; a lookup at once when a frame waits; a thread for each lookup; the last address in a file | Chosen |
+
+One receiver, 240 senders that are down, and a DNS server that answers after 1 s and later at once; one run
+each on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Until every name is resolved | 60.5 s | 1.2 s |
+| Later lookups per second, with a farm of four | 99 | 9.8 |
+| The receiver's private memory | 0.9 MB | 4.9 MB, other changes included |
+
+With 1,400 receivers the budget gives 0.7 lookups a second each, by calculation, where the old rule gave
+139,000 a second in total.
+
+**The file.** Concurrency does not help a sender that restarts while DNS is silent: one resolver timeout of
+5 s is beyond the deadline. Its stored addresses do. They are used only after 100 ms, so that a name that
+was pointed to another interface takes effect at a restart. A listener that cannot bind the stored address
+waits for DNS, or it would exit before the answer, again and again.
+
+**A wrong guess.** We expected lookups while dialing to be enough, and with four receivers they were. With
+4 senders and 1,400 receivers, a sender that moved within 0.5 s cost no frame if its old address refused
+connections, and 948 if it was silent, as that of a replaced machine is. Every receiver still had an
+established connection, and needed a revoked attempt to give it up; each retry then met the next such
+receiver. Now the probe for an overdue piece also looks the name up, from the budget. The old connection
+stays until the new address has answered, so a wrong or early DNS record breaks nothing.
