@@ -6,6 +6,7 @@ from typing import Any
 from tfb_cluster.checker.analysis import Analysis
 from tfb_cluster.checker.findings import MAX_DETAIL_COUNT, Promise, Violation
 from tfb_cluster.checker.history import History
+from tfb_cluster.checker.limits import BALANCE_WINDOW_S
 from tfb_cluster.checker.measurements import (
     describe_frame,
     measure_latency,
@@ -126,6 +127,15 @@ def _format_balance(balance: dict[str, float]) -> str:
     )
 
 
+def _format_result(report: Report) -> str:
+    if not report["passed"]:
+        return "FAIL"
+    balance = report["balance"]
+    if balance["window_s"] < BALANCE_WINDOW_S or balance["max_healthy_receiver_count"] == 0:
+        return f"PASS: no violation; no {BALANCE_WINDOW_S:g} s window tested the balance"
+    return "PASS: every promise holds"
+
+
 def format_verdict(report: Report) -> str:
     latency = ", ".join(f"{name} {value:.1f}" for name, value in report["latency_ms"].items())
     return "\n".join(
@@ -144,6 +154,6 @@ def format_verdict(report: Report) -> str:
             f"balance     {_format_balance(report['balance'])}",
             f"cpu         {report['cpu_us_per_piece']:.1f} us per piece",
             f"violations  {format_counts(report['violations'])}",
-            "PASS: every promise holds" if report["passed"] else "FAIL",
+            _format_result(report),
         ]
     )
