@@ -58,6 +58,13 @@ class Dialer::Implementation {
     timer_.set_deadline(kNever);
   }
 
+  void check_address() {
+    if (needs_lookup_ && !lookup_callback_ &&
+        options_.lookup_budget->try_acquire(loop_.get_time())) {
+      begin_lookup(true);
+    }
+  }
+
   void set_endpoint(const Endpoint& endpoint) {
     if (endpoint == options_.endpoint) return;
     options_.endpoint = endpoint;
@@ -104,11 +111,13 @@ class Dialer::Implementation {
     lookup_callback_.reset();
     if (!route) return record_error(error);
     const std::optional<Route> previous = std::exchange(route_, route);
-    if (previous && previous->destination.get_endpoint() == route->destination.get_endpoint()) {
-      return;
+    const Endpoint address = route->destination.get_endpoint();
+    if (!previous || previous->destination.get_endpoint() != address) {
+      if (is_from_budget) options_.lookup_budget->record_change();
+      if (is_dialing_ && !is_handshake_in_progress()) dial_now();
     }
-    if (is_from_budget) options_.lookup_budget->record_change();
-    if (is_dialing_ && !is_handshake_in_progress()) dial_now();
+    const bool has_moved = connected_address_ && connected_address_->get_endpoint() != address;
+    if (has_moved && !is_dialing_ && !attempt_) timer_.set_timeout({});
   }
 
   // Lookups have their own timer, because an attempt to an abandoned address can take seconds.
@@ -124,9 +133,7 @@ class Dialer::Implementation {
 
   void repeat_lookup() {
     is_lookup_scheduled_ = false;
-    if (!lookup_callback_ && options_.lookup_budget->try_acquire(loop_.get_time())) {
-      begin_lookup(true);
-    }
+    check_address();
     if (is_dialing_) schedule_lookup();
   }
 
@@ -138,8 +145,9 @@ class Dialer::Implementation {
   }
 
   void begin_attempt() {
+    if (is_dialing_) connected_address_.reset();
     if (needs_lookup_ && !has_begun_lookup_) begin_lookup(false);
-    if (needs_lookup_) schedule_lookup();
+    if (needs_lookup_ && is_dialing_) schedule_lookup();
     if (!route_ || is_handshake_in_progress()) return timer_.set_timeout(take_backoff());
     try {
       attempt_ = std::make_unique<DialAttempt>(
@@ -171,6 +179,7 @@ class Dialer::Implementation {
     }
     stop_dialing();
     cancel_lookup_timer();
+    connected_address_ = route_ ? std::optional(route_->destination) : std::nullopt;
     last_error_.clear();
     stable_time_ = loop_.get_time() + kMaxBackoff;
     on_connected_(std::move(socket));
@@ -179,6 +188,7 @@ class Dialer::Implementation {
   void retry_after_error(const std::string& error, bool is_timeout = false) {
     ++get_network_counters().failed_dial_count;
     record_error(error);
+    if (!is_dialing_) return stop_dialing();  // The attempt was that of check_address.
     attempt_.reset();
     if (options_.on_failure) options_.on_failure(is_timeout);
     const Duration delay = take_backoff();  // The backoff also grows for a stopped dialer.
@@ -198,6 +208,7 @@ class Dialer::Implementation {
   DialOptions options_;
   SocketCallback on_connected_;
   std::optional<Route> route_;
+  std::optional<SocketAddress> connected_address_;  // Empty once the connection is redialed.
   bool needs_lookup_;
   bool is_dialing_ = false;
   bool has_begun_lookup_ = false;
@@ -223,6 +234,7 @@ void Dialer::start_dialing() { implementation_->start_dialing(); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
 void Dialer::reschedule_dialing() { implementation_->reschedule_dialing(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
+void Dialer::check_address() { implementation_->check_address(); }
 void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }
 const std::string& Dialer::get_last_error() const { return implementation_->get_last_error(); }
 

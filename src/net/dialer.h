@@ -48,6 +48,9 @@ class Dialer {
   // Dials after the current backoff, whatever was planned, unless an attempt is in progress.
   void reschedule_dialing();
   void stop_dialing();
+  // For a connection that seems dead: looks up a host name, if the budget allows. If its address
+  // has changed, one attempt follows, whose success calls on_connected.
+  void check_address();
   // Takes effect with the next attempt.
   void set_endpoint(const Endpoint& endpoint);
   // Why the latest attempt failed; empty if none has since the last success.

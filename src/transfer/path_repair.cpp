@@ -74,6 +74,7 @@ void PathRepair::send_probe(SlotAssembly& assembly, SenderId sender_id) {
   suspects_[sender_id] = {attempt, now, now};
   if (IncomingConnection* const connection = connections_.find_connection(sender_id)) {
     connection->send_feedback({FeedbackKind::kProbe, attempt, kWholePiece});
+    connections_.check_address(sender_id);
   } else {
     connections_.request_connection(sender_id);
   }

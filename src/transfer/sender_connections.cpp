@@ -148,6 +148,7 @@ void SenderConnections::resume_dialers(std::size_t index) {
 void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket) {
   resume_dialers(to_integer(sender_id));
   auto& connection = entries_[to_integer(sender_id)].connection;
+  if (connection) close_connection(sender_id);
   connection = std::make_unique<IncomingConnection>(context_, sender_id, std::move(socket));
   if (requires_grants_) connection->send_feedback({FeedbackKind::kGrantMode, {}, 1});
   entries_[to_integer(sender_id)].is_unreachable = false;

@@ -20,6 +20,10 @@ class SenderConnections {
   std::vector<IncomingConnection*> list_missing_connections(const FrameAssembly& frame) const;
   // Dials at once, whatever the backoff, if there is no connection.
   void request_connection(SenderId sender_id);
+  // Replaces the connection if the sender answers at a new address.
+  void check_address(SenderId sender_id) {
+    entries_[to_integer(sender_id)].dialer->check_address();
+  }
   // Closes any connection, and dials. The sender is unreachable until that succeeds.
   void replace_connection(SenderId sender_id);
   // Tells the senders of a change.
