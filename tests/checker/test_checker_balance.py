@@ -7,6 +7,7 @@ from synthetic_run import RECEIVER_COUNT, SyntheticRun, get_failures, list_names
 
 from tfb_cluster.checker.balance import check_balance
 from tfb_cluster.checker.intervals import IntervalSet
+from tfb_cluster.checker.verdict import format_verdict
 
 RECEIVERS = list_names("receiver", RECEIVER_COUNT)
 
@@ -25,6 +26,7 @@ def test_share_is_checked_in_windows_not_over_the_whole_run(tmp_path, turn_count
     assert get_failures(report) == expected
     assert report["balance"]["window_s"] == 60
     assert report["balance"]["worst_deviation"] == pytest.approx(turn_count / 150, abs=1 / 150)
+    assert ("every promise holds" in format_verdict(report)) == (not expected)
 
 
 @pytest.mark.parametrize(("turn_count", "expected"), [(14, {}), (16, {"balance": 1})])
@@ -33,6 +35,7 @@ def test_short_run_has_the_bound_of_a_whole_window(run, turn_count, expected):
     report = run.check_promises()
     assert get_failures(report) == expected
     assert report["balance"]["worst_deviation"] == pytest.approx(turn_count / 50)
+    assert "every promise holds" not in format_verdict(report)
 
 
 @pytest.mark.parametrize(
