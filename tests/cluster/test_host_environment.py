@@ -73,6 +73,9 @@ def add_firewall_rule(rule):
 @run_on_isolated_host
 def test_sender_returns_at_another_address_without_a_drop(tmp_path, is_old_address_silent):
     cluster, dns_server = create_named_cluster(tmp_path)
+    # No attempt is revoked: a large farm cannot afford one for each receiver to notice the move.
+    with cluster.cluster_file.open("a") as cluster_file:
+        cluster_file.write("[timing]\nstall_timeout_ms = 5000\n")
     start_busy_run(cluster, 400)
     time.sleep(2)  # The lookups of the start-up are then old.
     if is_old_address_silent:
