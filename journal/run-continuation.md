@@ -33,6 +33,9 @@ after the exclusion and after the inclusion dropped none. An isolated sender cos
 - **The boundary as the stop's end.** An overflow can drop frames ahead of a hole, and the next run then
   decided them again (1 of 1,500 simulator seeds). Another seed never stopped: a gap in the old run was
   dropped in the name of the new run's senders, none of which it had.
+  Of 35,000 further seeds, three never stopped because a drop for lack of bandwidth named only senders of
+  a later run. Four decided a far id in two runs. The boundary now also follows the readouts' latest ids;
+  if those are unknown, or the id is a stray one, the first drop stays beyond the end of its run.
 - **Membership from the latest run only.** A sender that was down during its exclusion told its readout
   `saved` for pieces that no frame contains. The state now lists the runs that exclude each sender.
 - **Expecting every readout to agree with the ledger.** A cut-off sender reports `scheduler_unavailable`

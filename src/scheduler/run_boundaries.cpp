@@ -120,11 +120,15 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
 FrameId RunBoundaries::find_lowest_free_frame_id() const {
   FrameId frame_id = find_end_frame_id(state_.run);
   const auto& spans = state_.history.ranges.spans;
-  for (auto entry = spans.lower_bound({state_.run.run_id, frame_id});
-       entry != spans.end() && entry->first.run_id == state_.run.run_id &&
-       entry->first.frame_id - frame_id <= FrameTracker::kOutlierDistance;
+  auto entry = spans.lower_bound({state_.run.run_id, frame_id});
+  if (const auto reached_id = tracker_.find_reached_frame_id();
+      reached_id && reached_id <= kMaxFrameId) {
+    frame_id = std::max(frame_id, *reached_id + 1);
+  }
+  for (; entry != spans.end() && entry->first.run_id == state_.run.run_id &&
+         std::max(entry->first.frame_id, frame_id) - frame_id <= FrameTracker::kOutlierDistance;
        ++entry) {
-    frame_id = entry->second.last + 1;
+    frame_id = std::max(frame_id, entry->second.last + 1);
   }
   return frame_id;
 }

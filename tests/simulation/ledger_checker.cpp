@@ -119,7 +119,11 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
 
 void LedgerChecker::check_event(const RunContinued& event) {
   ++history_.event_counts[event.is_automatic ? "run_continued.automatic" : "run_continued.manual"];
-  const RunHistory& run = history_.runs.at(event.previous_run_id);
+  RunHistory& run = history_.runs.at(event.previous_run_id);
+  // A drop far beyond the boundary is outside its run, as after a stop: the leader cannot always
+  // tell a jump of the ids from a stray piece. FrameHistory::dropping_senders still forbids a save.
+  std::erase_if(run.drops,
+                [&](const auto& entry) { return entry.first > event.run.first_frame_id + 1024; });
   require_property(
       run.info.state == RunState::kRunning && run.info.run_id == event.previous_run_id &&
           !run.parts.contains(event.run.run_id) &&

@@ -124,6 +124,11 @@ Duration check_frame_deadlines(const History& history) {
   Duration max_latency{};
   for (const auto& [key, frame] : history.frames) {
     if (!frame.publish_time || frame.has_stray_piece || !history.is_in_run(key)) continue;
+    // A continuation may have excluded every sender that has a piece.
+    const auto has_published = [&senders = frame.publishing_senders](SenderId id) {
+      return senders[to_integer(id)];
+    };
+    if (std::ranges::none_of(history.get_run(key).senders, has_published)) continue;
     const Duration deadline = *frame.publish_time + Timing{}.frame_deadline;
     // No outcome can reach a readout through a sender that is down.
     const TimeInterval report_period{deadline - 1s, deadline};

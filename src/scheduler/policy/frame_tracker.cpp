@@ -216,6 +216,17 @@ std::vector<FrameRange> FrameTracker::take_expired_gaps(TimePoint now) {
   return gaps;
 }
 
+std::optional<FrameId> FrameTracker::find_reached_frame_id() const {
+  std::vector<std::optional<FrameId>> frame_ids;
+  for (const SenderId id : state_.run.senders) {
+    const Readout& readout = readouts_.at(to_integer(id));
+    frame_ids.push_back(readout.publish_time == kLongAgo ? std::nullopt
+                                                         : std::optional(readout.latest_frame_id));
+  }
+  std::ranges::sort(frame_ids, std::greater());
+  return frame_ids.at(frame_ids.size() / 2);
+}
+
 std::optional<FrameId> FrameTracker::get_newest_frame_id() const {
   if (majority_arrivals_.empty()) return std::nullopt;
   return majority_arrivals_.back().frame_id;

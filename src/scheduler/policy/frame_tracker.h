@@ -56,6 +56,8 @@ class FrameTracker {
   TimePoint get_refusal_time(SenderId id) const {
     return readouts_.at(to_integer(id)).refusal_time;
   }
+  // The highest id that the latest pieces of most readouts have reached.
+  std::optional<FrameId> find_reached_frame_id() const;
   // These three are about the frames that most senders have had within the drop age.
   std::optional<FrameId> get_newest_frame_id() const;
   TimePoint get_first_arrival_time() const;

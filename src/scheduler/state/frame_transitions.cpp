@@ -82,7 +82,7 @@ bool Transition::operator()(const SaveFrame& command) {
                                frame->payload_bytes, is_copy, command.age});
 }
 
-// The range may span a series of runs. A sender causes no drop in a run that excludes it.
+// The range may span a series of runs. A run needs no piece of a sender that it excludes.
 bool Transition::operator()(const DropFrames& command) {
   if (!is_drop(command.reason)) return false;
   bool has_effect = false;
@@ -92,7 +92,9 @@ bool Transition::operator()(const DropFrames& command) {
     if (run == nullptr || run->end_frame_id == 0) continue;
     std::vector<SenderId> senders = command.senders;
     std::erase_if(senders, [&](SenderId id) { return !run->contains_sender(id); });
-    if (senders.empty() && !command.senders.empty()) continue;
+    const bool has_all_pieces =
+        command.reason == Outcome::kTransferTimeout || command.reason == Outcome::kNoBandwidth;
+    if (senders.empty() && !command.senders.empty() && !has_all_pieces) continue;
     const FrameRange in_run{std::max(range.first, run->first_frame_id),
                             std::min(range.last, run->end_frame_id.value_or(kMaxFrameId + 1) - 1)};
     for (const FrameRange hole : state_.history.ranges.find_holes(run_id, in_run)) {
