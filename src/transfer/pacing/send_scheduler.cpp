@@ -100,7 +100,8 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
 
   Piece& piece = *find_next_piece(flow);
   const std::uint64_t byte_count =
-      std::min(get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_);
+      std::min({get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
+                std::max(window_.get_write_limit(receiver_id), kInitialWindowBytes)});
   PieceWrite write{receiver_id, piece.attempt, piece.offset_bytes, piece.offset_bytes + byte_count,
                    piece.size_bytes};
   piece.offset_bytes = write.end_bytes;
@@ -134,7 +135,7 @@ bool SendScheduler::is_writing(ReceiverId receiver_id) const {
 
 TimePoint SendScheduler::get_next_deadline() const {
   const TimePoint deadline = std::min(release_time_, window_.get_next_poll_time());
-  if (ready_.empty() || window_.is_full()) return deadline;
+  if (!find_writable_receiver()) return deadline;
   const TimePoint vacancy_time = writing_.size() < max_write_count_
                                      ? TimePoint()
                                      : std::ranges::min(writing_, {}, &Entry::time).time;
@@ -216,8 +217,17 @@ SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
   if (now >= release_time_) release_waiting_flows(now);
   window_.poll_acknowledgements(now);
   std::erase_if(writing_, [&](const Entry& entry) { return entry.time <= now; });
-  const bool has_capacity = writing_.size() < max_write_count_ && !window_.is_full();
-  return has_capacity && !ready_.empty() ? find_flow(ready_.back().receiver_id) : nullptr;
+  const auto receiver_id =
+      writing_.size() < max_write_count_ ? find_writable_receiver() : std::nullopt;
+  return receiver_id ? find_flow(*receiver_id) : nullptr;
+}
+
+std::optional<ReceiverId> SendScheduler::find_writable_receiver() const {
+  if (window_.is_full()) return std::nullopt;
+  const auto entry = std::find_if(ready_.rbegin(), ready_.rend(), [&](const Entry& ready) {
+    return window_.get_write_limit(ready.receiver_id) > 0;
+  });
+  return entry == ready_.rend() ? std::nullopt : std::optional(entry->receiver_id);
 }
 
 void SendScheduler::dequeue_flow(Flow& flow) {

@@ -102,6 +102,7 @@ class SendScheduler {
   static TimePoint get_due_time(const Flow& flow, const Piece& piece);
   static std::uint64_t get_due_bytes(const Flow& flow, const Piece& piece, TimePoint now);
   Flow* select_flow(TimePoint now);
+  std::optional<ReceiverId> find_writable_receiver() const;
   void dequeue_flow(Flow& flow);
   void update_flow(Flow& flow, TimePoint now);
   void mark_ready(Flow& flow, TimePoint due_time);

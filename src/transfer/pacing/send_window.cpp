@@ -22,6 +22,7 @@ SendWindow::SendWindow(UnacknowledgedBytesReader read_bytes)
 
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                              TimePoint now) {
+  update_rate(now);
   if (writes_.empty()) silence_time_ = poll_time_ = now;
   const auto next = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
   pending_count_ += next == writes_.end() || next->receiver_id != receiver_id;
@@ -56,24 +57,29 @@ void SendWindow::poll_acknowledgements(TimePoint now) {
   // A poll that is early shares a wake-up that happens anyway.
   if (now + (is_full() ? Duration() : kOverdueDelay - kQueueDelay) < get_next_poll_time()) return;
   if (const TimePoint write_time = collect_acknowledgements(now); write_time != kLongAgo) {
-    // Only the silence up to the previous poll is certain: this process may have been paused.
-    if (poll_time_ - silence_time_ >= get_stall_time()) path_delay_ = poll_time_ - silence_time_;
-    path_delay_ = std::min(path_delay_, now - write_time);
-    silence_time_ = now;
-    if (was_full_at_poll_ && poll_time_ - oldest_time_ >= get_period()) congestion_time_ = now;
+    record_acknowledgement(write_time, now);
   } else if (now - get_stall_time() >= std::max(silence_time_, oldest_time_)) {
     overtaking_time_ = now;
   }
   poll_time_ = now;
   count_pending_writes();
-  if (now - period_time_ >= get_period() && delivered_bytes_ > period_start_bytes_) {
-    update_rate(now);
-  }
+  update_rate(now);
   if (round_.progress_count >= kProbeBudget * min_write_count_) update_min_write_count();
   select_probe_targets(now);
   was_full_at_poll_ = is_full();
   round_.is_count_limited |=
       was_full_at_poll_ && is_congested() && pending_count_ == min_write_count_;
+}
+
+void SendWindow::record_acknowledgement(TimePoint write_time, TimePoint now) {
+  // Only the silence up to the previous poll is certain: this process may have been paused.
+  if (poll_time_ - std::exchange(silence_time_, now) >= get_stall_time()) path_change_time_ = now;
+  if (write_time < path_change_time_) {
+    path_delay_ = std::max(poll_time_ - write_time, 0ns);
+    return;
+  }
+  path_delay_ = std::min(path_delay_, now - write_time);
+  if (was_full_at_poll_ && poll_time_ - oldest_time_ >= get_period()) congestion_time_ = now;
 }
 
 TimePoint SendWindow::get_next_poll_time() const {
@@ -86,6 +92,17 @@ TimePoint SendWindow::get_next_poll_time() const {
 
 bool SendWindow::is_full() const {
   return pending_count_ >= min_write_count_ && pending_bytes_ > get_window_bytes();
+}
+
+// Given a whole large piece, TCP would fill the queue until it overflows.
+std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id) const {
+  if (is_full()) return 0;
+  if (!is_congested()) return UINT64_MAX;
+  const std::uint64_t window_bytes = get_window_bytes();
+  if (pending_bytes_ > window_bytes &&
+      std::ranges::binary_search(writes_, receiver_id, {}, &Write::receiver_id))
+    return 0;
+  return std::max(window_bytes / kQueueMargin, kInitialWindowBytes);
 }
 
 std::uint64_t SendWindow::get_window_bytes() const {
@@ -117,6 +134,7 @@ void SendWindow::update_min_write_count() {
 // On a shared link, acknowledgements come in bursts, which must not count as the rate. Without a
 // queue, a gap only means that there was nothing to send.
 void SendWindow::update_rate(TimePoint now) {
+  if (now - period_time_ < get_period() || delivered_bytes_ == period_start_bytes_) return;
   const Duration elapsed = now - std::exchange(period_time_, now);
   const std::uint64_t byte_count =
       delivered_bytes_ - std::exchange(period_start_bytes_, delivered_bytes_);

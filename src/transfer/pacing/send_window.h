@@ -34,6 +34,7 @@ class SendWindow {
   void poll_acknowledgements(TimePoint now);
   TimePoint get_next_poll_time() const;
   bool is_full() const;
+  std::uint64_t get_write_limit(ReceiverId receiver_id) const;
   // The receivers whose overtaken writes have probably lost a packet, within a budget.
   std::vector<ReceiverId> take_probe_targets();
 
@@ -64,6 +65,7 @@ class SendWindow {
   Duration get_stall_time() const;
   bool is_congested() const;
   std::uint64_t get_window_bytes() const;
+  void record_acknowledgement(TimePoint write_time, TimePoint now);
   void update_rate(TimePoint now);
   void update_min_write_count();
   // Returns the begin_time of the latest write with progress, or kLongAgo.
@@ -83,7 +85,9 @@ class SendWindow {
   TimePoint poll_time_ = kLongAgo;
   bool was_full_at_poll_ = false;
   TimePoint silence_time_;  // Since when an acknowledgement has been awaited in vain.
-  Duration path_delay_{};   // The longest silence, unless a write has been faster since.
+  // When a stall last ended. Earlier writes measure the path: no larger window has delayed them.
+  TimePoint path_change_time_ = kLongAgo;
+  Duration path_delay_{};
   TimePoint congestion_time_ = kLongAgo;  // When the window was last full of delayed writes.
   TimePoint period_time_ = kLongAgo;
   std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.
