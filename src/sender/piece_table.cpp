@@ -272,6 +272,7 @@ void PieceTable::resolve_keys() {
   for (const FrameKey key : list_undecided_keys()) {
     const FrameKey resolved = catalog_.resolve_key(key);
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
+    pieces_.at(key).published.key = resolved;
     if (pieces_.contains(resolved)) {
       const bool is_later =
           pieces_.at(key).published.publish_time >= pieces_.at(resolved).published.publish_time;
@@ -279,8 +280,7 @@ void PieceTable::resolve_keys() {
       if (is_later) continue;
     }
     end_attempt(key);
-    Piece piece = pieces_.at(key);
-    piece.published.key = resolved;
+    const Piece piece = pieces_.at(key);
     const TimePoint expiry_time = undecided_.at(key);
     pieces_.erase(key);
     undecided_.erase(key);
