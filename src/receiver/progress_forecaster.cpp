@@ -56,7 +56,8 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
     // A piece begins anew after a reconnection.
     new_bytes += received_bytes - std::min(received_bytes, attempt.received_bytes);
     pending_bytes += attempt.frame_bytes - received_bytes;
-    if (new_bytes > 0 || missing_count < attempt.missing_count) {
+    if (new_bytes > 0 || received_bytes < attempt.received_bytes ||
+        missing_count < attempt.missing_count) {
       attempt.has_progress = true;
       attempt.progress_time = now;
     }
@@ -71,7 +72,7 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
     // A shorter sample could be one read of a socket's buffer.
     const bool has_whole_frame = pending_bytes == 0 && !attempts_.empty() &&
                                  link_sample_->byte_count >= attempts_.rbegin()->second.frame_bytes;
-    if (now - link_sample_->start_time < timing_.progress_period && !has_whole_frame) return;
+    if (now - link_sample_->start_time < timing_.stall_timeout && !has_whole_frame) return;
     peak_bytes_per_s_ = std::max(peak_bytes_per_s_, link_sample_->get_bytes_per_s(now));
   }
   link_sample_ = RateSample{now};

@@ -22,10 +22,12 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   const auto update_mean = [&](double& value, double next) { value += (next - value) / span; };
   update_mean(mean.open_count, static_cast<double>(sample.open_count));
   update_mean(mean.duration_s, to_seconds(std::max(sample.duration, 1ns)));
+  if (sample.save_interval)
+    update_mean(mean.save_interval_s, to_seconds(std::min(*sample.save_interval, sample.duration)));
   update_mean(mean.wire_time_s, to_seconds(sample.wire_time));
   update_mean(mean.undeclared_time_s, to_seconds(sample.undeclared_time));
   update_mean(mean.frame_bytes, static_cast<double>(sample.frame_bytes + 1));
-  const double overhead = (mean.duration_s - mean.wire_time_s) / mean.frame_bytes;
+  const double overhead = get_current_overhead();
   if (is_first || overhead < mean.overhead_s_per_byte) mean.overhead_s_per_byte = overhead;
   test_base_duration(span);
 }
@@ -34,23 +36,39 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
 // they double or fall by a quarter, the path itself has become longer.
 void AdmissionController::test_base_duration(double span) {
   FlowEstimate& mean = estimate_;
-  const bool is_changing = !has_queue() || std::abs(mean.duration_s - reference_.duration_s) >
-                                               reference_.duration_s * kSlackShare / 2;
-  stale_weight_ = is_changing ? 1 : stale_weight_ * (1 - 1 / span);
-  if (stale_weight_ > kSlackShare / 2) {
-    reference_ = mean;
-  } else if (mean.open_count >= 2 * reference_.open_count ||
-             mean.open_count <= reference_.open_count * (1 - kSlackShare)) {
-    // A wrong conclusion, from a capacity that varies, must leave the attempts time to finish.
-    const double base_s = std::min(mean.duration_s, drop_age_s_ / 2);
-    mean.overhead_s_per_byte =
-        std::max(mean.overhead_s_per_byte, (base_s - mean.wire_time_s) / mean.frame_bytes);
-    reference_ = mean;
+  const bool is_changing = !has_queue() || std::abs(mean.duration_s - mean.steady_duration_s) >
+                                               mean.steady_duration_s * kSlackShare / 2;
+  mean.stale_weight = is_changing ? 1 : mean.stale_weight * (1 - 1 / span);
+  if (!is_duration_steady()) {
+    mean.steady_duration_s = mean.duration_s;
+    mean.min_open_count = mean.max_open_count = mean.open_count;
+  }
+  mean.min_open_count = std::min(mean.min_open_count, mean.open_count);
+  mean.max_open_count = std::max(mean.max_open_count, mean.open_count);
+  if (mean.open_count >= 2 * mean.min_open_count ||
+      mean.open_count <= mean.max_open_count * (1 - kSlackShare)) {
+    mean.overhead_s_per_byte = std::max(mean.overhead_s_per_byte, get_current_overhead());
   }
 }
 
+bool AdmissionController::is_duration_steady() const {
+  return estimate_.stale_weight <= kSlackShare / 2;
+}
+
 bool AdmissionController::has_room(std::size_t open_count) const {
-  return to_seconds(predict_drain_time(open_count)) <= get_base_duration_s() + get_allowance_s();
+  return to_seconds(predict_drain_time(open_count)) <= get_target_duration_s();
+}
+
+// A path whose delay is close to the target would freeze a window that is too small. A lower target
+// makes the window change, which test_base_duration needs.
+double AdmissionController::get_target_duration_s() const {
+  constexpr double kCloseShare = 1 - kSlackShare / 2;
+  const double base_s = get_base_duration_s();
+  const bool is_frozen =
+      is_duration_steady() &&
+      estimate_.steady_duration_s > base_s + kCloseShare * get_allowance_s() &&
+      estimate_.max_open_count < kCloseShare * offered_rate_hz_ * estimate_.steady_duration_s;
+  return base_s + get_allowance_s() * (is_frozen ? 1 - kSlackShare : 1);
 }
 
 bool AdmissionController::has_queue() const {
@@ -80,6 +98,14 @@ std::size_t AdmissionController::get_max_turn_length() const {
   return get_allowance() / std::max(convert_seconds(get_base_duration_s()), kMinBatchPeriod);
 }
 
+// If the attempts meet no queue. A wrong assumption of that must leave them time to finish.
+double AdmissionController::get_current_overhead() const {
+  const double max_base_s =
+      std::max(drop_age_s_ / 2, estimate_.wire_time_s * (1 + kSlackShare / 2));
+  return (std::min(estimate_.duration_s, max_base_s) - estimate_.wire_time_s) /
+         estimate_.frame_bytes;
+}
+
 double AdmissionController::get_base_duration_s() const {
   return std::max(estimate_.wire_time_s + estimate_.overhead_s_per_byte * estimate_.frame_bytes,
                   0.0);
@@ -93,7 +119,9 @@ double AdmissionController::get_allowance_s() const {
 double AdmissionController::get_rate_hz() const {
   const double measured_hz =
       estimate_.sample_count == 0 ? 0 : estimate_.open_count / estimate_.duration_s;
-  return has_queue() ? measured_hz : std::max(measured_hz, offered_rate_hz_);
+  if (!has_queue()) return std::max(measured_hz, offered_rate_hz_);
+  // The saves show a new bottleneck one whole duration sooner.
+  return 1 / std::max(1 / measured_hz, estimate_.save_interval_s * (1 - kSlackShare / 2));
 }
 
 }  // namespace tfb

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/timing.h"
 
@@ -12,12 +13,18 @@ struct FlowEstimate {
   std::uint32_t sample_count = 0;  // Saturates at kAverageSampleCount.
   double open_count = 0;
   double duration_s = 0;
+  double save_interval_s = 0;
   double wire_time_s = 0;
   double frame_bytes = 0;
   double undeclared_time_s = 0;  // The part of wire_time_s that no declared link explains.
   // What an attempt without a queue needs beyond its wire time, such as the round trip through the
   // log.
   double overhead_s_per_byte = 0;
+  double stale_weight = 1;  // In the averages, of the samples from before the duration changed.
+  // The duration when it became steady, and the range of open_count since then.
+  double steady_duration_s = 0;
+  double min_open_count = 0;
+  double max_open_count = 0;
 };
 
 struct AttemptSample {
@@ -25,7 +32,8 @@ struct AttemptSample {
   Duration duration{};
   Duration wire_time{};  // On its receiver's link.
   std::uint64_t frame_bytes = 0;
-  Duration undeclared_time{};  // wire_time less the declared one.
+  Duration undeclared_time{};             // wire_time less the declared one.
+  std::optional<Duration> save_interval;  // Since the previous save of any attempt.
 };
 
 // What an attempt needs beyond the wire time that the leader knows.
@@ -63,15 +71,16 @@ class AdmissionController {
 
  private:
   void test_base_duration(double span);
+  bool is_duration_steady() const;
+  double get_current_overhead() const;
   double get_base_duration_s() const;
   double get_allowance_s() const;
+  double get_target_duration_s() const;
   double get_rate_hz() const;
 
   FlowEstimate estimate_;
   double drop_age_s_;
   double offered_rate_hz_ = 0;
-  FlowEstimate reference_;   // From when the duration became steady.
-  double stale_weight_ = 1;  // In the averages, of the samples from before the duration changed.
 };
 
 }  // namespace tfb

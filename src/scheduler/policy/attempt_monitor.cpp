@@ -85,7 +85,8 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  progress_time_ = save_time_ = now;
+  progress_time_ = now;
+  attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
   retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
   if (attempt.due_time == kNever) return;
@@ -161,9 +162,14 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
   const Duration max_timeout =
       std::max(context_.timing.get_lag_timeout(), scale_duration(slack, kSlackShare));
   // A receiver that has every piece is syncing its store, which shows no progress.
-  if (attempt.report_time != kLongAgo && attempt.missing_senders.empty()) return max_timeout;
-  return std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
-                                        scale_duration(get_recent_lag(now), kLagMargin)));
+  const bool is_syncing = attempt.report_time != kLongAgo && attempt.missing_senders.empty();
+  const Duration timeout =
+      is_syncing ? max_timeout
+                 : std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
+                                                  scale_duration(get_recent_lag(now), kLagMargin)));
+  // Queues also delay the reports. They may use the slack that a retry does not need.
+  return std::max(timeout, std::min(timeout + admission_.get_queue_delay(),
+                                    slack - max_timeout - context_.timing.get_lag_timeout()));
 }
 
 std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, TimePoint now) {
@@ -171,8 +177,7 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
     return RevocationCause::kReceiverDisconnected;
   }
   if (attempt.due_time > now) return {};
-  const Duration excess_lag =
-      get_lag(attempt, now) - get_timeout(attempt, now) - admission_.get_queue_delay();
+  const Duration excess_lag = get_lag(attempt, now) - get_timeout(attempt, now);
   if (excess_lag < 0ns) return {};
   if (attempt.report_due_time > now && senders_.is_any_queued(attempt.missing_senders, excess_lag))
     return {};
@@ -215,10 +220,12 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);
     if (!cause || revocations.size() == max_count) continue;
-    // An attempt that is expected to finish yields only to a retry that is clearly quicker.
+    // An attempt that advances yields only to a retry that is clearly quicker.
     TimePoint end_time = context_.get_drop_time(attempt.key);
-    if (cause == RevocationCause::kSlowTransfer && attempt.end_time < end_time) {
-      end_time = now + scale_duration(attempt.end_time - now, 1 / kLagMargin);
+    if (cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever) {
+      const double share = attempt.end_time < end_time ? 1 / kLagMargin : 1 - kSlackShare / 2;
+      end_time = now + scale_duration(std::min(end_time, attempt.end_time) - now, share) -
+                 admission_.get_queue_delay();
     }
     if (!can_retry(attempt.key, attempt.receiver_id, end_time)) continue;
     if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
@@ -231,7 +238,7 @@ std::vector<SenderId> AttemptMonitor::list_responsible_senders(AttemptId id) con
   const auto entry = attempts_.find(id);
   return entry == attempts_.end() ||
                  (entry->second.report_time == kLongAgo && stall_time_ == check_time_)
-             ? senders_.list_bottleneck_senders()
+             ? senders_.list_bottleneck_senders(check_time_)
              : entry->second.missing_senders;
 }
 

@@ -188,11 +188,12 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   if (!choice) {
     const bool is_old = context_.tracker.get_age(key, now) >
                         scale_duration(context_.timing.get_drop_age(), kSlackShare);
-    choice =
-        parts_.turns.choose_receiver(frame_bytes,
-                                     {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
-                                      scale_duration(available_time, 1 - kSlackShare), overhead},
-                                     now);
+    choice = parts_.turns.choose_receiver(
+        frame_bytes,
+        {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
+         scale_duration(available_time, 1 - kSlackShare) - parts_.admission.get_queue_delay(),
+         overhead},
+        now);
     if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr)
       extender_.begin_turn(choice->receiver_id, parts_.admission.get_max_turn_length());
@@ -201,14 +202,11 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   // A receiver's delay before it reconnects grows with the outage, up to this.
   const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
                                             kReceiverRedialPeriod * 5 / 3);
-  if (choice &&
-      parts_.turns.predict_duration(choice->receiver_id, frame_bytes, overhead) > available_time) {
+  // The receiver's other transfers may end sooner than predicted, so they cause no drop.
+  if (choice && context_.farm.get_wire_time(choice->receiver_id, frame_bytes) + overhead.latency >
+                    available_time) {
     extender_.end_turn();
-    // A link that is only busy may become free sooner than predicted.
-    if (context_.farm.get_wire_time(choice->receiver_id, frame_bytes) + overhead.latency >
-        available_time) {
-      propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
-    }
+    propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
   } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);

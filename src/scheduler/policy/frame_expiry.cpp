@@ -78,7 +78,7 @@ DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const
   return {key.run_id,
           {key.frame_id, key.frame_id},
           is_stalled ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,
-          attempts_.get_senders().list_bottleneck_senders()};
+          attempts_.get_senders().list_bottleneck_senders(now)};
 }
 
 }  // namespace tfb

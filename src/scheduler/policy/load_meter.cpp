@@ -11,12 +11,18 @@ using Seconds = std::chrono::duration<double>;
 }  // namespace
 
 void LoadMeter::record_arrival(TimePoint first_piece_time) {
+  if (sample_start_time_ != kLongAgo)
+    longest_gap_ = std::max(longest_gap_, first_piece_time - newest_frame_time_);
   newest_frame_time_ = std::max(newest_frame_time_, first_piece_time);
   if (sample_start_time_ == kLongAgo) sample_start_time_ = newest_frame_time_;
-  const Seconds duration = newest_frame_time_ - sample_start_time_;
+  Seconds duration = newest_frame_time_ - sample_start_time_;
+  // One gap of that length is a pause of the detector, not its rate.
+  if (longest_gap_ > std::max<Seconds>(kSlackShare * duration, min_sample_duration_))
+    duration -= longest_gap_;
   if (++sample_frame_count_ < kAverageSampleCount || duration < min_sample_duration_) return;
   set_frame_rate(static_cast<double>(sample_frame_count_) / duration.count());
   sample_frame_count_ = 0;
+  longest_gap_ = {};
   sample_start_time_ = newest_frame_time_;
 }
 

@@ -33,6 +33,7 @@ class LoadMeter {
   double frame_rate_hz_ = 0;
   double utilisation_ = 0;
   std::size_t sample_frame_count_ = 0;
+  Duration longest_gap_{};  // Between two frames of the sample.
   TimePoint sample_start_time_ = kLongAgo;
   TimePoint newest_frame_time_ = kLongAgo;
 };

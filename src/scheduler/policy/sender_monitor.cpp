@@ -24,13 +24,21 @@ bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration
 }
 
 // Every piece is missing for the wire time, and those of a bottleneck for longer.
-std::vector<SenderId> SenderMonitor::list_bottleneck_senders() const {
+std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) const {
   const auto get_count = [&](SenderId sender_id) {
     return context_.farm.get_sender(sender_id).missing_count;
   };
   std::vector<SenderId> senders = context_.state.run.senders;
+  const auto is_up = [&](SenderId sender_id) { return context_.farm.is_sender_up(sender_id, now); };
+  if (!std::ranges::all_of(senders, is_up)) {
+    std::erase_if(senders, is_up);
+    return senders;
+  }
   const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
-  const double threshold = (get_count(fastest) + get_count(slowest)) / 2;
+  // A difference within the averages' noise tells no sender from another.
+  const double threshold =
+      get_count(slowest) - std::max(kSlackShare * (get_count(slowest) - get_count(fastest)),
+                                    get_count(slowest) / kAverageSampleCount);
   std::erase_if(senders, [&](SenderId sender_id) { return get_count(sender_id) < threshold; });
   return senders;
 }

@@ -18,7 +18,8 @@ class SenderMonitor {
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
-  std::vector<SenderId> list_bottleneck_senders() const;
+  // Those that are down, or else the slowest.
+  std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
 
  private:
   const PolicyContext& context_;

@@ -39,7 +39,7 @@ void FrameAssembly::record_progress(SenderId sender_id, std::uint64_t received_b
                                     TimePoint now) {
   PieceProgress& state = states_[find_index(sender_id)];
   state.input_time = now;
-  if (received_bytes <= state.received_bytes) return;
+  // The amount falls when a piece begins anew on another connection.
   received_bytes_ += received_bytes - state.received_bytes;
   state.received_bytes = received_bytes;
 }

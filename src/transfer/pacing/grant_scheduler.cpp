@@ -89,7 +89,13 @@ std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, Ti
 }
 
 bool GrantScheduler::is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const {
-  return std::ranges::binary_search(list_overdue_senders(attempt, now), sender_id);
+  const std::size_t frame_index = find_frame(attempt);
+  if (frame_index == frames_.size()) return false;
+  const Frame& frame = frames_[frame_index];
+  const std::vector<SenderId>& senders = frame.assembly->get_assembly().senders;
+  const std::size_t index = std::ranges::lower_bound(senders, sender_id) - senders.begin();
+  return frame.assembly->get_piece_progress(index).received_bytes > 0 ||
+         get_overdue_time(frame, index) <= now;
 }
 
 Duration GrantScheduler::get_min_idle_time() const {

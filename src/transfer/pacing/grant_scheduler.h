@@ -35,6 +35,7 @@ class GrantScheduler {
 
   // The senders whose next byte was due at least kOverdueDelay ago; ascending.
   std::vector<SenderId> list_overdue_senders(AttemptId attempt, TimePoint now) const;
+  // For a missing piece on a new connection, where what it had delivered is due again.
   bool is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const;
   // When another piece becomes overdue if nothing arrives; kNever if none does.
   TimePoint get_next_overdue_time(TimePoint now) const;

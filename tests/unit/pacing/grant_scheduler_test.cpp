@@ -26,7 +26,7 @@ TEST(FrameAssemblyTest, KeepsTheOffsetOfAResentPieceAndCountsItsBytesOnce) {
   EXPECT_EQ(frame.allocate_piece(SenderId{5}, 66), std::nullopt);
   EXPECT_EQ(frame.allocate_piece(SenderId{5}, 65), 0);
   frame.record_progress(SenderId{5}, 30, kStart);
-  EXPECT_EQ(frame.get_received_bytes(), 40);
+  EXPECT_EQ(frame.get_received_bytes(), 30);
   frame.complete_piece(SenderId{5}, 7);
   EXPECT_THAT(frame.get_missing_senders(), ElementsAre(SenderId{2}));
 }

@@ -38,8 +38,9 @@ TEST_F(AdmissionControllerTest, ABottleneckKeepsAQueueOfAQuarterOfTheSlackAtEver
     controller_ = {{}, Timing{}};
     controller_.set_offered_rate(kOfferedRateHz);
     run_path(0.7, 1000, frame_bytes);
-    EXPECT_NEAR(run_path(0.7, 200, frame_bytes), 0.95, 0.02);
-    EXPECT_NEAR(get_window_count(), 190, 4);
+    // The queue alternates between its allowance and three quarters of it.
+    EXPECT_NEAR(run_path(0.7, 200, frame_bytes), 0.92, 0.04);
+    EXPECT_NEAR(get_window_count(), 184, 8);
   }
 }
 
