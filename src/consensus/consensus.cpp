@@ -57,7 +57,7 @@ class Consensus::Implementation : public RaftTransport {
     return true;
   }
 
-  void note_peer_disconnected(ReplicaIndex peer, TimePoint now) {
+  void handle_peer_disconnect(ReplicaIndex peer, TimePoint now) {
     begin_input(now);
     peers_.record_disconnection(peer);
     election_timer_.record_disconnection(peer);
@@ -380,8 +380,8 @@ Consensus::~Consensus() = default;
 bool Consensus::receive_message(ReplicaIndex peer, ByteView message, TimePoint now) {
   return implementation_->receive_message(peer, message, now);
 }
-void Consensus::note_peer_disconnected(ReplicaIndex peer, TimePoint now) {
-  implementation_->note_peer_disconnected(peer, now);
+void Consensus::handle_peer_disconnect(ReplicaIndex peer, TimePoint now) {
+  implementation_->handle_peer_disconnect(peer, now);
 }
 void Consensus::complete_writes(std::uint64_t sequence, TimePoint now) {
   implementation_->complete_writes(sequence, now);

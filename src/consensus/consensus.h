@@ -77,7 +77,7 @@ class Consensus {
   // Returns false if `message` is malformed.
   [[nodiscard]] bool receive_message(ReplicaIndex peer, ByteView message, TimePoint now);
   // The peer closed or reset its connection: a hint to elect at once if it was the leader.
-  void note_peer_disconnected(ReplicaIndex peer, TimePoint now);
+  void handle_peer_disconnect(ReplicaIndex peer, TimePoint now);
   // Every write up to and including `sequence` is durable.
   void complete_writes(std::uint64_t sequence, TimePoint now);
   void advance_time(TimePoint now);

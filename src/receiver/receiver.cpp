@@ -237,7 +237,7 @@ void Receiver::set_sender_reachable(SenderId sender_id, bool is_reachable) {
   implementation_->set_sender_reachable(sender_id, is_reachable);
 }
 
-void Receiver::note_connection_closed(SenderId sender_id) {
+void Receiver::handle_sender_disconnect(SenderId sender_id) {
   implementation_->lost_senders_.insert(sender_id);
 }
 

@@ -85,7 +85,7 @@ class Receiver {
   [[nodiscard]] bool receive_message(ByteView message, TimePoint now);
   // An unreachable sender makes this receiver ineligible. A closed connection alone does not.
   void set_sender_reachable(SenderId sender_id, bool is_reachable);
-  void note_connection_closed(SenderId sender_id);
+  void handle_sender_disconnect(SenderId sender_id);
   // Ignored if the attempt was cancelled meanwhile.
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);

@@ -357,12 +357,6 @@ bool SlotTable::has_reports() const {
                      [](const Slot& slot) { return get_status(slot.state).has_value(); });
 }
 
-bool SlotTable::is_building() const {
-  return std::any_of(slots_.begin(), slots_.end(), [](const Slot& slot) {
-    return slot.state == State::kBuilding && !slot.is_incomplete;
-  });
-}
-
 ReceiverCounters SlotTable::get_counters() const {
   ReceiverCounters counters = counters_;
   // A released slot is free: the log commits its release before any assignment that uses it.

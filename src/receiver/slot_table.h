@@ -41,8 +41,6 @@ class SlotTable {
   bool take_change();
   std::vector<SlotReport> create_reports();
   bool has_reports() const;
-  // An incomplete frame does not count: no progress is expected of it.
-  bool is_building() const;
   ReceiverCounters get_counters() const;
 
  private:

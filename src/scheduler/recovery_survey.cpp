@@ -31,7 +31,7 @@ void RecoverySurvey::add_receiver(ConnectionId connection, const std::string& na
 }
 
 void RecoverySurvey::remove_node(ConnectionId connection, TimePoint now) {
-  if (const auto node = nodes_.extract(connection)) note_unreachable(node.mapped(), now);
+  if (const auto node = nodes_.extract(connection)) mark_unreachable(node.mapped(), now);
 }
 
 void RecoverySurvey::probe_receivers(bool is_outage, TimePoint node_message_time, TimePoint now) {
@@ -46,7 +46,7 @@ void RecoverySurvey::probe_receivers(bool is_outage, TimePoint node_message_time
     probe_time_ = now + std::max(kMinProbePeriod, (now - outage_start_time_) / 4);
     for (const auto& [connection, node] : nodes_) {
       if (node.role != NodeRole::kReceiver || unreachable_receivers_.contains(node)) continue;
-      note_unreachable(node, now);
+      mark_unreachable(node, now);
       request_position(connection, node.role, kProbeId);
     }
   }
@@ -146,7 +146,7 @@ void RecoverySurvey::add_node(ConnectionId connection, NodeName node, TimePoint 
   if (is_new && is_active(now)) request_position(connection, entry->second.role, reply_.survey_id);
 }
 
-void RecoverySurvey::note_unreachable(const NodeName& node, TimePoint now) {
+void RecoverySurvey::mark_unreachable(const NodeName& node, TimePoint now) {
   if (node.role == NodeRole::kReceiver && unreachable_receivers_.size() < kMaxReceiverCount) {
     unreachable_receivers_.try_emplace(node, now);
   }

@@ -59,7 +59,7 @@ class RecoverySurvey {
   };
 
   void add_node(ConnectionId connection, NodeName node, TimePoint now);
-  void note_unreachable(const NodeName& node, TimePoint now);
+  void mark_unreachable(const NodeName& node, TimePoint now);
   std::set<NodeName> list_awaited_receivers(const ClusterState& final_state, TimePoint now) const;
   void join_survey(std::uint64_t survey_id, TimePoint now);
   void request_position(ConnectionId connection, NodeRole role, std::uint64_t survey_id);

@@ -89,17 +89,17 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                     *decoded);
 }
 
-void Replica::note_node_disconnected(ConnectionId connection, TimePoint now) {
+void Replica::handle_node_disconnect(ConnectionId connection, TimePoint now) {
   set_time(now);
   committed_.get_stream().remove_subscriber(connection);
   survey_.remove_node(connection, now);
   restorer_.remove_node(connection);
   if (const auto sender = sender_ids_.extract(connection); sender && update_term()) {
-    farm_.note_sender_disconnected(sender.mapped());
+    farm_.record_sender_disconnect(sender.mapped());
   }
   const auto receiver_id = committed_.get_views().remove_subscriber(connection);
   if (!receiver_id) return;
-  farm_.note_receiver_disconnected(*receiver_id);
+  farm_.record_receiver_disconnect(*receiver_id);
   if (update_term()) term_->get_leader().propose_command(ProbeReceiver{*receiver_id}, now);
 }
 
@@ -119,7 +119,7 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   }
   if (const auto* round = std::get_if<BatchRound>(&*decoded)) {
     farm_.set_estimates(round->estimates);
-    committed_.get_stream().note_leader_round(now);
+    committed_.get_stream().record_leader_round(now);
     return true;
   }
   if (const auto* request = std::get_if<SurveyRequest>(&*decoded)) {
@@ -141,9 +141,9 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   return true;
 }
 
-void Replica::note_replica_disconnected(ReplicaIndex peer, TimePoint now) {
+void Replica::handle_replica_disconnect(ReplicaIndex peer, TimePoint now) {
   set_time(now);
-  consensus_.note_peer_disconnected(peer, now);
+  consensus_.handle_peer_disconnect(peer, now);
 }
 
 void Replica::complete_writes(std::uint64_t sequence, TimePoint now) {

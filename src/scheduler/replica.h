@@ -23,9 +23,9 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
 
   // The receive methods return false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_node_message(ConnectionId connection, ByteView message, TimePoint now);
-  void note_node_disconnected(ConnectionId connection, TimePoint now);
+  void handle_node_disconnect(ConnectionId connection, TimePoint now);
   [[nodiscard]] bool receive_replica_message(ReplicaIndex peer, ByteView message, TimePoint now);
-  void note_replica_disconnected(ReplicaIndex peer, TimePoint now);
+  void handle_replica_disconnect(ReplicaIndex peer, TimePoint now);
   void complete_writes(std::uint64_t sequence, TimePoint now);
   // The ledger has synced every record below `record_count`.
   void set_durable_record_count(std::uint64_t record_count) {

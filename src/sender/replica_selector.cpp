@@ -18,7 +18,7 @@ void ReplicaSelector::set_connected(ReplicaIndex replica, bool is_connected) {
   if (current_ == replica) current_.reset();
 }
 
-bool ReplicaSelector::note_batch(ReplicaIndex replica, TimePoint now) {
+bool ReplicaSelector::record_batch(ReplicaIndex replica, TimePoint now) {
   if (!links_.at(replica).is_subscribed) return false;
   const bool is_change = current_ != replica;
   batch_time_ = now;

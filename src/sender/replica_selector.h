@@ -17,7 +17,7 @@ class ReplicaSelector {
 
   void set_connected(ReplicaIndex replica, bool is_connected);
   // `replica` sent a usable batch. Returns true if that made it the current replica.
-  bool note_batch(ReplicaIndex replica, TimePoint now);
+  bool record_batch(ReplicaIndex replica, TimePoint now);
   // Subscribes again at the next advance_time, with the position that is passed there.
   void renew_subscriptions();
   void advance_time(TimePoint now, LogPosition position, const NodeKnowledge& knowledge,

@@ -30,7 +30,7 @@ class Sender::Implementation {
     }
     if (batch.to_position < position_ && selector_.get_current_replica() != replica) return true;
     position_ = std::max(position_, batch.to_position);
-    const bool is_new_replica = selector_.note_batch(replica, now);
+    const bool is_new_replica = selector_.record_batch(replica, now);
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
     is_status_due_ = true;

@@ -132,7 +132,7 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   const auto entry = context_.assemblies.find(header.attempt);
   const bool is_begun = entry != context_.assemblies.end();
   if (!is_begun && to_integer(header.attempt) > context_.log_position) {
-    return InputState::kOvertaking;
+    return InputState::kEarlyPiece;
   }
   reader_.begin_piece();
   received_bytes_ = 0;

@@ -38,7 +38,7 @@ struct ReceiverContext {
 enum class InputState : std::uint8_t {
   kIdle,        // schedule_input follows when there is more to do.
   kMoreInput,   // Call process_input again.
-  kOvertaking,  // The next piece is ahead of the log position.
+  kEarlyPiece,  // The next piece is ahead of the log position.
   kFailed,      // Destroy the connection.
 };
 
@@ -47,7 +47,6 @@ class IncomingConnection final : private Job {
   IncomingConnection(ReceiverContext& context, SenderId sender_id, FileDescriptor socket);
   ~IncomingConnection() override;
 
-  SenderId get_sender_id() const { return sender_id_; }
   InputState process_input();
   // On return, nothing writes to that attempt's slot any longer.
   void abandon_attempt(AttemptId attempt);

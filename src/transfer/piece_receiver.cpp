@@ -60,7 +60,7 @@ class PieceReceiver::Implementation {
                               SlotAssembly{FrameAssembly(assembly), slot, assembly.is_incomplete}));
     if (is_new) context_.grants.add_frame(entry->second->frame, begin_time_);
     redial_senders(assembly.senders);
-    connections_.schedule_overtaking_input();
+    connections_.schedule_early_input();
     schedule_round();
   }
 
@@ -79,7 +79,7 @@ class PieceReceiver::Implementation {
 
   void set_log_position(LogPosition position) {
     if (std::exchange(context_.log_position, position) == position) return;
-    connections_.schedule_overtaking_input();
+    connections_.schedule_early_input();
     if (connections_.has_scheduled_input()) schedule_round();
   }
 
@@ -173,7 +173,7 @@ class PieceReceiver::Implementation {
     }
     // Large pieces do not fit in the sockets' buffers.
     const bool is_polling = poll_period >= kWakeupRoundTrip && !context_.has_large_pieces &&
-                            (missing_count > kPollDivisor || connections_.has_overtaking_input());
+                            (missing_count > kPollDivisor || connections_.has_early_input());
     socket_watch_.set_events(is_polling ? 0U : EPOLLIN);
     if (connections_.has_scheduled_input()) return schedule_round();
     if (missing_count == 0) context_.has_large_pieces = false;

@@ -92,9 +92,9 @@ void SenderConnections::schedule_input(SenderId sender_id) {
   if (!std::exchange(entry.is_scheduled, true)) scheduled_.push_back(sender_id);
 }
 
-void SenderConnections::schedule_overtaking_input() {
-  for (const SenderId sender_id : std::exchange(overtaking_, {})) {
-    entries_[to_integer(sender_id)].is_overtaking = false;
+void SenderConnections::schedule_early_input() {
+  for (const SenderId sender_id : std::exchange(early_senders_, {})) {
+    entries_[to_integer(sender_id)].has_early_piece = false;
     schedule_input(sender_id);
   }
 }
@@ -106,8 +106,8 @@ void SenderConnections::process_input() {
     if (!entry.connection) continue;
     const InputState state = entry.connection->process_input();
     if (state == InputState::kMoreInput) schedule_input(sender_id);
-    if (state == InputState::kOvertaking && !std::exchange(entry.is_overtaking, true)) {
-      overtaking_.push_back(sender_id);
+    if (state == InputState::kEarlyPiece && !std::exchange(entry.has_early_piece, true)) {
+      early_senders_.push_back(sender_id);
     }
     if (state == InputState::kFailed) {
       close_connection(sender_id);
@@ -160,7 +160,7 @@ void SenderConnections::close_connection(SenderId sender_id) {
   ++context_.counters.closed_connection_count;
   Entry& entry = entries_[to_integer(sender_id)];
   entry.connection.reset();
-  if (std::exchange(entry.is_overtaking, false)) std::erase(overtaking_, sender_id);
+  if (std::exchange(entry.has_early_piece, false)) std::erase(early_senders_, sender_id);
   --context_.counters.connected_sender_count;
   add_event(sender_id, ConnectionEvent::kClosed);
 }

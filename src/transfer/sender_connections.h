@@ -30,10 +30,10 @@ class SenderConnections {
   void set_grant_mode(bool requires_grants);
 
   void schedule_input(SenderId sender_id);
-  void schedule_overtaking_input();
+  void schedule_early_input();
   void process_input();
   bool has_scheduled_input() const { return !scheduled_.empty(); }
-  bool has_overtaking_input() const { return !overtaking_.empty(); }
+  bool has_early_input() const { return !early_senders_.empty(); }
 
   using Events = std::vector<std::pair<SenderId, ConnectionEvent>>;
   // Every event since the last call, in order.
@@ -47,7 +47,7 @@ class SenderConnections {
     bool is_unreachable = true;
     bool is_suspended = false;  // Another dialer tests whether its host answers.
     bool is_scheduled = false;
-    bool is_overtaking = false;
+    bool has_early_piece = false;
   };
 
   void suspend_dialer(std::size_t index);
@@ -62,7 +62,7 @@ class SenderConnections {
   std::function<void()> on_event_;
   std::vector<Entry> entries_;  // Indexed by SenderId.
   std::vector<SenderId> scheduled_;
-  std::vector<SenderId> overtaking_;
+  std::vector<SenderId> early_senders_;
   Events events_;
   bool requires_grants_ = false;
 };

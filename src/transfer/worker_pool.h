@@ -11,9 +11,6 @@
 
 namespace tfb {
 
-// Smaller amounts are moved on the event loop, which is cheaper than waking a thread.
-inline constexpr std::uint64_t kMinWorkerBytes = 256 << 10;
-
 class Job {
  public:
   virtual ~Job() = default;

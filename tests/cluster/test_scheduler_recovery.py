@@ -23,12 +23,12 @@ def start_schedulers(cluster):
         cluster.start_node(name)
 
 
-def wait_for_obstacle(cluster, obstacle):
-    status = cluster.wait_for_status(lambda status: status["recovery_obstacle"] == obstacle)
+def wait_for_blocked_recovery(cluster, reason):
+    status = cluster.wait_for_status(lambda status: status["recovery_obstacle"] == reason)
     assert not status["has_majority"]
-    assert f"RECOVERY WAITS ({obstacle})" in cluster.run_command("status").stdout
+    assert f"RECOVERY WAITS ({reason})" in cluster.run_command("status").stdout
     findings = cluster.run_json("diagnose", exit_status=3)["findings"]
-    assert obstacle in [finding["cause"] for finding in findings if finding["is_active"]]
+    assert reason in [finding["cause"] for finding in findings if finding["is_active"]]
 
 
 def wait_for_recovery(cluster):
@@ -114,7 +114,7 @@ def test_old_disks_wait_until_newer_ones_are_restored(operator_cluster, tmp_path
     for name in SCHEDULERS:
         restore_directory(tmp_path / "old" / name, cluster.get_data_directory(name))
     start_schedulers(cluster)
-    wait_for_obstacle(cluster, "log_incomplete")
+    wait_for_blocked_recovery(cluster, "log_incomplete")
     for name in SCHEDULERS[1:]:
         cluster.kill_node(name)
         restore_directory(tmp_path / "new" / name, cluster.get_data_directory(name))
@@ -132,7 +132,7 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
     for name in SCHEDULERS:
         shutil.copy(tmp_path / "old" / name / "consensus.log", cluster.get_data_directory(name))
     start_schedulers(cluster)
-    wait_for_obstacle(cluster, "log_incomplete")
+    wait_for_blocked_recovery(cluster, "log_incomplete")
     kill_schedulers(cluster)
     ends = {name: cluster.run_json("replica", "recover", "--name", name) for name in SCHEDULERS}
     newest = max(ends, key=lambda name: (ends[name]["term"], ends[name]["index"]))
@@ -228,7 +228,7 @@ def test_restarted_nodes_reveal_old_disks(operator_cluster, tmp_path, witnesses)
         cluster.kill_node(name)
     for name in witnesses + SCHEDULERS:
         cluster.start_node(name)
-    wait_for_obstacle(cluster, "log_incomplete")
+    wait_for_blocked_recovery(cluster, "log_incomplete")
     kill_schedulers(cluster)
     for name in set(NODES) - set(witnesses):
         cluster.start_node(name)
@@ -283,7 +283,7 @@ def test_recovery_in_a_run_waits_for_its_senders(operator_cluster):
     for name in SENDERS:
         cluster.kill_node(name)
     start_schedulers(cluster)
-    wait_for_obstacle(cluster, "senders_absent")
+    wait_for_blocked_recovery(cluster, "senders_absent")
     for name in SENDERS:
         cluster.start_node(name)
     assert wait_for_recovery(cluster)["run"]["state"] == "running"

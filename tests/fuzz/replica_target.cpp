@@ -43,7 +43,7 @@ class SingleReplica : private ReplicaOutput {
   }
 
   void close_connection() {
-    replica_.note_node_disconnected(connection_, now_);
+    replica_.handle_node_disconnect(connection_, now_);
     connection_ = ConnectionId{to_integer(connection_) + 1};
   }
 

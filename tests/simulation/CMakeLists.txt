@@ -20,10 +20,10 @@ if(NOT TFB_SANITIZERS)
                                               --jobs 2)
 endif()
 add_test(NAME simulation_high_rate COMMAND tfb-simulate --high-rate --seed-count 4 --jobs 2)
-# A restarted receiver is not repaid the turns that it missed.
-add_test(NAME simulation_no_repayment COMMAND tfb-simulate --seed 26385)
+# A restarted receiver is not compensated for the turns that it missed.
+add_test(NAME simulation_no_compensation COMMAND tfb-simulate --seed 26385)
 # Nor is one whose disk was slow.
-add_test(NAME simulation_no_repayment_for_slow_disk COMMAND tfb-simulate --seed 33492)
+add_test(NAME simulation_no_compensation_for_slow_disk COMMAND tfb-simulate --seed 33492)
 add_test(NAME simulation_slow_leader_after_bootstrap COMMAND tfb-simulate --seed 12798)
 add_test(NAME simulation_retry_with_scarce_credit COMMAND tfb-simulate --seed 34156)
 add_test(NAME simulation_slow_disk_after_slow_link COMMAND tfb-simulate --seed 51257)

@@ -46,7 +46,7 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     replica_.set_durable_record_count(written_record_count_);
     for (ReplicaIndex peer = 0; peer < host.index_; ++peer) {
       const auto set_connected = [this, peer](bool is_connected) {
-        if (!is_connected) replica_.note_replica_disconnected(peer, get_local_time());
+        if (!is_connected) replica_.handle_replica_disconnect(peer, get_local_time());
       };
       const auto handle_message = [this, peer](ByteView message) { receive_from(peer, message); };
       dialers_.emplace_back(context_.network, *this, *context_.replicas[peer],
@@ -78,7 +78,7 @@ class ReplicaProcess : public Process, private ReplicaOutput {
                        "{} rejects a node's message as malformed", host_.get_name());
     };
     socket.handle_close = [this, connection] {
-      replica_.note_node_disconnected(connection, get_local_time());
+      replica_.handle_node_disconnect(connection, get_local_time());
     };
   }
 
@@ -89,7 +89,7 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     }
     socket.handle_message = [this, peer](ByteView message) { receive_from(peer, message); };
     socket.handle_close = [this, peer] {
-      replica_.note_replica_disconnected(peer, get_local_time());
+      replica_.handle_replica_disconnect(peer, get_local_time());
     };
   }
 

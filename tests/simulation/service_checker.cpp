@@ -35,7 +35,7 @@ std::optional<std::size_t> find_healthy_free_receiver(const History& history, Du
 }
 
 // True if a healthy receiver saved a newer frame when `key` still had time for another attempt.
-bool was_overtaken(const History& history, FrameKey key, Duration drop_time) {
+bool is_starved(const History& history, FrameKey key, Duration drop_time) {
   const TimeInterval period{drop_time - 500ms, drop_time - 250ms};
   return std::any_of(history.frames.upper_bound(key), history.frames.end(), [&](const auto& entry) {
     const FrameHistory& frame = entry.second;
@@ -112,7 +112,7 @@ void check_drop_is_unavoidable(const History& history, const FramesDropped& drop
     if (frame.is_drop_forced || !frame.is_generated) continue;
     require_property(drop.reason == Outcome::kNoCredit || drop.reason == Outcome::kTransferTimeout,
                      "avoidable drop: {} is dropped as {}", key, get_name(drop.reason));
-    require_property(drop.reason == Outcome::kNoCredit || !was_overtaken(history, key, time),
+    require_property(drop.reason == Outcome::kNoCredit || !is_starved(history, key, time),
                      "P3: {} timed out, while healthy receivers took newer frames", key);
     const std::optional<std::size_t> receiver_index = find_healthy_free_receiver(history, time);
     require_property(!receiver_index, "P6: {} is dropped as {}, but receiver-{} has a free slot",

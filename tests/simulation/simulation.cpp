@@ -170,7 +170,7 @@ class Simulation {
   std::string find_unready_node() const {
     const RecoveryWaitReason wait_reason = context_.replicas.front()->get_recovery_wait_reason();
     if (wait_reason != RecoveryWaitReason::kNone) {
-      return fmt::format("the recovery waits with obstacle={}", get_name(wait_reason));
+      return fmt::format("the recovery waits with reason={}", get_name(wait_reason));
     }
     for (const SenderHost* sender : context_.senders) {
       if (!sender->is_registered()) return sender->get_name() + " is not registered";

@@ -172,7 +172,7 @@ class ReceiverNode final : ReceiverOutput {
   PieceReceiverCallbacks make_transport_callbacks() {
     return {[this](SenderId sender_id, ConnectionEvent event) {
               if (event == ConnectionEvent::kClosed)
-                return receiver_.note_connection_closed(sender_id);
+                return receiver_.handle_sender_disconnect(sender_id);
               receiver_.set_sender_reachable(sender_id, event == ConnectionEvent::kConnected);
             },
             std::bind_front(&FrameCopier::complete_assembly, &copier_),

@@ -188,7 +188,7 @@ class SchedulerNode final : ReplicaOutput {
     return {[this](ReplicaIndex peer, ByteView message) {
               return replica_.receive_replica_message(peer, message, update_time());
             },
-            [this](ReplicaIndex peer) { replica_.note_replica_disconnected(peer, get_time()); }};
+            [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); }};
   }
 
   NodeConnections::Callbacks make_node_callbacks() {
@@ -196,7 +196,7 @@ class SchedulerNode final : ReplicaOutput {
               return replica_.receive_node_message(connection, message, update_time());
             },
             [this](ConnectionId connection) {
-              replica_.note_node_disconnected(connection, get_time());
+              replica_.handle_node_disconnect(connection, get_time());
             }};
   }
 

@@ -37,7 +37,7 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   for (const Command& command : entry.commands) {
     apply_command(state_, command, effects);
     if (const auto* probe = std::get_if<ProbeReceiver>(&command); probe != nullptr && is_serving) {
-      farm_.note_probe(probe->receiver_id, now);
+      farm_.record_probe(probe->receiver_id, now);
     }
   }
   stream_.append_events(effects.events);
@@ -50,12 +50,12 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     drops_ = {};
   }
   farm_.record_position(state_.position, now);
-  for (const ReceiverId receiver_id : effects.changed_receivers) views_.note_change(receiver_id);
+  for (const ReceiverId receiver_id : effects.changed_receivers) views_.mark_changed(receiver_id);
   std::vector<LedgerRecord> records;
   for (LedgerEvent& event : effects.events) {
     meter_.record_event(event);
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
-      farm_.note_sender_registered(registration->sender_id, now);
+      farm_.record_sender_registration(registration->sender_id, now);
     }
     if (const auto* drop = std::get_if<FramesDropped>(&event); drop != nullptr && is_serving) {
       drops_.record_drop(*drop, state_, farm_, now);
@@ -78,7 +78,7 @@ Bytes CommittedState::create_snapshot() const { return encode(state_); }
 void CommittedState::restore_snapshot(ByteView snapshot) {
   state_ = decode_stored<ClusterState>(snapshot, "the snapshot");
   stream_.clear_backlog();
-  views_.note_all_changed();
+  views_.mark_all_changed();
   output_.append_to_ledger(state_.record_count, {});
 }
 

@@ -24,7 +24,7 @@ class DecisionStream {
   void expedite_batches() { batch_time_ = kLongAgo; }
   // A follower sends its rounds with the leader's, so that their effects share wake-ups and
   // entries.
-  void note_leader_round(TimePoint now) { leader_round_time_ = now; }
+  void record_leader_round(TimePoint now) { leader_round_time_ = now; }
   // Call for each status that a sender has sent to this replica.
   void record_status(const SenderStatus& status, TimePoint now) {
     pacer_.record_echo(status.batch_timestamp, now);

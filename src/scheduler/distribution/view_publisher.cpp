@@ -66,7 +66,7 @@ std::optional<ReceiverId> ViewPublisher::remove_subscriber(ConnectionId connecti
   return connections.empty() ? receiver_id : std::nullopt;
 }
 
-void ViewPublisher::note_change(ReceiverId receiver_id) {
+void ViewPublisher::mark_changed(ReceiverId receiver_id) {
   for (const ConnectionId connection : get_connections(receiver_id)) mark_outdated(connection);
   if (unregistered_.empty()) return;
   const std::string& name = state_.get_receiver(receiver_id).profile.name;
@@ -76,7 +76,7 @@ void ViewPublisher::note_change(ReceiverId receiver_id) {
   }
 }
 
-void ViewPublisher::note_all_changed() {
+void ViewPublisher::mark_all_changed() {
   registered_.clear();
   unregistered_.clear();
   for (const auto& entry : subscribers_) index_subscriber(entry.first);
@@ -85,7 +85,7 @@ void ViewPublisher::note_all_changed() {
 void ViewPublisher::send_views() {
   const DecisionLoss& loss = state_.decision_loss;
   if (std::exchange(loss_command_count_, loss.command_count) != loss.command_count) {
-    note_all_changed();
+    mark_all_changed();
   }
   for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
     Subscriber& subscriber = subscribers_.at(outdated_.front());

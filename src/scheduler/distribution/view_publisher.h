@@ -19,9 +19,9 @@ class ViewPublisher {
   void add_subscriber(ConnectionId connection, const SubscribeReceiver& subscription);
   // Returns the receiver if `connection` was the last one of its name.
   std::optional<ReceiverId> remove_subscriber(ConnectionId connection);
-  void note_change(ReceiverId receiver_id);
+  void mark_changed(ReceiverId receiver_id);
   // Call when a snapshot has replaced the state.
-  void note_all_changed();
+  void mark_all_changed();
   void send_views();
   bool has_views_to_send() const { return !outdated_.empty(); }
 

@@ -80,19 +80,19 @@ void FarmMonitor::record_lost_paths(ReceiverHealth& health, const ReceiverReport
   }
 }
 
-void FarmMonitor::note_receiver_disconnected(ReceiverId receiver_id) {
+void FarmMonitor::record_receiver_disconnect(ReceiverId receiver_id) {
   get_or_add(receivers_, receiver_id).is_disconnected = true;
 }
 
-void FarmMonitor::note_sender_disconnected(SenderId sender_id) {
+void FarmMonitor::record_sender_disconnect(SenderId sender_id) {
   get_or_add(senders_, sender_id).is_disconnected = true;
 }
 
-void FarmMonitor::note_sender_registered(SenderId sender_id, TimePoint now) {
+void FarmMonitor::record_sender_registration(SenderId sender_id, TimePoint now) {
   get_or_add(senders_, sender_id).up_time = now;
 }
 
-void FarmMonitor::note_probe(ReceiverId receiver_id, TimePoint now) {
+void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
   ReceiverHealth& health = get_or_add(receivers_, receiver_id);
   health.probe_time = std::min(health.probe_time, now);
 }

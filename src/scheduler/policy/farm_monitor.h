@@ -48,10 +48,10 @@ class FarmMonitor {
   // Returns false for a report that is not newer than the stored one.
   bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now);
   void record_status(const SenderStatus& status, TimePoint now);
-  void note_receiver_disconnected(ReceiverId receiver_id);
-  void note_sender_disconnected(SenderId sender_id);
-  void note_sender_registered(SenderId sender_id, TimePoint now);
-  void note_probe(ReceiverId receiver_id, TimePoint now);
+  void record_receiver_disconnect(ReceiverId receiver_id);
+  void record_sender_disconnect(SenderId sender_id);
+  void record_sender_registration(SenderId sender_id, TimePoint now);
+  void record_probe(ReceiverId receiver_id, TimePoint now);
   // After an election or a stall of this replica, silence since stall_start_time proves nothing.
   void restart_timers(TimePoint stall_start_time, TimePoint now);
   TimePoint get_stall_start_time() const { return stall_start_time_; }

@@ -24,7 +24,6 @@ COLUMNS = {
     "stall_ms": max,
     "limited_bytes": sum,  # The row has the payload; read_sender_columns converts it.
 }
-ROW_BYTES = 4 * len(COLUMNS)
 REDUCTIONS = {**COLUMNS, "last_publish_ms": max, "unreported_count": sum, "absent_sender": max}
 OUTCOME_DEADLINE_S = 2.0
 CATCH_UP_S = 0.5  # Allowed between the end of a node's fault and its overdue outcomes.

@@ -148,7 +148,7 @@ TEST_P(FailoverTest, FollowerCutFromTheLeaderAloneCausesNoElection) {
   cluster_.is_submitting = false;  // So that its log stays complete enough to win.
   cluster_.run_for(10ms);
   cluster_.set_link_cut(leader_, follower_, true);
-  get_consensus(follower_).note_peer_disconnected(leader_, cluster_.now);
+  get_consensus(follower_).handle_peer_disconnect(leader_, cluster_.now);
   cluster_.run_for(1s);
   cluster_.heal_links();
   cluster_.is_submitting = true;

@@ -225,7 +225,7 @@ void SimulatedCluster::send_disconnection(ReplicaIndex source) {
   for (ReplicaIndex destination = 0; destination < options.replica_count; ++destination) {
     if (destination == source) continue;
     send_on_link(source, destination, [this, source, destination] {
-      get_replica(destination).consensus->note_peer_disconnected(source, now);
+      get_replica(destination).consensus->handle_peer_disconnect(source, now);
     });
   }
 }

@@ -188,12 +188,12 @@ TEST_F(LedgerTest, KeepsRecordsQueuedWhileWritesFail) {
   options.peers.clear();
   options.absent_gap_timeout = 1h;
   Ledger ledger(options);
-  const auto obstacle = get_ledger_file_path(directory, 100, LedgerFileType::kSegment);
-  std::filesystem::create_directory(obstacle);
+  const auto segment_path = get_ledger_file_path(directory, 100, LedgerFileType::kSegment);
+  std::filesystem::create_directory(segment_path);
   ledger.append_records(0, records);
   ASSERT_TRUE(wait_until([&] { return ledger.get_state().end_index == 100; }));
   EXPECT_LE(ledger.get_durable_record_count(), 100);
-  std::filesystem::remove(obstacle);
+  std::filesystem::remove(segment_path);
   ASSERT_TRUE(wait_until_complete(ledger));
   EXPECT_THAT(verify_records(ledger, records), IsEmpty());
 }

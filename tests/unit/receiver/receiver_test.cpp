@@ -140,7 +140,7 @@ TEST_F(ReceiverTest, ReportsEachStallAndItsEndOnce) {
 TEST_F(ReceiverTest, AClosedConnectionWaitsForTheNextReportAndLeavesTheSenderReachable) {
   start_receiver();
   receive_view(0, {});
-  receiver_->note_connection_closed(SenderId{3});
+  receiver_->handle_sender_disconnect(SenderId{3});
   receiver_->advance_time(now_ += kReceiverHeartbeatPeriod / 2);
   EXPECT_THAT(output_.report.lost_senders, IsEmpty());
   receiver_->advance_time(now_ += kReceiverHeartbeatPeriod / 2);

@@ -41,7 +41,7 @@ std::vector<std::int64_t> list_last_rounds(Duration leader_phase, Duration leade
   std::vector<std::int64_t> times;
   for (Duration time{}; time < 200ms; time += 250us) {
     if (time % 10ms == leader_phase && time < leader_end)
-      stream.note_leader_round(TimePoint(1h + time));
+      stream.record_leader_round(TimePoint(1h + time));
     if (stream.send_batches(1, TimePoint(1h + time)) && time >= 170ms) times.push_back(time / 1us);
   }
   return times;

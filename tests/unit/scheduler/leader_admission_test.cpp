@@ -116,7 +116,7 @@ TEST_F(LeaderAdmissionTest, AFinishedAttemptIsNotSavedOnAReceiverThatIsKnownToBe
   ReceiverReport report{ReceiverId{0}, state.receivers[0].incarnation, UINT64_MAX, kSlotCount};
   report.slots = {{{kRunId, 0}, state.frames.begin()->second.attempt, SlotStatus::kComplete}};
   farm_.record_report(report, true, now_);
-  farm_.note_receiver_disconnected(ReceiverId{0});
+  farm_.record_receiver_disconnect(ReceiverId{0});
   leader_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
   advance_by(50ms);
   EXPECT_EQ(count_assignments(1), 1);

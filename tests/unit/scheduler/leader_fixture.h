@@ -43,7 +43,7 @@ class LeaderTest : public testing::Test {
       for (const Command& command : leader_->take_commands(SIZE_MAX)) {
         commands_.push_back(command);
         if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
-          farm_.note_probe(probe->receiver_id, now_);
+          farm_.record_probe(probe->receiver_id, now_);
         }
       }
       for (const auto& entry : leader_->get_state().receiver_ids) {

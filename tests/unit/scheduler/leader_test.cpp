@@ -165,7 +165,7 @@ TEST_F(LeaderTest, GivesAReturningReceiverNoBurst) {
 }
 
 // Receiver 0 fails its first attempt, and forfeits turns in its backoff.
-class RepaymentTest : public LeaderTest {
+class TurnCompensationTest : public LeaderTest {
  protected:
   // Returns how many of 90 later frames it gets.
   std::uint64_t count_later_assignments(std::set<ReceiverId>& faulty_receivers) {
@@ -182,11 +182,11 @@ class RepaymentTest : public LeaderTest {
   }
 };
 
-TEST_F(RepaymentTest, AReceiverWithABadPathGetsItsTurnsBack) {
+TEST_F(TurnCompensationTest, AReceiverWithABadPathGetsItsTurnsBack) {
   EXPECT_GE(count_later_assignments(receivers_missing_a_piece_), 32);
 }
 
-TEST_F(RepaymentTest, ASilentReceiverDoesNot) {
+TEST_F(TurnCompensationTest, ASilentReceiverDoesNot) {
   EXPECT_NEAR(count_later_assignments(silent_receivers_), 30, 1);
 }
 

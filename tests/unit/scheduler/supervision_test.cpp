@@ -173,7 +173,7 @@ TEST_F(SupervisionTest, OnlyANewProcessReplacesABrieflySilentReceiver) {
   EXPECT_EQ(guard_.check_registration(stray, now_), Verdict::kWait);
   advance_time(1s);
   EXPECT_EQ(guard_.check_registration(replacement, now_), Verdict::kWait);
-  farm_.note_probe(ReceiverId{0}, now_);
+  farm_.record_probe(ReceiverId{0}, now_);
   EXPECT_EQ(guard_.check_registration(replacement, now_ + 400ms), Verdict::kWait);
   EXPECT_EQ(guard_.check_registration(stray, now_ + 1s), Verdict::kWait);
   EXPECT_EQ(guard_.check_registration(replacement, now_ + 1s), Verdict::kAdmit);

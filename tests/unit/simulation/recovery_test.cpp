@@ -29,7 +29,7 @@ void expect_result(const std::vector<Fault>& faults, const std::string& violatio
   }
 }
 
-constexpr const char* kRefusal = "liveness: the recovery waits with obstacle=log_incomplete";
+constexpr const char* kRefusal = "liveness: the recovery waits with reason=log_incomplete";
 constexpr Fault kReplicaLag{FaultKind::kIsolate, 1s, 1200ms, kFirstReplica};
 constexpr Fault kMajorityWipe{FaultKind::kWipe, 2s, 300ms, kOtherReplicas};
 

@@ -114,7 +114,7 @@ TEST_F(TransferTest, ProbesForAnIncompleteFrameOnlyOnceItIsResumed) {
   wait_until([this] { return receiver_->get_counters().probe_count > 0; });
 }
 
-TEST_F(TransferTest, HoldsAnOvertakingPieceUntilItsAssignment) {
+TEST_F(TransferTest, HoldsAnEarlyPieceUntilItsAssignment) {
   start_cluster(2);
   TestFrame& frame = create_frame({4096, 100});
   receiver_->set_log_position(to_integer(frame.assembly.attempt) - 1);
@@ -126,7 +126,7 @@ TEST_F(TransferTest, HoldsAnOvertakingPieceUntilItsAssignment) {
   EXPECT_EQ(receiver_->get_counters().discarded_piece_count, 0);
 }
 
-TEST_F(TransferTest, DiscardsOvertakingPiecesWhoseAttemptIsNeverBegun) {
+TEST_F(TransferTest, DiscardsEarlyPiecesWhoseAttemptIsNeverBegun) {
   start_cluster(1);
   const TestFrame& small = create_frame({4096});
   const TestFrame& large = create_frame({kLargeBytes});
