@@ -64,7 +64,9 @@ void SendWindow::poll_acknowledgements(TimePoint now) {
   poll_time_ = now;
   count_pending_writes();
   update_rate(now);
-  if (round_.progress_count >= kProbeBudget * min_write_count_) update_min_write_count();
+  if (round_.progress_count >= kProbeBudget * min_write_count_ &&
+      now - round_.start_time >= get_period())
+    update_min_write_count(now);
   select_probe_targets(now);
   was_full_at_poll_ = is_full();
   round_.is_count_limited |=
@@ -113,21 +115,21 @@ std::uint64_t SendWindow::get_window_bytes() const {
 
 // A write may take longer than the window lasts because of its own receiver or path. The number of
 // writes then grows for as long as the total rate grows at least half as much.
-void SendWindow::update_min_write_count() {
-  const Round round = std::exchange(round_, {});
-  const double write_rate =
-      static_cast<double>(round.byte_count) / to_seconds(round.duration + 1ns);
+void SendWindow::update_min_write_count(TimePoint now) {
+  const Round round = std::exchange(round_, {now});
+  const double rate = static_cast<double>(round.byte_count) / to_seconds(now - round.start_time);
   const std::size_t count = min_write_count_;
   const std::size_t earlier_count = std::exchange(earlier_write_count_, 0);
-  const double earlier_rate = std::exchange(earlier_write_rate_, write_rate);
-  if (!round.is_count_limited) {
-    min_write_count_ = std::clamp<std::size_t>(2 * pending_count_, kQueueMargin, count);
-  } else if (earlier_count > 0 && 2 * write_rate * static_cast<double>(count) <
-                                      earlier_rate * static_cast<double>(earlier_count + count)) {
-    min_write_count_ = std::max<std::size_t>(earlier_count / 2, kQueueMargin);
-  } else {
+  const double earlier_rate = std::exchange(earlier_bytes_per_s_, rate);
+  if (earlier_count > 0 && 2 * rate * static_cast<double>(earlier_count) <
+                               earlier_rate * static_cast<double>(earlier_count + count)) {
+    min_write_count_ =
+        std::max<std::size_t>(earlier_count / (round.is_count_limited ? 2 : 1), kQueueMargin);
+  } else if (round.is_count_limited) {
     earlier_write_count_ = count;
     min_write_count_ += earlier_count > 0 ? count : count / 2;
+  } else {
+    min_write_count_ = std::clamp<std::size_t>(2 * pending_count_, kQueueMargin, count);
   }
 }
 
@@ -175,7 +177,7 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
       delivered_bytes_ += byte_count;
       ++round_.progress_count;
       round_.byte_count += byte_count;
-      round_.duration += now - std::exchange(write.progress_time, now);
+      write.progress_time = now;
       write.probe_time = now + get_period();
       latest_time = std::max(latest_time, write.begin_time);
     }

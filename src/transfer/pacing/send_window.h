@@ -55,9 +55,9 @@ class SendWindow {
 
   // The acknowledgements since min_write_count_ was last updated.
   struct Round {
+    TimePoint start_time = kLongAgo;
     std::size_t progress_count = 0;
     std::uint64_t byte_count = 0;
-    Duration duration{};  // The sum over the writes.
     bool is_count_limited = false;
   };
 
@@ -67,7 +67,7 @@ class SendWindow {
   std::uint64_t get_window_bytes() const;
   void record_acknowledgement(TimePoint write_time, TimePoint now);
   void update_rate(TimePoint now);
-  void update_min_write_count();
+  void update_min_write_count(TimePoint now);
   // Returns the begin_time of the latest write with progress, or kLongAgo.
   TimePoint collect_acknowledgements(TimePoint now);
   void select_probe_targets(TimePoint now);
@@ -95,9 +95,9 @@ class SendWindow {
 
   std::size_t min_write_count_ = kQueueMargin;
   Round round_;
-  // Before min_write_count_ was increased: its value, or 0, and the bytes per second of one write.
+  // Before min_write_count_ was increased: its value, or 0, and the total rate.
   std::size_t earlier_write_count_ = 0;
-  double earlier_write_rate_ = 0;
+  double earlier_bytes_per_s_ = 0;
 
   // A delivered write adds 1. A probe costs kPiecesPerLoss, which its success refunds.
   std::size_t probe_credit_;
