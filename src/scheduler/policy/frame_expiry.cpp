@@ -59,6 +59,12 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
 // A sender that expired its pieces during an outage of the schedulers is not responsible for that.
 DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frames, Outcome reason,
                                              TimePoint now) const {
+  // The leader was merely late, and knows the cause better.
+  if (reason == Outcome::kSchedulerUnavailable &&
+      context_.tracker.get_age({frames.run_id, frames.range.first}, now) >=
+          context_.timing.get_drop_age()) {
+    return create_drop(frames.range.first, now);
+  }
   const FrameTracker::Frame oldest{.first_piece_time = now - 2 * context_.timing.frame_deadline};
   const auto is_run_sender = [&](FrameId frame_id) {
     return context_.state.get_run(frame_id).contains_sender(sender_id);
