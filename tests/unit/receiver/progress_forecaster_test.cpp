@@ -1,0 +1,66 @@
+#include "receiver/progress_forecaster.h"
+
+#include <gtest/gtest.h>
+
+namespace tfb {
+namespace {
+
+constexpr std::uint64_t kFrameBytes = 800'000;
+
+class ProgressForecasterTest : public testing::Test {
+ protected:
+  void list_attempts(const std::vector<AttemptId>& attempts) {
+    std::vector<ListedFrame> frames;
+    slots_.clear();
+    for (const AttemptId attempt : attempts) {
+      frames.push_back({.attempt = attempt, .frame_bytes = kFrameBytes, .senders = {SenderId{0}}});
+      slots_.push_back({{}, attempt, SlotStatus::kBuilding, 0, {SenderId{0}}});
+    }
+    forecaster_.apply_view(frames, now_);
+  }
+
+  // Returns the reported forecasts of the oldest attempt, which gets the bytes.
+  std::vector<ProgressForecast> receive_bytes(Duration duration, std::uint64_t bytes_per_ms) {
+    std::vector<ProgressForecast> forecasts;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 1ms;
+      slots_.front().received_bytes += bytes_per_ms;
+      if (now_ < forecaster_.get_next_deadline() || !forecaster_.check_progress(slots_, now_))
+        continue;
+      forecaster_.add_forecasts(slots_, now_);
+      forecasts.push_back(slots_.front().forecast.value());
+    }
+    return forecasts;
+  }
+
+  ProgressForecaster forecaster_{Timing{}, 0};
+  std::vector<SlotReport> slots_;
+  TimePoint now_{1h};
+};
+
+TEST_F(ProgressForecasterTest, MeasuresAnUndeclaredLinkWithFewEvenlySpacedReports) {
+  list_attempts({AttemptId{1}});
+  const auto forecasts = receive_bytes(790ms, 1000);
+  EXPECT_NEAR(forecasts.size(), 8, 2);
+  for (const ProgressForecast& forecast : forecasts) EXPECT_LE(forecast.milestone_delay, 120ms);
+  EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e3);
+}
+
+TEST_F(ProgressForecasterTest, ReportsALateStallOnceAtTheNextMilestone) {
+  list_attempts({AttemptId{1}});
+  receive_bytes(600ms, 1000);
+  const auto forecasts = receive_bytes(140ms, 0);
+  ASSERT_EQ(forecasts.size(), 1);
+  EXPECT_TRUE(forecasts[0].is_stalled);
+  EXPECT_TRUE(receive_bytes(1s, 0).empty());
+}
+
+TEST_F(ProgressForecasterTest, TheRevocationOfAnOlderAttemptIsNoProgress) {
+  list_attempts({AttemptId{1}, AttemptId{2}});
+  ASSERT_EQ(receive_bytes(100ms, 0).size(), 1);
+  list_attempts({AttemptId{2}});
+  EXPECT_TRUE(receive_bytes(100ms, 0).empty());
+}
+
+}  // namespace
+}  // namespace tfb
