@@ -602,18 +602,18 @@ P1 to P9 of [the guarantees](../docs/guarantees.md), and these from the other pa
 
 ### Runs
 
-All eight ran at once with a raised priority, on a 32-core machine with a load average of 65 to 82. Each ran once per commit.
+All eight ran at once with a raised priority, on a 32-core machine with a load average of 65 to 99. Each ran once per commit.
 
-| Seed | Frames | At f084910 | At aa8cc8a |
-|---|---|---|---|
-| 9101 | 6,250 | No violation; 29 backups | No violation; 24 backups |
-| 9102 | 8,750 | No violation; 172 refusals | No violation; 167 refusals |
-| 9103 | 7,500 | One fault was not applied (a defect of the audit); nothing else | No violation; 60 crashing frames moved and failed |
-| 9104 | 7,500 | **A readout exited** (finding 10) | No violation, although 10 was not yet fixed |
-| 9105 | 8,750 | All saved; balance 1.4% | All saved; 1.7% |
-| 9106 | 4,500 | **Goodput 56.8%**, and one drop that names a healthy sender (7) | **Goodput 78.4%** (7) |
-| 9107 | 3,750 | No violation; 200 refusals | The same |
-| 9108 | 8,250 | **25 drops at the start of run 3** | **27 such drops; balance 10.2%** (13) |
+| Seed | Frames | At f084910 | At aa8cc8a | At bd3d03e |
+|---|---|---|---|---|
+| 9101 | 6,250 | No violation; 29 backups | No violation; 24 backups | No violation |
+| 9102 | 8,750 | No violation; 172 refusals | No violation; 167 refusals | No violation |
+| 9103 | 7,500 | One fault was not applied (a defect of the audit); nothing else | No violation; 60 crashing frames moved and failed | No violation |
+| 9104 | 7,500 | **A readout exited** (finding 10) | No violation, although 10 was not yet fixed | No violation |
+| 9105 | 8,750 | All saved; balance 1.4% | All saved; 1.7% | All saved; 1.4% |
+| 9106 | 4,500 | **Goodput 56.8%**, and one drop that names a healthy sender (7) | **Goodput 78.4%** (7) | **Goodput 62.5%** |
+| 9107 | 3,750 | No violation; 200 refusals | The same | No violation |
+| 9108 | 8,250 | **25 drops at the start of run 3** | **27 such drops; balance 10.2%** (13) | **24 such drops**; balance 8.0% |
 
 In seed 9108, a majority loss and then an election delay the stop of run 2, so run 3 starts 1.9 s after the readouts
 have begun to publish it. They rightly get `outside_run`. The audit assumes that runs start on time, and still reports
@@ -622,9 +622,11 @@ these frames. No run had wrong bytes, an unexplained second delivery, or a lost 
 ### Other cases
 
 About 40 cases ran on real processes, with three replicas, three senders, five to seven receivers and the Python client. So did
-60 random histories of 35 s: one worker hangs and one always fails, while nodes are killed and paused, bits of their state files
+72 random histories of 35 s, with 60 seeds: one worker hangs and one always fails, while nodes are killed and paused, bits of their state files
 are flipped, senders are excluded and included, and in odd seeds recoveries are forced. Each history compares the readouts'
 outcomes, the workers' bytes and the ledger. Drops were ignored there, because the load average reached 330.
+At bd3d03e, every case and 12 new histories passed, except case 9 and two series of run switches, whose farm of 20 slots refused
+frames. With 320 slots and a raised priority, those saved every frame.
 
 | | Case | Result | State |
 |---|---|---|---|
@@ -634,13 +636,13 @@ outcomes, the workers' bytes and the ledger. Drops were ignored there, because t
 | 4 | Three workers of five hang | No backups, since the hung receivers set the median hold time: a ring would block | Fixed: d7c4519 |
 | 5 | An excluded sender returns after that run's end | Its readout got `saved` or `duplicate_piece` for pieces that are in no frame | Fixed at the second attempt: a registration reset the list of 83f8bc4 |
 | 6 | All replicas restart while a second process waits for a name | It displaced the running sender or receiver | Fixed: 4456400 |
-| 7 | An overloaded sender link, with one piece of up to 640 KB in six and the others near 10 KB | 107 attempts expired after they had been opened; the window counts frames, not that sender's bytes | **Open** |
+| 7 | An overloaded sender link, with one piece of up to 640 KB in six and the others near 10 KB | 107 open attempts expired at aa8cc8a, probably because admission does not weigh that sender's bytes | **Open** |
 | 8 | An upgrade, then the id of an old run without frames | It could be started again | Fixed: 83f8bc4 |
 | 9 | A byte changes in a queued frame of a running receiver without a worker | Its move fails every 2 s without end, despite two intact backups. A restart of the receiver repairs it. | **Open** |
 | 10 | A client opens its buffer just as the node replaces it | An error instead of a wait | Fixed: f3a803f; the race was not reproduced again |
 | 11 | A forced recovery loses an undrain, or a restart after SIGTERM | Every frame on that receiver was discarded undelivered | Fixed: 20a58ec, d0f83fc |
 | 12 | Nodes need over 0.6 s to connect after a forced recovery | A frame that they knew became `unknown`, and another was delivered twice | Fixed: d0f83fc |
-| 13 | The backlog after a majority loss | One receiver got five frames at once: 60 for a share of 54.5 | **Open** |
+| 13 | The backlog after a majority loss | One receiver got five frames at once: 60 for a share of 54.5 | **Open**; seen in one run of three |
 
 Findings 1 and 3 to 6 were first suspected by reading, and 11 and 12 came from the random histories. Nearly all lie between
 two features that had each been tested alone. The fixed seeds found none of those, because they have no forced recovery, run switch or
@@ -654,8 +656,8 @@ restarts of two replicas. Not tried: ledger damage, large buffers, and the two c
 
 ### Review of changed tests
 
-The range is e75bf93 to aa8cc8a. The old scenarios, the stored samples, the simulator's `service_checker.cpp` and the cluster tests of
-process, network and storage faults have only additions.
+The range is e75bf93 to bd3d03e. The old scenarios, the stored samples and the cluster tests of process, network and storage faults
+have only additions.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -667,12 +669,13 @@ process, network and storage faults have only additions.
 | Audit: moved frames; either of two processes may exit; six deliveries before a failure | **Less strict**; corrected in 57ae461 | It accepted any move, the displacement of a running receiver, and a failure on one receiver. Each is now a defect in `test_audit.py`. |
 | Audit: the checker's launcher and rule for forced drops | As strict, but less independent | A mistake in that rule now passes both. The samples of run-queue waits, which showed starvation, are gone, and so is `run restart` between runs. |
 | Simulator: failures, losses and releases with backups and moves | Stricter | Each new permission has a check of its evidence. |
+| Simulator: a run switch forgets drops over 1,024 ids beyond its boundary, and a frame with only excluded senders' pieces has no deadline | Accepted | Both apply only to the new run series. A readout that saw the drop still forbids a save. |
 | Simulator: profiles | Accepted | About a tenth of the seeds now have permanent or worker faults instead. `limit_link` has the same range of times per piece. A replaced disk keeps the restart record in half of the cases, which is the harder one. |
-| Simulator: planted bugs | **Less strict** | Six of them no longer match the source, so they are no evidence. |
+| Simulator: planted bugs | **Less strict** | Six no longer matched the source, and so were no evidence. At the end of this audit, two still did not. |
 | Model | Stricter | The ten wrong rules remain, with seven more. |
 | Unit tests of the attempt window, backlog pacer, save sequencer, probes, grants and path delays | Removed with their mechanisms; **no equal replacement** for three | Nothing at that level now covers the probe of building receivers by a new leader, the delayed revocation after a sender's restart, or the pacing of a backlog. The unchanged scenarios and simulator checks cover their purpose. Finding 13 is of the third kind. |
 | Timeouts and backoffs in `attempt_monitor_test` and `turn_queue_test`; doubled capacities in `DoesNotRevokeWhenOneSenderIsMissingEverywhere` | Accepted | They state the new rules' values exactly, and the last keeps its assertions. |
-| `send_scheduler_test`: a queue of 70 ms on a declared link, not 12 ms | **Looser**, in a test that is newer than e75bf93 | The sender's limit by its declared rate was removed. |
+| `send_scheduler_test`: a queue of 70 ms on a declared link, not 12 ms. `admission_controller_test`: twice the tolerance | **Looser**, in tests that are newer than e75bf93 | The sender's limit by its declared rate was removed, and the queue now alternates between two levels. |
 | A second receiver supersedes only a paused first; a crashing frame needs six crashes; a buffer is resized under its producer; the state survives damage to either copy | Accepted: the behaviour changed | Each keeps its other assertions. The running first process has a test of its own. |
 | Recovery tests remove the restart records or the nodes' journals | Accepted | That restores the situation which they test; the other one has new tests. |
 | `test_frame_survives_workers_that_exit_just_after_their_start` pauses the receiver | Accepted | The frame and the worker then go together, as at a real exit. The assertions are unchanged. |
