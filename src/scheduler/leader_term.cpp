@@ -38,9 +38,9 @@ void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand&
   }
 }
 
-void LeaderTerm::note_commit(LogPosition position, TimePoint now) {
+void LeaderTerm::record_commit(LogPosition position, TimePoint now) {
   if (consensus_.get_term() != number_) return;
-  leader_.note_commit(position, now);
+  leader_.record_commit(position, now);
   for (; !requests_.empty() && requests_.front().position <= position; requests_.pop_front()) {
     output_.complete_command(requests_.front().request_id, requests_.front().result);
   }

@@ -21,7 +21,7 @@ class LeaderTerm {
   void submit_command(std::uint64_t request_id, const OperatorCommand& command,
                       double frame_rate_hz, TimePoint now);
   // Call after each applied entry.
-  void note_commit(LogPosition position, TimePoint now);
+  void record_commit(LogPosition position, TimePoint now);
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
   // Commands wait until `time`, so that they share one entry.

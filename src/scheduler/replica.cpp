@@ -341,7 +341,7 @@ Duration Replica::get_busy_time(bool is_copy_imminent) const {
 
 void Replica::apply_entry(ByteView entry) {
   committed_.apply_entry(entry, is_serving_, now_);
-  if (term_) term_->note_commit(get_state().position, now_);
+  if (term_) term_->record_commit(get_state().position, now_);
 }
 
 }  // namespace tfb

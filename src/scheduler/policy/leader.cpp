@@ -75,8 +75,8 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
   return true;
 }
 
-void Leader::note_commit(LogPosition position, TimePoint now) {
-  prober_.note_commit(position);
+void Leader::record_commit(LogPosition position, TimePoint now) {
+  prober_.record_commit(position);
   attempts_.record_commit(position, now);
 }
 

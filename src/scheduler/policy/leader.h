@@ -21,7 +21,7 @@ class Leader {
   // Acts on the FarmMonitor's latest knowledge of the receiver.
   void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
   void handle_handover(const HandoverReport& report, TimePoint now);
-  void note_commit(LogPosition position, TimePoint now);
+  void record_commit(LogPosition position, TimePoint now);
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
 

@@ -12,7 +12,7 @@ class LookaheadProber {
       : state_(state), farm_(farm), turns_(turns) {}
 
   void record_turn() { ++turn_count_; }
-  void note_commit(LogPosition position) { committed_position_ = position; }
+  void record_commit(LogPosition position) { committed_position_ = position; }
   // Call every progress_period. Returns the upcoming receivers without a recent report or open
   // probe.
   std::vector<ReceiverId> select_receivers(TimePoint now);

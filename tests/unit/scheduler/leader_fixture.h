@@ -39,7 +39,7 @@ class LeaderTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (std::size_t index = 0; index < up_sender_count_; ++index) send_status(index, {});
       leader_->advance_time(now_);
-      leader_->note_commit(leader_->get_state().position, now_);
+      leader_->record_commit(leader_->get_state().position, now_);
       for (const Command& command : leader_->take_commands(SIZE_MAX)) {
         commands_.push_back(command);
         if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
