@@ -100,8 +100,8 @@ std::size_t AdmissionController::get_max_turn_length() const {
 
 // If the attempts meet no queue. A wrong assumption of that must leave them time to finish.
 double AdmissionController::get_current_overhead() const {
-  const double max_base_s =
-      std::max(drop_age_s_ / 2, estimate_.wire_time_s * (1 + kSlackShare / 2));
+  const double declared_s = estimate_.wire_time_s - estimate_.undeclared_time_s;
+  const double max_base_s = std::max(drop_age_s_ / 2, declared_s * (1 + kSlackShare / 2));
   return (std::min(estimate_.duration_s, max_base_s) - estimate_.wire_time_s) /
          estimate_.frame_bytes;
 }

@@ -68,6 +68,8 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   Attempt& attempt = entry->second;
   const ProgressForecast& forecast = *report.forecast;
   update_wire_time(attempt);
+  if (attempt.report_time == kLongAgo && attempt.due_time != kNever)
+    attempt.start_lag = get_lag(attempt, report_time);
   attempt.report_time = report_time;
   attempt.missing_senders = report.missing_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
@@ -96,7 +98,7 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
     admission_.record_sample(attempt.sample);
   }
-  const Duration lag = get_lag(attempt, now);
+  const Duration lag = std::max(get_lag(attempt, now), attempt.start_lag);
   recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
   recent_lag_time_ = now;
   if (const auto own = own_timeouts_.find(attempt.receiver_id); own != own_timeouts_.end()) {

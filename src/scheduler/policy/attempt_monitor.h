@@ -60,6 +60,7 @@ class AttemptMonitor {
     TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
     TimePoint end_time = kNever;         // As forecast.
     TimePoint report_time = kLongAgo;
+    Duration start_lag{};  // Of its first report. Later ones do not show the round trip.
     std::vector<SenderId> missing_senders;
     bool is_in_window = false;
   };

@@ -203,7 +203,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
                                             kReceiverRedialPeriod * 5 / 3);
   // The receiver's other transfers may end sooner than predicted, so they cause no drop.
-  if (choice && context_.farm.get_wire_time(choice->receiver_id, frame_bytes) + overhead.latency >
+  if (choice && parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead) >
                     available_time) {
     extender_.end_turn();
     propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);

@@ -152,14 +152,24 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
   return Choice{std::get<ReceiverId>(*best), turn, turn};
 }
 
+Duration TurnQueue::predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                                          const AttemptOverhead& overhead) const {
+  const bool is_measured = monitor_.get_receiver(receiver_id).report.peak_bytes_per_s > 0;
+  const Duration duration = monitor_.get_wire_time(receiver_id, frame_bytes) + overhead.latency +
+                            (is_measured ? 0ns : overhead.undeclared_time);
+  // What is measured may include a queue, and must not refuse the attempts that would correct it.
+  return std::max(monitor_.get_declared_wire_time(receiver_id, frame_bytes),
+                  std::min(duration, monitor_.get_timing().get_drop_age() / 2));
+}
+
 Duration TurnQueue::predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
                                      const AttemptOverhead& overhead) const {
-  const bool is_measured = monitor_.get_receiver(receiver_id).report.peak_bytes_per_s > 0;
-  const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes) +
-                             (is_measured ? 0ns : overhead.undeclared_time);
   const double pending_frame_count =
       static_cast<double>(count_pending_bytes(receiver_id)) / static_cast<double>(frame_bytes + 1);
-  return scale_duration(wire_time, 1 + pending_frame_count) + overhead.latency;
+  const Duration wire_time = predict_idle_duration(receiver_id, frame_bytes,
+                                                   {.undeclared_time = overhead.undeclared_time});
+  return scale_duration(wire_time, pending_frame_count) +
+         predict_idle_duration(receiver_id, frame_bytes, overhead);
 }
 
 std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {

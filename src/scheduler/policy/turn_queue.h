@@ -43,9 +43,9 @@ class TurnQueue {
   std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
   // Returns the most promising suspect.
   std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
-  // Of an attempt on the receiver, behind the transfers that it already has.
-  Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
-                            const AttemptOverhead& overhead) const;
+  // Of an attempt that has the receiver's link to itself.
+  Duration predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                                 const AttemptOverhead& overhead) const;
   // True if a trusted receiver could build the frame within preference.max_duration.
   bool has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
                          ReceiverId excluded_receiver) const;
@@ -67,6 +67,9 @@ class TurnQueue {
 
   Entry& get_entry(ReceiverId receiver_id);
   Choice apply_deficit(Choice choice, TimePoint now);
+  // Behind the transfers that the receiver already has.
+  Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                            const AttemptOverhead& overhead) const;
   std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
