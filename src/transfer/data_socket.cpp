@@ -60,7 +60,7 @@ bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcp
 
 InputStatistics get_input_statistics(int socket) {
   const tcp_info info = read_tcp_info(socket);
-  return {info.tcpi_rcv_ooopack, info.tcpi_advmss};
+  return {info.tcpi_rcv_ooopack, info.tcpi_data_segs_in};
 }
 
 }  // namespace tfb

@@ -27,7 +27,7 @@ struct InputStatistics {
   // Packets that arrived behind a gap since the connection began. Unlike the sender's count of
   // retransmissions, it does not rise with delay.
   std::uint32_t out_of_order_count = 0;
-  std::uint32_t packet_payload_bytes = 0;
+  std::uint32_t data_packet_count = 0;
 };
 
 InputStatistics get_input_statistics(int socket);

@@ -169,9 +169,11 @@ bool IncomingConnection::complete_piece() {
 void IncomingConnection::finish_pieces() {
   const auto attempt = std::exchange(completed_attempt_, std::nullopt);
   if (!attempt) return;
-  const auto [count, packet_bytes] = get_input_statistics(socket_.get());
-  if (received_bytes_ > packet_bytes) flush_acknowledgement(socket_.get());
-  if (std::exchange(out_of_order_count_, count) == count) return;
+  const InputStatistics earlier = std::exchange(statistics_, get_input_statistics(socket_.get()));
+  if (statistics_.data_packet_count - earlier.data_packet_count > 1) {
+    flush_acknowledgement(socket_.get());
+  }
+  if (statistics_.out_of_order_count == earlier.out_of_order_count) return;
   context_.grants.record_loss(*attempt, context_.loop.get_time());
 }
 

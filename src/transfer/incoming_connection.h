@@ -4,6 +4,7 @@
 #include <map>
 
 #include "transfer/chunk_reader.h"
+#include "transfer/data_socket.h"
 #include "transfer/pacing/frame_assembly.h"
 #include "transfer/pacing/grant_scheduler.h"
 #include "transfer/piece_receiver.h"
@@ -77,7 +78,7 @@ class IncomingConnection final : private Job {
   bool has_failed_ = false;
   int low_water_bytes_ = 1;
   std::optional<AttemptId> completed_attempt_;  // Of the latest piece, until the socket is drained.
-  std::uint32_t out_of_order_count_ = 0;
+  InputStatistics statistics_;
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
   std::uint64_t received_bytes_ = 0;

@@ -96,18 +96,18 @@ TEST_F(RepairTest, ReplacesOnlyTheConnectionWithAnUnacknowledgedProbeOnCancel) {
 
 TEST_F(RepairTest, RequiresGrantsForSomeFramesAfterMostPiecesWereLost) {
   start_cluster(4);
-  for (std::size_t index = 0; index < senders_.size(); ++index) {
-    block_input(find_socket(index, false));
-  }
+  std::vector<int> sockets;
+  while (sockets.size() < senders_.size()) sockets.push_back(find_socket(sockets.size(), false));
   const TestFrame& lossy = begin_small_frame();
-  send_frame(lossy);
-  for (const auto& sender : senders_) sender->transport->flush_transfers();
-  for (std::size_t index = 0; index < senders_.size(); ++index) {
-    unblock_input(find_socket(index, false));
-  }
-  // These pieces arrive behind the gaps.
   const TestFrame& next = begin_small_frame();
-  send_frame(next);
+  for (std::size_t index = 0; index < senders_.size(); ++index) {
+    block_input(sockets[index]);
+    send_piece(lossy, index);
+    senders_[index]->transport->flush_transfers();
+    unblock_input(sockets[index]);
+    send_piece(next, index);  // It arrives behind the gap.
+    senders_[index]->transport->flush_transfers();
+  }
   expect_frame_built(lossy);
   expect_frame_built(next);
   EXPECT_TRUE(receiver_->get_counters().requires_grants);
@@ -119,6 +119,12 @@ TEST_F(RepairTest, RequiresGrantsForSomeFramesAfterMostPiecesWereLost) {
     expect_frame_built(frame);
   }
   EXPECT_GE(receiver_->get_counters().grant_count, 3 * senders_.size());
+  // Only a frame that is built within kMaxQueueTime counts.
+  while (receiver_->get_counters().requires_grants && frames_.size() < 1000) {
+    const TestFrame& frame = begin_small_frame();
+    send_frame(frame);
+    expect_frame_built(frame);
+  }
   EXPECT_FALSE(receiver_->get_counters().requires_grants);
 }
 

@@ -178,7 +178,8 @@ TEST_F(TransferTest, PacesConsecutiveFramesAtTheDeclaredRateWithoutGrants) {
     send_frame(*frames.back());
   }
   for (const TestFrame* frame : frames) expect_frame_built(*frame);
-  EXPECT_GT(loop_.get_time() - start_time, 85ms);
+  // The second frame starts after 52 ms. A probe could release it kOverdueDelay later.
+  EXPECT_GT(loop_.get_time() - start_time, 70ms);
   EXPECT_EQ(receiver_->get_counters().grant_count, 0);
 }
 
