@@ -27,3 +27,18 @@ add_test(NAME simulation_no_compensation_for_slow_disk COMMAND tfb-simulate --se
 add_test(NAME simulation_slow_leader_after_bootstrap COMMAND tfb-simulate --seed 12798)
 add_test(NAME simulation_retry_with_scarce_credit COMMAND tfb-simulate --seed 34156)
 add_test(NAME simulation_slow_disk_after_slow_link COMMAND tfb-simulate --seed 51257)
+if(NOT TFB_SANITIZERS)
+  add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed 7 --seed-count
+                                             15 --jobs 2)
+  add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed 5
+                                              --seed-count 4 --jobs 2)
+  add_test(NAME simulation_long_path
+           COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
+                   sender-delay --duration-s 15)
+endif()
+add_test(NAME simulation_slow_links
+         COMMAND tfb-simulate farm --senders 4 --receivers 40 --rate-hz 10 --piece-bytes 540e6
+                 --sender-load 0.25 --receiver-gbit-s 25 --duration-s 3)
+add_test(NAME simulation_undeclared_mixed_links
+         COMMAND tfb-simulate farm --senders 4 --receivers 60 --rate-hz 18 --piece-bytes 540e6
+                 --sender-load 0.55 --receiver-gbit-s 100 50 25 --declared-ratio 0 --duration-s 6)
