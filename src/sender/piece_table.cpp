@@ -139,7 +139,7 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
                  [&](const BackupSaved& backup) { end_backup(backup.attempt); },
                  [&](const BackupDiscarded& backup) { end_backup(backup.attempt); },
-                 [&](const PiecesReleased& release) { remove_piece(release.key, Outcome::kSaved); },
+                 [&](const PiecesReleased& release) { release_saved_piece(release.key); },
                  [&](const RunChanged& change) { apply_run_change(change.run); },
                  [&](const RunContinued& continuation) {
                    catalog_.record_continuation(run_, continuation.run, continuation.is_automatic);
@@ -433,6 +433,14 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   counters_.held_bytes -= piece.published.size_bytes;
   if (!piece.is_saved) undecided_.erase(key);
   finish_piece(piece, outcome);
+}
+
+void PieceTable::release_saved_piece(FrameKey key) {
+  auto unserved = unserved_attempts_.extract(key);
+  const AttemptId attempt = pieces_.contains(key) ? pieces_.at(key).attempt : AttemptId{};
+  remove_piece(key, Outcome::kSaved);
+  unserved_attempts_.insert(std::move(unserved));
+  if (attempt != AttemptId{}) unserved_attempts_[key] = {key, attempt};
 }
 
 std::vector<FrameKey> PieceTable::list_undecided_keys() const {

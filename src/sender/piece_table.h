@@ -86,6 +86,8 @@ class PieceTable {
   void finish_piece(const Piece& piece, Outcome outcome);
   // Reports `outcome` unless the piece is saved, and releases it.
   void remove_piece(FrameKey key, Outcome outcome);
+  // The frame stays unreleased, so its open attempt becomes unserved, as after a snapshot.
+  void release_saved_piece(FrameKey key);
 
   std::vector<FrameKey> list_undecided_keys() const;
 

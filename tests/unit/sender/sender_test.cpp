@@ -22,6 +22,10 @@ struct RecordedOutput : SenderOutput {
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
       piece_report_count += status->pieces.size();
+      unserved_attempts.clear();
+      for (const AttemptKey& open : status->unserved_attempts) {
+        unserved_attempts.push_back(open.attempt);
+      }
     }
     if (std::get_if<RegisterSender>(std::get_if<NodeReport>(&decoded)) != nullptr) {
       registrations.push_back(replica);
@@ -37,6 +41,7 @@ struct RecordedOutput : SenderOutput {
   void store_state(ByteView state) override { stored_state.assign(state.begin(), state.end()); }
 
   std::vector<AttemptId> ended_transfers;
+  std::vector<AttemptId> unserved_attempts;  // Of the latest status.
   std::vector<ReplicaIndex> subscriptions;
   std::vector<ReplicaIndex> registrations;
   std::vector<AttemptId> transfers;
@@ -289,6 +294,43 @@ TEST_F(SenderTest, CountsPiecesOutsideTheRunOnceTheReadoutHadTimeToFollowIt) {
   EXPECT_EQ(publish_without_run_id()[to_integer(DiscardCause::kBeforeRun)], 1);
   receive_events({FrameSaved{{1, 0}}});
   EXPECT_EQ(publish_without_run_id()[to_integer(DiscardCause::kOutsideRun)], 1);
+}
+
+TEST_F(SenderTest, ReportsOpenAttemptsAsUnservedAfterTheReleaseOfTheirPieces) {
+  constexpr FrameKey kLostKey{1, 6};
+  constexpr AttemptId kFetch{12};
+  constexpr AttemptId kLostFetch{13};
+  publish_piece();
+  receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey, kAttempt},
+                  FrameAssigned{kKey, kFetch}, FrameAssigned{kLostKey, kLostFetch}});
+  receive_events({PiecesReleased{kKey}, PiecesReleased{kLostKey}});
+  advance_by(200ms);
+  EXPECT_THAT(output_.ended_transfers, ElementsAre(kAttempt, kFetch));
+  EXPECT_THAT(output_.releases, ElementsAre(kHandle));
+  EXPECT_THAT(output_.unserved_attempts, ElementsAre(kFetch, kLostFetch));
+  receive_events({FrameSaved{kKey, kFetch}, FrameReleased{kLostKey}});
+  advance_by(200ms);
+  EXPECT_THAT(output_.unserved_attempts, IsEmpty());
+}
+
+TEST_F(SenderTest, RepeatedPieceWithTheIdOfARunThatExcludesTheSenderIsADuplicate) {
+  sender_.emplace(SenderOptions{.process_token = kToken}, output_);
+  PublishedPiece recovered{kHandle, kKey, PieceKind::kData, 100, now_ - 1ms};
+  recovered.is_recovered = true;
+  sender_->add_piece(recovered, now_);
+  sender_->add_piece({PieceHandle{43}, {2, kKey.frame_id}, PieceKind::kData, 100, now_}, now_);
+  sender_->set_replica_connected(0, true);
+  sender_->advance_time(now_);
+  RunInfo run{.run_id = 2, .state = RunState::kRunning, .senders = {SenderId{1}}};
+  run.first_frame_id = kKey.frame_id + 1;
+  SenderSnapshot snapshot{position_, Incarnation{1}, kToken, run};
+  snapshot.run_catalog.record_continuation({.run_id = 1}, run, false);
+  snapshot.run_catalog.record_change({1, RunState::kStopped});
+  snapshot.excluded_run_ids = {2};
+  snapshot.unreleased_frames = {kKey};
+  receive_message(snapshot);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece, Outcome::kSaved));
+  EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
 }
 
 }  // namespace
