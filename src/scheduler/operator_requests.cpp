@@ -53,17 +53,31 @@ class RequestPlanner : public RequestPlan {
   // A receiver that may be running could still deliver the frames that retirement moves. For a
   // hung worker, the operator accepts that.
   Refusal operator()(const RetireRequest& request) {
+    std::vector<ReceiverId> hung_ids;
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
       if (matches_selector(request.receivers, name, receiver.profile.labels) &&
-          !receiver.is_retired && !has_hung_worker(id) &&
-          context_.farm.is_receiver_up(state_, id, context_.now)) {
-        node_names.push_back(name);
+          !receiver.is_retired && context_.farm.is_receiver_up(state_, id, context_.now)) {
+        has_hung_worker(id) ? hung_ids.push_back(id) : node_names.push_back(name);
       }
     }
     if (!node_names.empty()) {
       return "only receivers that are stopped or have a hung worker can be retired, and these are "
              "up";
+    }
+    for (const ReceiverId id : hung_ids) {
+      const auto is_last_copy = [&](FrameKey key) {
+        return has_copy(id, state_.frames.at(key)) && !has_other_copy(key, hung_ids);
+      };
+      const ReceiverRecord& receiver = state_.get_receiver(id);
+      if (std::ranges::any_of(receiver.backups, is_last_copy) ||
+          std::ranges::any_of(receiver.frames, is_last_copy)) {
+        node_names.push_back(receiver.profile.name);
+      }
+    }
+    if (!node_names.empty()) {
+      return "retirement would discard the last available copy of a saved frame; use tfb drain, "
+             "and retry when other receivers have copied the frames of";
     }
     return change_receivers(request.receivers,
                             [](ReceiverChanged& change) { change.is_retired = true; });
@@ -113,6 +127,26 @@ class RequestPlanner : public RequestPlan {
   bool has_hung_worker(ReceiverId id) const {
     return state_.get_receiver(id).condition == NodeCondition::kWorkerHung ||
            !context_.farm.get_receiver(id).report.workers.hung_workers.empty();
+  }
+
+  static bool has_copy(ReceiverId id, const FrameRecord& frame) {
+    const BackupRecord* backup = frame.copies.find_backup(id);
+    return (backup != nullptr && backup->is_saved) ||
+           (frame.receiver_id == id && frame.is_saved && frame.attempt == AttemptId{});
+  }
+
+  // Counts only the copies on nodes that are up.
+  bool has_other_copy(FrameKey key, const std::vector<ReceiverId>& excluded_ids) const {
+    const FrameRecord& frame = state_.frames.at(key);
+    const auto is_source = [&](ReceiverId id) {
+      return has_copy(id, frame) && std::ranges::count(excluded_ids, id) == 0 &&
+             context_.farm.is_receiver_up(state_, id, context_.now);
+    };
+    const auto is_up = [&](SenderId id) { return context_.farm.is_sender_up(id, context_.now); };
+    return (frame.receiver_id && is_source(*frame.receiver_id)) ||
+           std::ranges::any_of(frame.copies.backups, is_source, &BackupRecord::holder_id) ||
+           (!frame.copies.are_pieces_released &&
+            std::ranges::all_of(state_.run_senders.at(key.run_id), is_up));
   }
 
   bool is_available(ReceiverId id) const {
