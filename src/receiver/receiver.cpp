@@ -259,6 +259,10 @@ void Receiver::complete_quarantine(SlotIndex slot_index) {
   implementation_->table_.complete_quarantine(slot_index);
 }
 
+bool Receiver::discard_corrupt_frame(FrameKey key) {
+  return implementation_->table_.discard_corrupt_frame(key);
+}
+
 void Receiver::set_worker_status(WorkerStatus status) {
   implementation_->set_worker_status(std::move(status));
 }

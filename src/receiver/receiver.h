@@ -92,6 +92,9 @@ class Receiver {
   // The worker exited while it held the slot, which is sealed again and not offered.
   void record_worker_loss(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
+  // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
+  // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.
+  bool discard_corrupt_frame(FrameKey key);
   // See BackupTable::set_status.
   void set_backup_status(AttemptId attempt, SlotStatus status);
   // Call it after the events of the same moment, and at least every second.

@@ -208,6 +208,18 @@ void SlotTable::complete_quarantine(SlotIndex slot_index) {
   finish_frame(slot_index, State::kFailed);
 }
 
+bool SlotTable::discard_corrupt_frame(FrameKey key) {
+  const auto slot = std::ranges::find(slots_, key, &Slot::key);
+  if (slot == slots_.end() || !slot->is_listed || slot->is_orphaned || is_handing_over_)
+    return false;
+  const auto slot_index = static_cast<SlotIndex>(slot - slots_.begin());
+  withdraw_offer(slot_index);
+  if (slot->state != State::kSealed) return false;
+  discard_frame(slot_index);
+  advance_frame(slot_index, {.key = key, .is_saved = true});
+  return true;
+}
+
 void SlotTable::begin_redelivery_delays(TimePoint now) {
   for (Slot& slot : slots_) {
     if (slot.redelivery_time == kNever) slot.redelivery_time = now + kRedeliveryDelay;

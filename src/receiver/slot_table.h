@@ -20,6 +20,7 @@ class SlotTable {
   void release_slot(SlotIndex slot_index);
   void record_worker_loss(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
+  bool discard_corrupt_frame(FrameKey key);
 
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
   void begin_redelivery_delays(TimePoint now);

@@ -1,6 +1,7 @@
 #include "node/receiver/copy_server.h"
 
 #include "base/codec.h"
+#include "base/frame_header.h"
 #include "base/log.h"
 
 namespace tfb {
@@ -12,10 +13,11 @@ constexpr std::size_t kMaxConnectionCount = 16;
 }  // namespace
 
 CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
-                       const FrameStore& slots, BackupStore& backups)
+                       const FrameStore& slots, BackupStore& backups, DamageCallback on_damage)
     : loop_(loop),
       slots_(slots),
       backups_(backups),
+      on_damage_(std::move(on_damage)),
       listener_(loop, credentials,
                 {.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
                 std::bind_front(&CopyServer::serve_peer, this)) {}
@@ -26,7 +28,7 @@ void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
   if (peer.role != PeerRole::kReceiver || !key || threads_.size() == kMaxConnectionCount) return;
   auto pieces = slots_.find_frame(*key);
   const auto backup = backups_.find_backup(*key);
-  if (!pieces && !backup) return;
+  if (!pieces && !backup) return on_damage_(*key);
   const auto thread = threads_.emplace(threads_.end());
   thread->emplace(std::move(socket), [this, thread, key = *key, pieces = std::move(pieces), backup,
                                       peer_name = peer.name](int descriptor) {
@@ -39,8 +41,18 @@ void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
     } catch (const std::runtime_error& error) {
       log_warning("copy_not_sent", {{"peer", peer_name}, {"cause", error.what()}});
     }
-    loop_.get_task_queue()->post_task([this, thread] { threads_.erase(thread); });
+    const bool has_mismatch = !backup && find_corrupt_piece(*pieces) != nullptr;
+    loop_.get_task_queue()->post_task([this, thread, key, has_mismatch] {
+      threads_.erase(thread);
+      if (has_mismatch) verify_slot(key);
+    });
   });
+}
+
+// Runs on the loop, where a mismatch cannot come from the slot's reuse.
+void CopyServer::verify_slot(FrameKey key) const {
+  const auto pieces = slots_.find_frame(key);
+  if (!pieces || find_corrupt_piece(*pieces) != nullptr) on_damage_(key);
 }
 
 }  // namespace tfb

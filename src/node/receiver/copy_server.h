@@ -12,18 +12,23 @@ namespace tfb {
 // Sends a frame from a slot or a backup to each receiver that names it in its greeting.
 class CopyServer {
  public:
+  // Called on the loop if a requested frame is in no backup, and in no slot with intact checksums.
+  using DamageCallback = std::function<void(FrameKey key)>;
+
   // Throws like Listener. The loop must not run after this object's destruction.
   CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
-             const FrameStore& slots, BackupStore& backups);
+             const FrameStore& slots, BackupStore& backups, DamageCallback on_damage);
 
   std::uint16_t get_port() const { return listener_.get_port(); }
 
  private:
   void serve_peer(FileDescriptor socket, const Peer& peer);
+  void verify_slot(FrameKey key) const;
 
   EventLoop& loop_;
   const FrameStore& slots_;
   BackupStore& backups_;
+  DamageCallback on_damage_;
   std::list<std::optional<SocketThread>> threads_;
   Listener listener_;
 };

@@ -8,6 +8,7 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
       slots_(slots),
       transport_(transport),
       on_slot_complete_(std::move(callbacks.on_slot_complete)),
+      on_slot_damage_(std::move(callbacks.on_slot_damage)),
       backups_(context.loop, std::move(backup_directory), std::move(callbacks.on_backup_status)),
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
@@ -18,7 +19,7 @@ const std::string& FrameCopier::start_server(const std::string& default_host) {
   const Endpoint endpoint{
       node.data_source_address.empty() ? default_host : node.data_source_address,
       node.endpoint.port};
-  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_);
+  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_);
   return server_address_ = format_endpoint({endpoint.host, server_->get_port()});
 }
 

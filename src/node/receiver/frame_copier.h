@@ -13,6 +13,7 @@ class FrameCopier {
   struct Callbacks {
     CopyFetcher::Callback on_slot_complete;
     BackupStore::StatusCallback on_backup_status;
+    CopyServer::DamageCallback on_slot_damage;
   };
 
   // `transport` must call complete_assembly, and be destroyed first: it writes to backups' memory.
@@ -42,6 +43,7 @@ class FrameCopier {
   const FrameStore& slots_;
   PieceReceiver& transport_;
   CopyFetcher::Callback on_slot_complete_;
+  CopyServer::DamageCallback on_slot_damage_;
   BackupStore backups_;
   CopyFetcher fetcher_;
   std::optional<CopyServer> server_;

@@ -186,7 +186,11 @@ class ReceiverNode final : ReceiverOutput {
                 receiver_.complete_assembly(attempt);
               });
             },
-            std::bind_front(&Receiver::set_backup_status, &receiver_)};
+            std::bind_front(&Receiver::set_backup_status, &receiver_),
+            [this](FrameKey key) {
+              if (!receiver_.discard_corrupt_frame(key)) return;
+              log_error("frame_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
+            }};
   }
 
   ReplicaLinks::Callbacks make_link_callbacks() {

@@ -8,6 +8,7 @@ bool Transition::operator()(const RefetchFrame& command) {
       command.view_position < frame->copies.slot_position) {
     return false;
   }
+  cancel_move(command.key);
   return begin_refetch(command.key, *frame, choose_source(*frame));
 }
 

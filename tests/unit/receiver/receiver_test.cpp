@@ -422,5 +422,21 @@ TEST_F(ReceiverTest, StopsActingWhenAnotherProcessRegisters) {
   EXPECT_THAT(output_.redelivery_marks, IsEmpty());
 }
 
+TEST_F(ReceiverTest, FetchesACorruptFrameAgainUnlessItIsUnsavedOrHeldByAWorker) {
+  build_frame();
+  EXPECT_FALSE(receiver_->discard_corrupt_frame(kKey));
+  receive_view(1, {{kKey, {}, true}});
+  EXPECT_FALSE(receiver_->discard_corrupt_frame(kKey));
+  output_.is_withdrawable = true;
+  EXPECT_FALSE(receiver_->discard_corrupt_frame({1, 6}));
+  EXPECT_TRUE(receiver_->discard_corrupt_frame(kKey));
+  receiver_->advance_time(now_);
+  EXPECT_EQ(get_reported_status(), SlotStatus::kMissing);
+  EXPECT_EQ(output_.report.credit_limit, kSlotCount);
+  receive_view(1, {{kKey, AttemptId{12}, true}});
+  EXPECT_THAT(output_.assemblies, ElementsAre(kAttempt, AttemptId{12}));
+  EXPECT_FALSE(receiver_->discard_corrupt_frame(kKey));
+}
+
 }  // namespace
 }  // namespace tfb
