@@ -638,7 +638,7 @@ frames. With 320 slots and a raised priority, those saved every frame.
 | 6 | All replicas restart while a second process waits for a name | It displaced the running sender or receiver | Fixed: 4456400 |
 | 7 | An overloaded sender link, with one piece of up to 640 KB in six and the others near 10 KB | 107 open attempts expired at aa8cc8a, probably because admission does not weigh that sender's bytes | **Open** |
 | 8 | An upgrade, then the id of an old run without frames | It could be started again | Fixed: 83f8bc4 |
-| 9 | A byte changes in a queued frame of a running receiver without a worker | Its move fails every 2 s without end, despite two intact backups. A restart of the receiver repairs it. | **Open** |
+| 9 | A byte changes in a queued frame of a running receiver without a worker | Its move fails every 2 s without end, despite two intact backups. A restart of the receiver repairs it. | Fixed after the audit, with a cluster test; the auditor has not repeated the case |
 | 10 | A client opens its buffer just as the node replaces it | An error instead of a wait | Fixed: f3a803f; the race was not reproduced again |
 | 11 | A forced recovery loses an undrain, or a restart after SIGTERM | Every frame on that receiver was discarded undelivered | Fixed: 20a58ec, d0f83fc |
 | 12 | Nodes need over 0.6 s to connect after a forced recovery | A frame that they knew became `unknown`, and another was delivered twice | Fixed: d0f83fc |
@@ -671,7 +671,7 @@ have only additions.
 | Simulator: failures, losses and releases with backups and moves | Stricter | Each new permission has a check of its evidence. |
 | Simulator: a run switch forgets drops over 1,024 ids beyond its boundary, and a frame with only excluded senders' pieces has no deadline | Accepted | Both apply only to the new run series. A readout that saw the drop still forbids a save. |
 | Simulator: profiles | Accepted | About a tenth of the seeds now have permanent or worker faults instead. `limit_link` has the same range of times per piece. A replaced disk keeps the restart record in half of the cases, which is the harder one. |
-| Simulator: planted bugs | **Less strict** | Six no longer matched the source, and so were no evidence. At the end of this audit, two still did not. |
+| Simulator: planted bugs | **Less strict** | Six no longer matched the source, and so were no evidence. At the end of this audit, two still seemed not to. Both match when white space is ignored, as `plant_bugs.py` does, and seeds 50 and 70 catch them. |
 | Model | Stricter | The ten wrong rules remain, with seven more. |
 | Unit tests of the attempt window, backlog pacer, save sequencer, probes, grants and path delays | Removed with their mechanisms; **no equal replacement** for three | Nothing at that level now covers the probe of building receivers by a new leader, the delayed revocation after a sender's restart, or the pacing of a backlog. The unchanged scenarios and simulator checks cover their purpose. Finding 13 is of the third kind. |
 | Timeouts and backoffs in `attempt_monitor_test` and `turn_queue_test`; doubled capacities in `DoesNotRevokeWhenOneSenderIsMissingEverywhere` | Accepted | They state the new rules' values exactly, and the last keeps its assertions. |

@@ -72,6 +72,14 @@ Three of the first 3,000 seeds with permanent faults missed the 10 s.
 | 364 | Frames that waited for a lost piece raised the typical hold time. | Only frames that their owner has count. |
 | 2488, 2878 | Each write error on one full disk lengthened the timeout of two stalled attempts, whose holders were the only others. | Only stalls lengthen it, and only for later attempts. |
 
+## Three frames without an end, or without a copy
+
+| Problem | Options | Choice |
+|---|---|---|
+| Seeds 49873 and 74168 at c1fa4ad: one sender had lost its piece, and the others released theirs while the owner was cut off with an open fetch. They forgot the attempt with the piece, so none reported it as unserved, and the loss was never recorded. | Renew the attempt at the release; or let the senders keep reporting it. | The second. A renewal would discard a copy that the silent owner may have completed. A sender that gets a snapshot already reported the attempt. |
+| A corrupt slot of a blocked receiver failed its move every 2 s. | Let the move rotate its sources; or let the owner verify the slot after sending it, and report it as missing. | The second. It uses the path of a restart, ends in a recorded loss if no copy is left, and keeps the bytes from a worker that resumes. The check runs on the transfer's thread, and only a mismatch is repeated on the loop, where the slot cannot be reused meanwhile. |
+| `tfb retire` accepts a running receiver with a hung worker, and discarded its backups at once. | Keep the backups of a retired holder until they are copied; or refuse. | Refuse. A retired process exits, so the first needs a second kind of handover, and a drain already copies the backups. |
+
 ## Measurements
 
 | Run | Senders have released the rack's frames after | Drops |

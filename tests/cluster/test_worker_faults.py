@@ -13,6 +13,8 @@ import tfb
 
 TIMEOUT_S = 60
 NAME_IN_USE = 4
+SLOT_COUNT = 64
+SLOT_STRIDE_BYTES = 65536
 
 
 def acquire_first_frame(cluster, frame_count):
@@ -69,6 +71,20 @@ def test_queue_of_a_hung_worker_goes_elsewhere(operator_cluster, is_retired):
         cluster.wait_for_status(lambda status: status["receivers"]["ready"] == 4)
         assert consumer.acquire_frame(0) is None
     assert cluster.finish_run(24)["reconstructed"] == 24
+
+
+def test_corrupt_frames_in_the_queue_of_a_hung_worker_are_fetched_again(operator_cluster):
+    cluster = operator_cluster
+    _, frame = acquire_first_frame(cluster, 24)
+    cluster.wait_for_status(lambda status: status["frames"]["saved"] == 24)
+    with (cluster.get_data_directory(RECEIVERS[0]) / "frames.buffer").open("r+b") as buffer:
+        for slot_index in (1, 2):
+            buffer.seek((slot_index - SLOT_COUNT) * SLOT_STRIDE_BYTES, os.SEEK_END)
+            buffer.write(b"corrupt")
+    wait_for_reconstructions(cluster, 23)
+    frame.release_frame()
+    assert cluster.finish_run(24)["reconstructed"] == 24
+    assert cluster.select_records("frame_assigned", number=0)
 
 
 def test_receiver_whose_workers_always_crash_fails_no_frame(operator_cluster):
