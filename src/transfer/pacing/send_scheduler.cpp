@@ -53,9 +53,8 @@ void SendScheduler::add_piece(const Transfer& transfer, std::uint64_t size_bytes
   if (transfer.frame_bytes > 0) latest_frame_bytes_ = transfer.frame_bytes;
   const Duration wire_time = flow.greeting.link.get_wire_time(latest_frame_bytes_);
   flow.pieces.push_back({transfer.attempt, transfer.receiver_incarnation, transfer.key.frame_id,
-                         latest_frame_bytes_, size_bytes, transfer.publish_time,
+                         latest_frame_bytes_, size_bytes, transfer.publish_time, now,
                          reserve_interval(flow.pieces, wire_time, now)});
-  if (flow.grant.attempt >= transfer.attempt) flow.permission_time = now;
   update_flow(flow, now);
 }
 
@@ -195,7 +194,8 @@ std::uint64_t SendScheduler::get_granted_bytes(const Flow& flow, const Piece& pi
 
 // Of the piece's next byte.
 TimePoint SendScheduler::get_due_time(const Flow& flow, const Piece& piece) {
-  if (get_granted_bytes(flow, piece) > piece.offset_bytes) return flow.permission_time;
+  if (get_granted_bytes(flow, piece) > piece.offset_bytes)
+    return std::max(flow.permission_time, piece.add_time);
   if (flow.requires_grants) return kNever;
   const Duration delay = create_schedule(flow, piece).get_due_delay(piece.offset_bytes);
   return std::max(flow.permission_time, piece.interval.start + delay);

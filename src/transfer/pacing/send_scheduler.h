@@ -73,6 +73,7 @@ class SendScheduler {
     std::uint64_t frame_bytes = 0;
     std::uint64_t size_bytes = 0;
     TimePoint publish_time;
+    TimePoint add_time;
     WireInterval interval;
     std::uint64_t offset_bytes = 0;  // The end of its latest write.
     bool is_written = false;

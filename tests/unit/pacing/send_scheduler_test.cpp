@@ -224,6 +224,16 @@ TEST(SendSchedulerTest, ServesTheOldestFrameFirstAndPassesOverBlockedConnections
   EXPECT_EQ(scheduler.get_backlog(sender.now).piece_count, 0);
 }
 
+TEST(SendSchedulerTest, AGrantedPieceHasWaitedOnlySinceItWasAdded) {
+  ModelSender sender;
+  sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation}, kStart);
+  sender.run_for(10s);
+  sender.add_piece(0, 1000, 1000, ReceiverId{0});
+  sender.scheduler.apply_feedback(ReceiverId{0}, {FeedbackKind::kProbe, AttemptId{1}, kWholePiece},
+                                  sender.now);
+  EXPECT_EQ(sender.scheduler.get_backlog(sender.now + 1ms).longest_wait, 1ms);
+}
+
 TEST(SendSchedulerTest, KeepsAGrantThatPrecedesItsAssignment) {
   ModelSender sender;
   sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation}, kStart);
