@@ -47,10 +47,20 @@ class ManualCluster:
         self.cluster_file = directory / "cluster.toml"
         self.cluster_file.write_text(template.format(prefix=get_loopback_prefix()))
         self.children = []
+        self.nodes = {}
 
     def start_program(self, *arguments):
         self.children.append(subprocess.Popen(list(map(str, arguments)), cwd=self.directory))
         return self.children[-1]
+
+    def start_node(self, name, cluster_file=None):
+        role = name.partition("-")[0]
+        options = ("--config", cluster_file or self.cluster_file, "--name", name)
+        self.nodes[name] = self.start_program(PROGRAM_DIRECTORY / "tfb", role, *options)
+
+    def kill_node(self, name):
+        self.nodes[name].kill()
+        self.nodes[name].wait()
 
     def start_nodes(self, *options):
         return self.start_program(LAUNCHER, "up", self.cluster_file, *options)

@@ -45,7 +45,6 @@ capacity_hz = 100
 class OperatorCluster(ManualCluster):
     def __init__(self, directory):
         super().__init__(directory, CLUSTER_FILE)
-        self.nodes = {}
 
     def initialize_cluster(self):
         for key_file in ("cluster.key", "operator.key"):
@@ -79,14 +78,8 @@ class OperatorCluster(ManualCluster):
             if segment["lpid"] in process_ids and segment["nattch"] == "0":
                 subprocess.run(["ipcrm", "--shmem-id", segment["shmid"]], check=True)
 
-    def start_node(self, name):
-        role = name.partition("-")[0]
-        options = ("--config", self.cluster_file, "--name", name)
-        self.nodes[name] = self.start_program(PROGRAM, role, *options)
-
     def kill_node(self, name, wipes_disk=False):
-        self.nodes[name].kill()
-        self.nodes[name].wait()
+        super().kill_node(name)
         if wipes_disk:
             shutil.rmtree(self.get_data_directory(name))
 

@@ -7,7 +7,7 @@ import subprocess
 from functools import partial
 
 import pytest
-from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from cluster_harness import wait_until
 from manual_cluster import ManualCluster
 
 import tfb
@@ -41,16 +41,7 @@ capacity_hz = 1000
 class BackupCluster(ManualCluster):
     def __init__(self, directory):
         super().__init__(directory, CLUSTER_FILE)
-        self.nodes = {}
         self.owner = None
-
-    def start_node(self, name):
-        options = (name.partition("-")[0], "--config", self.cluster_file, "--name", name)
-        self.nodes[name] = self.start_program(PROGRAM_DIRECTORY / "tfb", *options)
-
-    def kill_node(self, name):
-        self.nodes[name].kill()
-        self.nodes[name].wait()
 
     def destroy_node(self, name):
         self.kill_node(name)

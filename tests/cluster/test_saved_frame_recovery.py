@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from cluster_harness import wait_until
 from manual_cluster import ManualCluster
 
 import tfb
@@ -41,20 +41,11 @@ capacity_hz = 1000
 class RecoveryCluster(ManualCluster):
     def __init__(self, directory):
         super().__init__(directory, CLUSTER_FILE)
-        self.nodes = {}
-
-    def start_node(self, role, cluster_file=None):
-        options = ("--config", cluster_file or self.cluster_file, "--name", f"{role}-0")
-        self.nodes[role] = self.start_program(PROGRAM_DIRECTORY / "tfb", role, *options)
-
-    def kill_node(self, role):
-        self.nodes[role].kill()
-        self.nodes[role].wait()
 
     def save_frame(self):
         self.run_operator("bootstrap", "--name", "scheduler-0")
-        for role in ("scheduler", "sender", "receiver"):
-            self.start_node(role)
+        for name in ("scheduler-0", "sender-0", "receiver-0"):
+            self.start_node(name)
         self.run_operator("run", "start", "--wait")
         with tfb.PieceProducer(self.directory / "data/sender-0") as producer:
             loan = producer.loan_buffer(len(PAYLOAD))
@@ -63,14 +54,14 @@ class RecoveryCluster(ManualCluster):
             wait_until(lambda: self.select_records("frame_saved"))
 
     def wipe_sender(self):
-        self.kill_node("sender")
+        self.kill_node("sender-0")
         shutil.rmtree(self.directory / "data/sender-0")
-        self.start_node("sender")
+        self.start_node("sender-0")
 
     def start_second_receiver(self):
         other_file = self.directory / "other.toml"
         other_file.write_text(self.cluster_file.read_text().replace("buffers/", "other/"))
-        self.start_node("receiver", other_file)
+        self.start_node("receiver-0", other_file)
         wait_until(lambda: self.select_records("frame_assigned", is_saved=True))
 
     def wait_for_result(self):
@@ -91,7 +82,7 @@ def consumer(cluster):
 @pytest.mark.parametrize("is_held", [True, False])
 def test_last_copy_on_a_superseded_receiver_is_reconstructed(cluster, consumer, is_held):
     frame = consumer.acquire_frame(TIMEOUT_S) if is_held else None
-    first_receiver = cluster.nodes["receiver"]
+    first_receiver = cluster.nodes["receiver-0"]
     cluster.wipe_sender()
     first_receiver.send_signal(signal.SIGSTOP)
     cluster.start_second_receiver()
@@ -104,7 +95,7 @@ def test_last_copy_on_a_superseded_receiver_is_reconstructed(cluster, consumer, 
 
 def test_frame_without_any_copy_is_lost(cluster):
     cluster.wipe_sender()
-    cluster.kill_node("receiver")
+    cluster.kill_node("receiver-0")
     cluster.start_second_receiver()
     assert cluster.wait_for_result() == "lost"
 
@@ -112,9 +103,9 @@ def test_frame_without_any_copy_is_lost(cluster):
 def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer):
     for _ in range(3):
         frame = consumer.acquire_frame(TIMEOUT_S)
-        cluster.kill_node("receiver")
+        cluster.kill_node("receiver-0")
         frame.abandon_frame()
-        cluster.start_node("receiver")
+        cluster.start_node("receiver-0")
     frame = wait_until(lambda: consumer.acquire_frame(0))
     frame.release_frame()
     assert cluster.wait_for_result() == "reconstructed"
@@ -126,10 +117,10 @@ def test_frame_survives_workers_that_exit_just_after_their_start(cluster, outage
     with tfb.FrameConsumer(data_directory) as worker:
         frame = worker.acquire_frame(TIMEOUT_S)
         # As at a process's exit, the receiver sees the frame and the worker go together.
-        cluster.nodes["receiver"].send_signal(signal.SIGSTOP)
+        cluster.nodes["receiver-0"].send_signal(signal.SIGSTOP)
         frame.abandon_frame()
     del frame
-    cluster.nodes["receiver"].send_signal(signal.SIGCONT)
+    cluster.nodes["receiver-0"].send_signal(signal.SIGCONT)
     time.sleep(outage_s)
     for _ in range(2):
         with tfb.FrameConsumer(data_directory) as worker:
@@ -143,7 +134,7 @@ def test_failed_frame_survives_the_loss_of_tmpfs(cluster, consumer):
     for _ in range(3):
         consumer.acquire_frame(TIMEOUT_S).abandon_frame()
     assert cluster.wait_for_result() == "failed"
-    cluster.kill_node("receiver")
+    cluster.kill_node("receiver-0")
     shutil.rmtree(cluster.directory / "buffers/receiver-0")
     path = Path("state/tfb/recovery-test/receiver-0/quarantine/run-1-frame-0.tfb")
     frames = tfb.read_recording(cluster.directory / path)
