@@ -45,7 +45,8 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     drop.senders = context_.tracker.list_responsible_senders(frame);
     const auto is_excused = [&](SenderId id) { return is_unreported(id, now); };
     if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
-  } else if (frame.last_piece_time - frame.first_piece_time > half_age) {
+  } else if (frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
+             half_age) {
     drop.senders = {frame.last_sender};
   } else if (record == nullptr || attempts_.get_overload_time() > frame.first_piece_time) {
     return create_bandwidth_drop({run.run_id, frame_id}, now);
