@@ -109,17 +109,21 @@ TEST_F(DiskStoreTest, AppendsChangeNeitherSizeNorBlocks) {
 TEST_F(DiskStoreTest, CompactionBoundsTheFileAndKeepsConcurrentAppends) {
   reopen_store();
   constexpr std::size_t kSnapshotBytes = 1 << 20;
-  const auto append_and_wait = [&] {
-    append_entry(10);
-    wait_until_durable();
+  const auto get_log_inode = [&] {
+    struct stat status {};
+    check_system_call(stat(log_path_.c_str(), &status), "stat");
+    return status.st_ino;
   };
   for (int round = 0; round < 10; ++round) {
+    const ino_t previous_inode = get_log_inode();
     for (int count = 0; count < 50; ++count) append_entry(10'000);
     submit_write(CompactionWrite{{expected_.get_last_entry(), {}, Bytes(kSnapshotBytes, 2)}});
-    do append_and_wait();
-    while (fs::exists(directory_ / "consensus.log.new"));
+    do {
+      append_entry(10);
+      wait_until_durable();
+      ASSERT_LT(fs::file_size(log_path_), 5 * kSnapshotBytes);
+    } while (get_log_inode() == previous_inode);
   }
-  EXPECT_LT(fs::file_size(log_path_), 5 * kSnapshotBytes);
   const StoredConsensusState loaded = reopen_store();
   EXPECT_EQ(loaded.get_last_entry(), expected_.get_last_entry());
   // The last compaction need not be durable.
