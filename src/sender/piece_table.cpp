@@ -381,7 +381,8 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
                              to_microseconds(now - piece.published.publish_time)});
   }
   unreported_.clear();
-  if (scope != ReportScope::kNew || !is_unavailable_reported_) {
+  // Without its unavailable range, an unserved attempt would drop the frame as missing_piece.
+  if (scope != ReportScope::kNew || !is_unavailable_reported_ || !unserved_attempts_.empty()) {
     unavailable_.remove_decided(run_, catalog_, history_);
     status.unavailable = unavailable_.get_ranges();
     is_unavailable_reported_ = true;

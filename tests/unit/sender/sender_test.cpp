@@ -25,6 +25,7 @@ struct RecordedOutput : SenderOutput {
       unserved_attempts.clear();
       for (const AttemptKey& open : status->unserved_attempts) {
         unserved_attempts.push_back(open.attempt);
+        unserved_reasons.push_back(status->unavailable.find_outcome(open.key));
       }
     }
     if (std::get_if<RegisterSender>(std::get_if<NodeReport>(&decoded)) != nullptr) {
@@ -41,7 +42,8 @@ struct RecordedOutput : SenderOutput {
   void store_state(ByteView state) override { stored_state.assign(state.begin(), state.end()); }
 
   std::vector<AttemptId> ended_transfers;
-  std::vector<AttemptId> unserved_attempts;  // Of the latest status.
+  std::vector<AttemptId> unserved_attempts;              // Of the latest status.
+  std::vector<std::optional<Outcome>> unserved_reasons;  // Of every status.
   std::vector<ReplicaIndex> subscriptions;
   std::vector<ReplicaIndex> registrations;
   std::vector<AttemptId> transfers;
@@ -331,6 +333,19 @@ TEST_F(SenderTest, RepeatedPieceWithTheIdOfARunThatExcludesTheSenderIsADuplicate
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece, Outcome::kSaved));
   EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
+}
+
+TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {
+  publish_piece();
+  advance_by(3s);
+  receive_events({FrameAssigned{kKey, kAttempt}});
+  for (FrameId id = 6; id < 16; ++id) {
+    sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+    now_ += 5ms;
+    receive_events({});
+  }
+  EXPECT_GT(output_.unserved_reasons.size(), 1);
+  EXPECT_THAT(output_.unserved_reasons, testing::Each(Outcome::kSchedulerUnavailable));
 }
 
 }  // namespace
