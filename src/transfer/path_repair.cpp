@@ -10,7 +10,10 @@ void PathRepair::probe_overdue_senders(SlotAssembly& assembly) {
   for (const SenderId sender_id : list_overdue_senders(assembly)) {
     if (const auto entry = suspects_.find(sender_id); entry != suspects_.end()) {
       Suspect& suspect = entry->second;
-      if (suspect.attempt < attempt) suspect = {attempt, now, suspect.probe_time};
+      if (suspect.attempt < attempt && !is_piece_missing(suspect.attempt, sender_id)) {
+        suspect = {attempt, now, suspect.probe_time};
+      }
+      if (suspect.attempt == attempt) check_silent_address(sender_id);
       if (now - std::max(suspect.overdue_time, suspect.probe_time) < kMaxBackoff) continue;
     }
     send_probe(assembly, sender_id);
@@ -55,6 +58,19 @@ void PathRepair::record_cancellation(SlotAssembly& assembly) {
       // Its attempts may all be cancelled before kMaxBackoff has passed.
       send_probe(assembly, sender_id);
     }
+  }
+}
+
+bool PathRepair::is_piece_missing(AttemptId attempt, SenderId sender_id) const {
+  const auto entry = context_.assemblies.find(attempt);
+  return entry != context_.assemblies.end() && entry->second->frame.is_missing(sender_id);
+}
+
+// A sender whose host acknowledges nothing may return at another address at any time.
+void PathRepair::check_silent_address(SenderId sender_id) {
+  const IncomingConnection* const connection = connections_.find_connection(sender_id);
+  if (connection != nullptr && connection->has_unacknowledged_feedback()) {
+    connections_.check_address(sender_id);
   }
 }
 

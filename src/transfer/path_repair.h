@@ -21,10 +21,12 @@ class PathRepair {
 
  private:
   std::vector<SenderId> list_overdue_senders(const SlotAssembly& assembly) const;
+  bool is_piece_missing(AttemptId attempt, SenderId sender_id) const;
+  void check_silent_address(SenderId sender_id);
   void send_probe(SlotAssembly& assembly, SenderId sender_id);
 
   struct Suspect {
-    AttemptId attempt{};     // The latest one in which the sender was overdue.
+    AttemptId attempt{};     // In which the sender was overdue; kept while its piece is missing.
     TimePoint overdue_time;  // Since when it is overdue in that attempt.
     TimePoint probe_time;
   };

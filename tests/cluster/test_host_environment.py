@@ -80,6 +80,7 @@ def test_sender_returns_at_another_address_without_a_drop(tmp_path, is_old_addre
     time.sleep(2)  # The lookups of the start-up are then old.
     if is_old_address_silent:
         add_firewall_rule("ip daddr 127.2.0.2 drop; ip saddr 127.2.0.2 drop")
+        time.sleep(0.05)  # Attempts begin, whose first probes still find the old address in DNS.
     cluster.kill_node(SENDERS[1])
     time.sleep(0.3)
     dns_server.addresses["sender-1.test"] = "127.2.1.2"

@@ -80,6 +80,15 @@ TEST_F(RepairTest, ProbesASenderThatIsLateInEveryFrameOnlyAfterABackoff) {
   EXPECT_LE(count_probes(), 1 + (loop_.get_time() - start_time) / kMaxBackoff);
 }
 
+TEST_F(RepairTest, RepeatsAProbeWhileNewFramesKeepBeginning) {
+  start_cluster(1);
+  while (count_probes() < 2 && std::ssize(frames_) < kMaxBackoff / kOverdueDelay) {
+    begin_small_frame();
+    run_loop_for(3 * kOverdueDelay);
+  }
+  EXPECT_GE(count_probes(), 2);
+}
+
 TEST_F(RepairTest, ReplacesOnlyTheConnectionWithAnUnacknowledgedProbeOnCancel) {
   start_cluster(3);
   block_input(find_socket(1, true));
