@@ -30,6 +30,11 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   const double overhead = get_current_overhead();
   if (is_first || overhead < mean.overhead_s_per_byte) mean.overhead_s_per_byte = overhead;
   test_base_duration(span);
+  // A measured base may include a queue, so only the declared links or the rate disprove a limit.
+  const bool is_limit_gone =
+      mean.open_count >= offered_rate_hz_ * mean.duration_s ||
+      mean.duration_s < mean.wire_time_s - mean.undeclared_time_s + get_allowance_s() / 2;
+  mean.has_met_limit = has_queue() || (mean.has_met_limit && !is_limit_gone);
 }
 
 // Behind a queue, the duration is proportional to the open attempts. If it stays the same while
@@ -119,7 +124,8 @@ double AdmissionController::get_allowance_s() const {
 double AdmissionController::get_rate_hz() const {
   const double measured_hz =
       estimate_.sample_count == 0 ? 0 : estimate_.open_count / estimate_.duration_s;
-  if (!has_queue()) return std::max(measured_hz, offered_rate_hz_);
+  if (!estimate_.has_met_limit) return std::max(measured_hz, offered_rate_hz_);
+  if (!has_queue()) return measured_hz;
   // The saves show a new bottleneck one whole duration sooner.
   return 1 / std::max(1 / measured_hz, estimate_.save_interval_s * (1 - kSlackShare / 2));
 }

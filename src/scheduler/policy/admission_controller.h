@@ -11,6 +11,8 @@ namespace tfb {
 // round.
 struct FlowEstimate {
   std::uint32_t sample_count = 0;  // Saturates at kAverageSampleCount.
+  bool has_met_limit =
+      false;  // Attempts have queued, and the farm has not shown the offered rate since.
   double open_count = 0;
   double duration_s = 0;
   double save_interval_s = 0;

@@ -146,7 +146,11 @@ void FrameAssigner::admit_frames(TimePoint now) {
 bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time,
                               TimePoint now) const {
   const Duration retry_time = parts_.admission.get_allowance();
-  if (is_shedding(now)) return end_time + retry_time > context_.get_drop_time(key);
+  const TimePoint mean_end_time = now + convert_seconds(parts_.admission.get_estimate().duration_s);
+  if (is_shedding(now))
+    return std::max(end_time, parts_.attempts.get_open_count() > 0 ? mean_end_time : now) +
+               retry_time >
+           context_.get_drop_time(key);
   const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
   return parts_.admission.is_overloaded() && end_time - wait.start_time - outage_duration >
                                                  context_.timing.get_drop_age() - retry_time / 2;
