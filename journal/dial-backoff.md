@@ -69,3 +69,24 @@ restored, `--seed 617 --is-compound` saved every frame at 10,000 packets/s; at 8
 building resumed after 9 s (one run each). With the probes fixed, `--seed 2 --is-lossy` had no violation.
 
 The candidate also does not end the third stage, which a dial backoff might.
+
+## Replaced by budgets
+
+The sender now tracks all unacknowledged writes, to keep its backlog in user space. A write that stays unacknowledged
+while a later one passes is not behind the sender's queue, so the sender repairs it itself, with a tail probe. That made the
+queue detector, probe replies and loss reports unnecessary. Receivers see loss in their own count of out-of-order packets,
+which delay does not raise, and probe only to find broken connections. One older dial still stays open: with a single one,
+the connect timeout would have to exceed the longest round trip.
+
+| 3% loss at 120 senders, three alternating runs of 8 s | Before | After |
+|---|---|---|
+| p50, ms | 88, 88, 87 | 61, 60, 61 |
+| p99, ms | 249, 182, 176 | 295, 328, 295 |
+| Maximum, ms | 554, 364, 507 | 590, 434, 452 |
+| Revocations | 18, 10, 8 | 54, 67, 53 |
+
+The p99 is worse. The revocation rule changed at the same time, and the two causes were not separated. We suspected an
+exhausted budget, but refunding successful probes changed nothing: the p99 was 306 ms without it.
+
+Keepalive probes first had the period of idle redials, at least 1 s. With 140 receivers that is less than the time between two
+frames, so they ran during the run, at an estimated 1,700 packets a second for six senders. The period is now 15 s.

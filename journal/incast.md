@@ -69,3 +69,5 @@ starved machine the link idles, as the starred runs show, while offsets and no p
 
 **Size sweep.** The first sweep ran on four contended cores at the lowest priority, where one of two 9 MB
 runs fell behind and dropped 14 of 80 frames. With the whole machine it has no such step.
+
+Grants later became the [fallback of a schedule](pacing.md), and announcements were removed.

@@ -57,3 +57,31 @@ other processes occupied every core, so each hand-over to a worker waited for a 
 Sender CPU per 9 MB piece: Reno 2.81-2.97 ms, CUBIC 2.95-3.12 ms, BBR 3.60-3.75 ms. With 4 KiB
 pieces the three were equal within the noise (43-53 us). Reno is also the only one that every user
 may select.
+
+## A farm on one machine: `sendfile` after all
+
+One connection hides what matters with 16 x 40: memory bandwidth. The copy also fills pages that this kernel zeroes first.
+CPU of the whole machine per 9 MB piece, in runs of 5 s. Each row's runs are from one machine, and rows do not compare.
+
+| Change | Without, ms | With, ms | Kept |
+|---|---|---|---|
+| `sendfile`, on 4 KiB pages, 100 Hz | 14.9 | 8.3, 7.8 | Yes |
+| The checksum prefetches 3 KiB ahead instead of 512 B, 120 Hz | 13.7, 13.3, 14.1 | 12.1, 11.5, 11.1 | Yes |
+| Chunks of 4 MiB | The same | 13.0, 13.9, 13.8 | No |
+| Chunks of 256 KiB | The same | 13.7, 13.8, 13.6 | No |
+| A receiver's worker waits 1 ms for more input instead of returning to the loop | The same | 12.7, 14.1, 14.0 | No |
+| No receiver threads | The same | 14.3, 14.6, 14.9, with drops | No |
+| No threads at all | The same | 14.8, 14.8, 14.7 | No |
+| Reads of 64 KiB instead of 256 KiB | The same | 11.8, 12.1, 10.8 | No: see the next row |
+| That again, with the prefetch, on a host that took CPU | 7.8, 6.8 | 10.0, 7.9 | No |
+| Also prefetching the slot | The same | 7.7, 10.4 | No |
+| Instead, small socket buffers and chunks, to stay in cache | The same | 10.6, 8.8 | No |
+
+Buffers now get huge pages from 64 MiB, which includes this benchmark's senders; that was not measured alone.
+Hand-overs between threads, the first suspect, are about a tenth of a profile, and removing them gained nothing.
+
+All together, 13.8, 13.7 and 15.8 ms became 6.7, 7.0 and 7.2, which is 0.62 of ZeroMQ's median. The rate is 1.6 times ZeroMQ's, and the target
+was 2. Of the four passes over each byte, the sender's checksum and the worker's check do not exist in that baseline.
+Only a checksum from the readout's hardware would remove one.
+
+No timer holds an ended piece this time. A transfer ends only with its attempt, whose bytes no longer count.
