@@ -680,3 +680,19 @@ have only additions.
 | Recovery tests remove the restart records or the nodes' journals | Accepted | That restores the situation which they test; the other one has new tests. |
 | `test_frame_survives_workers_that_exit_just_after_their_start` pauses the receiver | Accepted | The frame and the worker then go together, as at a real exit. The assertions are unchanged. |
 | Fuzz targets, descriptor count, format versions, alert delivery | Accepted | They follow the product, with equal or stronger assertions. |
+
+## Audit after the last fixes of admission and pacing
+
+Another model, which wrote none of the product's code, fixed these seeds before any run.
+
+| Seed | Covers | Options | Full shape | Small shape |
+|---|---|---|---|---|
+| 9201 | Permanent failures, rings | `--is-permanent --ring-duration-s 20 --run-duration-s 40` | | |
+| 9202 | Lossy faults, two runs | `--is-lossy --run-count 2 --run-duration-s 20` | | |
+| 9203 | Compound faults | `--is-compound --is-lossy --episode-period-s 5 --run-duration-s 40` | | |
+| 9204 | Refusals | `--stall-start-s 5 --run-duration-s 36` | | |
+| 9205 | Limited links, rings, balance | `--ring-duration-s 20 --run-duration-s 66` | Each sender and receiver machine has 100 Mbit/s | `--sender-link-mbit-s 20 --receiver-link-mbit-s 20` |
+| 9206 | Overload | `--piece-scale 16` | `--ring-duration-s 20 --overload-mbit-s 200 --overload-sender-count 20 --overload-start-s 0 --overload-duration-s 30 --run-duration-s 30` | `--overload-mbit-s 30 --run-duration-s 36` |
+
+The full shape is `--sender-count 240 --receiver-count 1400` on 43 machines, and the small one is
+`--sender-count 6 --receiver-count 80 --period-us 8000` on one. Seeds 9106 and 9108 are repeated with their earlier options.
