@@ -28,8 +28,11 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   update_mean(mean.undeclared_time_s, to_seconds(sample.undeclared_time));
   update_mean(mean.frame_bytes, static_cast<double>(sample.frame_bytes + 1));
   const double overhead = get_current_overhead();
-  if (is_first || overhead < mean.overhead_s_per_byte) mean.overhead_s_per_byte = overhead;
-  test_base_duration(span);
+  // The durations of expired attempts are assumed, and would look like a steady, long path.
+  if (to_seconds(sample.duration) < drop_age_s_) {
+    if (is_first || overhead < mean.overhead_s_per_byte) mean.overhead_s_per_byte = overhead;
+    test_base_duration(span);
+  }
   // A measured base may include a queue, so only the declared links or the rate disprove a limit.
   const bool is_limit_gone =
       mean.open_count >= offered_rate_hz_ * mean.duration_s ||

@@ -215,7 +215,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
-  if (get_outage_end_time() > check_time_) outage_duration_ += now - check_time_;
+  if (get_outage_end_time() > check_time_ || is_stalled(now)) outage_duration_ += now - check_time_;
   check_time_ = now;
   if (admission_.is_overloaded()) overload_time_ = now;
   std::vector<RevokeAttempt> revocations;

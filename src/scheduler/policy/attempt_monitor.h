@@ -40,7 +40,10 @@ class AttemptMonitor {
   // For how long in this term building was impossible, for lack of a leader, a sender, or any
   // progress.
   Duration get_outage_duration() const { return outage_duration_; }
-  TimePoint get_save_time() const { return save_time_; }
+  // True if nothing has been saved for longer than an overload explains.
+  bool is_stalled(TimePoint now) const {
+    return now - save_time_ > context_.timing.get_drop_age() / 2;
+  }
   // When the farm last carried less than the offered rate.
   TimePoint get_overload_time() const { return overload_time_; }
   Duration get_recent_lag(TimePoint now) const;

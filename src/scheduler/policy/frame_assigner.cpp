@@ -127,6 +127,10 @@ void FrameAssigner::admit_frames(TimePoint now) {
       return;
     }
     const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
+    // If every attempt expires, a young frame goes first. The old ones stay: the path may heal.
+    if (parts_.attempts.is_stalled(now) && parts_.admission.is_overloaded() &&
+        end_time + parts_.admission.get_allowance() > context_.get_drop_time(key))
+      continue;
     if (must_shed(key, wait, end_time, now)) {
       shed_time_ = now;
       extender_.end_turn();

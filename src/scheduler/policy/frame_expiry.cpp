@@ -81,10 +81,9 @@ DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frame
 
 // A bottleneck that passes no frame at all is a broken path.
 DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const {
-  const bool is_stalled = now - attempts_.get_save_time() > context_.timing.get_drop_age() / 2;
   return {key.run_id,
           {key.frame_id, key.frame_id},
-          is_stalled ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,
+          attempts_.is_stalled(now) ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,
           attempts_.get_senders().list_bottleneck_senders(now)};
 }
 

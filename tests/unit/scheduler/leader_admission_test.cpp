@@ -65,6 +65,15 @@ TEST_F(LeaderAdmissionTest, AnOverloadShedsFramesUnsentAndNamesTheBottleneck) {
             count_outcomes(Outcome::kSaved) + leader_->get_state().frames.size());
 }
 
+TEST_F(LeaderAdmissionTest, AStallLongerThanTheDeadlineSparesTheFramesOfAToleratedOutage) {
+  start_leader(std::vector<double>(kReceiverCount, 1));
+  stall_all_attempts();
+  publish_frames(300, 10ms);
+  receivers_missing_a_piece_.clear();
+  advance_by(100ms);
+  EXPECT_GE(count_outcomes(Outcome::kSaved), kToleratedOutage / 10ms);
+}
+
 TEST_F(LeaderAdmissionTest, ANewLeaderKeepsTheWindow) {
   start_leader(std::vector<double>(kReceiverCount, 1));
   run_with_bottleneck(2s, 20ms);
