@@ -40,3 +40,38 @@ from 34 to 21 failures in 300 seeds. The pending bytes and the milestones alone 
 - **Holding a frame while its only receiver is busy.** With scarce credit, the backlog aged until it expired.
 - **Capping the pacing interval,** for links that are declared too slow, was not built: it would overrun the
   queue of a link that is declared correctly.
+- **Dropping open attempts by their rank while shedding.** Flows share a link instead of queueing, so it dropped
+  attempts that would have finished: 72 of 256 `overloaded` seeds failed instead of 26.
+- **Sending a piece last if the send window's rate says that it is late:** 23 failures in 224 seeds instead of 21.
+- **Ignoring measured rates while a sender queues:** no gain in a simulated overload from the start.
+
+## A path that is cut for longer than the deadline
+
+With one sender cut off from the receivers for 3 s, three of six local runs dropped about 60 frames after the path
+healed. The first guess was shedding, and counting the stall as an outage left 37 drops. Expired attempts all have
+the same assumed duration, which also passed the test for a long path. That fix alone left 115 to 141 drops, and
+both together none in four runs.
+
+## What still fails
+
+Seeds that guided no change, at `f8bd97d`, which precedes the fix above:
+
+| Run | Failed |
+|---|---|
+| Default, 1,000,001 to 1,100,000 | 8 |
+| `slow-hosts` and `--high-rate`, 200 each | 0 |
+| `real-size`, 100,001 to 110,000 | 493 |
+| `real-farm`, 103 to 110 | 2 |
+| `overloaded`, 10,001 to 10,500 | 44, of which 18 name the wrong nodes |
+| Capacity sweep | 30 of 336, of which 23 limit a packet rate |
+
+- Four default seeds limit a receiver's link. An attempt that trickles but is forecast to end in time counts as
+  healthy, so its receiver gets more frames. The leader cannot yet tell that from an undeclared slow link. Forecasts from
+  the recent rate alone fixed one of the four. Two seeds concern backups, one a duplicate receiver, and
+  one a missing outcome (1,036,133), which is not analysed.
+- Of the 493, 459 have 25 Gb/s or shared links, where a frame has time for two attempts, and 219 declare half of the
+  real rate, which paces a frame over up to 1.5 s. Samples of the others show: a sender's outage, after which all
+  open attempts share its link and end together; one cut path, which shows only when the other pieces are complete; and
+  several frames on one rack's uplink.
+- Under overload, the attempts that are open during a sender's outage use the bottleneck and then expire. Healthy
+  senders are named when their own send window has collapsed.
