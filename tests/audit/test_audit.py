@@ -81,6 +81,16 @@ def add_duplicate_process(history, *exit_times_s):
     history.exits += [ProcessExit(process, time_s, 4, True) for time_s in exit_times_s]
 
 
+def supersede_frame_holder(history, frame, exit_time_s):
+    """A worker holds `frame` from 99 to 110 s, and its receiver is superseded at 100.5 s."""
+    name = "receiver-1"
+    history.faults.append({"node": name, "kind": "duplicate", "start_s": 100, "end_s": 101})
+    history.ledger.append({"type": "receiver_registered", "receiver": name, "time_s": 100.5})
+    history.exits.append(ProcessExit(ProcessId(Role.RECEIVER, 1), exit_time_s, 4, True))
+    frame.deliveries = [replace(frame.deliveries[0], receiver=name, acquire_s=99, release_s=110)]
+    frame.releases[0]["time_s"] = 110
+
+
 def displace_receiver(history, _):
     history.faults_by_node["receiver-1"] = [{"kind": "duplicate", "start_s": 30, "end_s": 31}]
     history.ledger.append({"type": "receiver_registered", "receiver": "receiver-1", "time_s": 31})
@@ -119,6 +129,8 @@ DEFECTS = {
     ),
     "by 7.000 s": ("P2", lambda history, _: add_duplicate_process(history, 8)),
     "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
+    "by 111.000 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 111.1)),
+    "after 109.998 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 102)),
     "displaced a running": ("P2", displace_receiver),
     "returned a healthy frame": ("P2", return_frame),
     "90.0% of the link's": (

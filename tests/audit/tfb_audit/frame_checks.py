@@ -21,6 +21,7 @@ RESTART_S = 0.2  # From the start of a process to its service.
 DESTRUCTIVE_FAULTS = ("wipe", "rollback", "duplicate", "retire")
 HANDOVER_TIMEOUT_S = 5.0  # A superseded process that is silent for this long has lost its copies.
 EXIT_TIMEOUT_S = 5.0
+RELEASE_EXIT_TIMEOUT_S = 1.0  # From the release of the last frame that its workers held.
 SUPERSEDED_EXIT_STATUS = 4
 Violations = Iterator[tuple[str, str]]
 
@@ -80,8 +81,28 @@ class FrameChecker:
                 stall_ms = frame.pieces["stall_ms"]
                 yield promise, f"frame {key} at {frame.time_s:.2f} s (stall {stall_ms} ms): {text}"
 
+    def list_held_frame_releases(self, fault: dict) -> list[tuple[float, float]]:
+        """Returns the worker's and the ledger's release time of each frame held at a takeover."""
+        history, start_s = self.history, fault["start_s"]
+        if not any(
+            record["type"] == "receiver_registered"
+            and record["receiver"] == fault["node"]
+            and start_s <= record["time_s"] <= fault["end_s"] + history.skew_s
+            for record in history.ledger
+        ):
+            return []
+        return [
+            (delivery.release_s, frame.releases[0]["time_s"])
+            for frame in history.frames.values()
+            if frame.releases
+            for delivery in frame.deliveries
+            if delivery.receiver == fault["node"]
+            and delivery.release_s is not None
+            and delivery.acquire_s <= start_s < delivery.release_s
+        ]
+
     def check_superseded_exits(self) -> Violations:
-        """One of two processes with a name exits, once the other has fetched its frames."""
+        """One of two processes with a name exits when no frame depends on it or on its workers."""
         copied_frames = [frame for frame in self.history.frames.values() if frame.copy_records]
         for fault in (fault for fault in self.history.faults if fault["kind"] == "duplicate"):
             start_s = fault["start_s"] - self.history.skew_s
@@ -96,12 +117,16 @@ class FrameChecker:
                 if is_inherited and end_times_s:
                     times_s.append(min(end_times_s))
             deadline_s = max(times_s) + EXIT_TIMEOUT_S
+            for worker_s, ledger_s in self.list_held_frame_releases(fault):
+                start_s = max(start_s, min(worker_s, ledger_s) - self.history.skew_s)
+                deadline_s = max(deadline_s, ledger_s + RELEASE_EXIT_TIMEOUT_S)
             if not any(
                 (entry.process.name, entry.exit_code) == (fault["node"], SUPERSEDED_EXIT_STATUS)
                 and start_s <= entry.time_s <= deadline_s
                 for entry in self.history.exits
             ):
-                yield "P2", f"expected the exit status 4 by {deadline_s:.3f} s: {fault}"
+                interval = f"after {start_s:.3f} s and by {deadline_s:.3f} s"
+                yield "P2", f"expected the exit status 4 {interval}: {fault}"
 
     def check_takeovers(self) -> Violations:
         """A second process does not register while the first has no fault."""
