@@ -71,6 +71,7 @@ Three of the first 3,000 seeds with permanent faults missed the 10 s.
 |---|---|---|
 | 364 | Frames that waited for a lost piece raised the typical hold time. | Only frames that their owner has count. |
 | 2488, 2878 | Each write error on one full disk lengthened the timeout of two stalled attempts, whose holders were the only others. | Only stalls lengthen it, and only for later attempts. |
+| 1091256 | Two attempts that lacked a piece occupied the only good holders, while a full disk raised the frame's backoff to 3.2 s. Their end started that backoff again. | Such an end permits a retry at once. |
 
 ## Three frames without an end, or without a copy
 

@@ -103,8 +103,13 @@ bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId targe
 void BackupPlanner::discard_failed_backup(const DiscardBackup& discard, ReceiverId holder_id,
                                           TimePoint now) {
   if (!propose_command_(discard, now)) return;
-  if (discard.cause != BackupDiscardCause::kPieceMissing) selector_.record_failure(holder_id, now);
   Plan& plan = plans_[discard.key];
+  // This frees a healthy holder, and no later attempt asks the senders.
+  if (discard.cause == BackupDiscardCause::kPieceMissing) {
+    plan.retry_time = now;
+    return;
+  }
+  selector_.record_failure(holder_id, now);
   plan.stall_count += discard.cause == BackupDiscardCause::kStalled ? 1 : 0;
   plan.retry_time = now + kCheckPeriod * (1 << std::min(plan.failure_count++, kMaxBackoffExponent));
 }

@@ -63,6 +63,7 @@ class BackupPlannerTest : public testing::Test {
       state_, farm_, [this](const Command& command, TimePoint) { return apply_to_state(command); }};
   std::set<ReceiverId> silent_ids_;
   SlotStatus reported_status_ = SlotStatus::kComplete;  // Of each open backup.
+  bool are_receiver_copies_failing_ = false;
   bool is_congested_ = false;
 
  private:
@@ -70,7 +71,9 @@ class BackupPlannerTest : public testing::Test {
     ReceiverReport report{id, state_.get_receiver(id).incarnation, ++sequence_};
     for (const FrameKey key : state_.get_receiver(id).backups) {
       const BackupRecord& backup = *state_.frames.at(key).copies.find_backup(id);
-      if (!backup.is_saved) report.backups.push_back({key, backup.attempt, reported_status_});
+      const SlotStatus status =
+          are_receiver_copies_failing_ && backup.source_id ? SlotStatus::kFailed : reported_status_;
+      if (!backup.is_saved) report.backups.push_back({key, backup.attempt, status});
     }
     farm_.record_report(report, true, now_);
     planner_.handle_report(report, now_);
@@ -165,6 +168,17 @@ TEST_F(BackupPlannerTest, FrameWithABackupIsNotLostAndItsDeliveryCannotBeAbandon
   EXPECT_FALSE(apply_to_state(
       ReleaseFrame{{kRunId, 0}, state_.receivers[0].incarnation, ReleaseResult::kLost}));
   EXPECT_FALSE(apply_to_state(AbandonFrame{{kRunId, 0}}));
+}
+
+TEST_F(BackupPlannerTest, AttemptThatLackedAPieceIsReplacedWithoutABackoff) {
+  save_frames(1);
+  reported_status_ = SlotStatus::kBuilding;
+  are_receiver_copies_failing_ = true;
+  advance_by(6s);
+  planner_.record_missing_piece(SenderId{0}, {{kRunId, 0}, get_copies().backups.at(0).attempt});
+  for (int step = 0; step < 100 && !get_copies().are_pieces_released; ++step) advance_by(50ms);
+  ASSERT_EQ(count_backups(), 2);
+  EXPECT_EQ(get_copies().backups[0].source_id, ReceiverId{0});
 }
 
 }  // namespace
