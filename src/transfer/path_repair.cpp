@@ -13,7 +13,11 @@ void PathRepair::probe_overdue_senders(SlotAssembly& assembly) {
       if (suspect.attempt < attempt && !is_piece_missing(suspect.attempt, sender_id)) {
         suspect = {attempt, now, suspect.probe_time};
       }
-      if (suspect.attempt == attempt) check_silent_address(sender_id);
+      // TCP repeats that probe. Meanwhile, the sender may return at another address.
+      if (has_unacknowledged_probe(sender_id)) {
+        connections_.check_address(sender_id);
+        continue;
+      }
       if (now - std::max(suspect.overdue_time, suspect.probe_time) < kMaxBackoff) continue;
     }
     send_probe(assembly, sender_id);
@@ -44,6 +48,7 @@ void PathRepair::record_completion(const SlotAssembly& assembly) {
 
 void PathRepair::record_cancellation(SlotAssembly& assembly) {
   const std::vector<SenderId> overdue_senders = list_overdue_senders(assembly);
+  const Duration probe_timeout = get_probe_timeout(assembly.frame);
   for (const SenderId sender_id : assembly.frame.get_missing_senders()) {
     const IncomingConnection* const connection = connections_.find_connection(sender_id);
     const auto suspect = suspects_.find(sender_id);
@@ -53,6 +58,7 @@ void PathRepair::record_cancellation(SlotAssembly& assembly) {
                context_.loop.get_time() - suspect->second.probe_time < kOverdueDelay) {
       continue;
     } else if (connection->has_unacknowledged_feedback()) {
+      if (context_.loop.get_time() - suspect->second.probe_time < probe_timeout) continue;
       connections_.replace_connection(sender_id);
     } else if (std::ranges::binary_search(overdue_senders, sender_id)) {
       // Its attempts may all be cancelled before kMaxBackoff has passed.
@@ -61,17 +67,22 @@ void PathRepair::record_cancellation(SlotAssembly& assembly) {
   }
 }
 
+// If most senders are silent, a shared queue is the likely cause, and handshakes would add to it.
+Duration PathRepair::get_probe_timeout(const FrameAssembly& frame) const {
+  const auto is_silent = [&](SenderId sender_id) { return has_unacknowledged_probe(sender_id); };
+  const bool is_shared = 2 * frame.get_missing_count() > frame.get_assembly().senders.size() &&
+                         std::ranges::count_if(frame.get_missing_senders(), is_silent) > 1;
+  return is_shared ? kMaxBackoff : kOverdueDelay;
+}
+
 bool PathRepair::is_piece_missing(AttemptId attempt, SenderId sender_id) const {
   const auto entry = context_.assemblies.find(attempt);
   return entry != context_.assemblies.end() && entry->second->frame.is_missing(sender_id);
 }
 
-// A sender whose host acknowledges nothing may return at another address at any time.
-void PathRepair::check_silent_address(SenderId sender_id) {
+bool PathRepair::has_unacknowledged_probe(SenderId sender_id) const {
   const IncomingConnection* const connection = connections_.find_connection(sender_id);
-  if (connection != nullptr && connection->has_unacknowledged_feedback()) {
-    connections_.check_address(sender_id);
-  }
+  return connection != nullptr && connection->has_unacknowledged_feedback();
 }
 
 // While the attempt waits for a sender that is known to be down, a probe would only load it.

@@ -21,8 +21,9 @@ class PathRepair {
 
  private:
   std::vector<SenderId> list_overdue_senders(const SlotAssembly& assembly) const;
+  Duration get_probe_timeout(const FrameAssembly& frame) const;
   bool is_piece_missing(AttemptId attempt, SenderId sender_id) const;
-  void check_silent_address(SenderId sender_id);
+  bool has_unacknowledged_probe(SenderId sender_id) const;
   void send_probe(SlotAssembly& assembly, SenderId sender_id);
 
   struct Suspect {

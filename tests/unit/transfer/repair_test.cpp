@@ -103,6 +103,19 @@ TEST_F(RepairTest, ReplacesOnlyTheConnectionWithAnUnacknowledgedProbeOnCancel) {
   EXPECT_EQ(receiver_->get_counters().closed_connection_count, 1);
 }
 
+TEST_F(RepairTest, ReplacesConnectionsOnlyAfterABackoffIfMostSendersAreSilent) {
+  start_cluster(3);
+  for (std::size_t index = 0; index < 3; ++index) block_input(find_socket(index, true));
+  const TimePoint start_time = loop_.get_time();
+  while (unreachable_senders_.empty() && frames_.size() < 100) {
+    const TestFrame& frame = begin_small_frame();
+    run_loop_for(3 * kOverdueDelay);
+    receiver_->cancel_assembly(frame.assembly.attempt);
+  }
+  EXPECT_FALSE(unreachable_senders_.empty());
+  EXPECT_GE(loop_.get_time() - start_time, kMaxBackoff);
+}
+
 TEST_F(RepairTest, RequiresGrantsForSomeFramesAfterMostPiecesWereLost) {
   start_cluster(4);
   std::vector<int> sockets;
