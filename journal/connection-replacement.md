@@ -11,5 +11,6 @@ replaced the connections whose probes had been unacknowledged for 20 ms, and 46 
 | Wait 640 ms if more than one sender is missing | 0 of 14 fail; 4 of 4 at 4,500 packets/s, with 0 to 10 `broken_path` reports in 10 s instead of up to 60 |
 | Wait 640 ms if most senders are missing and several probes are unacknowledged (chosen) | 0 of 4 fail; one recovered from 49 revocations in a second. It still reports a cut rack at the first cancellation |
 
+On quiet 8-core machines, 2 of 15 runs failed before the change and 1 of 30 after it, so the collapse is not eliminated.
 These samples are too small to prove the gain; the choice rests on the mechanism. At 4,500 packets/s frames are dropped
 with hardly any replacement, so the test has under 10% of headroom. Two batches, in which every run failed, were void: other load starved the schedulers of CPU.

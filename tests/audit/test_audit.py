@@ -76,7 +76,8 @@ def save_all_on_one_receiver(history, _):
 
 
 def add_duplicate_process(history, *exit_times_s):
-    history.faults.append({"node": "receiver-1", "kind": "duplicate", "start_s": 1, "end_s": 2})
+    """The fault follows the run, so that no recorded frame moves the exit deadline."""
+    history.faults.append({"node": "receiver-1", "kind": "duplicate", "start_s": 101, "end_s": 102})
     process = ProcessId(Role.RECEIVER, 1)
     history.exits += [ProcessExit(process, time_s, 4, True) for time_s in exit_times_s]
 
@@ -127,7 +128,7 @@ DEFECTS = {
         "P7",
         lambda history, _: history.frames[1, POISON_FRAME_ID].deliveries.pop(),
     ),
-    "by 7.000 s": ("P2", lambda history, _: add_duplicate_process(history, 8)),
+    "by 107.000 s": ("P2", lambda history, _: add_duplicate_process(history, 108)),
     "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
     "by 111.000 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 111.1)),
     "after 109.998 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 102)),
