@@ -41,6 +41,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
   if (published.kind == PieceKind::kData) {
     unreported_.push_back(key);
+    ++new_piece_count_;
     const auto open = unserved_attempts_.find(key);
     if (open != unserved_attempts_.end() && open->second.payload_bytes == kUnknownBytes) {
       start_attempt(FrameAssigned(open->second), now);
@@ -371,7 +372,9 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
   if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
-  for (const FrameKey key : unreported_) {
+  const std::size_t report_count =
+      std::min(unreported_.size(), std::exchange(new_piece_count_, 0) + kMaxRepeatedPieceCount);
+  for (const FrameKey key : std::span(unreported_).first(report_count)) {
     const auto entry = pieces_.find(key);
     if (key.run_id != catalog_.get_run(run_, key.frame_id).run_id || entry == pieces_.end())
       continue;
@@ -380,7 +383,8 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.pieces.push_back({key.frame_id, piece.published.size_bytes,
                              to_microseconds(now - piece.published.publish_time)});
   }
-  unreported_.clear();
+  unreported_.erase(unreported_.begin(),
+                    unreported_.begin() + static_cast<std::ptrdiff_t>(report_count));
   // Without its unavailable range, an unserved attempt would drop the frame as missing_piece.
   if (scope != ReportScope::kNew || !is_unavailable_reported_ || !unserved_attempts_.empty()) {
     unavailable_.remove_decided(run_, catalog_, history_);

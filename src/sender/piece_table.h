@@ -110,6 +110,7 @@ class PieceTable {
       undecided_;
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
+  std::size_t new_piece_count_ = 0;  // Published since the last status.
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
   DiscardCounter discards_{options_, run_, history_};

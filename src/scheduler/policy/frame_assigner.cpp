@@ -196,11 +196,13 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   if (!choice) {
     const bool is_old = context_.tracker.get_age(key, now) >
                         scale_duration(context_.timing.get_drop_age(), kSlackShare);
+    // At a high rate, a search of all receivers for each frame of a backlog stalls the leader.
+    const bool is_search_bounded = parts_.load.get_frame_rate_hz() >= kMinGroupingRateHz;
     choice = parts_.turns.choose_receiver(
         frame_bytes,
         {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
          scale_duration(available_time, 1 - kSlackShare) - parts_.admission.get_queue_delay(),
-         overhead},
+         overhead, is_search_bounded},
         now);
     if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr)

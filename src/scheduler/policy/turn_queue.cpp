@@ -70,6 +70,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   std::optional<Choice> earliest;
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
+  int slow_count = 0;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
     const auto [turn, receiver_id] = key;
@@ -86,6 +87,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
         fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
         min_duration = duration;
       }
+      if (preference.is_search_bounded && ++slow_count == kAverageSampleCount) break;
       continue;
     }
     if (!earliest) earliest = {receiver_id, turn, turn};

@@ -24,6 +24,7 @@ class TurnQueue {
     std::size_t lookahead_count = 0;          // How many receivers may be passed over.
     Duration max_duration = Duration::max();  // If none is that fast, the fastest are preferred.
     AttemptOverhead overhead{};
+    bool is_search_bounded = false;  // Only the next few receivers are compared by duration.
   };
 
   TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
