@@ -119,6 +119,7 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   }
   if (const auto* round = std::get_if<BatchRound>(&*decoded)) {
     farm_.set_estimates(round->estimates);
+    farm_.merge_position_ages(round->position_ages, now);
     committed_.get_stream().record_leader_round(now);
     return true;
   }
@@ -307,9 +308,11 @@ void Replica::serve_nodes() {
   if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
   farm_.set_estimates(term_->get_leader().get_estimates(now_));
+  const ReplicaMessage round{
+      BatchRound{farm_.get_estimates(), farm_.get_position_clock().list_ages(now_)}};
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer == options_.consensus.replica_index) continue;
-    output_.send_to_replica(peer, encode(ReplicaMessage{BatchRound{farm_.get_estimates()}}));
+    output_.send_to_replica(peer, encode(round));
   }
 }
 

@@ -25,6 +25,7 @@ struct ForwardReceipt {
 // The leader has just sent a round of batches to its senders.
 struct BatchRound {
   LeaderEstimates estimates;
+  std::vector<PositionAge> position_ages{};
 };
 
 using ReplicaMessage = std::variant<ConsensusPayload, ForwardedReports, ForwardReceipt,

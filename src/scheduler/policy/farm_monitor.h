@@ -60,6 +60,9 @@ class FarmMonitor {
   void record_position(LogPosition position, TimePoint now) {
     position_clock_.record_position(position, now);
   }
+  void merge_position_ages(std::span<const PositionAge> ages, TimePoint now) {
+    position_clock_.merge_ages(ages, now);
+  }
   const PositionClock& get_position_clock() const { return position_clock_; }
 
   void set_estimates(const LeaderEstimates& estimates) { estimates_ = estimates; }

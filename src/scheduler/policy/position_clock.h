@@ -1,35 +1,35 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
+#include <span>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/ids.h"
 
 namespace tfb {
 
-// When this replica reached each log position. Followers keep it too, so the age of a saved frame
-// survives an election.
+struct PositionAge {
+  LogPosition position = 0;
+  Duration age{};
+};
+
+// When the log reached each position. Followers keep it too, and take from the leader the part that
+// they missed, so the age of a saved frame survives restarts and elections.
 class PositionClock {
  public:
-  void record_position(LogPosition position, TimePoint now) {
-    if (samples_.empty() || now - samples_.back().time >= kResolution) samples_.push_back({0, now});
-    samples_.back().position = position;
-    if (samples_.size() > kMaxSampleCount) samples_.pop_front();
-  }
-
+  void record_position(LogPosition position, TimePoint now);
   // A position before the oldest sample has that sample's age.
-  Duration get_age(LogPosition position, TimePoint now) const {
-    const auto sample = std::ranges::lower_bound(samples_, position, {}, &Sample::position);
-    return sample == samples_.end() ? Duration() : now - sample->time;
-  }
+  Duration get_age(LogPosition position, TimePoint now) const;
+
+  // Returns samples from the oldest to the newest, whose ages differ by about an eighth.
+  std::vector<PositionAge> list_ages(TimePoint now) const;
+  // Takes the result of another replica's list_ages, if it shows a position to be older.
+  void merge_ages(std::span<const PositionAge> ages, TimePoint now);
 
  private:
-  static constexpr Duration kResolution = 250ms;
-  static constexpr std::size_t kMaxSampleCount = 1h / kResolution;
-
   struct Sample {
-    LogPosition position = 0;
+    LogPosition position = 0;  // The last one within the resolution after `time`.
     TimePoint time;
   };
 
