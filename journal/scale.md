@@ -3,7 +3,7 @@
 All runs are at 240 x 1,400 and 357 Hz on virtual machines whose packets pass two user-space tunnel
 processes. These cost some 30 to 150 µs per packet, so a scheduler host saturates near 70,000
 packets/s and a one-core host at a few thousand. Loopback has no such limit, and had hidden three
-places where a queue made the system send more. [docs/scale.md](../docs/scale.md) has the figures.
+places where a queue made the system send more. [docs/scale.md](../docs/scale.md) has the current figures.
 
 ## Wrong guess: three segments per piece
 
@@ -176,3 +176,94 @@ These runs, on 43 machines unless noted, preceded the [congestion window](recove
 - The median latency of one set of machines rose from 73 to 155 ms in 46 minutes, with the same commit.
   All of it was in the frame's age at its assignment. The likely cause is that the machines' clocks drift
   apart, so that one sender host publishes ever later than another. Only runs of the same age compare.
+
+## The figures before the flow control
+
+These runs were the manual's figures for version 0.1. They had no link limits, and the load of
+`scenarios/crashes.toml`. Each column or row is one run, and "since" means until that release.
+
+### Size
+
+Each run loses about 100 receivers by a power loss of their machines, and its leader at least once.
+The largest size has not been run since the commit named, which precedes the congestion window.
+
+| Machines | 43 | 260 | 1,000 |
+|---|---|---|---|
+| Scheduler hosts x cores | 3 x 4 | 3 x 8 | 3 x 8 |
+| Sender hosts x cores | 12 x 4 | 120 x 1, 2 x 8 | 238 x 1, 2 x 8 |
+| Receiver hosts x cores | 28 x 2 | 135 x 1 | 757 x 1 |
+| Scheduler faults | [See below](#faults) | Leader kill, power loss of a replica | Follower power loss, leader kill |
+| Receiver hosts lost | 3 | 10 | 53 |
+| Load | 160 s | 90 s | 90 s |
+| Frames saved | All 57,143 | All 32,143 | All 32,143 |
+| Violations | 0 | 0 | 0 |
+| Latency p50 / p99 | 87 / 188 ms | 207 / 306 ms | 197 / 1,349 ms |
+| Latency p99.9 / maximum | 306 / 656 ms | 555 / 1,238 ms | 1,446 / 1,499 ms |
+| Worst balance deviation | 8.9% | 8.0% | 8.4% |
+| Launch to all nodes ready | 7.2 s | 5.9 s | 5.7 s |
+| Busiest replica | 0.37 core | 0.32 core | 0.39 core |
+| All senders / all receivers | 3.3 / 1.4 cores | 3.5 / 1.3 cores | 4.0 / 1.6 cores |
+| All emulators | 2.9 cores | 2.8 cores | 3.3 cores |
+| Whole machines per piece, tunnels included | 350 µs | 598 µs | 1,346 µs |
+| Private memory of a replica / sender / receiver | 12 / 1.9 / 1.2 MB | 12 / 1.9 / 1.1 MB | 16 / 2.5 / 1.2 MB |
+| Commit | `6121d5a` | `96a6606` | `b090514` |
+
+The nodes' CPU, memory and start-up time do not grow with the machine count. The queues at the
+scheduler hosts do. On 260 machines the slowest frames were those of the first second, probably because
+the idle tunnels had to reconnect. On 1,000 machines the leader kill saturated the tunnels of the two remaining
+replicas for 4 s, with two more elections; before it, no frame was older than 402 ms when the leader
+saved it.
+
+### Faults
+
+The run on 43 machines above had 0.1% packet loss on all hosts, and in turn: a leader kill, power losses
+of two replicas' hosts, the isolation of a replica, a one-way partition of another, power losses of two receiver hosts,
+and a receiver host that was destroyed and replaced after 44 s. That host took its workers' records with it, so 1,216
+reconstructions are known only from the ledger.
+
+### Slow hosts
+
+| Machines | Disturbance | Commit | Result |
+|---|---|---|---|
+| 43 | One receiver host has 90 ms of delay for 70 s | Just before `b2af206`, with its timeouts | No drop or violation; balance 7.9%; 72 revocations |
+| 43 | Seven pauses of 3 s of one receiver host | Just before `d262dcd` | No drop or violation; maximum 485 ms |
+| 43 | **Failed:** one receiver host runs five times slower than the others, for 165 s | `e1c1c25` | No drop; its 50 receivers are out of balance |
+
+### Without faults
+
+The target is 30 minutes with no election or revocation that costs a frame or balance. On one machine the
+command is `tfb-cluster run scenarios/nominal.toml --duration-s 1800`.
+
+| Machines | Commit | Load | Result |
+|---|---|---|---|
+| 1, with 32 cores, also compiling and testing | `e0503d9` | 1,800 s | All 642,858 frames saved; no revocation; one election after the first; balance 4.8%; p99.9 104 ms, maximum 192 ms |
+| 43 | `1f14981` | 900 s | All 321,429 frames saved; no election; 434 revocations; maximum 1,269 ms. **Failed:** one receiver host stalled for about 10 s, and 40 receivers were up to 20.9% from their share |
+
+**No run of 30 minutes has passed on separate machines.** The last ones precede the
+congestion window.
+
+### Soak
+
+`tfb-cluster run scenarios/soak.toml` has seven faults every 180 s for an hour: a leader pause, a kill or wipe
+of one replica, a sender restart, and a kill, a pause, a wipe and a worker kill for 10 to 35 receivers. Two
+replicas and 220 senders are never restarted.
+
+It ran once, at `b3f64c1`, on one 32-core machine that also compiled and ran tests and smaller clusters. All
+1,285,715 frames were saved and reconstructed, with no violation. The worst balance was 8.7%, and the latency
+29 ms at p50, 216 ms at p99.9 and 443 ms at most. There were 18 revocations, and 31 elections for 20 pauses.
+The table has samples from `/proc`, one a minute:
+
+| Largest value in minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Private memory of a receiver, MiB | 0.93 | 0.94 | 0.94 | 0.94 | 0.94 | 0.94 |
+| Of a sender | 1.73 | 1.73 | 1.73 | 1.74 | 1.75 | 1.75 |
+| Of a replica | 12.3 | 12.6 | 12.7 | 13.2 | 13.7 | 13.7 |
+| Descriptors of a receiver | 258 | 258 | 258 | 258 | 258 | 258 |
+| Of a sender | 1,417 | 1,417 | 1,417 | 1,417 | 1,417 | 1,417 |
+| Of a replica | 1,668 | 1,668 | 1,668 | 1,668 | 1,668 | 1,668 |
+| Raft log, MB | 2.9 | 2.9 | 3.1 | 3.1 | 3.0 | 3.0 |
+| Ledger, MB | 19 | 38 | 56 | 76 | 94 | 113 |
+
+A replica's memory grew by about 1 MiB in the hour; one run cannot show whether that ends. The ledger took 88
+bytes per frame. On separate machines, [two earlier soaks failed](#superseded-runs), and none has been
+run since.
