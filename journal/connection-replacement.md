@@ -14,3 +14,10 @@ replaced the connections whose probes had been unacknowledged for 20 ms, and 46 
 On quiet 8-core machines, 2 of 15 runs failed before the change and 1 of 30 after it, so the collapse is not eliminated.
 These samples are too small to prove the gain; the choice rests on the mechanism. At 4,500 packets/s frames are dropped
 with hardly any replacement, so the test has under 10% of headroom. Two batches, in which every run failed, were void: other load starved the schedulers of CPU.
+
+## The control traffic was the missing headroom
+
+With six senders the batch period is 1 ms, and a long round trip stretched it to 4 ms at most. The statuses alone then took
+1,500 of the host's 5,000 packets/s while it was congested. The period now stretches to twice `batch_period` at any farm
+size, as it already did at the full shape. At 4,700 packets/s, ten runs at once: 6 of 10 failed before, and 0 of 10 after.
+Ten runs at 4,000 packets/s and twenty at 5,000 passed too.

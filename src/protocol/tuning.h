@@ -76,8 +76,6 @@ inline constexpr double kMinGroupingRateHz = 1000;
 inline constexpr Duration kBatchPeriodPerSender = 42us;
 // The shortest period of any exchange with a replica, which is about one commit.
 inline constexpr Duration kMinBatchPeriod = 1ms;
-// A long round trip stretches the period by up to this factor, which a sender's timeout covers.
-inline constexpr int kMaxBatchStretchFactor = kMissedPeriodCount + 1;
 // A status repeats at most this many earlier pieces: those in flight at the real rate. A new leader
 // then records one round of statuses in a few milliseconds, whatever the backlog.
 inline constexpr std::size_t kMaxRepeatedPieceCount = 128;

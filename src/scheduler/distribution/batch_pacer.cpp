@@ -27,8 +27,7 @@ Duration BatchPacer::get_period(std::size_t sender_count) const {
   const Duration scaled_period = kBatchPeriodPerSender * static_cast<std::int64_t>(sender_count);
   const Duration min_period = std::min(std::max(scaled_period, kMinBatchPeriod), batch_period_);
   // A round trip fits into the first half of the period, in which the leader collects statuses.
-  return std::clamp(2 * round_trip_time_, min_period,
-                    std::min(kMaxBatchStretchFactor * min_period, 2 * batch_period_));
+  return std::clamp(2 * round_trip_time_, min_period, 2 * batch_period_);
 }
 
 }  // namespace tfb

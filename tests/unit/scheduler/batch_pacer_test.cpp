@@ -34,7 +34,7 @@ TEST_F(BatchPacerTest, FollowsRoundTripTimeUpToLimitAndReturns) {
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(pacer_.get_period(240)), 12ms);
   run_rounds(150ms, 150ms);
   EXPECT_EQ(pacer_.get_period(240), 20ms);
-  EXPECT_EQ(pacer_.get_period(8), 4ms);
+  EXPECT_EQ(pacer_.get_period(8), 20ms);
   run_rounds(1ms, 1ms);
   EXPECT_EQ(pacer_.get_period(240), 10ms);
 }
