@@ -153,3 +153,27 @@ def test_frame_with_backups_may_be_lost_only_with_all_of_them(run, second_node, 
     add_backups(run, "receiver-1", "receiver-3")
     lose_frame(run)
     assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(("release_s", "expected"), [(5.6, {}), (5.1, {"durability": 1})])
+def test_senders_may_not_release_before_the_backup(run, release_s, expected):
+    frame = run.frames[FRAME_ID]
+    frame.save_frame(2, done_s=5.7)
+    frame.add_record(5.6, "backup_saved", receiver="receiver-1")
+    frame.add_record(5.6, "pieces_released")
+    frame.pieces[1].release_s = release_s
+    assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(
+    ("target", "start_s", "expected"),
+    [
+        ("reconstruction-2", 4, {}),
+        ("reconstruction-2", 6, {"exactly_once": 1}),
+        ("reconstruction-1", 4, {"exactly_once": 1}),
+    ],
+)
+def test_return_needs_an_earlier_fault_of_the_owner(run, target, start_s, expected):
+    run.add_fault("pause", [target], start_s, start_s + 1)
+    run.frames[FRAME_ID].add_record(5.1, "frame_returned", receiver="receiver-2")
+    assert get_failures(run.check_promises()) == expected

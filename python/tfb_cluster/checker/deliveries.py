@@ -5,12 +5,51 @@ from itertools import pairwise
 
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
-from tfb_cluster.checker.limits import BACKUP_DEADLINE_S, DEADLINE_S, INJECTION_DELAY_S, RECOVERY_S
+from tfb_cluster.checker.ledger import FrameReturn
+from tfb_cluster.checker.limits import (
+    BACKUP_DEADLINE_S,
+    CLOCK_TOLERANCE_S,
+    DEADLINE_S,
+    INJECTION_DELAY_S,
+    MIN_WORKER_TIMEOUT_S,
+    RECOVERY_S,
+)
 from tfb_cluster.checker.records import Delivery, Outcome
 from tfb_cluster.checker.timeline import DISK_LOSS_ACTIONS, EXIT_ACTIONS, STOP_ACTIONS, TimedFault
 from tfb_cluster.scenario import Action, ProcessId, Role
 
 _COMMIT_BLOCKING_ACTIONS = STOP_ACTIONS | {Action.ISOLATE, Action.PARTITION, Action.LOSS}
+
+
+def _convert_ledger_time(history: History, unix_time_us: int) -> float:
+    """Returns the seconds since time 0, within CLOCK_TOLERANCE_S."""
+    return unix_time_us / 1e6 - history.manifests[0].start_unix_ns / 1e9
+
+
+def _may_be_returned(history: History, frame_return: FrameReturn, slow_receivers: set[int]) -> bool:
+    """Returns whether the owner had a slow worker, or a fault before the return."""
+    index = frame_return.receiver_index
+    processes = {ProcessId(role, index) for role in (Role.RECEIVER, Role.RECONSTRUCTION)}
+    return_s = _convert_ledger_time(history, frame_return.unix_time_us) + CLOCK_TOLERANCE_S
+    return index in slow_receivers or any(
+        fault.start_s <= return_s and processes & (fault.targets | fault.peers)
+        for fault in history.timeline.faults
+    )
+
+
+def _check_returns(history: History, findings: Findings) -> None:
+    slow_receivers = {
+        delivery.receiver_index
+        for deliveries in history.deliveries
+        for delivery in deliveries
+        if delivery.done_s is not None
+        and delivery.done_s - delivery.acquire_s >= MIN_WORKER_TIMEOUT_S - CLOCK_TOLERANCE_S
+    }
+    for frame_return in history.ledger.frame_returns:
+        if not _may_be_returned(history, frame_return, slow_receivers):
+            node = ProcessId(Role.RECEIVER, frame_return.receiver_index).name
+            message = "returned by a receiver without a fault or a slow worker"
+            findings.add_violation(Promise.EXACTLY_ONCE, message, row=frame_return.row, node=node)
 
 
 def _may_be_redelivered(history: History, delivery: Delivery, until_s: float) -> bool:
@@ -80,7 +119,7 @@ def _find_loss_defect(history: History, row: int) -> str | None:
     owner_losses = _list_losses(history, row, ProcessId(Role.RECEIVER, frame.owners[-1]))
     if not owner_losses:
         return "lost, though its owner's copy survived"
-    if frame.are_pieces_released:
+    if frame.piece_release_unix_us is not None:
         for index in sorted(frame.backup_holders):
             losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
             if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
@@ -116,15 +155,17 @@ def _find_durability_defect(history: History, row: int) -> str | None:
         return f"saved, but never {'completed' if deliveries else 'acquired'} by reconstruction"
     if frame.release_result is None:
         return "reconstructed, but the ledger has no release"
-    is_released_early = (
-        history.release_times_s and history.release_times_s[row] < done_times_s[0] - 0.001
-    )
-    if is_released_early and not frame.are_pieces_released:
+    min_release_s = done_times_s[0] - 0.001
+    if frame.piece_release_unix_us is not None:
+        decision_s = _convert_ledger_time(history, frame.piece_release_unix_us)
+        min_release_s = min(min_release_s, decision_s - CLOCK_TOLERANCE_S)
+    if history.release_times_s and history.release_times_s[row] < min_release_s:
         return "a sender released its copy before reconstruction was done or a backup saved"
     return None
 
 
 def check_deliveries(history: History, findings: Findings) -> None:
+    _check_returns(history, findings)
     for row, frame in enumerate(history.ledger.frames):
         _check_exactly_once(history, row, findings)
         if frame.outcome == Outcome.SAVED and (message := _find_durability_defect(history, row)):

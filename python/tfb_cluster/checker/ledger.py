@@ -36,7 +36,7 @@ class LedgerFrame:
     has_owner_restarted: bool = False  # Between the save and the release.
     is_returned: bool = False  # Its owner has given it back.
     backup_holders: set[int] = field(default_factory=set)  # Every receiver that saved a backup.
-    are_pieces_released: bool = False  # Before the frame was, because it had a backup.
+    piece_release_unix_us: int | None = None  # Of the first pieces_released record.
 
 
 @dataclass
@@ -51,12 +51,20 @@ def _get_node_index(name: str) -> int:
     return int(name.replace("#", "-").rpartition("-")[2])
 
 
+@dataclass(frozen=True)
+class FrameReturn:
+    row: int
+    receiver_index: int
+    unix_time_us: int
+
+
 class Ledger:
     def __init__(self, scenario: Scenario, index: FrameIndex, findings: Findings) -> None:
         self.frames = [LedgerFrame() for _ in range(len(index))]
         self.election_count = 0
         self.series = RunSeries(index)
         self.drop_records: list[tuple[int, int]] = []  # The index and the unix_time_us of each.
+        self.frame_returns: list[FrameReturn] = []
         self._scenario = scenario
         self._index = index
         self._findings = findings
@@ -240,6 +248,7 @@ class Ledger:
             message = "returned by a receiver that does not own it"
             self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
         frame.is_returned = True
+        self.frame_returns.append(FrameReturn(row, receiver_index, record["unix_time_us"]))
 
     def _apply_backup(self, _: Record, row: int, receiver_index: int) -> None:
         self.frames[row].backup_holders.add(receiver_index)
@@ -251,4 +260,5 @@ class Ledger:
         if not frame.backup_holders - set(frame.owners[-1:]):
             message = "pieces released without a backup on another receiver"
             self._add_violation(Promise.DURABILITY, message, record, row)
-        frame.are_pieces_released = True
+        if frame.piece_release_unix_us is None:
+            frame.piece_release_unix_us = record["unix_time_us"]

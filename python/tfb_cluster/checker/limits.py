@@ -4,6 +4,7 @@ DEADLINE_S = 2.0  # From a piece's publication to its outcome.
 SEND_LIMIT_S = 1.2  # A piece that cannot be sent this soon after its frame's first forces a drop.
 HEALTH_MARGIN_S = 5.0  # A receiver is unhealthy for this long after a fault.
 BACKUP_DEADLINE_S = 10.0  # From the loss of a saved frame's owner to the frame's backup.
+MIN_WORKER_TIMEOUT_S = 5.0  # The frames behind a worker that holds one this long may move.
 BALANCE_WINDOW_S = 60.0
 BALANCE_FRACTION = 0.1
 BALANCE_FLOOR_FRAME_COUNT = 1.1

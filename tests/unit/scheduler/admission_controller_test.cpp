@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <vector>
+
 namespace tfb {
 namespace {
 
@@ -17,30 +20,33 @@ class AdmissionControllerTest : public testing::Test {
     return count;
   }
 
-  // Offers frames to a path with a bottleneck, and returns the final duration of an attempt.
-  double run_path(double base_s, double capacity_hz, std::uint64_t frame_bytes = 1 << 20) {
-    double duration_s = 0;
+  // Offers frames to a path with a bottleneck. Returns the attempts' durations in the steady state.
+  std::vector<double> run_path(double base_s, double capacity_hz,
+                               std::uint64_t frame_bytes = 1 << 20) {
+    std::vector<double> durations_s;
     for (int count = 0; count < 2000; ++count) {
       std::size_t open_count = get_window_count();
       if (capacity_hz > kOfferedRateHz)
         open_count = std::min(open_count, static_cast<std::size_t>(base_s * kOfferedRateHz));
-      duration_s = std::max(base_s, static_cast<double>(open_count) / capacity_hz);
+      const double duration_s = std::max(base_s, static_cast<double>(open_count) / capacity_hz);
+      if (count >= 1000) durations_s.push_back(duration_s);
       controller_.record_sample({open_count, convert_seconds(duration_s), {}, frame_bytes});
     }
-    return duration_s;
+    return durations_s;
   }
 
   AdmissionController controller_{{}, Timing{}};
 };
 
-TEST_F(AdmissionControllerTest, ABottleneckKeepsAQueueOfAQuarterOfTheSlackAtEverySize) {
+TEST_F(AdmissionControllerTest, ABottleneckKeepsAQueueOfThreeQuartersOfTheAllowance) {
   for (const std::uint64_t frame_bytes : {1ULL << 10, 1ULL << 31}) {
     controller_ = {{}, Timing{}};
     controller_.set_offered_rate(kOfferedRateHz);
     run_path(0.7, 1000, frame_bytes);
-    // The queue alternates between its allowance and three quarters of it.
-    EXPECT_NEAR(run_path(0.7, 200, frame_bytes), 0.92, 0.04);
-    EXPECT_NEAR(get_window_count(), 184, 8);
+    // The allowance is 0.25 s. A steady duration lowers the target to three quarters of it.
+    const auto [min_s, max_s] = std::ranges::minmax(run_path(0.7, 200, frame_bytes));
+    EXPECT_NEAR(max_s, 0.7 + 0.75 * 0.25, 0.01);
+    EXPECT_NEAR(min_s, 0.7 + 0.75 * 0.25, 0.01);
   }
 }
 

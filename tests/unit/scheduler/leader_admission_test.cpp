@@ -86,6 +86,34 @@ TEST_F(LeaderAdmissionTest, ANewLeaderKeepsTheWindow) {
   EXPECT_EQ(leader_->get_state().frames.size(), open_count);
 }
 
+TEST_F(LeaderAdmissionTest, ANewLeaderReplacesAnInheritedAttemptOfASilentReceiver) {
+  start_leader({100, 100});
+  silent_receivers_ = {ReceiverId{0}};
+  publish_frames(1, 10ms);
+  ASSERT_EQ(count_assignments(0), 1);
+  leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+  advance_by(timing_.stall_timeout + timing_.progress_period);
+  EXPECT_EQ(count_assignments(1), 1);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
+}
+
+TEST_F(LeaderAdmissionTest, ABacklogEntersTheWindowOldestFirstWithoutADrop) {
+  start_leader(std::vector<double>(kReceiverCount, 1));
+  for (FrameId frame_id = 0; frame_id < 180; ++frame_id) {
+    publish_frame(frame_id, kSenderCount - 1);
+    advance_by(5ms);
+  }
+  stall_all_attempts();
+  publish_frames(180, 0ms);
+  advance_by(10ms);
+  const auto assignments = list_commands<AssignFrame>();
+  ASSERT_NEAR(assignments.size(), kWindowCount, 1);
+  EXPECT_EQ(assignments.back().key.frame_id, assignments.size() - 1);
+  receivers_missing_a_piece_.clear();
+  advance_by(10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 180);
+}
+
 TEST_F(LeaderAdmissionTest, AFrameGetsOnlyALinkOnWhichItCanFinish) {
   link_rates_ = {{ReceiverId{0}, 384}, {ReceiverId{1}, 5 * 384}};  // 1 s and 200 ms per frame.
   start_leader({100, 100});
