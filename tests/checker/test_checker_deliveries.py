@@ -177,3 +177,10 @@ def test_return_needs_an_earlier_fault_of_the_owner(run, target, start_s, expect
     run.add_fault("pause", [target], start_s, start_s + 1)
     run.frames[FRAME_ID].add_record(5.1, "frame_returned", receiver="receiver-2")
     assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(("wipe_s", "expected"), [(5.05, {}), (9, {"durability": 1})])
+def test_senders_may_release_an_incomplete_copy_without_a_backup(run, wipe_s, expected):
+    run.add_fault("wipe", ["sender-0"], wipe_s, wipe_s + 0.01)
+    add_backups(run)
+    assert get_failures(run.check_promises()) == expected

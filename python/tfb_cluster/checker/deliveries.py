@@ -113,13 +113,21 @@ def _list_losses(history: History, row: int, node: ProcessId) -> list[TimedFault
     ]
 
 
+def _is_sender_copy_lost(history: History, row: int, time_s: float) -> bool:
+    return any(
+        fault.start_s <= time_s
+        for sender in history.scenario.list_processes(Role.SENDER)
+        for fault in _list_losses(history, row, sender)
+    )
+
+
 def _find_loss_defect(history: History, row: int) -> str | None:
     """A loss needs the end of the owner's copy, and of the senders' or of every backup."""
     frame = history.ledger.frames[row]
     owner_losses = _list_losses(history, row, ProcessId(Role.RECEIVER, frame.owners[-1]))
     if not owner_losses:
         return "lost, though its owner's copy survived"
-    if frame.piece_release_unix_us is not None:
+    if frame.had_backup_at_piece_release:
         for index in sorted(frame.backup_holders):
             losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
             if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
@@ -129,13 +137,18 @@ def _find_loss_defect(history: History, row: int) -> str | None:
     copy_deadline_s = max(
         min(fault.end_s + DEADLINE_S, fault.start_s + BACKUP_DEADLINE_S) for fault in owner_losses
     )
-    if any(
-        fault.start_s <= copy_deadline_s
-        for sender in history.scenario.list_processes(Role.SENDER)
-        for fault in _list_losses(history, row, sender)
-    ):
+    if _is_sender_copy_lost(history, row, copy_deadline_s):
         return None
     return f"lost, though the senders' copy survived until {copy_deadline_s:.3f} s"
+
+
+def _is_unbacked_copy_released(history: History, row: int) -> bool:
+    """Without a backup, the senders may release their copy only after one has lost its piece."""
+    frame = history.ledger.frames[row]
+    if frame.piece_release_unix_us is None or frame.had_backup_at_piece_release:
+        return False
+    release_s = _convert_ledger_time(history, frame.piece_release_unix_us) + CLOCK_TOLERANCE_S
+    return not _is_sender_copy_lost(history, row, release_s)
 
 
 def _find_durability_defect(history: History, row: int) -> str | None:
@@ -143,6 +156,8 @@ def _find_durability_defect(history: History, row: int) -> str | None:
     deliveries = history.deliveries[row]
     client = ProcessId(Role.RECONSTRUCTION, frame.owners[-1])
     done_times_s = [delivery.done_s for delivery in deliveries if delivery.done_s is not None]
+    if _is_unbacked_copy_released(history, row):
+        return "pieces released without a backup on another receiver"
     if frame.release_result == "lost":
         return _find_loss_defect(history, row)
     if frame.release_result == "failed":

@@ -37,6 +37,7 @@ class LedgerFrame:
     is_returned: bool = False  # Its owner has given it back.
     backup_holders: set[int] = field(default_factory=set)  # Every receiver that saved a backup.
     piece_release_unix_us: int | None = None  # Of the first pieces_released record.
+    had_backup_at_piece_release: bool = False  # On another receiver than its owner.
 
 
 @dataclass
@@ -257,8 +258,6 @@ class Ledger:
         if (row := self._find_offered_row(record)) is None:
             return
         frame = self.frames[row]
-        if not frame.backup_holders - set(frame.owners[-1:]):
-            message = "pieces released without a backup on another receiver"
-            self._add_violation(Promise.DURABILITY, message, record, row)
         if frame.piece_release_unix_us is None:
+            frame.had_backup_at_piece_release = bool(frame.backup_holders - set(frame.owners[-1:]))
             frame.piece_release_unix_us = record["unix_time_us"]

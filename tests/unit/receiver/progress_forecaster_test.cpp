@@ -55,6 +55,16 @@ TEST_F(ProgressForecasterTest, ReportsALateStallOnceAtTheNextMilestone) {
   EXPECT_TRUE(receive_bytes(1s, 0).empty());
 }
 
+TEST_F(ProgressForecasterTest, APieceThatIsResentAfterAReconnectionIsNoStall) {
+  list_attempts({AttemptId{1}});
+  receive_bytes(200ms, 1000);
+  ASSERT_TRUE(receive_bytes(400ms, 0).back().is_stalled);
+  slots_.front().received_bytes = 0;
+  const auto forecasts = receive_bytes(Timing{}.progress_period, 1000);
+  ASSERT_EQ(forecasts.size(), 1);
+  EXPECT_FALSE(forecasts[0].is_stalled);
+}
+
 TEST_F(ProgressForecasterTest, TheRevocationOfAnOlderAttemptIsNoProgress) {
   list_attempts({AttemptId{1}, AttemptId{2}});
   ASSERT_EQ(receive_bytes(100ms, 0).size(), 1);
