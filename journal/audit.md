@@ -681,6 +681,17 @@ have only additions.
 | `test_frame_survives_workers_that_exit_just_after_their_start` pauses the receiver | Accepted | The frame and the worker then go together, as at a real exit. The assertions are unchanged. |
 | Fuzz targets, descriptor count, format versions, alert delivery | Accepted | They follow the product, with equal or stronger assertions. |
 
+### Second review of those changes
+
+A model that wrote none of the product's code followed up the rows above.
+
+| Change | Result |
+|---|---|
+| Checker: early releases and moves | A release may precede its `pieces_released` record by at most the clock tolerance of 0.25 s. A `frame_returned` needs an earlier fault of that receiver, or a worker that held a frame for 5 s. P6 still counts the former owner as occupied. |
+| Checker: `pieces_released` without a backup | It was too strict. Three paused receivers and a wiped sender gave a false violation, because the senders release an incomplete copy. |
+| `admission_controller_test` | The explanation above was wrong. In the test's model the queue does not alternate: the duration stays at 0.885 s, which is three quarters of the allowance. The test now bounds 1,000 samples within 0.01 s. |
+| The three removed tests without a replacement | New tests cover an inherited attempt of a silent receiver, the window of a backlog, and a resent piece. The delay after a sender's restart no longer exists as a rule. |
+
 ## Audit after the last fixes of admission and pacing
 
 Another model, which wrote none of the product's code, fixed these seeds before any run.
