@@ -135,8 +135,14 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
 
 void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
   for (const auto& [first, span] : status.unavailable.spans) {
-    const RunFrames frames{first.run_id, {first.frame_id, span.last}};
-    propose_command(expiry_.create_reported_drop(status.sender_id, frames, span.outcome, now), now);
+    // A drop covers one expired frame whose cause the leader knows, or the rest of the range.
+    for (RunFrames frames{first.run_id, {first.frame_id, span.last}};;) {
+      const DropFrames drop =
+          expiry_.create_reported_drop(status.sender_id, frames, span.outcome, now);
+      propose_command(drop, now);
+      if (drop.range.last == span.last) break;
+      frames.range.first = drop.range.last + 1;
+    }
   }
   for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
     load_.record_arrival(tracker_.get_frames().at(frame_id).first_piece_time);

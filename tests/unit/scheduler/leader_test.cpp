@@ -145,6 +145,16 @@ TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
   EXPECT_EQ(find_end_frame_id(*leader_), 5002);
 }
 
+TEST_F(LeaderTest, DropsAWholeUnavailableRangeWhoseFirstFrameHasExpired) {
+  start_leader({1});
+  send_status(0, {{0, 100, to_microseconds(timing_.get_drop_age())}});
+  SenderStatus status{SenderId{1}, {}, kRunId};
+  status.unavailable.fill_range(kRunId, {0, 3}, Outcome::kSchedulerUnavailable);
+  leader_->handle_sender_status(status, now_);
+  EXPECT_TRUE(leader_->get_state().history.find_outcome({kRunId, 0}));
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 3}), Outcome::kSchedulerUnavailable);
+}
+
 TEST_F(LeaderTest, FindsASilentReceiverByAProbeBeforeItsTurn) {
   start_leader({1, 1});
   silent_receivers_ = {ReceiverId{0}};
