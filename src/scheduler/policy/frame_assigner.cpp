@@ -139,7 +139,9 @@ void FrameAssigner::admit_frames(TimePoint now) {
       extender_.end_turn();
       const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
       propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
-    } else if (end_time < context_.get_drop_time(key)) {
+    } else if (end_time < context_.get_drop_time(key) ||
+               !parts_.admission.get_estimate().has_met_limit) {
+      // Without a known limit, end_time is only an upper bound.
       assign_or_refuse(key, wait, now);
     }
   }
