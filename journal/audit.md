@@ -707,3 +707,66 @@ Another model, which wrote none of the product's code, fixed these seeds before 
 
 The full shape is `--sender-count 240 --receiver-count 1400` on 43 machines, and the small one is
 `--sender-count 6 --receiver-count 80 --period-us 8000` on one. Seeds 9106 and 9108 are repeated with their earlier options.
+
+### Runs at 4a487fc
+
+**At the full shape, four of six seeds pass.** One has two avoidable drops, and one fails by a defect of the audit. No run had wrong bytes,
+an unexplained second delivery, an overcommitted receiver, or a lost frame with a surviving copy. Each ran once. The 43 virtual machines
+are 3 for replicas, 12 for senders and 28 for receivers, and their tunnels use their own cores. Each small run had 8 quiet cores.
+Later commits, starting with f2a3dfb, a253122 and c837e50, are not audited.
+
+| Seed | Full shape: saved | Result | Small shape: saved | Result |
+|---|---|---|---|---|
+| 9201 | 14,031 of 14,285 | No violation; one frame lost with both copies | 4,983 of 5,000 | No violation |
+| 9202 | 13,275 of 14,284 | No violation | 4,320 of 5,000 | **8 outcomes differ from the ledger's** (18) |
+| 9203 | 13,673 of 14,285 | **2 avoidable drops** (19) | 4,924 of 5,000 | No violation |
+| 9204 | 11,352 of 12,857 | 1,505 correct refusals; **one exit before a worker's release** (20) | 4,310 of 4,500 | No violation; 190 refusals |
+| 9205 | All 23,571 | No violation; balance 4.7% | All 8,250 | No violation; balance 1.5% |
+| 9206 | 6,198 of 10,714 | No violation; goodput 101% | 3,380 of 4,500 | No violation; goodput 101% |
+| 9106 | | | 3,258 of 4,500 | No violation; goodput 108% |
+| 9108 | | | 7,278 of 8,250 | **28 avoidable drops, and 8 outcomes that differ** (18); balance 8.2%; one frame lost with every copy |
+| 9303 | | | 4,947 of 5,000 | **One drop names the wrong sender** (15) |
+| 9305 | All 23,571 | No violation; balance 6.2% | | |
+
+Goodput can exceed 100%, because frames of the interval's end are sent after it. At the full shape it also counts a header for each 1,448 bytes,
+although the packets may have 60,000, which overstates it by up to 4%. Only the runs of over 60 s check the balance.
+
+### Rehearsals at 71df8a5
+
+Seeds 9301 to 9306 have the options of 9201 to 9206. They ran before the last fixes, so that the fixed seeds stayed unseen.
+
+| Shape | Seed | Result |
+|---|---|---|
+| Small | 9301, 9302, 9304, 9305, 9306, 9106 | No violation; goodput 104% and 101% in the last two |
+| Small | 9303 | **Finding 15** |
+| Small | 9108 | **28 avoidable drops and 26 violations of P1** (18) |
+| Small | 617, as in `test_audit.py` | **2 of 15 runs failed** (17), and so did the test on a busy machine |
+| Full | 9302 | No violation |
+| Full | 9305 | **1,985 drops by full rings** (14). Also **6,044 drops after 46 s, late outcomes and a balance of 38%**: the auditor began to copy files to every machine then, and readouts stalled for up to 0.7 s. |
+| Full | 9306 | **Goodput 92.5%** (16), and one drop of finding 15 |
+
+### Findings
+
+| | Finding | Cause | State |
+|---|---|---|---|
+| 14 | Frames stayed without a backup for up to 29.3 s, and rings of 20 s overflowed | A restarted replica gave older frames the age of its own uptime, and two such replicas led in turn | Fixed: 4a487fc. The same seed now holds a piece for at most 13.9 s. |
+| 15 | `missing_piece` names a sender whose piece was 0.88 s late, although the frame then waited for a paused sender, or for bandwidth | `FrameExpiry::create_drop` tests the last piece's lateness before the other causes | **Open** |
+| 16 | Goodput of 92.5% with 20 senders behind one link | Assignments varied from 41 to 402 per second, and 321 attempts expired in the queue | **Open**; one full-shape seed of two |
+| 17 | With 5,000 packets per second, recovery traffic causes a collapse: up to 365 drops of 1,000 | Both failures began with 20 to 60 revocations in 0.5 s | **Open**: 1 of 40 runs at 201d8c7, two at a time, after the fix in [connection-replacement.md](connection-replacement.md) |
+| 18 | A run starts 1.9 s after its first pieces. Readouts get `outside_run`, but the ledger has `scheduler_unavailable`, or `missing_piece` of a sender that had the piece. | The start waited for a majority (9108) or a sender (9202). The leader drops the old frames at once, apparently before every sender has reported. | **Open**; the audit also assumes that runs start on time |
+| 19 | Two frames from an outage of all replicas were assigned at an age of 1.1 s, and expired | Their attempts, within the backlog, took longer than the remaining 0.5 s; why is unknown | **Open** |
+| 20 | A superseded receiver exited while its paused worker held a frame | That worker had held it for 20.8 s, and so was hung, as documented. The audit's new lower bound lacks this case. | **Open**, in the audit; the check was not changed after the run |
+
+A wrong guess for 17: that only an attempt which started later should overtake one whose receiver reports. With ten runs at once on
+8 cores, 24 of 50 failed with that rule and 20 of 50 without it, and it failed a unit test. It was discarded.
+
+### The trial of seed 9101 at the full shape
+
+The author ran it for 64 s before this audit; its records do not identify the commit. It saved 22,631 of 22,857 frames.
+
+- **Nine late exits were an outdated rule of the audit and of `docs/protocol.md`.** A superseded process stays until the ledger releases the frames
+  that its workers held. All nine exited with status 4 within 0.2 s of that. The check now permits the exit until 1 s after that release, which is
+  later than before, and newly rejects an exit while the worker still holds an unreleased frame. All runs above use this rule, which the auditor wrote.
+- **47 unready receivers were a late launch,** 7.6 s before time 0. The launches above took 6.5 to 12.2 s.
+- **1,369 frames with backups follow the documented rule.** 1,028 were on healthy receivers with three workers, which need 8 to 13 s per frame.
+  The hold limit ignores the number of workers; if it did not, rings would have to be larger. `docs/backups.md` now states the cost.
