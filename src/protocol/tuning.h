@@ -76,9 +76,10 @@ inline constexpr double kMinGroupingRateHz = 1000;
 inline constexpr Duration kBatchPeriodPerSender = 42us;
 // The shortest period of any exchange with a replica, which is about one commit.
 inline constexpr Duration kMinBatchPeriod = 1ms;
-// A status repeats at most this many earlier pieces: those in flight at the real rate. A new leader
-// then records one round of statuses in a few milliseconds, whatever the backlog.
-inline constexpr std::size_t kMaxRepeatedPieceCount = 128;
+// Any status can repeat this many earlier pieces: those in flight at the real rate. A larger
+// backlog takes several, or recording it would stall a new leader for longer than the election
+// timeout.
+inline constexpr std::size_t kMinRepeatedPieceCount = 128;
 // The round-trip time is a mean of this many statuses: three rounds at 80 senders per replica.
 inline constexpr int kEchoSampleCount = 256;
 

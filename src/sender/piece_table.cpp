@@ -372,8 +372,12 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
   if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
-  const std::size_t report_count =
-      std::min(unreported_.size(), std::exchange(new_piece_count_, 0) + kMaxRepeatedPieceCount);
+  // However rare the statuses are, a backlog is repeated in a small share of its age.
+  const std::size_t new_count = std::exchange(new_piece_count_, 0);
+  const std::size_t repeat_count =
+      kMinRepeatedPieceCount +
+      static_cast<std::size_t>(static_cast<double>(new_count) / kSlackShare);
+  const std::size_t report_count = std::min(unreported_.size(), new_count + repeat_count);
   for (const FrameKey key : std::span(unreported_).first(report_count)) {
     const auto entry = pieces_.find(key);
     if (key.run_id != catalog_.get_run(run_, key.frame_id).run_id || entry == pieces_.end())

@@ -134,7 +134,16 @@ void FrameAssigner::admit_frames(TimePoint now) {
     if (must_shed(key, wait, end_time, now)) {
       shed_time_ = now;
       extender_.end_turn();
-      propose_command_(parts_.expiry.create_bandwidth_drop(key, now), now);
+      // A drop may name every sender and goes to each, so one covers consecutive frames.
+      DropFrames drop = parts_.expiry.create_bandwidth_drop(key, now);
+      for (; record == nullptr && next != new_frames_.end() &&
+             next->first == FrameKey{key.run_id, drop.range.last + 1} &&
+             state_.find_frame(next->first) == nullptr &&
+             must_shed(next->first, next->second, end_time, now);
+           ++next) {
+        ++drop.range.last;
+      }
+      propose_command_(drop, now);
     } else if (has_early_attempt) {
       extender_.end_turn();
       const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);

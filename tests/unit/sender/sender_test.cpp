@@ -220,6 +220,19 @@ TEST_F(SenderTest, RepeatsItsPiecesOnceAfterAGapInTheForwarding) {
   EXPECT_EQ(output_.piece_report_count, 10);
 }
 
+TEST_F(SenderTest, SpreadsTheRepeatsOfALargeBacklogOverSeveralStatuses) {
+  count_repeats(1000);
+  const DecisionBatch batch{
+      .term = 1, .from_position = position_, .to_position = position_, .report_gap_count = 1};
+  receive_message(batch);
+  EXPECT_EQ(output_.piece_report_count, kMinRepeatedPieceCount);
+  for (FrameId id = 1000; id < 1200; ++id) {
+    sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+  }
+  receive_message(batch);
+  EXPECT_EQ(output_.piece_report_count, 1200);
+}
+
 TEST_F(SenderTest, StopsActingWhenAnotherProcessRegisters) {
   publish_piece();
   receive_events({SenderRegistered{SenderId{0}, Incarnation{2}}, FrameAssigned{kKey, kAttempt}});
