@@ -27,6 +27,8 @@ add_test(NAME simulation_no_compensation_for_slow_disk COMMAND tfb-simulate --se
 add_test(NAME simulation_slow_leader_after_bootstrap COMMAND tfb-simulate --seed 12798)
 add_test(NAME simulation_retry_with_scarce_credit COMMAND tfb-simulate --seed 34156)
 add_test(NAME simulation_slow_disk_after_slow_link COMMAND tfb-simulate --seed 51257)
+add_test(NAME simulation_inclusion_after_expiry COMMAND tfb-simulate --seed 1036133)
+add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 if(NOT TFB_SANITIZERS)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed 7 --seed-count
                                              15 --jobs 2)

@@ -65,6 +65,7 @@ struct FrameHistory {
   Duration last_publish_time{};
   std::uint64_t payload_bytes = 0;
   std::vector<SenderId> dropping_senders;  // They have told their readout of a drop.
+  std::vector<SenderId> excluded_senders;  // They have reported outside_run by the deadline.
 
   // From reconstruction.
   std::uint32_t delivery_count = 0;
@@ -98,6 +99,7 @@ struct ReceiverHistory {
   bool has_had_duplicate = false;               // Two machines have run a receiver with this name.
   std::optional<Duration> free_slot_time = 0s;  // Since when a slot has been free.
   std::vector<TimeInterval> fault_intervals;
+  std::vector<TimeInterval> takeover_intervals;  // It waits for the name of a killed duplicate.
   std::vector<TimeInterval> full_intervals;
   std::vector<Duration> save_times;
 };

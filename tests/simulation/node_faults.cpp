@@ -1,6 +1,7 @@
 // The faults of FaultInjector that hit one node.
 #include "fault_injector.h"
 #include "operator_client.h"
+#include "scheduler/supervision/takeover_guard.h"
 
 namespace tfb::simulation {
 
@@ -83,6 +84,7 @@ FaultInjector::Undo FaultInjector::replace_disk(const Fault& fault, const Node& 
 // A second machine, with an empty disk, runs a node of the same name.
 FaultInjector::Undo FaultInjector::start_duplicate(const Fault& fault, const Node& node) {
   History& history = context_.history;
+  Callback record_takeover = [] {};
   if (node.role == NodeRole::kSender) {
     auto duplicate =
         std::make_unique<SenderHost>(context_, static_cast<SenderId>(node.index), "-duplicate");
@@ -96,13 +98,23 @@ FaultInjector::Undo FaultInjector::start_duplicate(const Fault& fault, const Nod
     for (const FrameKey key : history.receivers[node.index].frames) {
       history.frames[key].is_copy_destroyed = true;
     }
-    duplicate_hosts_.push_back(std::make_unique<ReceiverHost>(context_, node.index, "-duplicate"));
+    auto duplicate = std::make_unique<ReceiverHost>(context_, node.index, "-duplicate");
+    // If both processes have been running, the registered one keeps its name for kRefusalDelay.
+    record_takeover = [this, node, incumbent = duplicate.get()] {
+      if (!incumbent->is_ready() || node.host->get_process() == nullptr) return;
+      const Duration time = context_.environment.get_time();
+      context_.history.receivers[node.index].takeover_intervals.push_back(
+          {time, time + TakeoverGuard::kRefusalDelay});
+    };
+    duplicate_hosts_.push_back(std::move(duplicate));
   }
   Host& duplicate = *duplicate_hosts_.back();
   duplicate.start_process();
   node.host->block_start();
-  return [&duplicate, original = node.host, check_name = expect_no_takeover(fault, node)] {
+  return [&duplicate, original = node.host, record_takeover,
+          check_name = expect_no_takeover(fault, node)] {
     check_name();
+    record_takeover();
     duplicate.kill_process();
     duplicate.wipe_disk();
     original->unblock_start();

@@ -105,7 +105,14 @@ void SenderHost::check_outcome(const BufferedPiece& buffered, Outcome outcome) {
   context_.environment.write_trace(TraceLevel::kPieces, "{}: {} has outcome {}", get_name(), key,
                                    tfb::get_name(outcome));
   FrameHistory& frame = history.frames[key];
-  if (!history.is_run_sender(key, sender_id_)) return;
+  if (!history.is_run_sender(key, sender_id_)) {
+    // A later continuation may include the sender from below this id, which restores no piece.
+    if (outcome == Outcome::kOutsideRun && frame.publish_time &&
+        context_.environment.get_time() <= *frame.publish_time + Timing{}.frame_deadline) {
+      frame.excluded_senders.push_back(sender_id_);
+    }
+    return;
+  }
   if (outcome == Outcome::kDuplicatePiece) {
     return require_property(buffered.is_duplicate, "P3: {} rejects its first piece of {}",
                             get_name(), key);

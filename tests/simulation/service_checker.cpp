@@ -24,10 +24,12 @@ double count_saves(const ReceiverHistory& receiver, TimeInterval period) {
 }
 
 std::optional<std::size_t> find_healthy_free_receiver(const History& history, Duration time) {
+  const TimeInterval recovery_period{time - kRefusalRecoveryTime, time};
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history.receivers[index];
     if (receiver.free_slot_time.value_or(time) + kCreditDelay <= time &&
-        !overlaps_any_interval(receiver.fault_intervals, {time - kRefusalRecoveryTime, time})) {
+        !overlaps_any_interval(receiver.fault_intervals, recovery_period) &&
+        !overlaps_any_interval(receiver.takeover_intervals, recovery_period)) {
       return index;
     }
   }
@@ -125,8 +127,9 @@ Duration check_frame_deadlines(const History& history) {
   for (const auto& [key, frame] : history.frames) {
     if (!frame.publish_time || frame.has_stray_piece || !history.is_in_run(key)) continue;
     // A continuation may have excluded every sender that has a piece.
-    const auto has_published = [&senders = frame.publishing_senders](SenderId id) {
-      return senders[to_integer(id)];
+    const auto has_published = [&pieces = frame](SenderId id) {
+      return pieces.publishing_senders[to_integer(id)] &&
+             std::ranges::count(pieces.excluded_senders, id) == 0;
     };
     if (std::ranges::none_of(history.get_run(key).senders, has_published)) continue;
     const Duration deadline = *frame.publish_time + Timing{}.frame_deadline;
