@@ -32,6 +32,8 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   attempt.sample = {.open_count = open_count_, .frame_bytes = frame_bytes};
   update_wire_time(attempt);
   admission_.record_start(attempt.sample.wire_time);
+  attempt.start_time = now;
+  attempt.start_open_time_s = open_time_s_;
   attempt.start_position = context_.state.position;
   uncommitted_attempts_.push_back(id);
 }
@@ -75,12 +77,28 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
   attempt.end_time = forecast.is_stalled ? kNever : report_time + forecast.end_delay;
   // Progress that leaves no time for a retry counts as none.
-  if (attempt.end_time <= context_.get_drop_time(attempt.key) - admission_.get_allowance()) {
-    attempt.due_time = attempt.report_due_time;
-    progress_time_ = std::max(progress_time_, report_time);
-  } else {
-    attempt.due_time = std::min(attempt.due_time, report_time);
-  }
+  const TimePoint end_time = attempt.end_time;
+  const Duration allowance = admission_.get_allowance();
+  const bool has_retry_time = end_time <= context_.get_drop_time(attempt.key) - allowance;
+  if (has_retry_time) progress_time_ = std::max(progress_time_, report_time);
+  // A link that is much slower than it was, and than the farm, must not use up the frame's slack.
+  const Duration expected_duration =
+      std::max(attempt.sample.wire_time, convert_seconds(admission_.get_estimate().duration_s));
+  const bool is_on_schedule =
+      has_retry_time && end_time <= attempt.start_time + expected_duration + allowance;
+  attempt.due_time =
+      is_on_schedule ? attempt.report_due_time : std::min(attempt.due_time, report_time);
+}
+
+// An attempt shares the links with later ones too. While the load rises, the count at its start
+// would understate the farm's rate.
+void AttemptMonitor::record_sample(const Attempt& attempt, TimePoint now) {
+  // The integral can begin one check before start_time.
+  const Duration duration = now - attempt.start_time + context_.timing.batch_period / 2;
+  const double mean_count = (open_time_s_ - attempt.start_open_time_s) / to_seconds(duration);
+  AttemptSample sample = attempt.sample;
+  sample.open_count = std::max(sample.open_count, static_cast<std::size_t>(mean_count));
+  admission_.record_sample(sample);
 }
 
 void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
@@ -91,12 +109,16 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
   retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
+  if (attempt.key.run_id != newest_saved_key_.run_id || attempt.key > newest_saved_key_) {
+    newest_saved_key_ = attempt.key;
+    newest_saved_start_time_ = attempt.start_time;
+  }
   if (attempt.due_time == kNever) return;
   update_wire_time(attempt);
   attempt.sample.duration = now - attempt.admission_time;
   attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
   if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
-    admission_.record_sample(attempt.sample);
+    record_sample(attempt, now);
   }
   const Duration lag = std::max(get_lag(attempt, now), attempt.start_lag);
   recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
@@ -174,6 +196,14 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
                                     slack - max_timeout - context_.timing.get_lag_timeout()));
 }
 
+// A sender serves the oldest frame first, so its queue does not explain the lag of an attempt that
+// a newer frame has passed. Pieces that wait for the lagging receiver itself can cause that queue.
+bool AttemptMonitor::is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const {
+  const bool is_passed = attempt.key.frame_id < newest_saved_key_.frame_id &&
+                         attempt.due_time < newest_saved_start_time_;
+  return !is_passed && senders_.is_any_queued(attempt.missing_senders, excess_lag);
+}
+
 std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, TimePoint now) {
   if (context_.farm.get_receiver(attempt.receiver_id).is_disconnected) {
     return RevocationCause::kReceiverDisconnected;
@@ -181,8 +211,7 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   if (attempt.due_time > now) return {};
   const Duration excess_lag = get_lag(attempt, now) - get_timeout(attempt, now);
   if (excess_lag < 0ns) return {};
-  if (attempt.report_due_time > now && senders_.is_any_queued(attempt.missing_senders, excess_lag))
-    return {};
+  if (attempt.report_due_time > now && is_queued_at_sender(attempt, excess_lag)) return {};
   // A later attempt that is saved shows that the senders and the network work. While no attempts
   // start, a retry is the probe for that.
   if (is_overtaken(attempt)) {
@@ -216,6 +245,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
   if (get_outage_end_time() > check_time_ || is_stalled(now)) outage_duration_ += now - check_time_;
+  open_time_s_ += static_cast<double>(open_count_) * to_seconds(now - check_time_);
   check_time_ = now;
   if (admission_.is_overloaded()) overload_time_ = now;
   std::vector<RevokeAttempt> revocations;
@@ -224,12 +254,13 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     if (!cause || revocations.size() == max_count) continue;
     // An attempt that advances yields only to a retry that is clearly quicker.
     TimePoint end_time = context_.get_drop_time(attempt.key);
-    if (cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever) {
+    const bool is_advancing = cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever;
+    if (is_advancing) {
       const double share = attempt.end_time < end_time ? 1 / kLagMargin : 1 - kSlackShare / 2;
       end_time = now + scale_duration(std::min(end_time, attempt.end_time) - now, share) -
                  admission_.get_queue_delay();
     }
-    if (!can_retry(attempt.key, attempt.receiver_id, end_time)) continue;
+    if (!can_retry(attempt.key, attempt.receiver_id, end_time, is_advancing)) continue;
     if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
     revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
   }

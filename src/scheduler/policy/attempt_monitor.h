@@ -13,7 +13,8 @@ namespace tfb {
 class AttemptMonitor {
  public:
   // Returns true if a receiver other than the given one could build the frame by the given time.
-  using CanRetry = std::function<bool(FrameKey, ReceiverId, TimePoint)>;
+  // `is_advancing` is true if the attempt that the retry would replace still receives bytes.
+  using CanRetry = std::function<bool(FrameKey, ReceiverId, TimePoint, bool is_advancing)>;
 
   // `recent_lag` is the previous leader's get_recent_lag.
   AttemptMonitor(const PolicyContext& context, AdmissionController& admission, Duration recent_lag);
@@ -57,6 +58,8 @@ class AttemptMonitor {
     ReceiverId receiver_id{};
     AttemptSample sample;
     LogPosition start_position = 0;
+    TimePoint start_time = kLongAgo;  // When it entered the window.
+    double start_open_time_s = 0;     // open_time_s_ at start_time.
     TimePoint admission_time =
         kLongAgo;                        // kLongAgo if pieces were sent before: it gives no sample.
     TimePoint due_time = kNever;         // Of its end or its next milestone.
@@ -70,6 +73,8 @@ class AttemptMonitor {
 
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
+  void record_sample(const Attempt& attempt, TimePoint now);
+  bool is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const;
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   void record_timeout(const Attempt& attempt, TimePoint now);
   bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
@@ -84,12 +89,16 @@ class AttemptMonitor {
   std::map<AttemptId, Attempt> attempts_;
   std::deque<AttemptId> uncommitted_attempts_;  // By ascending start_position.
   std::size_t open_count_ = 0;
+  double open_time_s_ = 0;  // The integral of open_count_ up to check_time_.
   double retry_budget_ = kRetryBurstCount;
   // The timeouts of the receivers whose attempts have been revoked.
   std::map<ReceiverId, Duration> own_timeouts_;
   // Of the saved attempts, the one that was due last: when it was due, and how late it was.
   TimePoint saved_due_time_ = kLongAgo;
   Duration saved_lateness_{};
+  // The highest saved frame of the latest save's run, and the start_time of its attempt.
+  FrameKey newest_saved_key_{};
+  TimePoint newest_saved_start_time_ = kLongAgo;
   // The longest lag of a recently saved attempt, and when that was saved.
   Duration recent_lag_;
   TimePoint recent_lag_time_;

@@ -177,13 +177,20 @@ AttemptOverhead FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
                                                : parts_.admission.get_overhead(frame_bytes);
 }
 
-bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver,
-                              Duration available_time) const {
+bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time,
+                              bool is_advancing) const {
   const FrameRecord& record = state_.frames.at(key);
   const std::uint64_t frame_bytes = record.is_incomplete() ? 0 : record.frame_bytes;
+  // An optimistic prediction would waste an attempt that advances, even in an idle farm.
+  AttemptOverhead overhead =
+      is_advancing ? parts_.admission.get_overhead(frame_bytes) : get_overhead(frame_bytes);
+  // Before the first sample, that attempt is the only measurement of the undeclared links.
+  if (is_advancing && parts_.admission.get_estimate().sample_count == 0) {
+    overhead.undeclared_time = context_.farm.get_wire_time(failed_receiver, frame_bytes) -
+                               context_.farm.get_declared_wire_time(failed_receiver, frame_bytes);
+  }
   return parts_.turns.has_fast_receiver(
-      frame_bytes, {.max_duration = available_time, .overhead = get_overhead(frame_bytes)},
-      failed_receiver);
+      frame_bytes, {.max_duration = available_time, .overhead = overhead}, failed_receiver);
 }
 
 // A saved frame cannot be reassigned, so it waits for a trusted receiver.

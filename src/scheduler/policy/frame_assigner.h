@@ -43,8 +43,10 @@ class FrameAssigner {
   bool is_shedding(TimePoint now) const {
     return now - shed_time_ < context_.timing.get_drop_age() / 2;
   }
-  // The deadline test for a retry on any receiver with credit but `failed_receiver`.
-  bool can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time) const;
+  // The deadline test for a retry on any receiver with credit but `failed_receiver`, whose
+  // attempt still receives bytes if `is_advancing`.
+  bool can_retry(FrameKey key, ReceiverId failed_receiver, Duration available_time,
+                 bool is_advancing) const;
 
  private:
   struct Wait {

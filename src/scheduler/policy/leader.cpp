@@ -248,8 +248,9 @@ void Leader::advance_time(TimePoint now) {
 
 // An attempt is revoked only in favour of another receiver that can take the frame.
 void Leader::revoke_failed_attempts(TimePoint now) {
-  const auto can_retry = [&](FrameKey key, ReceiverId receiver_id, TimePoint end_time) {
-    return assigner_.can_retry(key, receiver_id, end_time - now);
+  const auto can_retry = [&](FrameKey key, ReceiverId receiver_id, TimePoint end_time,
+                             bool is_advancing) {
+    return assigner_.can_retry(key, receiver_id, end_time - now, is_advancing);
   };
   for (const RevokeAttempt& revocation :
        attempts_.find_failed_attempts(turns_.get_trusted_count(), can_retry, now)) {

@@ -170,8 +170,13 @@ Duration TurnQueue::predict_duration(ReceiverId receiver_id, std::uint64_t frame
       static_cast<double>(count_pending_bytes(receiver_id)) / static_cast<double>(frame_bytes + 1);
   const Duration wire_time = predict_idle_duration(receiver_id, frame_bytes,
                                                    {.undeclared_time = overhead.undeclared_time});
-  return scale_duration(wire_time, pending_frame_count) +
-         predict_idle_duration(receiver_id, frame_bytes, overhead);
+  Duration pending_time = scale_duration(wire_time, pending_frame_count);
+  // Only the forecasts show a link that has become slower than its peak rate.
+  for (const SlotReport& slot : monitor_.get_receiver(receiver_id).report.slots) {
+    if (slot.forecast && !slot.forecast->is_stalled)
+      pending_time = std::max<Duration>(pending_time, slot.forecast->end_delay);
+  }
+  return pending_time + predict_idle_duration(receiver_id, frame_bytes, overhead);
 }
 
 std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {

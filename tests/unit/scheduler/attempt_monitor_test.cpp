@@ -31,7 +31,7 @@ class AttemptMonitorTest : public testing::Test {
     farm_.record_status({SenderId{0}}, now_ += 1ms);
     save_attempt(begin_attempt(kHealthyReceiver));
     const auto revocations = attempts_.find_failed_attempts(
-        SIZE_MAX, [&](FrameKey, ReceiverId, TimePoint) { return can_retry_; }, now_);
+        SIZE_MAX, [&](FrameKey, ReceiverId, TimePoint, bool) { return can_retry_; }, now_);
     for (const RevokeAttempt& revocation : revocations)
       attempts_.remove_attempt(revocation.attempt);
     return revocations.size();
@@ -52,6 +52,11 @@ class AttemptMonitorTest : public testing::Test {
     const AttemptId attempt = begin_attempt(receiver_id);
     now_ += timing_.progress_period + lag;
     save_attempt(attempt);
+  }
+
+  void report_forecast(AttemptId attempt, ProgressForecast forecast) {
+    attempts_.record_progress(
+        {.attempt = attempt, .missing_senders = {SenderId{0}}, .forecast = forecast}, now_);
   }
 
   const Timing timing_{};
@@ -95,14 +100,38 @@ TEST_F(AttemptMonitorTest, AnAttemptThatNoRetryCanReplaceStaysOutsideTheWindow) 
 }
 
 TEST_F(AttemptMonitorTest, AForecastCountsOnlyIfItMeetsTheDeadline) {
+  // The measured wire time is 800 ms.
+  farm_.record_report({.receiver_id = kSlowReceiver, .sequence = 1, .peak_bytes_per_s = 125}, true,
+                      now_);
   for (const auto& [end_delay, expected] : {std::pair(900ms, 560ms), std::pair(1800ms, 60ms)}) {
     save_late_frame(kSlowReceiver, 0ms);
-    attempts_.record_progress({.attempt = begin_attempt(kSlowReceiver),
-                               .missing_senders = {SenderId{0}},
-                               .forecast = ProgressForecast{false, 500ms, end_delay}},
-                              now_);
+    report_forecast(begin_attempt(kSlowReceiver), {false, 500ms, end_delay});
     EXPECT_EQ(wait_for_revocation(), expected);
   }
+}
+
+TEST_F(AttemptMonitorTest, AForecastCountsOnlyWithinTheAllowanceOfTheExpectedDuration) {
+  for (const auto& [end_delay, expected] : {std::pair(400ms, 360ms), std::pair(900ms, 60ms)}) {
+    save_late_frame(kSlowReceiver, 0ms);
+    report_forecast(begin_attempt(kSlowReceiver), {false, 300ms, end_delay});
+    EXPECT_EQ(wait_for_revocation(), expected);
+  }
+}
+
+TEST_F(AttemptMonitorTest, ASendersQueueDoesNotProtectAnAttemptThatNewerFramesPass) {
+  farm_.record_status({.sender_id = SenderId{0}, .queue_delay = 900ms}, now_);
+  report_forecast(begin_attempt(kSlowReceiver), {false, 500ms, 1800ms});
+  EXPECT_EQ(wait_for_revocation(), 60ms);
+}
+
+TEST_F(AttemptMonitorTest, ASampleCountsTheAttemptsThatStartedAfterItsOwn) {
+  const AttemptId first_attempt = begin_attempt(kHealthyReceiver);
+  for (int count = 1; count < 50; ++count) begin_attempt(kOtherReceiver);
+  farm_.record_status({SenderId{0}}, now_ += 10ms);
+  attempts_.find_failed_attempts(0, {}, now_);
+  save_attempt(first_attempt);
+  EXPECT_GT(admission_.get_estimate().open_count, 25);
+  EXPECT_LE(admission_.get_estimate().open_count, 50);
 }
 
 TEST_F(AttemptMonitorTest, ASyncMayUseAQuarterOfTheSlack) {

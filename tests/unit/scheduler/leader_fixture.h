@@ -76,6 +76,8 @@ class LeaderTest : public testing::Test {
   std::set<ReceiverId> silent_receivers_;
   std::set<ReceiverId> receivers_missing_a_piece_;
   std::map<ReceiverId, std::uint64_t> link_rates_;
+  // If set, no attempt completes, and a receiver with one has measured this wire time.
+  std::optional<Duration> measured_wire_time_;
   bool is_reconstruction_stalled_ = false;
   FrameId next_frame_id_ = 0;
   std::size_t up_sender_count_ = kSenderCount;
@@ -103,6 +105,16 @@ class LeaderTest : public testing::Test {
                                 380,
                                 {SenderId{1}},
                                 ProgressForecast{.is_stalled = true}});
+      } else if (measured_wire_time_) {
+        report.slots.push_back(
+            {key,
+             frame.attempt,
+             SlotStatus::kBuilding,
+             1,
+             {SenderId{1}},
+             ProgressForecast{false, 100ms, to_microseconds(*measured_wire_time_)}});
+        report.peak_bytes_per_s = static_cast<std::uint64_t>(
+            static_cast<double>(frame.frame_bytes) / to_seconds(*measured_wire_time_));
       } else {
         report.slots.push_back({key, frame.attempt, SlotStatus::kComplete});
       }

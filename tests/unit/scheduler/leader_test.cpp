@@ -318,5 +318,12 @@ TEST_F(LeaderTest, ReportsAJumpOfAllSendersAsOneRange) {
   EXPECT_EQ(list_commands<DropFrames>()[0].range, (FrameRange{2, 999'999}));
 }
 
+TEST_F(LeaderTest, AnUnmeasuredLinkDoesNotReplaceAnAttemptThatAdvances) {
+  measured_wire_time_ = 700ms;
+  start_leader({1, 1, 1});
+  publish_frames(1, 1500ms);
+  EXPECT_EQ(list_commands<AssignFrame>().size(), 1);
+}
+
 }  // namespace
 }  // namespace tfb

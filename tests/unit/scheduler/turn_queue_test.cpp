@@ -65,6 +65,16 @@ class SingleReceiverTest : public testing::Test {
   std::uint64_t sequence_ = 0;
 };
 
+TEST_F(SingleReceiverTest, ALateForecastOfAnotherAttemptFailsTheDeadlineTest) {
+  for (const auto& [end_delay, expected] : {std::pair(100ms, true), std::pair(900ms, false)}) {
+    ReceiverReport report{kReceiver, receiver_.incarnation, ++sequence_, 100};
+    report.slots = {{.forecast = ProgressForecast{false, 20ms, end_delay}}};
+    farm_.record_report(report, true, now_);
+    turns_.update_receiver(kReceiver, now_);
+    EXPECT_EQ(turns_.has_fast_receiver(100, {.max_duration = 500ms}, ReceiverId{1}), expected);
+  }
+}
+
 TEST_F(SingleReceiverTest, BackoffGrowsUntilAFrameIsSaved) {
   for (const Duration expected :
        {160ms, 240ms, 360ms, 540ms, 810ms, 1220ms, 1830ms, 2000ms, 2000ms}) {
