@@ -39,20 +39,30 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
   const Duration half_age =
       std::min(now - frame.first_piece_time, context_.timing.get_drop_age()) / 2;
   DropFrames drop{run.run_id, {frame_id, frame_id}, Outcome::kMissingPiece};
+  const bool was_overloaded = attempts_.get_overload_time() > frame.first_piece_time;
+  const std::vector<SenderId> awaited_senders =
+      record == nullptr ? std::vector<SenderId>()
+                        : attempts_.list_responsible_senders(record->attempt);
+  // A late piece is not the cause if its attempt then waited for other senders.
+  const bool has_other_cause =
+      now - frame.last_piece_time >= context_.timing.stall_timeout &&
+      (was_overloaded ||
+       (!awaited_senders.empty() && std::ranges::count(awaited_senders, frame.last_sender) == 0));
   if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < run.senders.size()) {
     drop.senders = context_.tracker.list_responsible_senders(frame);
     const auto is_excused = [&](SenderId id) { return is_unreported(id, now); };
     if (!std::ranges::all_of(drop.senders, is_excused)) std::erase_if(drop.senders, is_excused);
-  } else if (frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
-             half_age) {
+  } else if (!has_other_cause &&
+             frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
+                 half_age) {
     drop.senders = {frame.last_sender};
-  } else if (record == nullptr || attempts_.get_overload_time() > frame.first_piece_time) {
+  } else if (record == nullptr || was_overloaded) {
     return create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;
-    drop.senders = attempts_.list_responsible_senders(record->attempt);
+    drop.senders = awaited_senders;
   }
   return drop;
 }

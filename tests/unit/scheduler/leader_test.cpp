@@ -155,6 +155,19 @@ TEST_F(LeaderTest, DropsAWholeUnavailableRangeWhoseFirstFrameHasExpired) {
   EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 3}), Outcome::kSchedulerUnavailable);
 }
 
+TEST_F(LeaderTest, DoesNotNameALateSenderIfTheAttemptWaitsForAnother) {
+  start_leader({1});
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frame(0, 2);
+  advance_by(900ms);
+  send_status(2, {{0, 100}});
+  advance_by(1s);
+  const auto drops = list_commands<DropFrames>();
+  ASSERT_EQ(drops.size(), 1);
+  EXPECT_EQ(drops[0].reason, Outcome::kTransferTimeout);
+  EXPECT_THAT(drops[0].senders, testing::ElementsAre(SenderId{1}));
+}
+
 TEST_F(LeaderTest, FindsASilentReceiverByAProbeBeforeItsTurn) {
   start_leader({1, 1});
   silent_receivers_ = {ReceiverId{0}};
