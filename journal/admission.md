@@ -39,8 +39,8 @@ With all nodes on two cores, one run each on two machines, the window saved 245 
 credits 267 and 152. We had expected the credits to be blind there, but the senders' queues show that overload too.
 
 Neither is better throughout. The window stayed, because the deadline test needs its estimate anyway, and the one
-thing that the credits knew better went into the status: each sender's queue delay. It names the bottleneck, keeps
-attempts from being revoked, and tells a queue from a long path. [flow-control-seeds.md](flow-control-seeds.md)
+thing that the credits knew better went into the status: each sender's queue delay. It keeps
+attempts in that queue from being revoked. [flow-control-seeds.md](flow-control-seeds.md)
 has what the simulator then changed.
 
 ## What real links showed
@@ -52,7 +52,28 @@ The first version passed the unit tests and nearly all old seeds, and failed eve
 | Every frame assigned at the age of 240 ms, none saved | A starved sender looked down, so early assignment bypassed the window | It needs room in the window, and no sender that is merely slow |
 | `slow_sender.toml`: 1,111 drops | Attempts in the sender's queue were revoked, and its [send window](send-window.md) leaked | 403 drops after both fixes |
 | Frames admitted at 1.27 s, and 95% expired | Each lost status restarted the shedding clock, and an expiry was a sample of only the time that it had had | An outage extends the wait by its own duration; an expiry counts as longer than the mean |
-| A path that became 400 ms long kept a window of 15 | The base rose only if a smaller window left the duration unchanged, and just below the target the window never shrank | The senders' queue delay decides |
+| A path that became 400 ms long kept a window of 15 | The base rose only if a smaller window left the duration unchanged, and just below the target the window never shrank | A steady window below the offered rate lowers its target, so that it changes |
 
 A queue of 105 ms instead of 420 ms gave 48 frames a second of a possible 48 on a sender link at half its need,
 against 39 to 43, one run each.
+
+The measured rate is only a lower bound while there is no queue, so the window first returned to the offered rate whenever
+the queue had drained, and then overflowed the bottleneck again. `has_met_limit` now keeps the measured rate until the
+declared links or the rate itself show that the limit is gone.
+
+## CPU overload at 4,534 Hz
+
+The full shape on a machine that also compiled, 8 s, one run each. Of 36,282 frames:
+
+| State | Cores | Saved | Behaviour |
+|---|---|---|---|
+| Senders repeat all 7,700 waiting pieces to each new leader | 32 | 12,550 | One election led to six a second |
+| A status repeats at most 128 | 32 | 16,033 | The leader compared all 1,400 receivers for each old frame |
+| That search is bounded above 1 kHz | 32 | 14,633 and 36,282 | One election each |
+| The same | 20 | 4,695 and 10,283 | Starved senders send few statuses, so their repeats took 1.7 s |
+| Without the bound on repeats | 20 | 3,102 | Elections again |
+| Repeats scale with the new pieces; one record sheds consecutive frames | 20 | 6,096 | Outcomes up to 2.4 s |
+
+The other load varied too much to rank the last three. On 20 cores the goodput is far below the capacity. The likely cause,
+not tested: a queue of 425 ms in the CPUs' run queues also delays the statuses and the heartbeats, which a queue on a link
+does not. `e75bf93`, which limited such attempts to 120 ms, saved 30,700 in one run on 32 cores.

@@ -27,3 +27,6 @@ test of the last row.
 **A 400 ms round trip** also closed all three control links of the sender, whose user timeout is 300 ms. That cost 1.1 s
 and 1,420 of 2,858 frames. `e75bf93` had kept one link in the same test, as far as we can tell by luck. One link now keeps
 the long timeout: no drop, and a maximum of 972 ms against 1,437 ms.
+
+**Large pieces.** Given a whole 9 MB piece, TCP filled the bottleneck's queue by itself. While the window is congested, a
+write is now limited to a share of it, and the rate is sampled at each write as well as at each poll.
