@@ -231,10 +231,15 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
                                             kReceiverRedialPeriod * 5 / 3);
   // The receiver's other transfers may end sooner than predicted, so they cause no drop.
-  if (choice && parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead) >
-                    available_time) {
+  const Duration duration =
+      choice ? parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead) : 0ns;
+  if (duration > available_time) {
     extender_.end_turn();
-    propose_command_(parts_.expiry.create_drop(key.frame_id, now), now);
+    // The last piece of a young frame is not late, although it took most of that frame's time.
+    const bool is_link_slow = record == nullptr && duration > context_.tracker.get_age(key, now);
+    propose_command_(is_link_slow ? parts_.expiry.create_bandwidth_drop(key, now)
+                                  : parts_.expiry.create_drop(key.frame_id, now),
+                     now);
   } else if (choice) {
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);

@@ -126,6 +126,15 @@ TEST_F(LeaderAdmissionTest, AFrameGetsOnlyALinkOnWhichItCanFinish) {
   EXPECT_EQ(list_commands<DropFrames>()[0].range.first, 1);
 }
 
+TEST_F(LeaderAdmissionTest, AYoungFrameThatNoLinkCanCarryLacksNoPiece) {
+  link_rates_ = {{ReceiverId{0}, 192}};  // 2 s per frame.
+  start_leader({100});
+  publish_frame(0, kSenderCount - 1);
+  advance_by(5ms);
+  publish_frames(1, 1ms);
+  EXPECT_EQ(count_outcomes(Outcome::kNoBandwidth), 1);
+}
+
 TEST_F(LeaderAdmissionTest, TheTimeBehindTheWindowIsNoWaitForCredit) {
   start_leader({1});
   is_reconstruction_stalled_ = true;
