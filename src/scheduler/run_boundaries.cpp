@@ -45,6 +45,13 @@ SetRunStart RunBoundaries::find_start() const {
   return {state_.run.run_id, extend_start(frame_id.value_or(state_.run.first_frame_id))};
 }
 
+SetRunStart RunBoundaries::find_early_start() const {
+  const RunInfo& run = state_.run;
+  const SetRunStart start = find_start();
+  const bool is_near = *start.first_frame_id - run.first_frame_id <= FrameTracker::kOutlierDistance;
+  return is_near ? SetRunStart{run.run_id, run.first_frame_id} : start;
+}
+
 // Free-running readouts learn of the run at different frames, so the first ones are incomplete.
 std::optional<FrameId> RunBoundaries::find_first_common_frame_id() const {
   const auto decided_id =

@@ -12,9 +12,12 @@ class RunBoundaries {
                 TimePoint now)
       : state_(state), tracker_(tracker), timing_(timing), now_(now) {}
 
-  // Both require an open start. The first returns nullopt while an earlier frame may yet complete.
+  // These require an open start. The first returns nullopt while an earlier frame may yet complete.
   std::optional<SetRunStart> find_due_start() const;
   SetRunStart find_start() const;
+  // For a run that continues before its start is due. Readouts that count from the announced id may
+  // still publish the lower ids, out of order.
+  SetRunStart find_early_start() const;
   // Returns one past the highest frame id that most senders had, or that follows such an id without
   // a gap. One sender's wrong ids thus add no other ids to the run.
   FrameId find_end_frame_id(const RunInfo& run) const;

@@ -77,7 +77,9 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
     return "these receivers do not reach an included sender";
   }
   if (request.is_dry_run) return std::nullopt;
-  fix_open_start();
+  // The other boundaries depend on the start, so it is proposed at once.
+  if (state_.is_run_start_open)
+    context_.leader.propose_command(boundaries_.find_early_start(), context_.now);
   plan_.commands.emplace_back(boundaries_.plan_continuation(run_id, std::move(senders)));
   return std::nullopt;
 }
@@ -99,7 +101,8 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
   }
   if (run.state == RunState::kRunning) {
-    fix_open_start();
+    if (state_.is_run_start_open)
+      context_.leader.propose_command(boundaries_.find_start(), context_.now);
     plan_stop(request.last_frame_id);
   } else if (request.last_frame_id &&
              std::max(*request.last_frame_id + 1, run.first_frame_id) != run.end_frame_id) {
@@ -173,12 +176,6 @@ bool RunPlanner::is_ready(ReceiverId id, const RunInfo& run) const {
   return context_.farm.is_receiver_up(state_, id, context_.now) &&
          std::ranges::none_of(context_.farm.get_receiver(id).report.disconnected_senders,
                               [&](SenderId sender_id) { return run.contains_sender(sender_id); });
-}
-
-// The other boundaries depend on it, so it is proposed at once.
-void RunPlanner::fix_open_start() {
-  if (!state_.is_run_start_open) return;
-  context_.leader.propose_command(boundaries_.find_start(), context_.now);
 }
 
 // If the readouts have not reached the latest run, the end lies in a run that it continues.

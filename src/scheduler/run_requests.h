@@ -20,7 +20,6 @@ class RunPlanner {
   Refusal check_senders(const std::vector<SenderId>& senders);
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
   bool is_ready(ReceiverId id, const RunInfo& run) const;
-  void fix_open_start();
   void plan_stop(std::optional<FrameId> last_frame_id);
   void drop_incomplete_frames();
 

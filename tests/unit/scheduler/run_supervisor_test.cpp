@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster_fixture.h"
+#include "scheduler/run_boundaries.h"
 
 namespace tfb {
 namespace {
@@ -125,6 +126,20 @@ TEST_F(RunSupervisorTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
   EXPECT_EQ(get_run().first_frame_id, 0);
   EXPECT_EQ(drop_count_, 3);
   EXPECT_THAT(named_senders_, ElementsAre(2));
+}
+
+TEST(RunBoundariesTest, AnEarlyStartKeepsTheLowerIdsOfReadoutsThatCountFromZero) {
+  const ClusterState state = make_running_cluster(1, {1});
+  const Timing timing;
+  const TimePoint now{1h};
+  for (const auto& [frame_id, expected] :
+       {std::pair<FrameId, FrameId>(1, 0), {kFirstFrameId, kFirstFrameId}}) {
+    FrameTracker tracker(state, timing);
+    tracker.begin_run(now);
+    tracker.record_pieces({SenderId{0}, {}, kRunId, {{frame_id, 100}}}, now);
+    EXPECT_EQ(RunBoundaries(state, tracker, timing, now).find_early_start().first_frame_id,
+              expected);
+  }
 }
 
 TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {
