@@ -6,8 +6,9 @@
 namespace tfb {
 
 std::uint64_t ProgressForecaster::RateSample::get_bytes_per_s(TimePoint now) const {
-  return static_cast<std::uint64_t>(static_cast<double>(byte_count) /
-                                    to_seconds(std::max<Duration>(now - start_time, 1us)));
+  const double rate =
+      static_cast<double>(byte_count) / to_seconds(std::max<Duration>(now - start_time, 1us));
+  return static_cast<std::uint64_t>(std::min(rate, static_cast<double>(INT64_MAX)));
 }
 
 void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, TimePoint now) {
