@@ -77,3 +77,9 @@ The full shape on a machine that also compiled, 8 s, one run each. Of 36,282 fra
 The other load varied too much to rank the last three. On 20 cores the goodput is far below the capacity. The likely cause,
 not tested: a queue of 425 ms in the CPUs' run queues also delays the statuses and the heartbeats, which a queue on a link
 does not. `e75bf93`, which limited such attempts to 120 ms, saved 30,700 in one run on 32 cores.
+
+## Receivers that share a link
+
+With ten receivers per capped host, half of them had their turn within one wire time of another on the same host, in every
+round ([scale.md](scale.md)). Taking the first turn's phase from the receiver's name was rejected: it changes the replay of
+stored logs, and unequal strides drift into each other anyway. The leader now passes over a receiver whose host is busy.

@@ -70,6 +70,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   std::optional<Choice> earliest;
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
+  std::optional<Choice> on_busy_host;
   int slow_count = 0;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
@@ -99,11 +100,33 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                             (preference.report_time != kLongAgo && failure_count >= 1);
     if (is_turn_near && !is_avoided &&
         monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
-      return apply_deficit({receiver_id, turn, earliest->turn}, now);
+      // Each receiver paces its frame at the whole rate of a link that it may share.
+      const Choice choice{receiver_id, turn, earliest->turn};
+      const HostTurn& host_turn = get_host_turn(receiver_id);
+      if (now >= host_turn.end_time || preference.is_search_bounded ||
+          (!on_busy_host && host_turn.receiver_id == receiver_id)) {
+        return take_turn(choice, frame_bytes, now);
+      }
+      if (!on_busy_host) on_busy_host = choice;
     }
     if (lookahead_count-- == 0) break;
   }
-  return earliest ? std::optional(apply_deficit(*earliest, now)) : fastest;
+  if (on_busy_host) return take_turn(*on_busy_host, frame_bytes, now);
+  return earliest ? std::optional(take_turn(*earliest, frame_bytes, now)) : fastest;
+}
+
+TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,
+                                       TimePoint now) {
+  // Receivers that change their addresses leave entries behind.
+  if (host_turns_.size() > state_.receivers.size()) host_turns_.clear();
+  get_host_turn(choice.receiver_id) = {
+      choice.receiver_id, now + monitor_.get_wire_time(choice.receiver_id, frame_bytes)};
+  return apply_deficit(choice, now);
+}
+
+TurnQueue::HostTurn& TurnQueue::get_host_turn(ReceiverId receiver_id) {
+  const std::string& address = state_.get_receiver(receiver_id).copy_address;
+  return host_turns_[address.substr(0, address.rfind(':'))];
 }
 
 // The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <string>
 
 #include "scheduler/policy/farm_monitor.h"
 #include "scheduler/policy/return_pacer.h"
@@ -66,7 +68,15 @@ class TurnQueue {
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
+  // The latest turn of any receiver of one host.
+  struct HostTurn {
+    ReceiverId receiver_id{};
+    TimePoint end_time = kLongAgo;  // Of its frame on the host's link.
+  };
+
   Entry& get_entry(ReceiverId receiver_id);
+  HostTurn& get_host_turn(ReceiverId receiver_id);
+  Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
   Choice apply_deficit(Choice choice, TimePoint now);
   // Behind the transfers that the receiver already has.
   Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
@@ -82,6 +92,7 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
+  std::map<std::string, HostTurn> host_turns_;
   ReturnPacer return_pacer_;
 };
 

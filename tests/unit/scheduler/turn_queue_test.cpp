@@ -22,6 +22,31 @@ TEST(TurnQueueTest, ARecentReportEarnsAtMostOneEarlyTurn) {
   EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{0});
 }
 
+TEST(TurnQueueTest, PassesOverAReceiverWhileAnotherOfItsHostGetsAFrame) {
+  ClusterState state = make_running_cluster(1, {1, 1, 1});
+  FarmMonitor farm{Timing{}};
+  TurnQueue turns(state, farm);
+  const TimePoint now{1h};
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    ReceiverRecord& receiver = state.receivers[index];
+    receiver.next_turn = index;
+    receiver.copy_address = (index < 2 ? "10.0.0.1:" : "10.0.0.2:") + std::to_string(index + 1);
+    ReceiverReport report{ReceiverId{index}, receiver.incarnation, 1, kSlotCount};
+    report.link_bytes_per_s = 1000;
+    farm.record_report(report, true, now);
+    turns.update_receiver(ReceiverId{index}, now);
+  }
+  const auto choose_index = [&](Duration delay) {
+    return to_integer(
+        turns.choose_receiver(100, {.lookahead_count = 4}, now + delay).value().receiver_id);
+  };
+  ASSERT_EQ(choose_index(0ms), 0);
+  state.receivers[0].next_turn += state.receivers[0].get_stride();
+  EXPECT_EQ(choose_index(50ms), 2);
+  EXPECT_EQ(choose_index(60ms), 1) << "every host is busy";
+  EXPECT_EQ(choose_index(500ms), 1) << "every host is idle";
+}
+
 // One receiver, whose turns are at 0, 1e9, 2e9 and so on.
 class SingleReceiverTest : public testing::Test {
  protected:
