@@ -52,26 +52,56 @@ healed. The first guess was shedding, and counting the stall as an outage left 3
 the same assumed duration, which also passed the test for a long path. That fix alone left 115 to 141 drops, and
 both together none in four runs.
 
+## A receiver's link that becomes slow
+
+Four of the default seeds 1,000,001 to 1,100,000 limited a receiver's link. The first guess was that a trickling
+attempt counts as healthy. That explained one. In three, the attempt was late, but its senders reported a queue, which
+excuses a lag. The queue was their wait for that same receiver.
+
+Failures in those four seeds, in 600 of `real-size` and in 160 of `overloaded`. Each row includes those above it.
+
+| Change | Four seeds | `real-size` | `overloaded` |
+|---|---|---|---|
+| None | 4 | 38 | 20 |
+| A sender's queue is no excuse once a newer frame has passed | 1 | 38 | 20 |
+| A forecast beyond the expected duration plus the allowance is late | Alone: 1 | 39 | 19 |
+| The deadline test uses the receiver's forecasts | 0; alone: 2 | 39 | 19 |
+| An unmeasured link is not assumed to beat an advancing attempt | | 37 | 19 |
+| A sample has the mean open count of its attempt, if that exceeds the first | 0 | 30 | 16 |
+
+The last row concerns the start of a run. The first attempts began with 1, 2 or 3 open and shared the farm with 60, so
+Little's law gave a tenth of the rate, and the first delay closed the window to 5.
+
+Tried and removed:
+
+| Variant | `real-size` | `overloaded` |
+|---|---|---|
+| After the fourth row, senders omit flows that wait for their own acknowledgements from their queue | 40 | 19 |
+| The open count at the end instead of the mean | 32 | 19 |
+| That count, weighted by the wire time's share of the duration | 33 | 17 |
+| No sample from an expired attempt that spans a sender's outage | 30 | 15 |
+| Save intervals limited to the time in queues | 31 | 22 |
+
+On seeds that guided nothing, the gain is small: 131 to 121 failures in 2,500 of `real-size`, and 53 to 48 in 500 of
+`overloaded`. With consecutive frames shed in one record and the repeats scaled with the rate, the latter is 53 again.
+
+## Failures outside flow control
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1,036,133 | The checker ignored a timely `outside_run` of an excluded sender, and demanded an outcome once a later continuation included it from a lower id | That report counts |
+| 1,097,896 | A receiver waited the documented 3 s for the name of a killed duplicate. The checker granted 1.5 s of the promised 5 s | 4.5 s in that case |
+| 89,874 | A change of the senders 24 ms into a run fixed its open start above a reordered frame 0 | An early start stays at the announced id if that is near |
+
 ## What still fails
 
-Seeds that guided no change, at `f8bd97d`, which precedes the fix above:
-
-| Run | Failed |
-|---|---|
-| Default, 1,000,001 to 1,100,000 | 8 |
-| `slow-hosts` and `--high-rate`, 200 each | 0 |
-| `real-size`, 100,001 to 110,000 | 493 |
-| `real-farm`, 103 to 110 | 2 |
-| `overloaded`, 10,001 to 10,500 | 44, of which 18 name the wrong nodes |
-| Capacity sweep | 30 of 336, of which 23 limit a packet rate |
-
-- Four default seeds limit a receiver's link. An attempt that trickles but is forecast to end in time counts as
-  healthy, so its receiver gets more frames. The leader cannot yet tell that from an undeclared slow link. Forecasts from
-  the recent rate alone fixed one of the four. Two seeds concern backups, one a duplicate receiver, and
-  one a missing outcome (1,036,133), which is not analysed.
-- Of the 493, 459 have 25 Gb/s or shared links, where a frame has time for two attempts, and 219 declare half of the
+- A stop before the open start is settled leaves out a first frame whose last piece is delayed: one of about 280,000
+  default seeds. So does a change of the senders, if the ids are above 1,024.
+- Of 493 failures in 10,000 `real-size` seeds at `f8bd97d`, 459 have 25 Gb/s or shared links, where a frame has time for two attempts, and 219 declare half of the
   real rate, which paces a frame over up to 1.5 s. Samples of the others show: a sender's outage, after which all
   open attempts share its link and end together; one cut path, which shows only when the other pieces are complete; and
   several frames on one rack's uplink.
 - Under overload, the attempts that are open during a sender's outage use the bottleneck and then expire. Healthy
   senders are named when their own send window has collapsed.
+- At `f8bd97d`, 2 of 8 `real-farm` seeds failed, and 30 of the capacity sweep's 336 runs, of which 23 limit a packet rate.
+- Three trickling receivers can fill a sender's window and delay its other pieces, until the leader revokes their attempts.
