@@ -129,6 +129,51 @@ That was not the whole cause. In the next soak, at `1f14981`, the host with the 
 socket counts of it. The leader kept assigning at the full rate, so that host never had less to send than it
 could. The next thing to try is to assign less while attempts expire on the same senders.
 
+## 6. Receivers that share a limited link
+
+The first run with limited links (263 machines, 10 receivers behind each link of 55 Mbit/s;
+[the method](../docs/scale.md#full-shape-with-limited-links)) dropped 172 frames, 160 of them before any fault.
+The links were 36% loaded, and the median host's core under 50%.
+
+We had expected the golden-ratio phases to keep one host's turns over 170 ms apart. They follow the order of
+registration, not that of the cluster file, and separate hosts register in random order. Half of the receivers
+had a turn within 150 ms of another on their host. Both frames were paced at the whole link rate, packets were
+lost, and a few pieces waited for TCP's retransmission until the deadline.
+
+| Nearest other assignment on the host | First 4 s: median duration, attempts failed | After 12 s |
+|---|---|---|
+| Within 50 ms | 1,055 ms, 28% | 363 ms, 8% |
+| Over 250 ms away | 307 ms, 2% | 185 ms, 0.4% |
+
+The improvement after 12 s is probably the receivers' switch to grants. Phases from the cluster file's order would
+remove the overlap, by calculation, but only for consecutive receivers of equal capacity. We did not build that.
+Since `a3e0219` the leader passes over a receiver while its host's link carries another frame.
+
+| Run | Commit | Usable receivers | Drops | Violations | p50 / p99 / maximum, ms |
+|---|---|---|---|---|---|
+| 1 | `4a487fc` | 1,400 | 172 | 184 | 359 / 1,549 / 1,765 |
+| 2 | `a3e0219` | 770 | 9,313 | 10,279 | 1,090 / 1,753 / 1,807 |
+| 3 | `a3e0219` | 1,030 | 956 | 2,039 | 337 / 1,726 / 1,780 |
+| 4 | `a3e0219` | 1,400 | 3 | 1 | 325 / 891 / 1,738 |
+
+In runs 2 and 3, tunnels to one sender host failed at the launch, and the checker was not told. Before run 4 we
+opened the tunnels one after another, over 12 s. Two more runs were void because their launch came after time 0;
+one was a control with one receiver per host, which we did not repeat. With no passing run, we did not go on
+to 1,000 machines.
+
+What remains in run 4:
+
+- Frame 10513 lacked three healthy senders' pieces, and its only attempt was not revoked in 1.57 s. The sender
+  restart began 0.6 s into it, and time does not count towards a lag while a sender is silent.
+- Frame 10715 was due as that sender was killed. Its retry began at the age of 1,481 ms, and did not finish.
+- Frame 22097 first went to a restarted host, and its retries failed too. Five of the seven restarted hosts
+  had the most revocations of all, and were 67 to 74% busy after their restart.
+- After 12 s, 303 attempts still began within 100 ms of another on their host, and 53% of them failed.
+  Not every choice of a receiver passes the new rule, and it does not count backups.
+- Many of the 317 `receiver_silent` revocations came after only about 100 ms, less than the wire time.
+
+A frame's median age at its assignment rose from 83 to 126 ms in 22 minutes, probably with the clocks' drift.
+
 ## Superseded runs
 
 All on 43 machines, except where noted.
