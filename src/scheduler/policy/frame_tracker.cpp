@@ -170,8 +170,12 @@ bool FrameTracker::has_wrong_frame_id(const Frame& frame) const {
     have_holders_gone_back &= is_below(id, frame.first_piece_time + timing_.drop_margin);
   }
   if (have_holders_gone_back) return true;
-  // Readouts that resume after a pause also publish lower ids, but they are late.
-  if (lagging_frame_id_ && frame.frame_id - *lagging_frame_id_ <= kOutlierDistance) return false;
+  // Readouts that resume after a pause also publish lower ids, but they are late. Frames with
+  // nearly equal times expire in either order.
+  if (lagging_frame_id_) {
+    const auto [low_id, high_id] = std::minmax(frame.frame_id, *lagging_frame_id_);
+    if (high_id - low_id <= kOutlierDistance) return false;
+  }
   const auto publishes_lower_ids = [&](SenderId id) {
     return !frame.has_piece_of(id) && is_below(id, holder_time - timing_.drop_margin);
   };

@@ -21,5 +21,23 @@ TEST(FrameTrackerTest, StrayIdsOfASenderDoNotDisplaceItsOtherPieces) {
       std::vector<FrameId>{5});
 }
 
+TEST(FrameTrackerTest, NamesLateReadoutsIfTheFramesExpireOutOfOrder) {
+  const ClusterState state = make_running_cluster(3, {1});
+  FrameTracker tracker(state, Timing{});
+  const TimePoint now(1h);
+  tracker.begin_run(now);
+  SenderStatus status{.sender_id = SenderId{0}, .run_id = kRunId, .pieces = {{96}, {97}}};
+  status.latest_piece = {.frame_id = 97};
+  tracker.record_pieces(status, now);
+  tracker.remove_frames({97, 97});
+  const std::vector late_senders{SenderId{1}, SenderId{2}};
+  for (const SenderId sender_id : late_senders) {
+    status = {.sender_id = sender_id, .run_id = kRunId};
+    status.latest_piece = {.frame_id = 50};
+    tracker.record_pieces(status, now + 1s);
+  }
+  EXPECT_EQ(tracker.list_responsible_senders(tracker.get_frames().at(96)), late_senders);
+}
+
 }  // namespace
 }  // namespace tfb
