@@ -9,7 +9,8 @@ Every scenario ran once at `8a63f0d`. `production` had a p50 of 300 ms and a max
 568 ms in an earlier run. During it, `data_loss` and `slow_links`, the virtual CPUs waited 512 s for the host in
 4,376 s of CPU time. A repeat at `d03d115` on a fresh machine was meant to separate the host from the code. It did
 not: the wait was 238 s in 2,343 s, with 222 and 1,424 ms. The runs revoked 160 and 106 attempts as `receiver_silent`.
-A regression is not excluded; alternating the builds on one machine would decide it. The rate search ran at `d03d115`.
+A third run, at `3dfbd1e` on another machine, waited 96 s in 2,383 s and had 217 and 561 ms, with 7 such revocations.
+That points to the host; the builds were not alternated on one machine. The rate search ran at `d03d115`.
 
 ## Round at `60eb639`
 
