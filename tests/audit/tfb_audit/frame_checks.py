@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from tfb_cluster.checker.outages import DropTimes
 
-from .history import Frame, History
+from .history import MAX_CLOCK_SKEW_S, Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
 from .overload_checks import is_shed
 from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, format_name
@@ -197,7 +197,12 @@ class FrameChecker:
 
     def check_retention(self, frame: Frame) -> Violations:
         released = [delivery.release_s for delivery in frame.deliveries if delivery.release_s]
-        released += [r["time_s"] for r in frame.backups if {r["receiver"]} != set(frame.owners)]
+        for backup in frame.backups:
+            if {backup["receiver"]} == set(frame.owners):
+                continue
+            # The ledger's wall clock can step against the clients' clock. Its order cannot.
+            is_ordered = any(backup["index"] < record["index"] for record in frame.piece_releases)
+            released.append(backup["time_s"] - (MAX_CLOCK_SKEW_S if is_ordered else 0))
         if released and frame.pieces["release_ms"]:
             early_s = min(released) - frame.get_time_s("release_ms")
             if early_s > self.history.skew_s:
