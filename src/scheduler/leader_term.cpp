@@ -29,6 +29,9 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
 
 void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand& command,
                                 double frame_rate_hz, TimePoint now) {
+  if (runs_.must_defer_command(command, now)) {
+    return output_.complete_command(request_id, make_redirection(consensus_));
+  }
   CommandResult result =
       execute_operator_command(command, {leader_, farm_, options_, frame_rate_hz, now});
   if (result.status == CommandStatus::kRefused) {

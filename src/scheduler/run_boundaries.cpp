@@ -25,15 +25,10 @@ std::optional<FrameId> find_first_span(const OutcomeRanges& ranges, RunId run_id
 }  // namespace
 
 std::optional<SetRunStart> RunBoundaries::find_due_start() const {
-  if (!find_first_common_frame_id()) return std::nullopt;
-  const SetRunStart start = find_start();
-  TimePoint oldest_time = tracker_.get_first_arrival_time();
-  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
-    oldest_time = std::min(oldest_time, frame.first_piece_time);
-  }
-  const bool is_due = start.first_frame_id == state_.run.first_frame_id ||
-                      oldest_time <= now_ - timing_.get_drop_age();
-  return is_due ? std::optional(start) : std::nullopt;
+  const bool is_due = find_first_common_frame_id()
+                          ? !can_start_move_down()
+                          : state_.run.state == RunState::kStopping && has_start_timed_out();
+  return is_due ? std::optional(find_start()) : std::nullopt;
 }
 
 SetRunStart RunBoundaries::find_start() const {
@@ -42,14 +37,22 @@ SetRunStart RunBoundaries::find_start() const {
     frame_id = find_first_span(state_.history.ranges, state_.run.run_id,
                                [](FrameId first, const auto& span) { return span.last > first; });
   }
-  return {state_.run.run_id, extend_start(frame_id.value_or(state_.run.first_frame_id))};
+  const RunInfo& run = state_.run;
+  return {run.run_id, std::min(extend_start(frame_id.value_or(run.first_frame_id)),
+                               run.end_frame_id.value_or(kMaxFrameId))};
 }
 
-SetRunStart RunBoundaries::find_early_start() const {
-  const RunInfo& run = state_.run;
-  const SetRunStart start = find_start();
-  const bool is_near = *start.first_frame_id - run.first_frame_id <= FrameTracker::kOutlierDistance;
-  return is_near ? SetRunStart{run.run_id, run.first_frame_id} : start;
+bool RunBoundaries::can_start_move_down() const {
+  return find_start().first_frame_id != state_.run.first_frame_id && !has_start_timed_out();
+}
+
+bool RunBoundaries::has_start_timed_out() const {
+  TimePoint oldest_time = tracker_.get_newest_frame_id() ? tracker_.get_first_arrival_time()
+                                                         : tracker_.get_activity_time();
+  for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    oldest_time = std::min(oldest_time, frame.first_piece_time);
+  }
+  return oldest_time <= now_ - timing_.get_drop_age();
 }
 
 // Free-running readouts learn of the run at different frames, so the first ones are incomplete.
@@ -92,11 +95,13 @@ FrameId RunBoundaries::find_end_frame_id(const RunInfo& run) const {
                      has_most_pieces(frame_id, frame) ? Outcome::kSaved : Outcome::kMissingPiece);
   }
   const std::optional<FrameId> newest_id = tracker_.get_newest_frame_id();
-  FrameId end = run.first_frame_id;
-  for (auto entry = known.spans.lower_bound({run.run_id, end});
+  const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
+  FrameId end = is_start_open ? *find_start().first_frame_id : run.first_frame_id;
+  for (auto entry = known.spans.lower_bound({run.run_id, 0});
        entry != known.spans.end() && entry->first.run_id == run.run_id; ++entry) {
-    const FrameId first = entry->first.frame_id;
     const auto [last, outcome] = entry->second;
+    if (last < end) continue;
+    const FrameId first = std::max(entry->first.frame_id, end);
     const bool is_newest = newest_id ? newest_id == last : state_.newest_frame == entry->first;
     const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
     const bool is_outlier =

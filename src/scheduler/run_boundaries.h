@@ -15,9 +15,8 @@ class RunBoundaries {
   // These require an open start. The first returns nullopt while an earlier frame may yet complete.
   std::optional<SetRunStart> find_due_start() const;
   SetRunStart find_start() const;
-  // For a run that continues before its start is due. Readouts that count from the announced id may
-  // still publish the lower ids, out of order.
-  SetRunStart find_early_start() const;
+  // True while delayed pieces can still lower the result of find_start.
+  bool can_start_move_down() const;
   // Returns one past the highest frame id that most senders had, or that follows such an id without
   // a gap. One sender's wrong ids thus add no other ids to the run.
   FrameId find_end_frame_id(const RunInfo& run) const;
@@ -26,6 +25,8 @@ class RunBoundaries {
 
  private:
   std::optional<FrameId> find_first_common_frame_id() const;
+  // True once the run's first pieces have reached the drop age.
+  bool has_start_timed_out() const;
   FrameId extend_start(FrameId frame_id) const;
   FrameId find_lowest_free_frame_id() const;
   FrameId find_exclusion_boundary(const std::vector<SenderId>& remaining_senders) const;

@@ -78,9 +78,14 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
   }
   if (request.is_dry_run) return std::nullopt;
   // The other boundaries depend on the start, so it is proposed at once.
-  if (state_.is_run_start_open)
-    context_.leader.propose_command(boundaries_.find_early_start(), context_.now);
-  plan_.commands.emplace_back(boundaries_.plan_continuation(run_id, std::move(senders)));
+  const bool was_start_open = state_.is_run_start_open;
+  if (was_start_open) context_.leader.propose_command(boundaries_.find_start(), context_.now);
+  const ContinueRun continuation = boundaries_.plan_continuation(run_id, std::move(senders));
+  plan_.commands.emplace_back(continuation);
+  // A run without frames passes its open start on.
+  if (was_start_open && continuation.run.first_frame_id == current.first_frame_id) {
+    plan_.commands.emplace_back(SetRunStart{run_id});
+  }
   return std::nullopt;
 }
 
@@ -101,8 +106,6 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
   }
   if (run.state == RunState::kRunning) {
-    if (state_.is_run_start_open)
-      context_.leader.propose_command(boundaries_.find_start(), context_.now);
     plan_stop(request.last_frame_id);
   } else if (request.last_frame_id &&
              std::max(*request.last_frame_id + 1, run.first_frame_id) != run.end_frame_id) {

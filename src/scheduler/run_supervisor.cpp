@@ -26,7 +26,8 @@ void RunSupervisor::advance_time(TimePoint now) {
   if (!state_.run.is_active() && std::exchange(is_list_due_, false)) {
     leader_.propose_command(make_sender_list(options_), now);
   }
-  if (state_.is_run_start_open) {
+  // A new leader first lets the senders' reports arrive.
+  if (state_.is_run_start_open && now - farm_.get_restart_time() >= timing_.replica_timeout) {
     if (const auto start = get_boundaries(now).find_due_start()) {
       leader_.propose_command(*start, now);
     }
@@ -38,6 +39,11 @@ void RunSupervisor::advance_time(TimePoint now) {
     exclusion_check_time_ = now + timing_.stall_timeout;
     exclude_blocking_senders(now);
   }
+}
+
+bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint now) const {
+  return std::holds_alternative<ContinueRunRequest>(command.request) && state_.is_run_start_open &&
+         get_boundaries(now).can_start_move_down();
 }
 
 void RunSupervisor::exclude_blocking_senders(TimePoint now) {

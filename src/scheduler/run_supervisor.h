@@ -15,6 +15,8 @@ class RunSupervisor {
 
   // Call before Leader::advance_time, which would drop the frames before an open start.
   void advance_time(TimePoint now);
+  // True if `command` would fix an open start too early. That ends within the drop age.
+  bool must_defer_command(const OperatorCommand& command, TimePoint now) const;
 
  private:
   void exclude_blocking_senders(TimePoint now);

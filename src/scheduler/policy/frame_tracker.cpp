@@ -23,7 +23,7 @@ void FrameTracker::begin_run(TimePoint now) {
   readouts_.assign(kMaxSenderCount, {});
   lagging_frame_id_.reset();
   activity_time_ = completion_time_ = now;
-  run_id_ = state_.run.run_id;
+  run_start_ = {state_.run.run_id, state_.run.first_frame_id};
   const std::vector<RunInfo>& stopping_runs = state_.run_catalog.stopping_runs;
   settled_end_ = (stopping_runs.empty() ? state_.run : stopping_runs.front()).first_frame_id;
   for (const auto& [key, record] : state_.frames) {
@@ -39,17 +39,20 @@ void FrameTracker::begin_run(TimePoint now) {
 
 // The senders report the frames beyond a boundary again, for the next run.
 void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
-  if (run.state == RunState::kStopping) {
-    activity_time_ = now;
-    remove_frames({*run.end_frame_id, kMaxFrameId});
-  }
-  if (run.state != RunState::kRunning) return;
-  if (std::exchange(run_id_, run.run_id) == run.run_id) {  // Its open start has moved up.
+  const FrameKey run_start{run.run_id, run.first_frame_id};
+  if (run.run_id == run_start_.run_id && run_start != run_start_) {  // An open start has moved up.
     remove_frames({0, run.first_frame_id - 1});
     settled_end_ = run.first_frame_id;
+  } else if (run.state == RunState::kStopping) {
+    activity_time_ = now;
+    return remove_frames({*run.end_frame_id, kMaxFrameId});
+  } else if (run.state == RunState::kStopped) {
+    return;
   } else if (state_.run_catalog.stopping_runs.empty()) {
     begin_run(now);
+    run_start_time_ = now;
   }
+  run_start_ = run_start;
   lagging_frame_id_.reset();
 }
 

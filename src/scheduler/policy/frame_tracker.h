@@ -50,6 +50,10 @@ class FrameTracker {
   // Returns the ranges that the readout has passed over and that can no longer be filled.
   std::vector<FrameRange> take_expired_gaps(TimePoint now);
 
+  // When the series of the latest run started, or kLongAgo if that was before this term.
+  TimePoint get_run_start_time() const { return run_start_time_; }
+  // The latest of: a frame that most senders had, the start of the run or the term, and a stop.
+  TimePoint get_activity_time() const { return activity_time_; }
   // When a frame was last completed, or else the start of the run or the term.
   TimePoint get_completion_time() const { return completion_time_; }
   // When the sender last reported frames that it will never send.
@@ -90,7 +94,8 @@ class FrameTracker {
   std::deque<MajorityArrival> majority_arrivals_;
   TimePoint activity_time_;
   TimePoint completion_time_;
-  RunId run_id_ = 0;
+  TimePoint run_start_time_ = kLongAgo;
+  FrameKey run_start_;             // The first frame of the latest run.
   std::vector<Readout> readouts_;  // Indexed by SenderId.
   // The latest frame that was dropped because most readouts had stopped or fallen behind.
   std::optional<FrameId> lagging_frame_id_;
