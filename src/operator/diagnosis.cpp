@@ -65,6 +65,8 @@ constexpr CauseText kCauseTexts[] = {
     {"operation", "auto_excluded",
      "The run continued without the sender. When it works again: tfb run restart --include NAME."},
     {"operation", "not_started", "The node is in the cluster file, but has never registered."},
+    {"operation", "run_started_late",
+     "The readouts published these frames too long before their run started. Start it first."},
     {"operation", "run_stopped", "The frames were beyond the run's last frame id."},
 };
 static_assert(std::size(kCauseTexts) == to_integer(FaultCause::kCount));

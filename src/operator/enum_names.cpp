@@ -1,5 +1,7 @@
 #include "operator/enum_names.h"
 
+#include "protocol/outcome_ranges.h"
+
 namespace tfb {
 namespace {
 
@@ -14,7 +16,7 @@ std::string select_name(Enum value, const char* const (&names)[kNameCount]) {
 std::vector<Outcome> list_frame_outcomes() {
   std::vector<Outcome> outcomes{Outcome::kSaved};
   for (std::uint8_t index = 0; index < to_integer(Outcome::kCount); ++index) {
-    if (is_drop(Outcome{index})) outcomes.push_back(Outcome{index});
+    if (is_drop_reason(Outcome{index})) outcomes.push_back(Outcome{index});
   }
   return outcomes;
 }

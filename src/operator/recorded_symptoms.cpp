@@ -176,6 +176,8 @@ class SymptomReader {
                                                    : std::nullopt);
       case Outcome::kNoBandwidth:
         return add_symptom(FaultCause::kNoBandwidth, nodes);
+      case Outcome::kOutsideRun:
+        return add_symptom(FaultCause::kRunStartedLate, {});
       default:
         if (!nodes.empty()) return add_symptom(FaultCause::kSenderSilent, nodes);
         for (std::uint32_t index = 0; index < replica_count_; ++index) {

@@ -5,6 +5,7 @@
 #include "operator/enum_names.h"
 #include "operator/json_text.h"
 #include "operator/record_json.h"
+#include "protocol/outcome_ranges.h"
 
 namespace tfb {
 namespace {
@@ -104,7 +105,7 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
   const FrameSet beyond_end{{account.end_frame_id, kMaxFrameId}};
   account.without_outcome = subtract_frames(unknown, beyond_end);
   for (auto& [outcome, totals] : account.progress.outcomes) {
-    if (!is_drop(outcome)) continue;
+    if (!is_drop_reason(outcome)) continue;
     const std::uint64_t count = count_frames(totals.frames);
     totals.frames = subtract_frames(totals.frames, beyond_end);
     account.beyond_end_drop_count += count - count_frames(totals.frames);
@@ -136,7 +137,7 @@ Json describe_run_account(const RunAccount& account,
   Json by_reason;
   std::uint64_t dropped_count = 0;
   for (const auto& [outcome, totals] : account.progress.outcomes) {
-    if (!is_drop(outcome)) continue;
+    if (!is_listed_drop_reason(outcome, count_frames(totals.frames))) continue;
     by_reason[std::string(get_name(outcome))] = count_frames(totals.frames);
     dropped_count += count_frames(totals.frames);
   }
@@ -181,7 +182,7 @@ Json describe_frame_ranges(const RunAccount& account) {
     for (const FrameRange& range : frames) by_first[range.first] = {range.last, std::string(state)};
   };
   for (const auto& [outcome, totals] : account.progress.outcomes) {
-    if (is_drop(outcome)) add_ranges(totals.frames, get_name(outcome));
+    if (is_drop_reason(outcome)) add_ranges(totals.frames, get_name(outcome));
   }
   for (const auto& [result, totals] : account.progress.releases) {
     add_ranges(totals.frames, get_name(result));

@@ -6,6 +6,7 @@
 #include "operator/enum_names.h"
 #include "operator/record_json.h"
 #include "operator/waiting_report.h"
+#include "protocol/outcome_ranges.h"
 
 namespace tfb {
 namespace {
@@ -149,7 +150,7 @@ Json describe_frames(const ClusterStatus& status) {
   Json by_reason;
   std::uint64_t dropped_count = 0;
   for (const Outcome outcome : list_frame_outcomes()) {
-    if (!is_drop(outcome)) continue;
+    if (!is_listed_drop_reason(outcome, counters.outcome_counts[to_integer(outcome)])) continue;
     by_reason[std::string(get_name(outcome))] = counters.outcome_counts[to_integer(outcome)];
     dropped_count += counters.outcome_counts[to_integer(outcome)];
   }

@@ -40,6 +40,7 @@ enum class FaultCause : std::uint8_t {
   kLedgerIncomplete,
   kAutoExcluded,
   kNotStarted,
+  kRunStartedLate,
   kRunStopped,
   kCount
 };

@@ -90,7 +90,7 @@ struct FramesDropped {
   FrameRange range;
   Outcome reason{};
   // The responsible nodes. Both are empty if the reason names them: every receiver for no_credit
-  // and frame_too_large, the schedulers for scheduler_unavailable.
+  // and frame_too_large, the schedulers for scheduler_unavailable, and none for outside_run.
   std::vector<SenderId> senders;
   std::optional<ReceiverId> receiver_id;
 };

@@ -9,6 +9,17 @@
 
 namespace tfb {
 
+// True if the ledger can drop a frame with `outcome`. Those of kOutsideRun were published too long
+// before their run started.
+constexpr bool is_drop_reason(Outcome outcome) {
+  return is_drop(outcome) || outcome == Outcome::kOutsideRun;
+}
+
+// True if the reports list `outcome`. They omit kOutsideRun unless it has occurred.
+constexpr bool is_listed_drop_reason(Outcome outcome, std::uint64_t frame_count) {
+  return frame_count > 0 ? is_drop_reason(outcome) : is_drop(outcome);
+}
+
 // Maps ranges of frames to outcomes. Adjacent ranges with one outcome are merged.
 struct OutcomeRanges {
   struct Span {

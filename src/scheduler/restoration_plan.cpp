@@ -248,7 +248,7 @@ class RestorationPlanner {
   void settle_frames(RunFrames frames, Outcome outcome) {
     const auto [run_id, range] = frames;
     if (range.first > range.last) return;
-    if (is_drop(outcome)) return add_command(DropFrames{run_id, range, outcome});
+    if (is_drop_reason(outcome)) return add_command(DropFrames{run_id, range, outcome});
     for (const auto& [key, frame] : select_frames(saved_frames_, frames)) {
       restore_saved_frame(key, frame);
     }

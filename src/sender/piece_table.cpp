@@ -34,6 +34,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   }
   Piece& piece = pieces_[key] = {published};
   piece.stamped_run_id = stamped_run_id;
+  piece.sequence = ++latest_sequence_;
   piece.published.publish_time = std::min(published.publish_time, now);
   counters_.held_bytes += published.size_bytes;
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
@@ -141,7 +142,7 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const BackupSaved& backup) { end_backup(backup.attempt); },
                  [&](const BackupDiscarded& backup) { end_backup(backup.attempt); },
                  [&](const PiecesReleased& release) { release_saved_piece(release.key); },
-                 [&](const RunChanged& change) { apply_run_change(change.run); },
+                 [&](const RunChanged& change) { apply_run_change(change.run, now); },
                  [&](const RunContinued& continuation) {
                    catalog_.record_continuation(run_, continuation.run, continuation.is_automatic);
                    run_ = continuation.run;
@@ -259,7 +260,8 @@ void PieceTable::drop_pieces(const FramesDropped& drop) {
   }
 }
 
-void PieceTable::apply_run_change(const RunInfo& run) {
+void PieceTable::apply_run_change(const RunInfo& run, TimePoint now) {
+  if (!catalog_.has_started(run.run_id)) run_start_time_ = now;
   catalog_.record_change(run);
   if (!run.contains_sender(options_.sender_id)) catalog_.add_to_list(run.run_id, excluded_run_ids_);
   history_.record_run(run.run_id, run.is_active());
@@ -275,10 +277,12 @@ void PieceTable::resolve_keys() {
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
     pieces_.at(key).published.key = resolved;
     if (pieces_.contains(resolved)) {
-      const bool is_later =
-          pieces_.at(key).published.publish_time >= pieces_.at(resolved).published.publish_time;
-      remove_piece(is_later ? key : resolved, Outcome::kDuplicatePiece);
-      if (is_later) continue;
+      // The first copy counts, unless the frame is already built from the other.
+      const Piece& other = pieces_.at(resolved);
+      const bool is_duplicate =
+          other.is_sent || other.is_saved || other.sequence < pieces_.at(key).sequence;
+      remove_piece(is_duplicate ? key : resolved, Outcome::kDuplicatePiece);
+      if (is_duplicate) continue;
     }
     end_attempt(key);
     const Piece piece = pieces_.at(key);
@@ -336,7 +340,9 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
     expiry_time = kNever;
     if (pieces_.at(key).may_have_been_sent() && !is_before_run(key)) continue;
     if (!has_snapshot_ && unavailable_.may_be_released(key)) continue;
-    unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id}, get_expiry_reason(key));
+    const bool awaits_run_start = has_scheduler_contact && !catalog_.has_started(key.run_id);
+    unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id},
+                           awaits_run_start ? Outcome::kOutsideRun : get_expiry_reason(key));
     expired_keys.push_back(key);
   }
   next_expiry_time_ = std::max(next_expiry_time_, now + kMinExpiryPeriod);
@@ -354,11 +360,14 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
   std::erase_if(unreported_, [&](FrameKey key) { return !undecided_.contains(key); });
 }
 
-// If a lower id was published much later and is saved, the scheduler works, and this id is a stray.
 Outcome PieceTable::get_expiry_reason(FrameKey key) const {
-  const bool is_stray = latest_saved_piece_.key < key &&
-                        latest_saved_piece_.publish_time > pieces_.at(key).published.publish_time +
-                                                               options_.timing.frame_deadline / 2;
+  const TimePoint half_time =
+      pieces_.at(key).published.publish_time + options_.timing.frame_deadline / 2;
+  if (run_start_time_ > half_time && catalog_.has_started(key.run_id)) return Outcome::kOutsideRun;
+  // If a lower id was published much later and is saved, the scheduler works, and this id is a
+  // stray.
+  const bool is_stray =
+      latest_saved_piece_.key < key && latest_saved_piece_.publish_time > half_time;
   return is_stray ? Outcome::kMissingPiece : Outcome::kSchedulerUnavailable;
 }
 

@@ -57,6 +57,8 @@ class PieceTable {
     bool is_saved = false;
     bool is_sent = false;      // By this process.
     RunId stamped_run_id = 0;  // `published` has the run that the piece belongs to.
+    // The order of publication. `published.publish_time` loses it at a reboot.
+    std::uint64_t sequence = 0;
   };
   // The table chooses a group of slots by the high bits, so consecutive frames share their memory.
   struct KeyHash {
@@ -76,7 +78,7 @@ class PieceTable {
   void save_piece(FrameKey key);
   void drop_pieces(const FramesDropped& drop);
   void change_run(const RunInfo& run);
-  void apply_run_change(const RunInfo& run);
+  void apply_run_change(const RunInfo& run, TimePoint now);
   void resolve_keys();
   void announce_run();
   bool is_run_sender(FrameKey key) const;
@@ -95,9 +97,11 @@ class PieceTable {
   SenderOutput& output_;
   bool has_snapshot_ = false;
   RunInfo run_;
+  TimePoint run_start_time_ = kLongAgo;  // When this process learned of the start of its series.
   RunCatalog catalog_;
   std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
+  std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;
   bool is_unavailable_reported_ = false;

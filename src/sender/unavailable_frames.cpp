@@ -31,7 +31,7 @@ UnavailableFrames::UnavailableFrames(ByteView stored_state) {
 }
 
 void UnavailableFrames::add_range(RunId run_id, FrameRange range, Outcome reason) {
-  if (!is_drop(reason)) return;
+  if (!is_drop_reason(reason)) return;
   ranges_.fill_range(run_id, {range.first, std::min(range.last, kMaxFrameId)}, reason);
   while (ranges_.spans.size() > kMaxRangeCount) ranges_.spans.erase(std::prev(ranges_.spans.end()));
 }
@@ -48,7 +48,7 @@ bool UnavailableFrames::restore_releases(RunId run_id, const OutcomeHistory& his
   if (highest_released_key_ != kAnyFrame) return false;
   highest_released_key_ = {};
   for (const auto& [first, span] : history.ranges.spans) {
-    if (first.run_id == run_id && !is_drop(span.outcome))
+    if (first.run_id == run_id && !is_drop_reason(span.outcome))
       highest_released_key_ = {run_id, span.last};
   }
   return true;

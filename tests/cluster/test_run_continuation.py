@@ -18,7 +18,7 @@ FIRST_FRAME_ID = 5_000_000
 class Clients:
     """The readouts and workers of an operator cluster, in one thread."""
 
-    def __init__(self, cluster, keeps_run_id):
+    def __init__(self, cluster, keeps_run_id, waits_for_run):
         self.next_frame_id = FIRST_FRAME_ID
         self.silent_senders = set()
         self.outcomes = defaultdict(dict)  # By sender name and frame id.
@@ -26,6 +26,7 @@ class Clients:
         self.is_stopped = False
         self._cluster = cluster
         self._keeps_run_id = keeps_run_id
+        self._waits_for_run = waits_for_run
 
     def run_until_stopped(self):
         with ExitStack() as stack:
@@ -48,7 +49,7 @@ class Clients:
 
     def _publish_piece(self, name, producer):
         run = producer.get_run()
-        if run.is_active and name not in self.silent_senders:
+        if (run.is_active or not self._waits_for_run) and name not in self.silent_senders:
             producer.publish_piece(1 if self._keeps_run_id else run.run_id, self.next_frame_id, [])
         self.outcomes[name].update((e.frame_id, e.outcome) for e in producer.poll_events())
 
@@ -61,8 +62,8 @@ class Clients:
 
 
 @contextmanager
-def run_clients(cluster, keeps_run_id=False):
-    clients = Clients(cluster, keeps_run_id)
+def run_clients(cluster, keeps_run_id=False, waits_for_run=True):
+    clients = Clients(cluster, keeps_run_id, waits_for_run)
     thread = threading.Thread(target=clients.run_until_stopped)
     thread.start()
     try:
@@ -161,3 +162,19 @@ def test_dead_sender_is_excluded_automatically_and_included_without_a_drop(run_s
     assert (exclusion["excluded_senders"], exclusion["is_automatic"]) == (["sender-1"], True)
     assert (inclusion["included_senders"], inclusion["is_automatic"]) == (["sender-1"], False)
     assert {record["run_id"] for record in output.select_records("frames_dropped")} == {1}
+
+
+@pytest.mark.parametrize("options", [(), ("--first-frame-id", FIRST_FRAME_ID)])
+def test_readouts_and_ledger_agree_on_the_frames_before_a_late_start(operator_cluster, options):
+    cluster = operator_cluster
+    with run_clients(cluster, keeps_run_id=True, waits_for_run=False) as clients:
+        wait_until(lambda: len(clients.outcomes["sender-1"]) >= 10)
+        cluster.run_json("run", "start", *options)
+        frame_id = clients.wait_for_frames()
+        wait_until(lambda: all(frame_id in clients.outcomes[name] for name in SENDERS))
+    drops = cluster.select_records("frames_dropped", reason="outside_run", senders=[])
+    dropped_ids = {i for d in drops for i in range(d["first_frame_id"], d["last_frame_id"] + 1)}
+    assert dropped_ids >= set(range(FIRST_FRAME_ID, FIRST_FRAME_ID + 10))
+    for outcomes in clients.outcomes.values():
+        assert {i for i, outcome in outcomes.items() if outcome == "outside_run"} <= dropped_ids
+    assert cluster.run_json("run", "report")["dropped_by_reason"]["outside_run"] == len(dropped_ids)

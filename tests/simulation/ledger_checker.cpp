@@ -226,7 +226,7 @@ void LedgerChecker::check_event(const FramesDropped& event) {
   ++history_.event_counts[fmt::format("dropped.{}", get_name(event.reason))];
   const bool names_senders =
       event.reason == Outcome::kMissingPiece || event.reason == Outcome::kSenderOverflow;
-  require_property(is_drop(event.reason) && (!names_senders || !event.senders.empty()),
+  require_property(is_drop_reason(event.reason) && (!names_senders || !event.senders.empty()),
                    "P1: the drop of frame {} lacks its reason or its senders", event.range.first);
   check_first_outcome(event.run_id, event.range);
   const auto end = history_.frames.upper_bound({event.run_id, event.range.last});

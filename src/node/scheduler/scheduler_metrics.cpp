@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "operator/drop_report.h"
+#include "protocol/outcome_ranges.h"
 
 namespace tfb {
 namespace {
@@ -13,7 +14,7 @@ void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
                  status.run.state != RunState::kStopped);
   for (std::size_t index = 0; index < status.counters.outcome_counts.size(); ++index) {
     const auto outcome = static_cast<Outcome>(index);
-    if (outcome != Outcome::kSaved && !is_drop(outcome)) continue;
+    if (outcome != Outcome::kSaved && !is_drop_reason(outcome)) continue;
     page.add_counter("frames_total", "Frames of the latest run, by outcome.",
                      status.counters.outcome_counts[index],
                      {{"outcome", std::string(get_name(outcome))}});

@@ -27,6 +27,10 @@ Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
       get_overlap(context_.farm.get_stall_start_time(), context_.farm.get_restart_time()));
 }
 
+bool FrameExpiry::is_before_run(TimePoint first_piece_time, TimePoint now) const {
+  return context_.tracker.get_run_start_time() > first_piece_time + (now - first_piece_time) / 2;
+}
+
 bool FrameExpiry::is_unreported(SenderId sender_id, TimePoint now) const {
   return !context_.farm.is_sender_heard(sender_id, now - context_.term_start_time, now) &&
          context_.farm.is_sender_up(sender_id, now);
@@ -48,7 +52,9 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
       now - frame.last_piece_time >= context_.timing.stall_timeout &&
       (was_overloaded ||
        (!awaited_senders.empty() && std::ranges::count(awaited_senders, frame.last_sender) == 0));
-  if (get_outage_time(frame) > half_age) {
+  if (is_before_run(frame.first_piece_time, now)) {
+    drop.reason = Outcome::kOutsideRun;
+  } else if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < run.senders.size()) {
     drop.senders = context_.tracker.list_responsible_senders(frame);
@@ -75,6 +81,10 @@ DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frame
       context_.tracker.get_age({frames.run_id, frames.range.first}, now) >=
           context_.timing.get_drop_age()) {
     return create_drop(frames.range.first, now);
+  }
+  if (reason == Outcome::kSchedulerUnavailable &&
+      is_before_run(now - context_.timing.get_expiry_age(), now)) {
+    reason = Outcome::kOutsideRun;
   }
   const FrameTracker::Frame oldest{.first_piece_time = now - 2 * context_.timing.frame_deadline};
   const auto is_run_sender = [&](FrameId frame_id) {

@@ -22,6 +22,8 @@ class FrameExpiry {
  private:
   // How long the frame has waited for this term, or through the latest stall of this leader.
   Duration get_outage_time(const FrameTracker::Frame& frame) const;
+  // True if the frame has waited for the start of its run for over half of its age.
+  bool is_before_run(TimePoint first_piece_time, TimePoint now) const;
   // The sender may have a piece, and not yet have told this new leader.
   bool is_unreported(SenderId sender_id, TimePoint now) const;
 

@@ -84,7 +84,7 @@ bool Transition::operator()(const SaveFrame& command) {
 
 // The range may span a series of runs. A run needs no piece of a sender that it excludes.
 bool Transition::operator()(const DropFrames& command) {
-  if (!is_drop(command.reason)) return false;
+  if (!is_drop_reason(command.reason)) return false;
   bool has_effect = false;
   for (const auto& [run_id, range] :
        state_.run_catalog.resolve_range(command.run_id, command.range)) {
@@ -95,6 +95,7 @@ bool Transition::operator()(const DropFrames& command) {
     const bool has_all_pieces =
         command.reason == Outcome::kTransferTimeout || command.reason == Outcome::kNoBandwidth;
     if (senders.empty() && !command.senders.empty() && !has_all_pieces) continue;
+    if (command.reason == Outcome::kOutsideRun) senders.clear();  // They only reported it.
     const FrameRange in_run{std::max(range.first, run->first_frame_id),
                             std::min(range.last, run->end_frame_id.value_or(kMaxFrameId + 1) - 1)};
     for (const FrameRange hole : state_.history.ranges.find_holes(run_id, in_run)) {

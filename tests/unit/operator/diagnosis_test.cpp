@@ -144,5 +144,11 @@ TEST_F(DiagnosisTest, OneReplicaTellsTheFaultsApartWithoutAMajority) {
   expect_members(findings[3], R"({"cause": "broken_path", "nodes": ["s1"], "peers": ["r0"]})");
 }
 
+TEST_F(DiagnosisTest, ALateRunStartNamesNoNode) {
+  add_drop(10s, Outcome::kOutsideRun, {});
+  expect_members(find_faults(11s)[0],
+                 R"({"cause": "run_started_late", "nodes": [], "drop_count": 5})");
+}
+
 }  // namespace
 }  // namespace tfb

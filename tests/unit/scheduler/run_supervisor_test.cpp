@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster_fixture.h"
-#include "scheduler/run_boundaries.h"
+#include "scheduler/run_requests.h"
 
 namespace tfb {
 namespace {
@@ -32,8 +32,7 @@ class RunSupervisorTest : public testing::Test {
     for (std::size_t index = 0; index < readouts_.size(); ++index) {
       options_.senders.push_back(state.senders[index].profile = {std::to_string(index)});
     }
-    leader_.emplace(state, BeginTerm{1}, farm_, options_.consensus.timing, now_, now_);
-    supervisor_.emplace(*leader_, farm_, options_, now_);
+    begin_term(state);
     leader_->propose_command(SetRunStart{kRunId}, now_);
   }
 
@@ -63,7 +62,37 @@ class RunSupervisorTest : public testing::Test {
       options_.auto_exclusion_delays[sender.name] = 3s;
   }
 
-  const RunInfo& get_run() const { return leader_->get_state().run; }
+  void begin_term(ClusterState state) {
+    farm_.restart_timers(now_, now_);
+    leader_.emplace(std::move(state), BeginTerm{++term_}, farm_, options_.consensus.timing, now_,
+                    now_);
+    supervisor_.emplace(*leader_, farm_, options_, now_);
+  }
+
+  // Repeats `command` until the leader accepts it, as the operator's client does.
+  void execute_command(const OperatorCommand& command) {
+    while (supervisor_->must_defer_command(command, now_)) advance_by(kFramePeriod);
+    ASSERT_EQ(execute_operator_command(command, {*leader_, farm_, options_, 0, now_}).status,
+              CommandStatus::kDone);
+  }
+
+  // The readouts publish 10 frames, except for one piece of the first.
+  void delay_first_piece() {
+    readouts_[2] = {.next_frame_id = kFirstFrameId + 1, .is_publishing = false};
+    advance_by(kFramePeriod);
+    readouts_[2].is_publishing = true;
+    advance_by(9 * kFramePeriod);
+  }
+
+  void report_first_frame(Duration age) {
+    for (const SenderId id : get_run().senders) {
+      receive_status({id, {}, kRunId, {{kFirstFrameId, 100, to_microseconds(age)}}});
+    }
+  }
+
+  void receive_status(const SenderStatus& status) { leader_->handle_sender_status(status, now_); }
+  const ClusterState& get_state() const { return leader_->get_state(); }
+  const RunInfo& get_run() const { return get_state().run; }
 
   std::array<Readout, 5> readouts_;
   std::uint64_t drop_count_ = 0;
@@ -108,6 +137,7 @@ class RunSupervisorTest : public testing::Test {
   std::optional<Leader> leader_;
   std::optional<RunSupervisor> supervisor_;
   std::uint64_t sequence_ = 0;
+  std::uint64_t term_ = 0;
 };
 
 TEST_F(RunSupervisorTest, RunStartsAtTheFirstFrameOfAllReadouts) {
@@ -128,18 +158,86 @@ TEST_F(RunSupervisorTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
   EXPECT_THAT(named_senders_, ElementsAre(2));
 }
 
-TEST(RunBoundariesTest, AnEarlyStartKeepsTheLowerIdsOfReadoutsThatCountFromZero) {
-  const ClusterState state = make_running_cluster(1, {1});
-  const Timing timing;
-  const TimePoint now{1h};
-  for (const auto& [frame_id, expected] :
-       {std::pair<FrameId, FrameId>(1, 0), {kFirstFrameId, kFirstFrameId}}) {
-    FrameTracker tracker(state, timing);
-    tracker.begin_run(now);
-    tracker.record_pieces({SenderId{0}, {}, kRunId, {{frame_id, 100}}}, now);
-    EXPECT_EQ(RunBoundaries(state, tracker, timing, now).find_early_start().first_frame_id,
-              expected);
+TEST_F(RunSupervisorTest, AnEarlyStopKeepsAFirstFrameWithADelayedPiece) {
+  delay_first_piece();
+  execute_command({"stop", StopRunRequest{}});
+  advance_by(500ms);
+  report_first_frame(600ms);
+  advance_by(1200ms);
+  EXPECT_EQ(get_run().state, RunState::kStopped);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
+  EXPECT_EQ(get_run().end_frame_id, kFirstFrameId + 10);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, AnEarlyStopOmitsAFrameThatPrecedesOneReadoutsStart) {
+  delay_first_piece();
+  execute_command({"stop", StopRunRequest{}});
+  advance_by(1700ms);
+  EXPECT_EQ(get_run().state, RunState::kStopped);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId + 1);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, AStopThatPrecedesTheFirstFrameLeavesTheStartOpen) {
+  execute_command({"stop", StopRunRequest{.last_frame_id = kFirstFrameId + 9}});
+  advance_by(2s);
+  EXPECT_EQ(get_run().state, RunState::kStopped);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, ARunWithoutPiecesStopsAtItsLastFrameId) {
+  readouts_.fill({.is_publishing = false});
+  execute_command({"stop", StopRunRequest{.last_frame_id = 9}});
+  advance_by(2s);
+  EXPECT_EQ(get_run().state, RunState::kStopped);
+  EXPECT_EQ(drop_count_, 10);
+}
+
+TEST_F(RunSupervisorTest, AFailoverKeepsAFirstFrameWithADelayedPiece) {
+  delay_first_piece();
+  begin_term(get_state());
+  advance_by(500ms);
+  report_first_frame(600ms);
+  advance_by(2s);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, AContinuationWaitsUntilTheStartIsSettled) {
+  delay_first_piece();
+  execute_command({"restart", ContinueRunRequest{.previous_run_id = kRunId, .run_id = kRunId + 1}});
+  EXPECT_GE(get_run().first_frame_id, kFirstFrameId + Timing().get_drop_age() / kFramePeriod);
+  advance_by(2s);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, ARunWithoutFramesPassesItsOpenStartOn) {
+  readouts_.fill({.is_publishing = false});
+  advance_by(kFramePeriod);
+  execute_command({"restart", ContinueRunRequest{.previous_run_id = kRunId, .run_id = kRunId + 1}});
+  readouts_.fill({.run_id = kRunId + 1});
+  advance_by(4s);
+  EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
+  EXPECT_EQ(drop_count_, 0);
+}
+
+TEST_F(RunSupervisorTest, FramesThatExpireBecauseOfALateStartAreOutsideTheRun) {
+  constexpr RunId kLateRunId = kRunId + 1;
+  readouts_.fill({.is_publishing = false});
+  execute_command({"stop", StopRunRequest{}});
+  advance_by(5s);
+  execute_command({"start", StartRunRequest{.run_id = kLateRunId}});
+  SenderStatus status{SenderId{0}, {}, kLateRunId, {{2, 100, 1840ms}, {3, 100, 0ms}}};
+  status.unavailable.fill_range(kLateRunId, {0, 0}, Outcome::kSchedulerUnavailable);
+  status.unavailable.fill_range(kLateRunId, {1, 1}, Outcome::kOutsideRun);
+  receive_status(status);
+  advance_by(2s);
+  for (const FrameId frame_id : {0, 1, 2}) {
+    EXPECT_EQ(get_state().history.find_outcome({kLateRunId, frame_id}), Outcome::kOutsideRun);
   }
+  EXPECT_EQ(get_state().history.find_outcome({kLateRunId, 3}), Outcome::kMissingPiece);
 }
 
 TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {

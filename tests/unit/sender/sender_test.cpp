@@ -22,6 +22,7 @@ struct RecordedOutput : SenderOutput {
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
       piece_report_count += status->pieces.size();
+      if (!status->unavailable.spans.empty()) unavailable = status->unavailable;
       unserved_attempts.clear();
       for (const AttemptKey& open : status->unserved_attempts) {
         unserved_attempts.push_back(open.attempt);
@@ -50,6 +51,7 @@ struct RecordedOutput : SenderOutput {
   std::vector<Outcome> outcomes;
   std::vector<PieceHandle> releases;
   Bytes stored_state;
+  OutcomeRanges unavailable;  // Of the latest status that had any.
   std::size_t piece_report_count = 0;
 };
 
@@ -83,6 +85,13 @@ class SenderTest : public testing::Test {
   }
 
   void publish_piece() { sender_->add_piece({kHandle, kKey, PieceKind::kData, 100, now_}, now_); }
+
+  // Run 2 continues run 1 after kKey.
+  void continue_run() {
+    RunInfo run{.run_id = 2, .state = RunState::kRunning, .senders = {SenderId{0}}};
+    run.first_frame_id = kKey.frame_id + 1;
+    receive_events({RunContinued{.previous_run_id = 1, .run = run}});
+  }
 
   void advance_by(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
@@ -359,6 +368,41 @@ TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {
   }
   EXPECT_GT(output_.unserved_reasons.size(), 1);
   EXPECT_THAT(output_.unserved_reasons, testing::Each(Outcome::kSchedulerUnavailable));
+}
+
+TEST_F(SenderTest, KeepsTheFirstOfTwoCopiesWhosePublishTimesARebootHasErased) {
+  const TimePoint unknown_time;
+  start_sender({{kHandle, {2, kKey.frame_id}, PieceKind::kData, 100, unknown_time, true},
+                {PieceHandle{43}, kKey, PieceKind::kData, 100, unknown_time, true}});
+  continue_run();
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
+  EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
+}
+
+TEST_F(SenderTest, KeepsTheSentCopyWhenALaterRunRevealsAnEarlierOne) {
+  sender_->add_piece({PieceHandle{43}, {2, kKey.frame_id}, PieceKind::kData, 100, now_}, now_);
+  advance_by(10ms);
+  publish_piece();
+  receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey, kAttempt}});
+  continue_run();
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved, Outcome::kDuplicatePiece));
+  EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
+}
+
+TEST_F(SenderTest, GivesReadoutAndLeaderOneReasonForAPieceThatExpiresBeforeItsRun) {
+  sender_->add_piece({kHandle, {2, 0}, PieceKind::kData, 100, now_}, now_);
+  for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 10ms) receive_events({});
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kOutsideRun));
+  EXPECT_EQ(output_.unavailable.find_outcome({2, 0}), Outcome::kOutsideRun);
+}
+
+TEST_F(SenderTest, APieceThatExpiresJustAfterTheStartOfItsRunIsOutsideIt) {
+  sender_->add_piece({kHandle, {2, 0}, PieceKind::kData, 100, now_}, now_);
+  advance_by(Timing().get_expiry_age() - 10ms);
+  receive_events(
+      {RunChanged{{.run_id = 2, .state = RunState::kRunning, .senders = {SenderId{0}}}}});
+  advance_by(10ms);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kOutsideRun));
 }
 
 }  // namespace
