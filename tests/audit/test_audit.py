@@ -10,10 +10,12 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from tfb_audit.clock_steps import convert_unix_time
 from tfb_audit.history import History
 from tfb_audit.host_record import read_record
 from tfb_audit.plan import POISON_FRAME_ID
 from tfb_audit.report import check_history
+from tfb_audit.takeover_checks import check_superseded_exits
 
 from tfb_cluster.manifest import ProcessExit
 from tfb_cluster.scenario import ProcessId, Role
@@ -82,14 +84,33 @@ def add_duplicate_process(history, *exit_times_s):
     history.exits += [ProcessExit(process, time_s, 4, True) for time_s in exit_times_s]
 
 
-def supersede_frame_holder(history, frame, exit_time_s):
-    """A worker holds `frame` from 99 to 110 s, and its receiver is superseded at 100.5 s."""
+def supersede_frame_holder(history, frame, exit_time_s, release_s=110):
+    """A worker with a timeout of 15.3 s holds `frame` from 99 s on. The takeover is at 100.5 s."""
     name = "receiver-1"
+    history.plan = replace(history.plan, period_us=125_000)
     history.faults.append({"node": name, "kind": "duplicate", "start_s": 100, "end_s": 101})
     history.ledger.append({"type": "receiver_registered", "receiver": name, "time_s": 100.5})
     history.exits.append(ProcessExit(ProcessId(Role.RECEIVER, 1), exit_time_s, 4, True))
-    frame.deliveries = [replace(frame.deliveries[0], receiver=name, acquire_s=99, release_s=110)]
-    frame.releases[0]["time_s"] = 110
+    frame.deliveries = [
+        replace(frame.deliveries[0], receiver=name, acquire_s=99, release_s=release_s)
+    ]
+    frame.releases[0]["time_s"] = release_s
+
+
+def share_one_exit(history, _):
+    add_duplicate_process(history)
+    add_duplicate_process(history, 103)
+
+
+def release_piece_before_backup(_, frame):
+    frame.pieces.update(release_ms=1)
+    frame.backups.append({"receiver": "other", "time_s": frame.time_s + 0.009})
+
+
+def delay_run_start(history, frame):
+    history.run_start_times_s[1] = frame.time_s + 1.9
+    history.faults.clear()
+    drop_frame(history, frame, "outside_run")
 
 
 def displace_receiver(history, _):
@@ -132,6 +153,15 @@ DEFECTS = {
     "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
     "by 111.000 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 111.1)),
     "after 109.998 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 102)),
+    "after 114.298 s": (
+        "P2",
+        lambda history, frame: supersede_frame_holder(history, frame, 114, 130),
+    ),
+    "by 117.300 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 130, 130)),
+    "after 100.998 s": ("P2", share_one_exit),
+    "0.008 s before": ("P3", release_piece_before_backup),
+    "expected a start": ("P1", lambda history, frame: drop_frame(history, frame, "outside_run")),
+    "that a fault delayed": ("P1", delay_run_start),
     "displaced a running": ("P2", displace_receiver),
     "returned a healthy frame": ("P2", return_frame),
     "90.0% of the link's": (
@@ -169,6 +199,20 @@ def test_checker_finds_defect(recorded_history, message):
     history = copy.deepcopy(recorded_history)
     add_defect(history, history.frames[KEY])
     assert any(message in text for text in check_history(history)["violations"][promise])
+
+
+def test_superseded_receiver_may_exit_once_its_worker_is_hung(recorded_history):
+    history = copy.deepcopy(recorded_history)
+    supersede_frame_holder(history, history.frames[KEY], 115, release_s=130)
+    assert list(check_superseded_exits(history)) == []
+
+
+def test_ledger_times_are_converted_across_a_step_of_the_wall_clock():
+    periods = [
+        {"offset_s": 1000, "start_s": 0, "end_s": 11},
+        {"offset_s": 1003, "start_s": 10, "end_s": 30},
+    ]
+    assert [convert_unix_time(periods, unix_s) for unix_s in (1005, 1023, 1040)] == [5, 20, 37]
 
 
 def fail_frame_by_kills(history, frame):

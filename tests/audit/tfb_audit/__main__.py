@@ -15,6 +15,7 @@ from tfb_cluster.launch.layout import Layout
 from tfb_cluster.manifest import Manifest
 from tfb_cluster.scenario_writer import format_scenario
 
+from .clock_steps import ClockMonitor
 from .history import History
 from .host_record import read_record, write_record
 from .plan import Plan
@@ -57,10 +58,13 @@ def launch_audit(arguments: argparse.Namespace) -> int:
     values = {field.name: getattr(arguments, field.name) for field in PLAN_FIELDS}
     plan = Plan(**values, host_count=host_count)
     scenario = build_scenario(plan)
+    workload = AuditWorkload(plan, ClockMonitor())
     source = ScenarioSource(scenario, format_scenario(scenario, f"Generated from {plan}.").encode())
 
     def save_record(layout: Layout, manifest: Manifest) -> None:
-        write_record(layout.output.path / RECORD_FILE_NAME, collect_record(plan, layout, manifest))
+        write_record(
+            layout.output.path / RECORD_FILE_NAME, collect_record(workload, layout, manifest)
+        )
         if host_count > 1:
             shutil.rmtree(layout.output.record_directory)
 
@@ -70,8 +74,8 @@ def launch_audit(arguments: argparse.Namespace) -> int:
 
     with redirect_stdout(sys.stderr):  # Standard output has only the report.
         if host_count > 1:
-            return host.launch_host(source, arguments, AuditWorkload(plan), save_record)
-        return run.launch_cluster(source, arguments, AuditWorkload(plan), save_and_check_record)
+            return host.launch_host(source, arguments, workload, save_record)
+        return run.launch_cluster(source, arguments, workload, save_and_check_record)
 
 
 def main() -> int:

@@ -4,12 +4,13 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
+from tfb_cluster.checker.limits import SEND_LIMIT_S
 from tfb_cluster.checker.outages import DropTimes
 
-from .history import MAX_CLOCK_SKEW_S, Frame, History
+from .history import Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
 from .overload_checks import is_shed
-from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, format_name
+from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, RUN_GAP_S, format_name
 
 OUTCOMES = (
     *("saved", "no_credit", "missing_piece", "sender_overflow", "frame_too_large"),
@@ -20,9 +21,6 @@ BACKUP_DEADLINE_S = 10  # From the loss of a frame's owner.
 RESTART_S = 0.2  # From the start of a process to its service.
 DESTRUCTIVE_FAULTS = ("wipe", "rollback", "duplicate", "retire")
 HANDOVER_TIMEOUT_S = 5.0  # A superseded process that is silent for this long has lost its copies.
-EXIT_TIMEOUT_S = 5.0
-RELEASE_EXIT_TIMEOUT_S = 1.0  # From the release of the last frame that its workers held.
-SUPERSEDED_EXIT_STATUS = 4
 Violations = Iterator[tuple[str, str]]
 
 
@@ -69,8 +67,6 @@ class FrameChecker:
     def check_frames(self) -> Violations:
         for key in self.history.foreign_frames:
             yield "P2", f"frame {key} was built, but is not part of the workload"
-        yield from self.check_superseded_exits()
-        yield from self.check_takeovers()
         for key, frame in self.history.frames.items():
             violations = [*self.check_outcome(frame), *self.check_deliveries(frame)]
             if frame.outcome == "saved":
@@ -81,63 +77,16 @@ class FrameChecker:
                 stall_ms = frame.pieces["stall_ms"]
                 yield promise, f"frame {key} at {frame.time_s:.2f} s (stall {stall_ms} ms): {text}"
 
-    def list_held_frame_releases(self, fault: dict) -> list[tuple[float, float]]:
-        """Returns the worker's and the ledger's release time of each frame held at a takeover."""
-        history, start_s = self.history, fault["start_s"]
-        if not any(
-            record["type"] == "receiver_registered"
-            and record["receiver"] == fault["node"]
-            and start_s <= record["time_s"] <= fault["end_s"] + history.skew_s
-            for record in history.ledger
-        ):
-            return []
-        return [
-            (delivery.release_s, frame.releases[0]["time_s"])
-            for frame in history.frames.values()
-            if frame.releases
-            for delivery in frame.deliveries
-            if delivery.receiver == fault["node"]
-            and delivery.release_s is not None
-            and delivery.acquire_s <= start_s < delivery.release_s
-        ]
-
-    def check_superseded_exits(self) -> Violations:
-        """One of two processes with a name exits when no frame depends on it or on its workers."""
-        copied_frames = [frame for frame in self.history.frames.values() if frame.copy_records]
-        for fault in (fault for fault in self.history.faults if fault["kind"] == "duplicate"):
-            start_s = fault["start_s"] - self.history.skew_s
-            times_s = [fault["end_s"]]
-            for frame in copied_frames:
-                records = [r for r in frame.copy_records + frame.releases if r["time_s"] >= start_s]
-                end_times_s = [r["time_s"] for r in records if r["type"] != "frame_assigned"]
-                is_inherited = frame.time_s <= fault["end_s"] and any(
-                    r["type"] == "frame_assigned" and r["receiver"] == fault["node"]
-                    for r in records
-                )
-                if is_inherited and end_times_s:
-                    times_s.append(min(end_times_s))
-            deadline_s = max(times_s) + EXIT_TIMEOUT_S
-            for worker_s, ledger_s in self.list_held_frame_releases(fault):
-                start_s = max(start_s, min(worker_s, ledger_s) - self.history.skew_s)
-                deadline_s = max(deadline_s, ledger_s + RELEASE_EXIT_TIMEOUT_S)
-            if not any(
-                (entry.process.name, entry.exit_code) == (fault["node"], SUPERSEDED_EXIT_STATUS)
-                and start_s <= entry.time_s <= deadline_s
-                for entry in self.history.exits
-            ):
-                interval = f"after {start_s:.3f} s and by {deadline_s:.3f} s"
-                yield "P2", f"expected the exit status 4 {interval}: {fault}"
-
-    def check_takeovers(self) -> Violations:
-        """A second process does not register while the first has no fault."""
-        history = self.history
-        for record in history.ledger:
-            if record["type"] != "receiver_registered":
-                continue
-            time_s = record["time_s"]
-            faults = history.find_faults(record["receiver"], time_s - EXIT_TIMEOUT_S, time_s)
-            if [fault["kind"] for fault in faults] == ["duplicate"]:
-                yield "P2", f"a second process displaced a running receiver: {record}"
+    def is_before_run(self, frame: Frame) -> bool:
+        """Returns whether a fault delayed the start of the frame's run beyond its send limit."""
+        plan = self.history.plan
+        run_id = frame.tick // plan.run_tick_count + 1
+        start_s = self.history.run_start_times_s.get(run_id, 0)
+        if start_s < frame.time_s + SEND_LIMIT_S:
+            return False
+        gap_start_s = plan.get_time_s((run_id - 1) * plan.run_tick_count) - RUN_GAP_S
+        outages = self.majority_losses + [(f["start_s"], f["end_s"]) for f in self.sender_faults]
+        return any(first_s <= start_s and gap_start_s <= last_s for first_s, last_s in outages)
 
     def check_outcome(self, frame: Frame) -> Violations:
         pieces = frame.pieces
@@ -146,6 +95,9 @@ class FrameChecker:
         reported = get_outcome_names(pieces["outcome_mask"]) - {frame.outcome}
         if frame.outcome != "saved":
             reported.discard("scheduler_unavailable")
+        is_incomplete = pieces["piece_count"] < self.history.plan.sender_count
+        if is_incomplete and self.is_before_run(frame):  # The drop has two causes.
+            reported.discard("outside_run")
         if reported:
             yield "P1", f"readouts got {sorted(reported)}; the ledger has {frame.outcome}"
         invalid = get_outcome_names(pieces["invalid_outcome_mask"])
@@ -197,12 +149,7 @@ class FrameChecker:
 
     def check_retention(self, frame: Frame) -> Violations:
         released = [delivery.release_s for delivery in frame.deliveries if delivery.release_s]
-        for backup in frame.backups:
-            if {backup["receiver"]} == set(frame.owners):
-                continue
-            # The ledger's wall clock can step against the clients' clock. Its order cannot.
-            is_ordered = any(backup["index"] < record["index"] for record in frame.piece_releases)
-            released.append(backup["time_s"] - (MAX_CLOCK_SKEW_S if is_ordered else 0))
+        released += [r["time_s"] for r in frame.backups if {r["receiver"]} != set(frame.owners)]
         if released and frame.pieces["release_ms"]:
             early_s = min(released) - frame.get_time_s("release_ms")
             if early_s > self.history.skew_s:
@@ -298,6 +245,10 @@ class FrameChecker:
             yield "P1", f"the drop names no sender: {record}"
         elif names_senders:
             yield from self.check_named_senders(frame)
+        elif frame.outcome == "outside_run":
+            if record["senders"] or not self.is_before_run(frame):
+                yield "P1", f"expected a start that a fault delayed, and no sender: {record}"
+            return
         if (
             frame.outcome == "no_credit"
             or is_shed(self.history, frame)

@@ -11,6 +11,7 @@ from tfb_cluster.errors import InputError
 from tfb_cluster.json_decoding import decode_json
 from tfb_cluster.manifest import Manifest
 
+from .clock_steps import convert_unix_time
 from .host_record import merge_columns
 from .plan import Plan
 from .scenario import build_scenario
@@ -39,7 +40,6 @@ class Frame:
     releases: list[dict] = field(default_factory=list)
     copy_records: list[dict] = field(default_factory=list)  # Assignments and saves of copies.
     backups: list[dict] = field(default_factory=list)
-    piece_releases: list[dict] = field(default_factory=list)
     returns: list[dict] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
 
@@ -56,15 +56,24 @@ class Frame:
         return self.time_s + self.pieces[column] / 1000
 
 
-def expand_ledger(tables: dict, start_time: float) -> list[dict]:
+def convert_ledger_time(host_record: dict, unix_s: float) -> float:
+    manifest = host_record["manifest"]
+    if manifest["host_count"] > 1:  # The leader's clock is not this host's.
+        return unix_s - manifest["start_unix_ns"] / 1e9
+    monotonic_s = convert_unix_time(host_record["clock_periods"], unix_s)
+    return monotonic_s - manifest["start_monotonic_ns"] / 1e9
+
+
+def expand_ledger(host_record: dict) -> list[dict]:
     ledger = []
-    for kind, table in tables.items():
+    for kind, table in host_record["ledger"].items():
         columns = dict(table)
         for name in {"index", "unix_time_ms", "frame_id"} & columns.keys():
             columns[name] = itertools.accumulate(columns[name])
         for values in zip(*columns.values(), strict=True):
             record = dict(zip(columns, values, strict=True), type=kind)
-            record["time_s"] = round(record.pop("unix_time_ms") / 1000 - start_time, 3)
+            unix_s = record.pop("unix_time_ms") / 1000
+            record["time_s"] = round(convert_ledger_time(host_record, unix_s), 3)
             ledger.append(record)
     return sorted(ledger, key=lambda record: record["index"])
 
@@ -89,10 +98,7 @@ class History:
         for record in records:
             for name, digest in record["quarantined"]:
                 self.quarantined[name].add(digest)
-        first_host = next(record for record in records if record["ledger"])
-        self.ledger = expand_ledger(
-            first_host["ledger"], first_host["manifest"]["start_unix_ns"] / 1e9
-        )
+        self.ledger = expand_ledger(next(record for record in records if record["ledger"]))
         columns = merge_columns([record["readouts"] for record in records if record["readouts"]])
         self.frames: dict[tuple[int, int], Frame] = {}
         for key in itertools.product(range(1, plan.run_count + 1), range(plan.run_frame_count)):
@@ -100,6 +106,7 @@ class History:
             pieces = {name: column[tick] for name, column in columns.items()}
             self.frames[key] = Frame(tick, plan.get_time_s(tick), pieces)
         self.foreign_frames: list[tuple[int, int]] = []  # Built, but never part of the workload.
+        self.run_start_times_s: dict[int, float] = {}
         self.add_ledger_records()
         for record in records:
             for receiver, events in record["workers"].items():
@@ -116,8 +123,8 @@ class History:
                     self.frames[record["run_id"], frame_id].outcomes.append(record)
             elif record["type"] == "backup_saved":
                 self.frames[record["run_id"], record["frame_id"]].backups.append(record)
-            elif record["type"] == "pieces_released":
-                self.frames[record["run_id"], record["frame_id"]].piece_releases.append(record)
+            elif record["type"] == "run_changed":
+                self.run_start_times_s.setdefault(record["run_id"], record["time_s"])
             elif record["type"] == "frame_returned":
                 self.frames[record["run_id"], record["frame_id"]].returns.append(record)
             elif record.get("is_saved") or record.get("is_copy"):

@@ -113,5 +113,9 @@ class Plan:
         return mean_hz * CAPACITY_FACTORS[self.get_capacity_class(receiver_index)]
 
 
+def get_worker_count(receiver_index: int) -> int:
+    return 3 if receiver_index % 10 == 0 else 1
+
+
 def format_name(role: str, index: int) -> str:
     return f"{role}-{index}"

@@ -6,6 +6,7 @@ from .frame_checks import FrameChecker
 from .history import History
 from .overload_checks import check_overload, measure_goodput
 from .receiver_checks import ReceiverChecker
+from .takeover_checks import check_superseded_exits, check_takeovers
 
 EXAMPLE_COUNT = 6
 
@@ -16,6 +17,8 @@ def check_history(history: History) -> dict:
     if len(set(history.ledger_digests.values())) != 1:
         violations.append(("P8", f"the replicas' ledgers differ: {history.ledger_digests}"))
     violations += FrameChecker(history).check_frames()
+    violations += check_superseded_exits(history)
+    violations += check_takeovers(history)
     violations += receivers.check_ledger()
     violations += receivers.check_worker_slots()
     violations += receivers.check_balance()

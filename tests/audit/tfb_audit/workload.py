@@ -10,8 +10,9 @@ from tfb_cluster.launch.layout import Layout
 from tfb_cluster.manifest import Fault, Manifest
 from tfb_cluster.scenario import NODE_ROLES, Action, ProcessId, Role, SenderGroup
 
+from .clock_steps import ClockMonitor
 from .host_record import compact_ledger, reduce_readouts
-from .plan import POISON_FRAME_ID, SLOT_COUNT, Plan
+from .plan import POISON_FRAME_ID, SLOT_COUNT, Plan, get_worker_count
 from .recording import hash_recorded_frame
 
 CLIENT_PARAMETERS = (
@@ -24,6 +25,7 @@ PERMANENT_KINDS = {"wipe": "retire", "pause_clients": "hang"}
 @dataclass(frozen=True)
 class AuditWorkload:
     plan: Plan
+    clock: ClockMonitor
 
     def compute_slot_bytes(self) -> int:
         return self.plan.slot_bytes
@@ -36,6 +38,7 @@ class AuditWorkload:
         return (ring_bytes or held_bytes) + 4 * plan.slot_bytes  # For oversized pieces.
 
     def prepare_clients(self, layout: Layout) -> None:
+        self.clock.start_sampling()
         os.environ.update(
             {name.upper(): f"{getattr(self.plan, name):d}" for name in CLIENT_PARAMETERS}
         )
@@ -45,7 +48,7 @@ class AuditWorkload:
         paths = (layout.get_data_directory(client), layout.output.get_record_file(client))
         if client.role == Role.READOUT:
             return [layout.program_directory / "tfb-audit-readout", *paths, client.index]
-        worker_count = 3 if client.index % 10 == 0 else 1
+        worker_count = get_worker_count(client.index)
         processing_us = int(1e6 * worker_count / self.plan.get_capacity_hz(client.index))
         return [layout.program_directory / "tfb-audit-worker", *paths, processing_us, worker_count]
 
@@ -75,7 +78,8 @@ def export_ledger(layout: Layout, replica: ProcessId) -> dict:
     return compact_ledger(subprocess.check_output(command, text=True))
 
 
-def collect_record(plan: Plan, layout: Layout, manifest: Manifest) -> dict:
+def collect_record(workload: AuditWorkload, layout: Layout, manifest: Manifest) -> dict:
+    plan = workload.plan
     processes = {role: [p for p in manifest.processes if p.role == role] for role in Role}
     ledgers = {
         replica.name: export_ledger(layout, replica) for replica in processes[Role.SCHEDULER]
@@ -91,6 +95,7 @@ def collect_record(plan: Plan, layout: Layout, manifest: Manifest) -> dict:
     return {
         "plan": asdict(plan),
         "manifest": asdict(manifest),
+        "clock_periods": workload.clock.periods,
         "faults": faults,
         "ledger": next(iter(ledgers.values()), None),
         "ledger_digests": digests,
