@@ -4,6 +4,9 @@
 
 namespace tfb {
 
+// For the exit of any node. A receiver gets its drain timeout first.
+inline constexpr std::chrono::seconds kExitTimeout = 5s;
+
 // Handles SIGTERM and SIGINT for the whole process, and wakes `loop`. If the process still runs
 // `exit_timeout` after the first signal, for example on a hung disk, it exits with status 1.
 // At most one exists at a time.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/handover_timing.h"
 #include "receiver/progress_forecaster.h"
 #include "receiver/slot_table.h"
 #include "receiver/view_journal.h"
@@ -15,7 +16,6 @@ namespace {
 
 // Combines the connection changes of a start or a sender restart into few reports.
 constexpr Duration kConnectionReportDelay = 50ms;
-constexpr Duration kHandoverReportPeriod = 100ms;
 
 }  // namespace
 

@@ -1,22 +1,19 @@
 #include "scheduler/recovery_survey.h"
 
 #include "base/codec.h"
+#include "base/transport_tuning.h"
 #include "scheduler/distribution/leader_link.h"
 
 namespace tfb {
 namespace {
 
 // A running node that a replica can reach has connected within its role's timeout.
-constexpr Duration kSenderTimeout = 300ms;
+constexpr Duration kSenderTimeout = kReconnectTime;
 constexpr Duration kReceiverTimeout = 2 * kReceiverRedialPeriod;
 // The survey goes on while further nodes answer at this interval, as on an overloaded replica.
 constexpr Duration kAnswerInterval = 100ms;
-// A survey has ended if its proposer has not polled for this long.
-constexpr Duration kPollTimeout = 500ms;
-// Longer than an election, so that only a loss of the majority causes probes.
-constexpr Duration kFirstProbeDelay = 150ms;
-// The period of the probes is this, or a quarter of the outage's duration if that is longer.
-constexpr Duration kMinProbePeriod = 200ms;
+// A survey has ended if its proposer has not polled for as long as it would wait for any node.
+constexpr Duration kPollTimeout = kReceiverTimeout + kAnswerInterval;
 constexpr std::uint64_t kProbeId = 0;  // No survey has it.
 
 }  // namespace
@@ -39,11 +36,13 @@ void RecoverySurvey::probe_receivers(bool is_outage, TimePoint node_message_time
     outage_start_time_ = kNever;
   } else if (outage_start_time_ == kNever) {
     outage_start_time_ = now;
-    probe_time_ = now + kFirstProbeDelay;
+    // The longest election timeout, so that only a loss of the majority causes probes.
+    probe_time_ = now + kIdlePeriodFactor * options_.consensus.timing.election_timeout;
   } else if (node_message_time >= probe_time_ && !is_active(now)) {
     // Probes that wait in a partition cause a burst of answers at its end. So a replica that hears
     // no node sends none, and no receiver gets a second one before it has answered.
-    probe_time_ = now + std::max(kMinProbePeriod, (now - outage_start_time_) / 4);
+    probe_time_ =
+        now + std::max(kReceiverRedialPeriod, (now - outage_start_time_) / kBackoffDivisor);
     for (const auto& [connection, node] : nodes_) {
       if (node.role != NodeRole::kReceiver || unreachable_receivers_.contains(node)) continue;
       mark_unreachable(node, now);

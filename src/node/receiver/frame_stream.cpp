@@ -5,13 +5,11 @@
 #include <sys/socket.h>
 
 #include "base/checksum.h"
+#include "base/transport_tuning.h"
 #include "recording/format.h"
 
 namespace tfb {
 namespace {
-
-// Short enough to be checksummed from the cache, and to show progress on a slow link.
-constexpr std::size_t kBlockBytes = 256 << 10;
 
 void send_bytes(int socket, ByteView bytes) {
   while (!bytes.empty()) {
@@ -23,7 +21,7 @@ void send_bytes(int socket, ByteView bytes) {
 
 // Returns the part of `buffer` that one call has filled.
 ByteView receive_part(int socket, std::span<std::uint8_t> buffer) {
-  const ssize_t count = recv(socket, buffer.data(), std::min(buffer.size(), kBlockBytes), 0);
+  const ssize_t count = recv(socket, buffer.data(), std::min(buffer.size(), kCacheBlockBytes), 0);
   if (count == 0) throw std::runtime_error("the source closed the connection");
   if (count < 0 && errno == EINTR) return {};
   return buffer.first(check_system_call(count, "cannot receive the frame"));

@@ -11,7 +11,6 @@
 namespace tfb {
 namespace {
 
-constexpr std::chrono::seconds kExitTimeout = 5s;  // After the drain timeout.
 // Without frames, only the schedulers' confirmation is missing, and they may have stopped already.
 constexpr Duration kEmptyDrainTimeout = 1s;
 // A faster receiver can get most of its slots filled in the first second of a run.

@@ -18,8 +18,7 @@
 namespace tfb {
 namespace {
 
-constexpr std::chrono::seconds kExitTimeout = 5s;
-constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kLeadershipTransferTimeout = 1s;
 
 // The statuses of a round must reach the leader in the first half of the batch period. See
 // journal/event-loop.md and journal/speed.md.
@@ -138,7 +137,7 @@ class SchedulerNode final : ReplicaOutput {
   // Waits for the successor too: it may need this replica's vote.
   void hand_over_leadership() {
     if (!replica_.is_leader() || count_nodes(context_.config, NodeRole::kScheduler) == 1) return;
-    const TimePoint deadline = get_time() + kHandoverTimeout;
+    const TimePoint deadline = get_time() + kLeadershipTransferTimeout;
     while (get_time() < deadline &&
            replica_.get_leader_index().value_or(context_.node.index) == context_.node.index) {
       replica_.transfer_leadership(get_time());

@@ -8,7 +8,6 @@
 namespace tfb {
 namespace {
 
-constexpr std::chrono::seconds kExitTimeout = 5s;
 constexpr Duration kFileCheckPeriod = 100ms;
 
 class SenderNode final : SenderOutput {

@@ -6,8 +6,8 @@ namespace tfb {
 
 namespace {
 
-// A longer gap between two reports may be a pause or a partition of the leader itself.
-constexpr Duration kMaxCountedGap = 250ms;
+// Covers one lost report. A longer gap may be a pause or a partition of the leader itself.
+constexpr Duration kMaxCountedGap = kHandoverReportPeriod * 5 / 2;
 
 bool has_owner_copy(FrameKey key, const FrameRecord& frame, const ClusterState& state,
                     const FarmMonitor& farm) {

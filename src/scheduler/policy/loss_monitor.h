@@ -1,6 +1,7 @@
 // Decides when a saved frame is lost. A superseded receiver process may have its last copy.
 #pragma once
 
+#include "protocol/handover_timing.h"
 #include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
@@ -8,9 +9,6 @@ namespace tfb {
 // The leader's record of the saved frames that their owners cannot fetch from the senders.
 class LossMonitor {
  public:
-  // How long a paused or disconnected process has to report its copy.
-  static constexpr Duration kHandoverTimeout = 5s;
-
   // Call for each report that a sender lacks its piece of a saved frame with an open attempt.
   // Returns true if no process has reported a copy for kHandoverTimeout. The copy of a retired
   // receiver is not awaited, because the frame would meanwhile block a healthy receiver's slot.

@@ -38,7 +38,7 @@ std::vector<Command> DeliveryDeferrer::find_expired_deferrals(TimePoint now) {
                 [&](const auto& entry) { return !state_.deferrals.contains(entry.first); });
   std::vector<Command> commands;
   for (const auto& entry : state_.deferrals) {
-    if (now - report_times_.try_emplace(entry.first, now).first->second >= kHolderTimeout) {
+    if (now - report_times_.try_emplace(entry.first, now).first->second >= kHandoverTimeout) {
       commands.emplace_back(DeferDelivery{entry.first, false});
     }
   }

@@ -1,15 +1,13 @@
 // Keeps a successor from delivering a frame that a worker of the superseded process still holds.
 #pragma once
 
+#include "protocol/handover_timing.h"
 #include "scheduler/policy/farm_monitor.h"
 
 namespace tfb {
 
 class DeliveryDeferrer {
  public:
-  // After this silence of the superseded process, its worker is no longer known to live.
-  static constexpr Duration kHolderTimeout = 5s;
-
   DeliveryDeferrer(const ClusterState& state, const FarmMonitor& farm)
       : state_(state), farm_(farm) {}
 

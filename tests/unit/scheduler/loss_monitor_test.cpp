@@ -41,10 +41,10 @@ class LossMonitorTest : public testing::Test {
 
 TEST_F(LossMonitorTest, FrameIsLostOnlyAfterNoProcessHasReportedItForTheTimeout) {
   for (int count = 0; count < 3; ++count) {
-    EXPECT_FALSE(report_missing_piece_for(LossMonitor::kHandoverTimeout - 20ms));
+    EXPECT_FALSE(report_missing_piece_for(kHandoverTimeout - 20ms));
     EXPECT_THAT(losses_.record_handover(make_report(SlotStatus::kComplete), state_), IsEmpty());
   }
-  EXPECT_TRUE(report_missing_piece_for(LossMonitor::kHandoverTimeout));
+  EXPECT_TRUE(report_missing_piece_for(kHandoverTimeout));
 }
 
 TEST_F(LossMonitorTest, CopyOfARetiredReceiverIsNotAwaited) {

@@ -158,7 +158,7 @@ TEST_F(SupervisionTest, DeliveryIsDeferredWhileTheHolderIsReported) {
   const HandoverReport report{{{kKey, {}, SlotStatus::kComplete}}, {kKey}};
   for (int count = 0; count < 3; ++count) {
     apply_commands(deferrer.record_handover(report, now_));
-    apply_commands(deferrer.find_expired_deferrals(now_ += DeliveryDeferrer::kHolderTimeout - 1ms));
+    apply_commands(deferrer.find_expired_deferrals(now_ += kHandoverTimeout - 1ms));
     EXPECT_TRUE(state_.deferrals.contains(kKey));
   }
   apply_commands(deferrer.find_expired_deferrals(now_ + 1ms));
