@@ -777,3 +777,20 @@ One run of seed 617 in `./dev test` reported pieces released 8 to 22 ms "before 
 The check compared the ledger's wall clock with the clients' monotonic clock within 2 ms, and this machine's wall clock steps.
 Such small, similar gaps fit a step, but **the cause is not confirmed**. The check now allows 0.25 s for a backup's time if the
 ledger has that backup before the release of the pieces, and still 2 ms in every other case.
+
+## Review of the exit deadline and the clock allowance
+
+A model that wrote neither change reviewed both. It wrote the corrections, which have had no second review.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| 0.25 s for a backup's time | **Less strict.** A backup of small frames takes 20 to 110 ms, so a sender that released at the assignment passed. | The audit samples the wall clock's offset, and converts the ledger's times. One machine allows 2 ms again. No step occurred in the first four runs, so the cause above is still not confirmed. |
+| Exit until 1 s after the ledger's release | As strict as the promise, but too late for a hung worker | The deadline is 1 s after the release or the worker timeout, whichever is first. |
+| No exit while a worker holds a frame | Wrong for a hung worker (finding 20) | That bound ends at the worker timeout. |
+| Any exit of the name counted | **Too lenient** before these changes too | Each second process needs an exit of its own. |
+
+Two checks became more lenient, each with tests on both sides.
+
+- A frame may be dropped as `outside_run` if a fault delayed its run's start beyond the age of 1.2 s (finding 18, [run-start.md](run-start.md)).
+- Seed 964 at the full shape reported four early releases. In each, a rollback had destroyed one piece, and the ledger then released
+  the others, as documented. The check now accepts that record's time after such a fault.

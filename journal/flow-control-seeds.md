@@ -95,9 +95,7 @@ On seeds that guided nothing, the gain is small: 131 to 121 failures in 2,500 of
 
 ## What still fails
 
-- A stop before the open start is settled leaves out a first frame whose last piece is delayed: one of 350,000
-  default seeds. So does a change of the senders, if the ids are above 1,024.
-- In seed 3,013,013, a sender reports its first piece of a frame as a duplicate. Seeds 1 to 100,000 pass.
+- An early stop and seed 3,013,013 failed until the changes of [run-start.md](run-start.md).
 - Of 493 failures in 10,000 `real-size` seeds at `f8bd97d`, 459 have 25 Gb/s or shared links, where a frame has time for two attempts, and 219 declare half of the
   real rate, which paces a frame over up to 1.5 s. Samples of the others show: a sender's outage, after which all
   open attempts share its link and end together; one cut path, which shows only when the other pieces are complete; and

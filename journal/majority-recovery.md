@@ -73,3 +73,19 @@ copies. We first only tolerated the overlap, arguing that such pieces are releas
 replicas too, and got 138 frames with wrong bytes. A checksum per piece would detect every kind of restore, but needs a new
 format and a path from the transfer threads. The file's id fits the existing format, and misses only a copy that is written back into the
 same file.
+
+## The two remaining cases did not reproduce
+
+Each ran once, on one machine that other work shared.
+
+| Audit seed | Shape | From the replicas' return to a leader | Avoidable drops |
+|---|---|---|---|
+| 964 (earlier 0.46 s and 24 drops) | 8 x 140 | 0.07 to 0.09 s in four faults | 0 |
+| 964, faults every 3 s | 4 x 1,400 | 0.06 to 0.09 s in four | 0 |
+| 964 | 240 x 1,400, load average 77 | 0.11 to 0.12 s in three, with the earlier fault | 1,036 `no_bandwidth` and 46 others: attempts took over 0.1 s before the faults too |
+| 9203 (earlier 2 drops on 43 machines) | 240 x 1,400, load average 52 | 0.10 and 0.16 s | 0 |
+| 9203 | 6 x 140, with stalls of 0.77 s | 0.37 s | 268; the run was starved |
+
+By reading, the survey still waits its 0.4 s for a receiver that is down and has had no link to the proposer since that replica's
+start. Counting its timeout from the start of the outage would remove that. It was not built: a running receiver whose only links are
+half-open would lose its time to answer, and that wait protects safety.

@@ -105,6 +105,7 @@ def share_one_exit(history, _):
 def release_piece_before_backup(_, frame):
     frame.pieces.update(release_ms=1)
     frame.backups.append({"receiver": "other", "time_s": frame.time_s + 0.009})
+    frame.piece_releases.append({"time_s": frame.time_s})
 
 
 def delay_run_start(history, frame):
@@ -205,6 +206,18 @@ def test_superseded_receiver_may_exit_once_its_worker_is_hung(recorded_history):
     history = copy.deepcopy(recorded_history)
     supersede_frame_holder(history, history.frames[KEY], 115, release_s=130)
     assert list(check_superseded_exits(history)) == []
+
+
+@pytest.mark.parametrize(("wipe_s", "is_violation"), [(0.1, True), (0.5, False), (0.7, True)])
+def test_only_a_destroyed_piece_permits_the_early_release_of_the_others(
+    recorded_history, wipe_s, is_violation
+):
+    history = copy.deepcopy(recorded_history)
+    frame = history.frames[KEY]  # Published at 0.4 s.
+    frame.deliveries[0].release_s, frame.pieces["release_ms"] = 1, 210
+    frame.piece_releases.append({"time_s": 0.6})
+    history.faults.append({"node": "sender-0", "kind": "wipe", "start_s": wipe_s, "end_s": wipe_s})
+    assert ("P3" in check_history(history)["violations"]) == is_violation
 
 
 def test_ledger_times_are_converted_across_a_step_of_the_wall_clock():

@@ -52,7 +52,10 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
       now - frame.last_piece_time >= context_.timing.stall_timeout &&
       (was_overloaded ||
        (!awaited_senders.empty() && std::ranges::count(awaited_senders, frame.last_sender) == 0));
-  if (is_before_run(frame.first_piece_time, now)) {
+  const bool is_report_overdue =
+      frame.piece_count < run.senders.size() &&
+      now - context_.timing.drop_margin > context_.tracker.get_run_start_time();
+  if (is_before_run(frame.first_piece_time, now) && !is_report_overdue) {
     drop.reason = Outcome::kOutsideRun;
   } else if (get_outage_time(frame) > half_age) {
     drop.reason = Outcome::kSchedulerUnavailable;

@@ -150,6 +150,14 @@ class FrameChecker:
     def check_retention(self, frame: Frame) -> Violations:
         released = [delivery.release_s for delivery in frame.deliveries if delivery.release_s]
         released += [r["time_s"] for r in frame.backups if {r["receiver"]} != set(frame.owners)]
+        released += [  # Once one piece is destroyed, the others are no copy of the frame.
+            r["time_s"]
+            for r in frame.piece_releases
+            if any(
+                f["start_s"] <= r["time_s"] and frame.time_s <= f["end_s"]
+                for f in self.piece_losses
+            )
+        ]
         if released and frame.pieces["release_ms"]:
             early_s = min(released) - frame.get_time_s("release_ms")
             if early_s > self.history.skew_s:

@@ -40,6 +40,7 @@ class Frame:
     releases: list[dict] = field(default_factory=list)
     copy_records: list[dict] = field(default_factory=list)  # Assignments and saves of copies.
     backups: list[dict] = field(default_factory=list)
+    piece_releases: list[dict] = field(default_factory=list)
     returns: list[dict] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
 
@@ -123,6 +124,8 @@ class History:
                     self.frames[record["run_id"], frame_id].outcomes.append(record)
             elif record["type"] == "backup_saved":
                 self.frames[record["run_id"], record["frame_id"]].backups.append(record)
+            elif record["type"] == "pieces_released":
+                self.frames[record["run_id"], record["frame_id"]].piece_releases.append(record)
             elif record["type"] == "run_changed":
                 self.run_start_times_s.setdefault(record["run_id"], record["time_s"])
             elif record["type"] == "frame_returned":

@@ -229,7 +229,7 @@ TEST_F(RunSupervisorTest, FramesThatExpireBecauseOfALateStartAreOutsideTheRun) {
   execute_command({"stop", StopRunRequest{}});
   advance_by(5s);
   execute_command({"start", StartRunRequest{.run_id = kLateRunId}});
-  SenderStatus status{SenderId{0}, {}, kLateRunId, {{2, 100, 1840ms}, {3, 100, 0ms}}};
+  SenderStatus status{SenderId{0}, {}, kLateRunId, {{2, 100, 1840ms}, {3, 100, 1100ms}}};
   status.unavailable.fill_range(kLateRunId, {0, 0}, Outcome::kSchedulerUnavailable);
   status.unavailable.fill_range(kLateRunId, {1, 1}, Outcome::kOutsideRun);
   receive_status(status);
