@@ -8,7 +8,13 @@ from pathlib import Path
 
 from tfb_bench.benchmarks import define_benchmarks
 from tfb_bench.comparison import format_results, run_trial
-from tfb_bench.systems import SYSTEM_NAMES, BenchmarkError, prepare_system, run_git
+from tfb_bench.systems import (
+    SYSTEM_NAMES,
+    BenchmarkError,
+    describe_commit,
+    list_default_systems,
+    prepare_system,
+)
 
 # The commit with the tag `baseline`. A clone may lack the tag.
 BASELINE_REVISION = "5af61094a45877b34710fd38806a9514b97969d1"
@@ -38,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         "--systems",
         nargs="+",
         choices=SYSTEM_NAMES,
-        default=SYSTEM_NAMES,
+        default=list_default_systems(),
         help="ratios refer to the first",
     )
     parser.add_argument("--baseline", default=BASELINE_REVISION, help="commit of `baseline`")
@@ -68,7 +74,7 @@ def run_benchmarks(arguments: argparse.Namespace) -> None:
         arguments.min_rate_hz,
         arguments.max_rate_hz,
     )
-    commit = run_git("describe", "--always", "--dirty", "--exclude=*")
+    commit = describe_commit()
     print(
         f"Commit {commit}, {os.cpu_count()} cores, Linux {os.uname().release}; "
         f"{arguments.repeat_count} repetitions of {arguments.duration_s} s."

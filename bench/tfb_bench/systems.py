@@ -88,17 +88,34 @@ def _run_static_baseline(
     )
 
 
-def run_git(*arguments: str) -> str:
+def _run_git(*arguments: str) -> str:
     return _run_program(["git", "-C", str(PROJECT_DIRECTORY), *arguments]).strip()
+
+
+def _has_repository() -> bool:
+    return (PROJECT_DIRECTORY / ".git").exists()
+
+
+def describe_commit() -> str:
+    if not _has_repository():
+        return "unknown"
+    return _run_git("describe", "--always", "--dirty", "--exclude=*")
+
+
+def list_default_systems() -> list[str]:
+    """`baseline` is built from the history, which a source archive lacks."""
+    return [name for name in SYSTEM_NAMES if name != "baseline" or _has_repository()]
 
 
 def _build_revision(revision: str) -> Path:
     """Builds a commit in a clone under build/, and returns that clone's launcher."""
-    commit = run_git("rev-parse", "--verify", "--end-of-options", f"{revision}^{{commit}}")
+    if not _has_repository():
+        raise BenchmarkError(f"baseline needs a git repository, and {PROJECT_DIRECTORY} is none")
+    commit = _run_git("rev-parse", "--verify", "--end-of-options", f"{revision}^{{commit}}")
     directory = BUILD_DIRECTORY / f"revision-{commit[:12]}"
     if not directory.exists():
-        run_git("clone", "--quiet", "--no-checkout", ".", str(directory))
-    run_git("-C", str(directory), "checkout", "--quiet", "--detach", commit)
+        _run_git("clone", "--quiet", "--no-checkout", ".", str(directory))
+    _run_git("-C", str(directory), "checkout", "--quiet", "--detach", commit)
     _run_program([str(directory / "dev"), "build"])
     return directory / "build" / "bin" / "tfb-cluster"
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tfb_bench import systems as benchmark_systems
 from tfb_bench.benchmarks import FixedLoad, RateSearch
 from tfb_bench.comparison import format_results, run_trial
 from tfb_bench.workload import Measurement, Workload
@@ -46,3 +47,11 @@ def test_processing_time_keeps_the_utilisation(tmp_path):
     path = tmp_path / "scenario.toml"
     path.write_text(Workload(240, 1400, 4096, 3570).format_scenario(duration_s=5, seed=1))
     assert load_scenario(path).receivers[0].processing_time_s == pytest.approx(0.35, rel=0.001)
+
+
+def test_only_the_baseline_needs_a_git_repository(monkeypatch, tmp_path):
+    monkeypatch.setattr(benchmark_systems, "PROJECT_DIRECTORY", tmp_path)
+    assert benchmark_systems.describe_commit() == "unknown"
+    assert benchmark_systems.list_default_systems() == ["current", "tcp", "zmq"]
+    with pytest.raises(benchmark_systems.BenchmarkError, match="needs a git repository"):
+        benchmark_systems.prepare_system("baseline", "HEAD")
