@@ -56,6 +56,7 @@ void LeaderTerm::advance_time(TimePoint now, std::chrono::microseconds unix_time
     leader_.propose_command(change, now);
   }
   while (now >= get_submit_time() && consensus_.is_leader()) {
+    last_submit_time_ = now;
     consensus_.submit_entry(
         encode(CommandBatch{.unix_time = unix_time,
                             .commands = leader_.take_commands(kMaxCommandsPerEntry)}),

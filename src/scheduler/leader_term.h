@@ -26,6 +26,7 @@ class LeaderTerm {
   TimePoint get_next_deadline() const;
   // Commands wait until `time`, so that they share one entry.
   void defer_submission(TimePoint time) { min_submit_time_ = time; }
+  TimePoint get_last_submit_time() const { return last_submit_time_; }
 
   bool is_current() const { return consensus_.is_leader() && consensus_.get_term() == number_; }
   // Call before destroying a term that is not current.
@@ -57,6 +58,7 @@ class LeaderTerm {
   ConditionObserver observer_;
   std::deque<PendingRequest> requests_;
   TimePoint min_submit_time_ = kLongAgo;
+  TimePoint last_submit_time_ = kLongAgo;
 };
 
 // The answer of a replica that cannot execute an operator command now.

@@ -174,7 +174,8 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   committed_.advance_time(now);
   restorer_.advance_time(consensus_, now, unix_time);
   if (update_term()) {
-    term_->defer_submission(committed_.get_stream().get_collection_end_time());
+    term_->defer_submission(
+        committed_.get_stream().get_submission_time(term_->get_last_submit_time()));
     term_->get_supervisor().advance_time(committed_.get_rates().frame_rate_hz, now);
     term_->advance_time(now, unix_time);
   }

@@ -9,6 +9,8 @@ namespace tfb {
 namespace {
 
 constexpr Duration kTimestampUnit = 100us;  // Timestamps wrap after 6.5 s.
+// A frame waits for two periods on average, which then add a sixth to its wire time.
+constexpr int kPeriodsPerWireTime = 12;
 
 }  // namespace
 
@@ -23,11 +25,21 @@ void BatchPacer::record_echo(std::uint16_t timestamp, TimePoint now) {
   round_trip_time_ += (sample - round_trip_time_) / kEchoSampleCount;
 }
 
+void BatchPacer::record_wire_time(Duration wire_time) {
+  const Duration sample = std::min(wire_time / kPeriodsPerWireTime, batch_period_ * 3 / 2);
+  wire_period_ += (sample - wire_period_) / kAverageSampleCount;
+}
+
+Duration BatchPacer::get_collection_duration(std::size_t sender_count) const {
+  const Duration period = get_period(sender_count);
+  return period - std::max(batch_period_ / 2, std::min(round_trip_time_, period / 2));
+}
+
 Duration BatchPacer::get_period(std::size_t sender_count) const {
   const Duration scaled_period = kBatchPeriodPerSender * static_cast<std::int64_t>(sender_count);
   const Duration min_period = std::min(std::max(scaled_period, kMinBatchPeriod), batch_period_);
   // A round trip fits into the first half of the period, in which the leader collects statuses.
-  return std::clamp(2 * round_trip_time_, min_period, 2 * batch_period_);
+  return std::clamp(2 * round_trip_time_, std::max(min_period, wire_period_), 2 * batch_period_);
 }
 
 }  // namespace tfb

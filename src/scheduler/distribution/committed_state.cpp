@@ -57,6 +57,10 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
       farm_.record_sender_registration(registration->sender_id, now);
     }
+    if (const auto* assigned = std::get_if<FrameAssigned>(&event)) {
+      stream_.record_wire_time(
+          farm_.get_declared_wire_time(assigned->receiver_id, assigned->frame_bytes));
+    }
     if (const auto* drop = std::get_if<FramesDropped>(&event); drop != nullptr && is_serving) {
       drops_.record_drop(*drop, state_, farm_, now);
     }

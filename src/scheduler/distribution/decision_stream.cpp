@@ -110,8 +110,17 @@ TimePoint DecisionStream::get_next_deadline() const {
 
 TimePoint DecisionStream::get_collection_end_time() const {
   if (!state_.run.is_active()) return kLongAgo;
+  return batch_time_ + pacer_.get_collection_duration(state_.senders.size());
+}
+
+// Each entry costs every replica a sync. Halfway from the collection's end to the next round, a
+// second entry takes the late commands. A third would seldom be committed before that round.
+TimePoint DecisionStream::get_submission_time(TimePoint previous_time) const {
+  const TimePoint first_time = get_collection_end_time();
+  if (first_time <= batch_time_ || previous_time < first_time) return first_time;
   const Duration period = pacer_.get_period(state_.senders.size());
-  return batch_time_ + std::min(period / 2, period - timing_.batch_period / 2);
+  const TimePoint second_time = first_time + (batch_time_ + period - first_time) / 2;
+  return previous_time < second_time ? second_time : first_time + period;
 }
 
 TimePoint DecisionStream::get_batch_time() const {

@@ -29,6 +29,7 @@ class DecisionStream {
   void record_status(const SenderStatus& status, TimePoint now) {
     pacer_.record_echo(status.batch_timestamp, now);
   }
+  void record_wire_time(Duration wire_time) { pacer_.record_wire_time(wire_time); }
 
   // See DecisionBatch::report_gap_count.
   void set_report_gap_count(std::uint64_t count) { report_gap_count_ = count; }
@@ -39,6 +40,8 @@ class DecisionStream {
   // Until then, the answers to the latest round are arriving, and an entry that is submitted later
   // still reaches the senders with the next round.
   TimePoint get_collection_end_time() const;
+  // The earliest time for the log entry that follows one submitted at previous_time.
+  TimePoint get_submission_time(TimePoint previous_time) const;
 
  private:
   struct Chunk {

@@ -18,6 +18,10 @@ class BatchPacerTest : public testing::Test {
     }
   }
 
+  void record_assignments(Duration wire_time) {
+    for (int count = 0; count < 500; ++count) pacer_.record_wire_time(wire_time);
+  }
+
   BatchPacer pacer_{10ms};
   TimePoint now_{1s};
 };
@@ -37,6 +41,20 @@ TEST_F(BatchPacerTest, FollowsRoundTripTimeUpToLimitAndReturns) {
   EXPECT_EQ(pacer_.get_period(8), 20ms);
   run_rounds(1ms, 1ms);
   EXPECT_EQ(pacer_.get_period(240), 10ms);
+}
+
+TEST_F(BatchPacerTest, FollowsWireTime) {
+  run_rounds(300us, 300us);
+  record_assignments(50ms);
+  EXPECT_EQ(pacer_.get_period(8) / 1ms, 4);
+  EXPECT_EQ(pacer_.get_period(240), 10ms);
+  record_assignments(175ms);
+  EXPECT_EQ(pacer_.get_period(240) / 1ms, 14);
+  EXPECT_EQ(pacer_.get_collection_duration(240) / 1ms, 9);
+  record_assignments(1h);
+  EXPECT_LE(pacer_.get_period(240), 20ms);
+  record_assignments(0ms);
+  EXPECT_EQ(pacer_.get_period(8), 1ms);
 }
 
 TEST_F(BatchPacerTest, IgnoresOneSlowSender) {

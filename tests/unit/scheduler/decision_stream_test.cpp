@@ -74,5 +74,16 @@ TEST(DecisionStream, LeavesFiveMillisecondsOfEachPeriodForTheCommit) {
   EXPECT_LE(get_collection_duration(24), 0ms);
 }
 
+TEST(DecisionStream, AllowsTwoEntriesPerRound) {
+  const ClusterState state = make_running_cluster(240, {1});
+  RecordedOutput output;
+  DecisionStream stream(state, Timing(), output);
+  const TimePoint round_time(1h);
+  stream.send_batches(1, round_time);
+  EXPECT_EQ(stream.get_submission_time(round_time - 1ms), round_time + 5ms);
+  EXPECT_EQ(stream.get_submission_time(round_time + 5ms), round_time + 7500us);
+  EXPECT_EQ(stream.get_submission_time(round_time + 7500us), round_time + 15ms);
+}
+
 }  // namespace
 }  // namespace tfb
