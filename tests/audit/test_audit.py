@@ -208,6 +208,13 @@ def test_superseded_receiver_may_exit_once_its_worker_is_hung(recorded_history):
     assert list(check_superseded_exits(history)) == []
 
 
+def test_superseded_receiver_may_stay_until_the_ledger_has_its_workers_release(recorded_history):
+    history = copy.deepcopy(recorded_history)
+    supersede_frame_holder(history, history.frames[KEY], 130.1)
+    history.frames[KEY].releases[0]["time_s"] = 130
+    assert list(check_superseded_exits(history)) == []
+
+
 @pytest.mark.parametrize(("wipe_s", "is_violation"), [(0.1, True), (0.5, False), (0.7, True)])
 def test_only_a_destroyed_piece_permits_the_early_release_of_the_others(
     recorded_history, wipe_s, is_violation

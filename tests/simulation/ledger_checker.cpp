@@ -81,7 +81,10 @@ void LedgerChecker::check_event(const RunChanged& event) {
   RunHistory& run = history_.runs[info.run_id];
   run.parts[info.run_id] = info;
   run.info = run.parts.rbegin()->second;
-  run.info.first_frame_id = run.parts.begin()->second.first_frame_id;
+  // A run without frames passes its open start on.
+  auto first = run.parts.begin();
+  while (first->second.end_frame_id == 0 && std::next(first) != run.parts.end()) ++first;
+  run.info.first_frame_id = first->second.first_frame_id;
   // A stop before a boundary leaves the later runs empty.
   for (auto part = run.parts.rbegin(); run.info.end_frame_id && part != run.parts.rend(); ++part) {
     run.info.end_frame_id = part->second.end_frame_id;

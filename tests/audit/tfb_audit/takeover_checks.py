@@ -63,7 +63,8 @@ def find_exit_interval(history: History, fault: dict) -> tuple[float, float]:
         # A paused receiver sees an acquisition only at the end of the fault.
         last_hung_s = fault["end_s"] + compute_worker_timeout_s(get_worker_count(index))
         start_s = max(start_s, min(delivery.release_s, ledger_s, first_hung_s))
-        deadline_s = max(deadline_s, min(ledger_s, last_hung_s) + RELEASE_EXIT_TIMEOUT_S)
+        end_s = min(ledger_s, last_hung_s) if delivery.release_s > last_hung_s else ledger_s
+        deadline_s = max(deadline_s, end_s + RELEASE_EXIT_TIMEOUT_S)
     return start_s - history.skew_s, deadline_s
 
 
