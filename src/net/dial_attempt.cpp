@@ -8,7 +8,7 @@ DialAttempt::DialAttempt(EventLoop& loop, const Credentials& credentials,
     : credentials_(credentials),
       socket_(std::move(socket)),
       on_result_(std::move(on_result)),
-      hello_(create_hello(credentials, options.peer_name, options.greeting)),
+      hello_(create_hello(credentials, options.peer_name, options.create_greeting())),
       failure_timer_(loop, [this] {
         is_timed_out_ = connect_error_ == 0;
         finish_attempt(describe_failure());

@@ -13,7 +13,8 @@ struct DialOptions {
   Endpoint endpoint;           // A host name is resolved on another thread, again after failures.
   std::string peer_name;       // The handshake fails if another node answers. Empty: any node.
   std::string source_address;  // Empty: the kernel selects it.
-  Bytes greeting;              // For the listener; at most kMaxGreetingBytes.
+  // For the listener, once per attempt; at most kMaxGreetingBytes.
+  std::function<Bytes()> create_greeting = [] { return Bytes(); };
   SocketTuner tune_socket = tune_control_socket;
   // After this long without an answer to its SYN, an attempt has failed. One such attempt stays
   // open for a late answer, so that a path with a longer round trip still connects.

@@ -32,7 +32,7 @@ struct Credentials {
 struct Peer {
   PeerRole role{};
   std::string name;
-  Bytes greeting;  // DialOptions::greeting, authenticated.
+  Bytes greeting;  // From DialOptions::create_greeting, authenticated.
 };
 
 // Both throw with the path and the cause. An existing file is never overwritten.

@@ -55,7 +55,12 @@ void ChunkReader::begin_piece() {
   has_piece_ = true;
   attempt_ = header_.attempt;
   piece_bytes_ = header_.piece_bytes;
-  received_bytes_ = chunk_end_ = 0;
+  received_bytes_ = chunk_end_ = header_.offset_bytes;
+}
+
+void ChunkReader::store_piece(std::uint8_t* destination) {
+  destination_ = destination;
+  if (received_bytes_ > 0) add_payload(std::exchange(received_bytes_, 0));
 }
 
 void ChunkReader::discard_piece() {

@@ -31,7 +31,8 @@ class ChunkReader {
   void drop_header() { header_bytes_ = 0; }
   // Starts the piece that get_header() describes. It is discarded unless store_piece follows.
   void begin_piece();
-  void store_piece(std::uint8_t* destination) { destination_ = destination; }
+  // `destination` has the bytes before the header's offset already. The checksum covers them too.
+  void store_piece(std::uint8_t* destination);
   void discard_piece();
 
   std::uint64_t get_received_bytes() const { return received_bytes_; }

@@ -33,16 +33,22 @@ ByteView ChunkWriter::Cursor::take_bytes(std::uint64_t max_bytes) {
   return rest;
 }
 
+void ChunkWriter::Cursor::skip_bytes(std::uint64_t byte_count) {
+  while (byte_count > 0) byte_count -= take_bytes(byte_count).size();
+}
+
 void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
-                              std::uint64_t size_bytes) {
+                              std::uint64_t size_bytes, std::uint64_t offset_bytes) {
   attempt_ = attempt;
   piece_bytes_ = size_bytes;
-  piece_offset_ = 0;
+  piece_offset_ = offset_bytes;
   cursor_ = {source.segments};
   checksum_record_ = source.checksum_record;
   file_ = source.file;
   checksum_.reset();
   is_last_chunk_queued_ = false;
+  if (offset_bytes > 0) update_checksum(offset_bytes);
+  cursor_.skip_bytes(offset_bytes);
 }
 
 void ChunkWriter::queue_tail_probe() { queue_header({.kind = ChunkKind::kTailProbe}); }
@@ -148,7 +154,7 @@ void ChunkWriter::consume_bytes(std::uint64_t byte_count) {
   header_rest_bytes_ -= header_bytes;
   byte_count -= header_bytes;
   chunk_rest_bytes_ -= byte_count;
-  while (byte_count > 0) byte_count -= cursor_.take_bytes(byte_count).size();
+  cursor_.skip_bytes(byte_count);
 }
 
 }  // namespace tfb

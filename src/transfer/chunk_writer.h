@@ -25,8 +25,10 @@ class ChunkWriter {
  public:
   explicit ChunkWriter(int socket) : socket_(socket) {}
 
-  // Any unfinished piece is abandoned. No payload may be pending.
-  void begin_piece(AttemptId attempt, const PieceSource& source, std::uint64_t size_bytes);
+  // Any unfinished piece is abandoned. No payload may be pending. The peer has the bytes before
+  // offset_bytes, which is 0 or less than size_bytes.
+  void begin_piece(AttemptId attempt, const PieceSource& source, std::uint64_t size_bytes,
+                   std::uint64_t offset_bytes = 0);
   // Requires is_between_chunks().
   void queue_tail_probe();
 
@@ -46,6 +48,7 @@ class ChunkWriter {
   struct Cursor {
     // Returns up to max_bytes contiguous bytes, and moves past them.
     ByteView take_bytes(std::uint64_t max_bytes);
+    void skip_bytes(std::uint64_t byte_count);
 
     std::span<const ByteView> segments;
     std::size_t offset = 0;

@@ -1,12 +1,14 @@
 #include "transfer/data_socket.h"
 
 // The C library's netinet/tcp.h has an older struct tcp_info.
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/transport_tuning.h"
 #include "net/socket.h"
@@ -54,6 +56,19 @@ std::uint64_t get_unacknowledged_bytes(int socket) {
   int byte_count = 0;
   ioctl(socket, SIOCOUTQ, &byte_count);
   return static_cast<std::uint64_t>(byte_count);
+}
+
+// The kernel charges a packet to its socket until the network device has sent it.
+SocketBacklog read_socket_backlog(int socket) {
+  const std::uint64_t byte_count = get_unacknowledged_bytes(socket);
+  if (byte_count <= kInitialWindowBytes) return {byte_count};
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  if (memory[SK_MEMINFO_WMEM_ALLOC] > 0) return {byte_count};
+  const tcp_info info = read_tcp_info(socket);
+  if (info.tcpi_notsent_bytes == 0) return {byte_count};
+  return {byte_count, std::chrono::microseconds(info.tcpi_rtt)};
 }
 
 bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcpi_retransmits > 1; }

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
+#include "transfer/pacing/send_window.h"
 
 namespace tfb {
 
@@ -19,6 +19,7 @@ void enable_reset_on_close(int socket);
 
 // Bytes that were written and that the peer's kernel has not acknowledged.
 std::uint64_t get_unacknowledged_bytes(int socket);
+SocketBacklog read_socket_backlog(int socket);
 
 // Several retransmission timeouts in a row: a new connection is faster than the next one.
 bool is_in_retransmission_backoff(int socket);

@@ -121,7 +121,6 @@ void IncomingConnection::record_progress() {
 InputState IncomingConnection::accept_header() {
   const ChunkHeader header = reader_.get_header();
   if (!is_valid_header(header)) return reject_input("the chunk header is invalid");
-  if (header.offset_bytes != 0) return reject_input("the chunk does not continue its piece");
   if (header.kind == ChunkKind::kPayload) return begin_piece(header);
   reader_.drop_header();
   return InputState::kMoreInput;
@@ -135,12 +134,14 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
     return InputState::kEarlyPiece;
   }
   reader_.begin_piece();
-  received_bytes_ = 0;
+  received_bytes_ = header.offset_bytes;
   if (!is_begun || !entry->second->frame.is_missing(sender_id_)) {
     ++context_.counters.discarded_piece_count;
     return InputState::kMoreInput;
   }
   SlotAssembly& assembly = *entry->second;
+  if (header.offset_bytes > assembly.frame.get_received_bytes(sender_id_))
+    return reject_input("the chunk does not continue its piece");
   const auto offset = assembly.frame.allocate_piece(sender_id_, header.piece_bytes);
   if (!offset) return reject_input("piece_bytes does not match the frame");
   reader_.store_piece(assembly.slot.data() + *offset);
@@ -156,6 +157,7 @@ bool IncomingConnection::complete_piece() {
     log_warning("piece_checksum_mismatch",
                 {{"sender_id", to_integer(sender_id_)},
                  {"frame_id", assembly_->frame.get_assembly().key.frame_id}});
+    assembly_->frame.record_progress(sender_id_, 0, context_.loop.get_time());
     return false;
   }
   ++context_.counters.received_piece_count;

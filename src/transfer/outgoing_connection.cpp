@@ -34,13 +34,14 @@ OutgoingConnection::~OutgoingConnection() {
   --context_.counters.connected_receiver_count;
 }
 
-std::uint64_t OutgoingConnection::count_unacknowledged_bytes() const {
-  return get_unacknowledged_bytes(socket_.get());
+SocketBacklog OutgoingConnection::read_backlog() const {
+  return read_socket_backlog(socket_.get());
 }
 
 std::uint64_t OutgoingConnection::begin_write(const PieceWrite& write, const PieceSource& source) {
   write_ = write;
-  if (write.offset_bytes == 0) writer_.begin_piece(write.attempt, source, write.piece_bytes);
+  if (write.is_first)
+    writer_.begin_piece(write.attempt, source, write.piece_bytes, write.offset_bytes);
   return continue_write() ? 0 : write.end_bytes - write.offset_bytes;
 }
 

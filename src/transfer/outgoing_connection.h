@@ -28,7 +28,7 @@ class OutgoingConnection final : private Job {
   ~OutgoingConnection() override;
 
   Incarnation get_incarnation() const { return incarnation_; }
-  std::uint64_t count_unacknowledged_bytes() const;
+  SocketBacklog read_backlog() const;
   // What `source` refers to lives until abandon_piece or the end of the piece's last write.
   // Returns the bytes written on the calling thread.
   std::uint64_t begin_write(const PieceWrite& write, const PieceSource& source);

@@ -31,7 +31,7 @@ class PieceSender::Implementation {
                      // A thread that ends a write finds the next one queued.
                      kQueueMargin * std::max(kParallelFlowCount, options.max_thread_count),
                      [this](ReceiverId receiver_id) {
-                       return find_connection(receiver_id)->count_unacknowledged_bytes();
+                       return find_connection(receiver_id)->read_backlog();
                      }),
                  WorkerPool(loop, options.max_thread_count),
                  {},

@@ -23,6 +23,10 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
     mark_unreachable(sender_id);
     entries_[index].is_suspended = false;
     greeting.sender_id = sender_id;
+    const auto create_greeting = [this, greeting]() mutable {
+      greeting.partial_piece = context_.grants.find_partial_piece(greeting.sender_id);
+      return encode(greeting);
+    };
     // A restarted sender serves the receivers that have frames before it greets all the others.
     const auto get_min_delay = [this, sender_id, idle_delay = options.idle_redial_delay] {
       const bool is_idle =
@@ -39,7 +43,7 @@ void SenderConnections::connect_to_senders(const Credentials& credentials,
         DialOptions{.endpoint = options.senders[index].endpoint,
                     .peer_name = options.senders[index].name,
                     .source_address = options.source_address,
-                    .greeting = encode(greeting),
+                    .create_greeting = create_greeting,
                     .tune_socket = std::bind_front(tune_receiving_socket, options.keepalive_period),
                     // The kernel repeats the SYN once. More would keep a slow host saturated.
                     .connect_timeout = kSynTimeout + kMaxBackoff,

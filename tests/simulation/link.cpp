@@ -29,8 +29,12 @@ Duration Link::transmit_message(std::size_t size_bytes) {
   update_served_bytes();
   const double cost_bytes = get_cost_bytes(static_cast<double>(size_bytes));
   service_time_ += convert_seconds(cost_bytes / shape_.bytes_per_s);
+  return get_queue_delay();
+}
+
+Duration Link::get_queue_delay() const {
   const double queued_bytes = std::min(get_queued_flow_bytes(), shape_.queue_bytes);
-  return service_time_ - environment_.get_time() +
+  return std::max(service_time_ - environment_.get_time(), 0ns) +
          convert_seconds(queued_bytes / shape_.bytes_per_s);
 }
 
@@ -132,11 +136,23 @@ bool Flow::is_finished() const {
 
 double Flow::get_transferred_fraction() const {
   double fraction = 1;
-  for (const Hop& hop : hops_) {
-    fraction =
-        std::min(fraction, 1 - hop.get_remaining_bytes() / hop.link->get_cost_bytes(size_bytes_));
-  }
+  for (const Hop& hop : hops_) fraction = std::min(fraction, 1 - get_remaining_fraction(hop));
   return std::max(fraction, 0.0);
+}
+
+std::optional<Duration> Flow::find_remote_queue_delay() const {
+  const auto slowest = std::ranges::max_element(
+      hops_, {}, [this](const Hop& hop) { return get_remaining_fraction(hop); });
+  if (slowest == hops_.end() ||
+      (slowest == hops_.begin() && slowest->link->shape_.has_back_pressure))
+    return std::nullopt;
+  Duration delay{};
+  for (const Hop& hop : hops_) delay += hop.link->get_queue_delay();
+  return delay;
+}
+
+double Flow::get_remaining_fraction(const Hop& hop) const {
+  return hop.get_remaining_bytes() / hop.link->get_cost_bytes(size_bytes_);
 }
 
 double Flow::Hop::get_remaining_bytes() const {

@@ -46,6 +46,7 @@ class Link {
 
   double get_cost_bytes(double size_bytes) const;
   double get_queued_flow_bytes() const;
+  Duration get_queue_delay() const;
   double get_served_bytes() const;
   void update_served_bytes();
   FlowQueue::iterator add_flow(Flow& flow, double remaining_bytes);
@@ -84,6 +85,8 @@ class Flow {
   void suspend_transfer();
   bool is_finished() const;
   double get_transferred_fraction() const;
+  // The time in the queues of its path, if a link that does not block its writers is the slowest.
+  std::optional<Duration> find_remote_queue_delay() const;
   // The highest overflow fraction that the flow met when it entered a link.
   double get_loss_probability() const { return loss_probability_; }
 
@@ -98,6 +101,7 @@ class Flow {
     double get_remaining_bytes() const;
   };
 
+  double get_remaining_fraction(const Hop& hop) const;
   double get_window_bytes() const;
   void finish_hop(Link& link);
 

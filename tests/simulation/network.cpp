@@ -38,14 +38,15 @@ void Socket::send_payload(std::uint64_t size_bytes, Bytes message) {
 }
 
 // Of a payload that has crossed the links, only the message is outstanding.
-std::uint64_t Socket::count_unacknowledged_bytes() const {
+SocketBacklog Socket::read_backlog() const {
   std::uint64_t byte_count = 0;
   for (const Segment& segment : segments_)
     byte_count += segment.message ? segment.message->size() : 0;
   for (const Payload& payload : payloads_) {
     byte_count += payload.message.size() + payload.get_remaining_bytes();
   }
-  return byte_count;
+  if (payloads_.empty() || byte_count <= kInitialWindowBytes) return {byte_count};
+  return {byte_count, payloads_.front().flow->find_remote_queue_delay()};
 }
 
 const Socket::Payload* Socket::get_incoming_payload() const {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "process.h"
+#include "transfer/pacing/send_window.h"
 
 namespace tfb::simulation {
 
@@ -47,7 +48,7 @@ class Socket {
   void send_payload(std::uint64_t size_bytes, Bytes message);
   // The send buffer holds one payload. handle_writable follows when a second one has entered it.
   bool is_writable() const { return payloads_.size() <= 1; }
-  std::uint64_t count_unacknowledged_bytes() const;
+  SocketBacklog read_backlog() const;
   // The payload that is crossing the links towards this end, or null.
   const Payload* get_incoming_payload() const;
   // True if a payload towards this end has lost a packet since the previous call.
@@ -149,6 +150,8 @@ class Dialer {
   // Discards the message unless connected.
   void send_message(ByteView message);
   void replace_connection();
+  // Takes effect with the next dial.
+  void set_hello(Bytes hello) { hello_ = std::move(hello); }
   // Null unless connected.
   Socket* get_socket() const { return is_connected_ ? socket_ : nullptr; }
 

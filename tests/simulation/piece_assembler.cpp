@@ -42,6 +42,7 @@ void PieceAssembler::connect_to_senders(DataGreeting greeting) {
   greeting.link =
       describe_link(scenario, context_.history.receiver_indexes.at(greeting.receiver_id));
   grants_.emplace(greeting.link);
+  greeting_ = greeting;
   for (std::size_t index = 0; index < context_.senders.size(); ++index) {
     const SenderId sender_id = greeting.sender_id = static_cast<SenderId>(index);
     const auto set_connected = [this, sender_id](bool is_connected) {
@@ -99,7 +100,11 @@ void PieceAssembler::cancel_assembly(AttemptId attempt) {
 void PieceAssembler::set_sender_connected(SenderId sender_id, bool is_connected) {
   std::erase_if(unread_chunks_, [&](const auto& entry) { return entry.first == sender_id; });
   handlers_.set_sender_connected(sender_id, is_connected);
-  if (!is_connected) return;
+  if (!is_connected) {
+    greeting_.sender_id = sender_id;
+    greeting_.partial_piece = grants_->find_partial_piece(sender_id);
+    return get_dialer(sender_id).set_hello(encode(greeting_));
+  }
   if (requires_grants_) send_feedback(sender_id, {FeedbackKind::kGrantMode, {}, 1});
   // As in PathRepair::record_connection_event.
   for (const auto& [attempt, frame] : frames_) {

@@ -43,6 +43,7 @@ class PieceAssembler {
   Handlers handlers_;
   std::deque<Dialer> dialers_;
   std::map<AttemptId, FrameAssembly> frames_;
+  DataGreeting greeting_;
   std::optional<GrantScheduler> grants_;  // Present from connect_to_senders on.
   bool requires_grants_ = false;          // What the senders have been told.
   TimePoint overdue_check_time_ = kNever;

@@ -22,10 +22,9 @@ std::size_t get_max_write_count(const std::optional<LinkPlan>& links) {
 
 PieceTransmitter::PieceTransmitter(const Scenario& scenario, Process& process)
     : process_(process),
-      scheduler_(get_declared_bytes_per_s(scenario.links), get_max_write_count(scenario.links),
-                 [this](ReceiverId receiver_id) {
-                   return get_socket(receiver_id).count_unacknowledged_bytes();
-                 }) {}
+      scheduler_(
+          get_declared_bytes_per_s(scenario.links), get_max_write_count(scenario.links),
+          [this](ReceiverId receiver_id) { return get_socket(receiver_id).read_backlog(); }) {}
 
 void PieceTransmitter::accept_connection(Socket& socket, ByteView hello) {
   const auto greeting = decode<DataGreeting>(hello).value();

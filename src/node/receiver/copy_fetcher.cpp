@@ -15,7 +15,7 @@ CopyFetcher::CopyFetcher(EventLoop& loop, const Credentials& credentials,
 void CopyFetcher::begin_assembly(const Assembly& assembly, std::span<std::uint8_t> memory) {
   DialOptions options{.peer_name = assembly.source.value().name,
                       .source_address = source_address_,
-                      .greeting = encode(assembly.key)};
+                      .create_greeting = [key = assembly.key] { return encode(key); }};
   try {
     options.endpoint = parse_endpoint(assembly.source->address);
   } catch (const std::invalid_argument& error) {  // The attempt stalls, and the leader replaces it.

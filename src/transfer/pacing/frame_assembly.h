@@ -24,12 +24,15 @@ class FrameAssembly {
   bool is_missing(SenderId sender_id) const;
   std::size_t get_missing_count() const { return missing_count_; }
 
-  // The next three require is_missing(sender_id). This one returns the piece's offset in the slot,
+  // The next four require is_missing(sender_id). This one returns the piece's offset in the slot,
   // or nullopt if size_bytes exceeds the rest of the frame or differs from an earlier call's.
   std::optional<std::uint64_t> allocate_piece(SenderId sender_id, std::uint64_t size_bytes);
   // The first `received_bytes` of the piece are in the slot.
   void record_progress(SenderId sender_id, std::uint64_t received_bytes, TimePoint now);
   void complete_piece(SenderId sender_id, std::uint64_t checksum);
+  std::uint64_t get_received_bytes(SenderId sender_id) const {
+    return states_[find_index(sender_id)].received_bytes;
+  }
 
   // Bytes that arrive twice count once. A complete piece counts with its alignment, so a complete
   // frame has Assembly::frame_bytes.

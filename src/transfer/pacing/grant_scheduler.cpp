@@ -88,6 +88,16 @@ std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, Ti
   return senders;
 }
 
+PartialPiece GrantScheduler::find_partial_piece(SenderId sender_id) const {
+  for (const Frame& frame : frames_) {
+    const FrameAssembly& assembly = *frame.assembly;
+    if (assembly.is_missing(sender_id) && assembly.get_received_bytes(sender_id) > 0) {
+      return {assembly.get_assembly().attempt, assembly.get_received_bytes(sender_id)};
+    }
+  }
+  return {};
+}
+
 bool GrantScheduler::is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const {
   const std::size_t frame_index = find_frame(attempt);
   if (frame_index == frames_.size()) return false;

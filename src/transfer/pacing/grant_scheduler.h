@@ -4,6 +4,7 @@
 
 #include "transfer/pacing/frame_assembly.h"
 #include "transfer/pacing/link_estimator.h"
+#include "transfer/pacing/wire.h"
 
 namespace tfb {
 
@@ -35,7 +36,9 @@ class GrantScheduler {
 
   // The senders whose next byte was due at least kOverdueDelay ago; ascending.
   std::vector<SenderId> list_overdue_senders(AttemptId attempt, TimePoint now) const;
-  // For a missing piece on a new connection, where what it had delivered is due again.
+  // For the greeting of a new connection to the sender.
+  PartialPiece find_partial_piece(SenderId sender_id) const;
+  // For a missing piece on a new connection.
   bool is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const;
   // When another piece becomes overdue if nothing arrives; kNever if none does.
   TimePoint get_next_overdue_time(TimePoint now) const;

@@ -17,10 +17,10 @@ std::uint64_t compute_max_write_bytes(std::uint64_t bytes_per_s) {
 }  // namespace
 
 SendScheduler::SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
-                             UnacknowledgedBytesReader read_unacknowledged_bytes)
+                             SocketBacklogReader read_backlog)
     : max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
       max_write_count_(max_write_count),
-      window_(std::move(read_unacknowledged_bytes)) {}
+      window_(std::move(read_backlog)) {}
 
 void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now) {
   disconnect_receiver(greeting.receiver_id);
@@ -29,6 +29,7 @@ void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now
   // Pieces that were added before the first connection have empty intervals.
   TimePoint end_time = kLongAgo;
   for (Piece& piece : flow.pieces) {
+    skip_received_bytes(flow, piece);
     piece.interval.start = std::max(piece.interval.start, end_time);
     end_time = piece.interval.end =
         piece.interval.start + greeting.link.get_wire_time(piece.frame_bytes);
@@ -43,7 +44,7 @@ void SendScheduler::disconnect_receiver(ReceiverId receiver_id) {
   flow->state = FlowState::kDisconnected;
   for (Piece& piece : flow->pieces) {
     piece.offset_bytes = 0;
-    piece.is_written = false;
+    piece.is_begun = piece.is_written = false;
   }
   window_.discard_writes(receiver_id);
 }
@@ -55,6 +56,7 @@ void SendScheduler::add_piece(const Transfer& transfer, std::uint64_t size_bytes
   flow.pieces.push_back({transfer.attempt, transfer.receiver_incarnation, transfer.key.frame_id,
                          latest_frame_bytes_, size_bytes, transfer.publish_time, now,
                          reserve_interval(flow.pieces, wire_time, now)});
+  if (flow.state != FlowState::kDisconnected) skip_received_bytes(flow, flow.pieces.back());
   update_flow(flow, now);
 }
 
@@ -101,8 +103,9 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   const std::uint64_t byte_count =
       std::min({get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
                 std::max(window_.get_write_limit(receiver_id), kInitialWindowBytes)});
-  PieceWrite write{receiver_id, piece.attempt, piece.offset_bytes, piece.offset_bytes + byte_count,
-                   piece.size_bytes};
+  PieceWrite write{receiver_id,        piece.attempt,
+                   piece.offset_bytes, piece.offset_bytes + byte_count,
+                   piece.size_bytes,   !std::exchange(piece.is_begun, true)};
   piece.offset_bytes = write.end_bytes;
   piece.is_written = write.end_bytes == piece.size_bytes;
   const Piece* const next = piece.is_written ? find_next_piece(flow) : nullptr;
@@ -176,6 +179,12 @@ SendScheduler::Piece* SendScheduler::find_next_piece(Flow& flow) {
     return !piece.is_written && piece.incarnation == flow.greeting.incarnation;
   });
   return next == flow.pieces.end() ? nullptr : &*next;
+}
+
+void SendScheduler::skip_received_bytes(const Flow& flow, Piece& piece) {
+  const auto& [attempt, received_bytes] = flow.greeting.partial_piece;
+  if (attempt == piece.attempt && received_bytes < piece.size_bytes)
+    piece.offset_bytes = received_bytes;
 }
 
 PieceSchedule SendScheduler::create_schedule(const Flow& flow, const Piece& piece) {

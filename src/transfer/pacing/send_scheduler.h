@@ -10,13 +10,14 @@
 
 namespace tfb {
 
-// The bytes from offset_bytes up to end_bytes of one piece. At offset 0, the piece begins anew.
+// The bytes from offset_bytes up to end_bytes of one piece.
 struct PieceWrite {
   ReceiverId receiver_id{};
   AttemptId attempt{};
   std::uint64_t offset_bytes = 0;
   std::uint64_t end_bytes = 0;
   std::uint64_t piece_bytes = 0;
+  bool is_first = false;     // Of the piece on this connection.
   bool is_followed = false;  // The connection's next piece is due too, and may share a packet.
 };
 
@@ -37,9 +38,10 @@ class SendScheduler {
   // link_bytes_per_s, or 0 if it is not declared, only limits the size of a write. max_write_count
   // limits the writes in progress.
   SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
-                UnacknowledgedBytesReader read_unacknowledged_bytes);
+                SocketBacklogReader read_backlog);
 
-  // Replaces any earlier connection. Every piece for this incarnation is sent from its start.
+  // Replaces any earlier connection. Every piece for this incarnation is sent again, except for
+  // greeting.partial_piece.
   void connect_receiver(const DataGreeting& greeting, TimePoint now);
   // Also ends the receiver's write.
   void disconnect_receiver(ReceiverId receiver_id);
@@ -76,6 +78,7 @@ class SendScheduler {
     TimePoint add_time;
     WireInterval interval;
     std::uint64_t offset_bytes = 0;  // The end of its latest write.
+    bool is_begun = false;
     bool is_written = false;
   };
   enum class FlowState : std::uint8_t { kDisconnected, kIdle, kWaiting, kReady, kWriting };
@@ -98,6 +101,7 @@ class SendScheduler {
   Flow* find_flow(ReceiverId receiver_id);
   Flow& obtain_flow(ReceiverId receiver_id);
   static Piece* find_next_piece(Flow& flow);
+  static void skip_received_bytes(const Flow& flow, Piece& piece);
   static PieceSchedule create_schedule(const Flow& flow, const Piece& piece);
   static std::uint64_t get_granted_bytes(const Flow& flow, const Piece& piece);
   static TimePoint get_due_time(const Flow& flow, const Piece& piece);

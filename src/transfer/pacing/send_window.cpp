@@ -17,8 +17,8 @@ constexpr Duration kCongestedStallTime = kOverdueDelay * (1 << (kProbeBudget - 1
 
 }  // namespace
 
-SendWindow::SendWindow(UnacknowledgedBytesReader read_bytes)
-    : read_bytes_(std::move(read_bytes)), probe_credit_(kMaxProbeCredit) {}
+SendWindow::SendWindow(SocketBacklogReader read_backlog)
+    : read_backlog_(std::move(read_backlog)), probe_credit_(kMaxProbeCredit) {}
 
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                              TimePoint now) {
@@ -165,11 +165,16 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
   TimePoint latest_time = kLongAgo;
   std::optional<ReceiverId> receiver_id;
   std::uint64_t socket_bytes = 0;
+  bool is_held_back = false;
   std::erase_if(writes_, [&](Write& write) {
-    if (!write.is_complete()) return false;
     if (std::exchange(receiver_id, write.receiver_id) != write.receiver_id) {
-      socket_bytes = read_bytes_(write.receiver_id);
+      const SocketBacklog backlog = read_backlog_(write.receiver_id);
+      socket_bytes = backlog.byte_count;
+      is_held_back =
+          backlog.remote_round_trip && *backlog.remote_round_trip < kQueueDelay + path_delay_;
     }
+    write.is_held_back = is_held_back;
+    if (!write.is_complete()) return false;
     const bool is_acknowledged = socket_bytes == 0;
     if (is_acknowledged || socket_bytes < write.pending_bytes) {
       const std::uint64_t byte_count =
@@ -210,6 +215,7 @@ void SendWindow::count_pending_writes() {
   oldest_time_ = kNever;
   std::optional<ReceiverId> receiver_id;
   for (const Write& write : writes_) {
+    if (write.is_held_back) continue;
     if (write.begin_time < overtaking_time_ &&
         (!write.is_complete() || write.progress_time + get_stall_time() <= poll_time_))
       continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/transport_tuning.h"
@@ -9,8 +10,13 @@
 
 namespace tfb {
 
-// Returns the bytes in the receiver's socket that are unsent or unacknowledged, headers included.
-using UnacknowledgedBytesReader = std::function<std::uint64_t(ReceiverId receiver_id)>;
+struct SocketBacklog {
+  std::uint64_t byte_count = 0;  // Unsent or unacknowledged, headers included.
+  // Set if unsent bytes wait for the receiver or a remote link, and none for this host's own link.
+  std::optional<Duration> remote_round_trip;
+};
+
+using SocketBacklogReader = std::function<SocketBacklog(ReceiverId receiver_id)>;
 
 // The window is kQueueMargin times what is acknowledged in one period: kOverdueDelay plus the
 // path's delay. That bounds the queue outside this process behind a slow link of any rate, and on a
@@ -18,9 +24,11 @@ using UnacknowledgedBytesReader = std::function<std::uint64_t(ReceiverId receive
 //
 // A write without progress is *overtaken* once a later one is acknowledged, or after a period
 // without any acknowledgement. It then waits for its own receiver or path, and does not count.
+// Neither does a write that TCP holds back without a long queue: it would block the other
+// receivers.
 class SendWindow {
  public:
-  explicit SendWindow(UnacknowledgedBytesReader read_bytes);
+  explicit SendWindow(SocketBacklogReader read_backlog);
 
   void begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
                    TimePoint now);
@@ -49,6 +57,7 @@ class SendWindow {
     TimePoint progress_time;
     TimePoint probe_time = kNever;  // kNever until end_write.
     bool is_probed = false;
+    bool is_held_back = false;
 
     bool is_complete() const { return probe_time != kNever; }
   };
@@ -73,7 +82,7 @@ class SendWindow {
   void select_probe_targets(TimePoint now);
   void count_pending_writes();
 
-  const UnacknowledgedBytesReader read_bytes_;
+  const SocketBacklogReader read_backlog_;
   std::vector<Write> writes_;  // Unacknowledged; by receiver, then newest first.
   std::uint64_t delivered_bytes_ = 0;
   TimePoint overtaking_time_ = kLongAgo;  // Writes that began earlier are overtaken.

@@ -10,12 +10,19 @@ namespace tfb {
 
 static_assert(std::endian::native == std::endian::little, "records are sent as they are in memory");
 
+// The start of a piece, which the receiver has from an earlier connection.
+struct PartialPiece {
+  AttemptId attempt{};
+  std::uint64_t received_bytes = 0;
+};
+
 // The receiver's greeting in the handshake, encoded with base/codec.h.
 struct DataGreeting {
   ReceiverId receiver_id{};
   Incarnation incarnation{};
   SenderId sender_id{};  // Of the addressed sender. It only sets the phase of its schedule.
   ReceiverLink link{};
+  PartialPiece partial_piece{};
 };
 
 inline constexpr std::uint32_t kMaxChunkBytes = 1 << 20;
@@ -26,7 +33,7 @@ enum class ChunkKind : std::uint16_t {
 };
 
 // From sender to receiver. A connection carries one piece at a time, in order. A piece may be
-// abandoned between two chunks.
+// abandoned between two chunks. It begins at offset 0, or where the greeting's PartialPiece ends.
 struct ChunkHeader {
   AttemptId attempt{};
   std::uint64_t piece_bytes = 0;

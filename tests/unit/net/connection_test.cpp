@@ -63,13 +63,13 @@ class ConnectionTest : public testing::Test {
 
 TEST_F(ConnectionTest, PassesIdentityAndLeavesLaterBytesUnread) {
   start_listener();
-  dial_options_.greeting = {7, 8};
+  dial_options_.create_greeting = [] { return Bytes{7, 8}; };
   dial_options_.source_address = "127.0.0.9";
   start_dialer();
   wait_for_peers(1);
   EXPECT_EQ(peers_[0].role, PeerRole::kReceiver);
   EXPECT_EQ(peers_[0].name, "dialer");
-  EXPECT_EQ(peers_[0].greeting, dial_options_.greeting);
+  EXPECT_EQ(peers_[0].greeting, dial_options_.create_greeting());
   EXPECT_EQ(get_local_address(dialed_socket_.get()).get_endpoint().host, "127.0.0.9");
   EXPECT_EQ(RawPeer(loop_, std::move(accepted_socket_)).read_at_least(4), "data");
 }

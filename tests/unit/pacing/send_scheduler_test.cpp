@@ -25,8 +25,7 @@ class ModelSender {
   };
 
   explicit ModelSender(std::uint64_t declared_bytes_per_s = 0)
-      : scheduler(declared_bytes_per_s, 2,
-                  std::bind_front(&ModelSender::count_unacknowledged_bytes, this)) {}
+      : scheduler(declared_bytes_per_s, 2, std::bind_front(&ModelSender::read_backlog, this)) {}
 
   // Frame `index` goes to receiver `index`, unless another is given.
   void add_piece(std::uint32_t index, std::uint64_t piece_bytes, std::uint64_t frame_bytes = 1,
@@ -78,13 +77,13 @@ class ModelSender {
   Duration longest_queue{};
 
  private:
-  std::uint64_t count_unacknowledged_bytes(ReceiverId receiver_id) const {
+  SocketBacklog read_backlog(ReceiverId receiver_id) const {
     std::uint64_t byte_count = 0;
     for (const Write& write : writes) {
       if (write.receiver_id != receiver_id || write.acknowledgement_time <= now) continue;
       byte_count += write.end_bytes - write.offset_bytes + sizeof(ChunkHeader);
     }
-    return byte_count;
+    return {byte_count};
   }
 
   TimePoint link_idle_time_;
@@ -232,6 +231,43 @@ TEST(SendSchedulerTest, AGrantedPieceHasWaitedOnlySinceItWasAdded) {
   sender.scheduler.apply_feedback(ReceiverId{0}, {FeedbackKind::kProbe, AttemptId{1}, kWholePiece},
                                   sender.now);
   EXPECT_EQ(sender.scheduler.get_backlog(sender.now + 1ms).longest_wait, 1ms);
+}
+
+// Returns how many of 10 large pieces are begun before any byte is acknowledged.
+std::size_t count_begun_pieces(std::optional<Duration> remote_round_trip) {
+  constexpr std::uint64_t kPieceBytes = 1'000'000;
+  SendScheduler scheduler(0, 2, [&](ReceiverId) {
+    return SocketBacklog{kPieceBytes, remote_round_trip};
+  });
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    scheduler.connect_receiver({ReceiverId{index}, kIncarnation}, kStart);
+    scheduler.add_piece({AttemptId{index + 1}, {}, ReceiverId{index}, kIncarnation}, kPieceBytes,
+                        kStart);
+  }
+  std::size_t piece_count = 0;
+  for (TimePoint now = kStart; now < kStart + kOverdueDelay / 2; now += kWakeupRoundTrip) {
+    for (; const auto write = scheduler.begin_write(now); ++piece_count)
+      scheduler.end_write(write->receiver_id, now);
+  }
+  return piece_count;
+}
+
+TEST(SendSchedulerTest, WritesThatWaitForTheirReceiversBlockOthersOnlyBehindALongQueue) {
+  EXPECT_EQ(count_begun_pieces(1ms), 10);
+  EXPECT_EQ(count_begun_pieces(50ms), 2);
+  EXPECT_EQ(count_begun_pieces(std::nullopt), 2);
+}
+
+TEST(SendSchedulerTest, ResumesOnlyThePieceThatTheGreetingNames) {
+  ModelSender sender;
+  sender.scheduler.connect_receiver(
+      {.incarnation = kIncarnation, .partial_piece = {AttemptId{1}, 300}}, kStart);
+  sender.add_piece(0, 1000, 1000, ReceiverId{0});
+  sender.add_piece(1, 1000, 1000, ReceiverId{0});
+  sender.run_for(1s);
+  ASSERT_EQ(sender.writes.size(), 2);
+  EXPECT_EQ(sender.writes[0].offset_bytes, 300);
+  EXPECT_EQ(sender.writes[1].offset_bytes, 0);
 }
 
 TEST(SendSchedulerTest, KeepsAGrantThatPrecedesItsAssignment) {

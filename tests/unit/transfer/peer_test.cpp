@@ -196,7 +196,8 @@ class ScriptedReceiverTest : public PeerTest {
   FileDescriptor connect_receiver(const DataGreeting& greeting) {
     FileDescriptor result;
     Dialer dialer(loop_, receiver_credentials_,
-                  {.endpoint = {"127.0.0.1", senders_[0]->port}, .greeting = encode(greeting)},
+                  {.endpoint = {"127.0.0.1", senders_[0]->port},
+                   .create_greeting = [&] { return encode(greeting); }},
                   [&](FileDescriptor socket) { result = std::move(socket); });
     dialer.start_dialing();
     wait_until([&] { return result.is_open(); });

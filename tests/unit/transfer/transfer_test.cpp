@@ -52,7 +52,7 @@ TEST_P(ThreadedTransferTest, BuildsSeveralFramesAtOnceWhateverTheOrderOfSending)
   for (const TestFrame* frame : {&first, &second, &third}) expect_frame_built(*frame);
 }
 
-TEST_P(ThreadedTransferTest, ResendsAfterASenderRestartInMidPiece) {
+TEST_P(ThreadedTransferTest, ResumesAfterASenderRestartInMidPiece) {
   TestFrame& frame = create_frame({8 * kLargeBytes, 10, 10});
   begin_frame(frame);
   send_piece(frame, 0);
@@ -61,6 +61,19 @@ TEST_P(ThreadedTransferTest, ResendsAfterASenderRestartInMidPiece) {
   send_frame(frame);
   expect_frame_built(frame);
   EXPECT_GE(receiver_->get_counters().closed_connection_count, 1);
+  EXPECT_EQ(receiver_->get_counters().received_bytes, 8 * kLargeBytes + 20);
+}
+
+TEST_P(ThreadedTransferTest, ResendsAResumedPieceFromItsStartIfThatIsCorrupt) {
+  TestFrame& frame = create_frame({8 * kLargeBytes, 10, 10}, 3);
+  begin_frame(frame);
+  send_piece(frame, 0);
+  wait_until_partly_received(frame);
+  start_sender(0);
+  frame.slot[0] ^= 1;
+  send_frame(frame);
+  expect_frame_built(frame);
+  EXPECT_EQ(receiver_->get_counters().checksum_error_count, 1);
 }
 
 TEST_P(ThreadedTransferTest, NeverWritesToASlotAfterCancel) {
