@@ -79,7 +79,7 @@ enum class SlotStatus : std::uint8_t {
 struct ProgressForecast {
   bool operator==(const ProgressForecast&) const = default;
 
-  bool is_stalled = false;                      // Nothing has arrived since the last milestone.
+  bool is_stalled = false;                      // All pieces have stopped, or one has for long.
   std::chrono::microseconds milestone_delay{};  // Until the next report, unless it is stalled.
   std::chrono::microseconds end_delay{};
 };
@@ -94,6 +94,8 @@ struct SlotReport {
   std::uint64_t received_bytes = 0;
   std::vector<SenderId> missing_senders;
   std::optional<ProgressForecast> forecast;  // With kBuilding, once the frame is complete.
+  std::vector<SenderId> overdue_senders;     // Reported only if they have stalled the attempt.
+  bool is_granted = false;                   // See AssemblyProgress.
 };
 
 struct ReceiverReport {

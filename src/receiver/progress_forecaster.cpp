@@ -29,7 +29,8 @@ void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, Time
                                 .progress_time = now,
                                 .check_time = now + timing_.progress_period,
                                 .milestone_time = milestone_time,
-                                .end_time = milestone_time};
+                                .end_time = milestone_time,
+                                .overdue_time = now};
   }
   has_incomplete_frame_ = std::ranges::any_of(frames, &ListedFrame::is_incomplete);
 }
@@ -62,6 +63,7 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
       attempt.has_progress = true;
       attempt.progress_time = now;
     }
+    record_overdue_senders(attempt, slot->overdue_senders, now);
     attempt.received_bytes = received_bytes;
     attempt.missing_count = missing_count;
     attempt.pending_bytes = pending_bytes;
@@ -79,18 +81,35 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
   link_sample_ = RateSample{now};
 }
 
+void ProgressForecaster::record_overdue_senders(Attempt& attempt,
+                                                const std::vector<SenderId>& senders,
+                                                TimePoint now) {
+  std::erase_if(attempt.overdue_senders,
+                [&](SenderId id) { return !std::ranges::binary_search(senders, id); });
+  if (!attempt.overdue_senders.empty()) return;
+  attempt.overdue_senders = senders;
+  attempt.overdue_time = now;
+}
+
 bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
   const bool has_progress = std::exchange(attempt.has_progress, false);
   attempt.check_time = now + timing_.progress_period;
-  if (attempt.check_time <= attempt.milestone_time) return false;
+  // A cut path must show before the other pieces are complete. With the leader's timeout, this
+  // delay outlasts one retransmission timeout.
+  const bool has_cut_path = now - attempt.overdue_time >= 2 * timing_.stall_timeout;
+  if (attempt.check_time <= attempt.milestone_time && !has_cut_path && !attempt.is_stalled)
+    return false;
   // The senders spread their pieces over the wire time, which can leave long gaps.
   const Duration wire_time =
       compute_wire_time(attempt.since_start.byte_count + attempt.pending_bytes, link_bytes_per_s_);
   const bool is_on_schedule = now - attempt.since_start.start_time < wire_time &&
                               now - attempt.progress_time < timing_.get_first_milestone(wire_time);
-  if (!has_progress && !is_on_schedule) {
+  if (has_cut_path || (!has_progress && !is_on_schedule)) {
     attempt.since_milestone = {now};
-    return !std::exchange(attempt.is_stalled, true);
+    const std::size_t overdue_count = attempt.overdue_senders.size();
+    const bool is_changed =
+        std::exchange(attempt.reported_overdue_count, overdue_count) > overdue_count;
+    return !std::exchange(attempt.is_stalled, true) || is_changed;
   }
   attempt.is_stalled = false;
   set_next_milestone(attempt, now);
@@ -119,9 +138,11 @@ void ProgressForecaster::set_next_milestone(Attempt& attempt, TimePoint now) con
 void ProgressForecaster::add_forecasts(std::vector<SlotReport>& slots, TimePoint now) {
   record_progress(slots, now);
   for (SlotReport& slot : slots) {
+    slot.overdue_senders.clear();
     const auto entry = attempts_.find(slot.attempt);
     if (entry == attempts_.end() || slot.status != SlotStatus::kBuilding) continue;
     const Attempt& attempt = entry->second;
+    if (attempt.is_stalled) slot.overdue_senders = attempt.overdue_senders;
     slot.forecast = {attempt.is_stalled, to_microseconds(attempt.milestone_time - now),
                      to_microseconds(attempt.end_time - now)};
   }

@@ -43,11 +43,17 @@ class ProgressForecaster {
     TimePoint milestone_time;
     TimePoint end_time;
     TimePoint overrun_start_time = kNever;  // When it first missed its end_time.
-    bool has_progress = false;              // Since the last check.
+    // Those that have been overdue at every check since overdue_time.
+    std::vector<SenderId> overdue_senders;
+    TimePoint overdue_time;
+    std::size_t reported_overdue_count = 0;
+    bool has_progress = false;  // Since the last check.
     bool is_stalled = false;
   };
 
   void record_progress(const std::vector<SlotReport>& slots, TimePoint now);
+  static void record_overdue_senders(Attempt& attempt, const std::vector<SenderId>& senders,
+                                     TimePoint now);
   bool check_attempt(Attempt& attempt, TimePoint now) const;
   void set_next_milestone(Attempt& attempt, TimePoint now) const;
 

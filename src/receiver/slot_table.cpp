@@ -359,7 +359,8 @@ std::vector<SlotReport> SlotTable::create_reports() {
     AssemblyProgress progress;
     if (slot.state == State::kBuilding) progress = output_.get_progress(slot.attempt);
     reports.push_back({slot.key, slot.attempt, *status, progress.received_bytes,
-                       std::move(progress.missing_senders)});
+                       std::move(progress.missing_senders), std::nullopt,
+                       std::move(progress.overdue_senders), progress.is_granted});
   }
   return reports;
 }

@@ -86,7 +86,7 @@ class PieceReceiver::Implementation {
   AssemblyProgress get_progress(AttemptId attempt) const {
     const auto entry = context_.assemblies.find(attempt);
     if (entry == context_.assemblies.end()) return {};
-    return {entry->second->frame.get_received_bytes(), entry->second->frame.get_missing_senders()};
+    return context_.grants.get_progress(entry->second->frame, context_.loop.get_time());
   }
 
   void cancel_assembly(AttemptId attempt) {

@@ -83,7 +83,7 @@ AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) {
   const auto entry = frames_.find(attempt);
   if (entry == frames_.end()) return {};
   poll_partial_chunks(entry->second);
-  return {entry->second.get_received_bytes(), entry->second.get_missing_senders()};
+  return grants_->get_progress(entry->second, process_.get_local_time());
 }
 
 void PieceAssembler::cancel_assembly(AttemptId attempt) {

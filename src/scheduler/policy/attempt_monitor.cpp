@@ -73,7 +73,8 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   if (attempt.report_time == kLongAgo && attempt.due_time != kNever)
     attempt.start_lag = get_lag(attempt, report_time);
   attempt.report_time = report_time;
-  attempt.missing_senders = report.missing_senders;
+  attempt.missing_senders =
+      report.overdue_senders.empty() ? report.missing_senders : report.overdue_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
   attempt.end_time = forecast.is_stalled ? kNever : report_time + forecast.end_delay;
   // Progress that leaves no time for a retry counts as none.
@@ -156,16 +157,26 @@ TimePoint AttemptMonitor::get_outage_end_time() const {
   return std::max({stall_time_, senders_.get_outage_time(), context_.farm.get_restart_time()});
 }
 
+// Until when the silence of its senders explains the lag of an attempt whose receiver is alive.
+TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
+  if (attempt.missing_senders.empty()) return kLongAgo;
+  if (attempt.report_due_time != kNever) return senders_.get_silence_time();
+  TimePoint resume_time = kNever;
+  for (const SenderId sender_id : attempt.missing_senders) {
+    // Retransmissions and dials back off for up to the length of the silence. A retry is quicker
+    // only if its wire time is less.
+    const SenderMonitor::Silence silence = senders_.get_silence(sender_id);
+    resume_time = std::min(resume_time,
+                           silence.end_time + std::min(silence.duration, attempt.sample.wire_time));
+  }
+  return resume_time;
+}
+
 // How much later the attempt is than the latest saved one was. Time in which this replica did not
 // run does not count, nor time in which a live receiver may have waited for a silent sender.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
-  // Retransmissions and dials back off for up to the length of the silence. A retry is quicker only
-  // if its wire time is less.
-  TimePoint resume_time = senders_.get_silence_time();
-  if (attempt.report_due_time == kNever)
-    resume_time += std::min(senders_.get_silence_duration(), attempt.sample.wire_time);
   return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
-                         attempt.report_due_time > now ? resume_time : kLongAgo});
+                         attempt.report_due_time > now ? get_resume_time(attempt) : kLongAgo});
 }
 
 // It decays by the allowance of an empty farm in one drop age.

@@ -79,6 +79,7 @@ class AttemptMonitor {
   void record_timeout(const Attempt& attempt, TimePoint now);
   bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
   TimePoint get_outage_end_time() const;
+  TimePoint get_resume_time(const Attempt& attempt) const;
   Duration get_lag(const Attempt& attempt, TimePoint now) const;
   Duration get_own_timeout(ReceiverId receiver_id) const;
   Duration get_timeout(const Attempt& attempt, TimePoint now) const;

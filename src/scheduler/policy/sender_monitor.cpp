@@ -10,7 +10,8 @@ void SenderMonitor::update_silences(TimePoint now) {
     if (context_.farm.is_sender_heard(sender_id, context_.timing.get_lag_timeout(), now)) continue;
     const Duration duration = now - std::max(context_.farm.get_sender(sender_id).status_time,
                                              context_.farm.get_restart_time());
-    silence_duration_ = silence_time_ == now ? std::max(silence_duration_, duration) : duration;
+    silences_.resize(context_.state.senders.size());
+    silences_.at(to_integer(sender_id)) = {now, duration};
     silence_time_ = now;
     is_any_slow |= context_.farm.is_sender_up(sender_id, now);
   }

@@ -11,9 +11,16 @@ class SenderMonitor {
 
   void update_silences(TimePoint now);
 
-  // When the status of any sender was last overdue, and for how long it had then been silent.
+  struct Silence {
+    TimePoint end_time = kLongAgo;  // When the sender's status was last overdue.
+    Duration duration{};
+  };
+
+  Silence get_silence(SenderId sender_id) const {
+    return to_integer(sender_id) < silences_.size() ? silences_[to_integer(sender_id)] : Silence{};
+  }
+  // When the status of any sender was last overdue.
   TimePoint get_silence_time() const { return silence_time_; }
-  Duration get_silence_duration() const { return silence_duration_; }
   // When a sender was last down while none was merely slow, which tells an outage from an overload.
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
@@ -24,7 +31,7 @@ class SenderMonitor {
  private:
   const PolicyContext& context_;
   TimePoint silence_time_ = kLongAgo;
-  Duration silence_duration_{};
+  std::vector<Silence> silences_;  // Indexed by SenderId.
   TimePoint outage_time_ = kLongAgo;
 };
 

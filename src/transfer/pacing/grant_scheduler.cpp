@@ -88,6 +88,11 @@ std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, Ti
   return senders;
 }
 
+AssemblyProgress GrantScheduler::get_progress(const FrameAssembly& assembly, TimePoint now) const {
+  return {assembly.get_received_bytes(), assembly.get_missing_senders(),
+          list_overdue_senders(assembly.get_assembly().attempt, now), requires_grants()};
+}
+
 PartialPiece GrantScheduler::find_partial_piece(SenderId sender_id) const {
   for (const Frame& frame : frames_) {
     const FrameAssembly& assembly = *frame.assembly;

@@ -36,6 +36,7 @@ class GrantScheduler {
 
   // The senders whose next byte was due at least kOverdueDelay ago; ascending.
   std::vector<SenderId> list_overdue_senders(AttemptId attempt, TimePoint now) const;
+  AssemblyProgress get_progress(const FrameAssembly& assembly, TimePoint now) const;
   // For the greeting of a new connection to the sender.
   PartialPiece find_partial_piece(SenderId sender_id) const;
   // For a missing piece on a new connection.
