@@ -35,6 +35,9 @@ inline constexpr std::size_t kParallelFlowCount = 8;
 // A receiver sleeps for this part of the time in which it expects to have nothing to do. The error
 // of that estimate then costs no latency unless it is threefold.
 inline constexpr int kPollDivisor = 3;
+// A declared rate that gives a frame a longer wire time is measured under grants. Up to here, three
+// attempts fit before the default drop age, so a rate that is declared too low costs no frame.
+inline constexpr Duration kMaxUnverifiedWireTime = 500ms;
 
 // Loss and delay.
 

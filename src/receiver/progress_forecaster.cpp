@@ -76,7 +76,12 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
     const bool has_whole_frame = pending_bytes == 0 && !attempts_.empty() &&
                                  link_sample_->byte_count >= attempts_.rbegin()->second.frame_bytes;
     if (now - link_sample_->start_time < timing_.stall_timeout && !has_whole_frame) return;
-    peak_bytes_per_s_ = std::max(peak_bytes_per_s_, link_sample_->get_bytes_per_s(now));
+    std::uint64_t bytes_per_s = link_sample_->get_bytes_per_s(now);
+    // By the senders' schedule, only bytes that waited in the sockets exceed the declared rate.
+    if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::is_granted)) {
+      bytes_per_s = std::min(bytes_per_s, link_bytes_per_s_);
+    }
+    peak_bytes_per_s_ = std::max(peak_bytes_per_s_, bytes_per_s);
   }
   link_sample_ = RateSample{now};
 }

@@ -69,7 +69,7 @@ void PieceAssembler::begin_assembly(const Assembly& assembly) {
   });
   const auto [entry, is_new] = frames_.emplace(assembly.attempt, assembly);
   if (is_new) grants_->add_frame(entry->second, process_.get_local_time());
-  if (requires_grants_ || !unread_chunks_.empty()) {
+  if (grants_->requires_grants() || !unread_chunks_.empty()) {
     process_.post_input([this] { process_chunks(); });
   }
 }

@@ -12,7 +12,13 @@ ReceiverHost::ReceiverHost(ClusterContext& context, std::size_t index, std::stri
       shape_(context.scenario.receivers[index]),
       slots_(shape_.slot_count),
       slots_copy_(slots_) {
-  context.receivers_by_address[get_name()] = this;
+  context.receivers_by_address[get_address()] = this;
+}
+
+std::string ReceiverHost::get_address() const {
+  const std::optional<LinkPlan>& links = context_.scenario.links;
+  return links ? fmt::format("link-{}:{}", index_ / links->receivers_per_link, get_name())
+               : get_name();
 }
 
 ReceiverProfile ReceiverHost::get_profile() const {

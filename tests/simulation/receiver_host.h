@@ -38,6 +38,8 @@ class ReceiverHost : public Host {
     backups_copy_ = backups_;
   }
 
+  // HOST:PORT. Receivers that share a link have one HOST.
+  std::string get_address() const;
   void destroy_machine();
   bool is_destroyed() const { return is_destroyed_; }
 

@@ -33,7 +33,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                     receiver_.set_sender_reachable(sender_id, is_connected);
                   },
                   [this](const Assembly& assembly) { complete_transfer(assembly); }}) {
-  receiver_.set_copy_address(host.get_name());
+  receiver_.set_copy_address(host.get_address());
   dial_replicas(
       context_, *this, MessageKind::kToReceiver, dialers_,
       [this](ReplicaIndex replica, bool is_connected) {

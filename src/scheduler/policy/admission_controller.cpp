@@ -94,12 +94,11 @@ Duration AdmissionController::get_queue_delay() const {
   return convert_seconds(std::min(estimate_.duration_s - get_base_duration_s(), get_allowance_s()));
 }
 
-AttemptOverhead AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
+Duration AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
   if (estimate_.sample_count == 0) return {};
   // Part of the overhead is constant, so a frame that is far above the mean would be misjudged.
   const double byte_count = std::min(static_cast<double>(frame_bytes + 1), estimate_.frame_bytes);
-  return {convert_seconds(estimate_.overhead_s_per_byte * byte_count),
-          convert_seconds(estimate_.undeclared_time_s * byte_count / estimate_.frame_bytes)};
+  return convert_seconds(estimate_.overhead_s_per_byte * byte_count);
 }
 
 std::size_t AdmissionController::get_max_turn_length() const {

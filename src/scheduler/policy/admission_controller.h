@@ -38,12 +38,6 @@ struct AttemptSample {
   std::optional<Duration> save_interval;  // Since the previous save of any attempt.
 };
 
-// What an attempt needs beyond the wire time that the leader knows.
-struct AttemptOverhead {
-  Duration latency{};
-  Duration undeclared_time{};  // Applies to a receiver that has not yet measured its link.
-};
-
 // The window of open attempts: the rate that the farm has shown, times the duration of an attempt
 // with the permitted queue. It sees every bottleneck, because each one delays the attempts. See
 // journal/admission.md.
@@ -64,7 +58,8 @@ class AdmissionController {
   Duration get_queue_delay() const;
   // When an attempt that starts behind `open_count` others has passed the bottleneck.
   Duration predict_drain_time(std::size_t open_count) const;
-  AttemptOverhead get_overhead(std::uint64_t frame_bytes) const;
+  // What an attempt without a queue needs beyond its wire time.
+  Duration get_overhead(std::uint64_t frame_bytes) const;
   // How long attempts may queue, and how much time a backlog leaves for a retry.
   Duration get_allowance() const { return convert_seconds(get_allowance_s()); }
   // How many frames one receiver can build in a row within that time.

@@ -41,8 +41,9 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
 void AttemptMonitor::update_wire_time(Attempt& attempt) const {
   AttemptSample& sample = attempt.sample;
   sample.wire_time = context_.farm.get_wire_time(attempt.receiver_id, sample.frame_bytes);
-  sample.undeclared_time = sample.wire_time - context_.farm.get_declared_wire_time(
-                                                  attempt.receiver_id, sample.frame_bytes);
+  const Duration declared_time =
+      context_.farm.get_declared_wire_time(attempt.receiver_id, sample.frame_bytes);
+  sample.undeclared_time = std::max(sample.wire_time - declared_time, 0ns);
 }
 
 void AttemptMonitor::set_in_window(Attempt& attempt, bool is_in_window) {
@@ -59,8 +60,8 @@ void AttemptMonitor::record_commit(LogPosition position, TimePoint now) {
     latest_start_time_ = now;
     if (attempt.due_time != kNever) continue;
     attempt.due_time = attempt.report_due_time =
-        now + context_.timing.get_first_milestone(attempt.sample.wire_time -
-                                                  attempt.sample.undeclared_time);
+        now + context_.timing.get_first_milestone(context_.farm.get_declared_wire_time(
+                  attempt.receiver_id, attempt.sample.frame_bytes));
   }
 }
 

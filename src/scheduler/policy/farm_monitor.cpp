@@ -36,6 +36,7 @@ bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, Ti
     record_lost_paths(health, report, now);
   }
   record_missing_senders(report, now);
+  update_link_classes(previous, report);
   health.report = report;
   health.report_time = now;
   health.probe_time = kNever;
@@ -54,6 +55,20 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   health.is_disconnected = false;
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
+}
+
+void FarmMonitor::update_link_classes(const ReceiverReport& previous,
+                                      const ReceiverReport& report) {
+  if (report.peak_bytes_per_s > 0) {
+    LinkClass& link_class = link_classes_[report.link_bytes_per_s];
+    ++link_class.receiver_count;
+    link_class.total_bytes_per_s += report.peak_bytes_per_s;
+  }
+  if (previous.peak_bytes_per_s > 0) {
+    LinkClass& link_class = link_classes_.at(previous.link_bytes_per_s);
+    link_class.total_bytes_per_s -= previous.peak_bytes_per_s;
+    if (--link_class.receiver_count == 0) link_classes_.erase(previous.link_bytes_per_s);
+  }
 }
 
 void FarmMonitor::record_missing_senders(const ReceiverReport& report, TimePoint now) {
@@ -135,11 +150,17 @@ bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) cons
 }
 
 Duration FarmMonitor::get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
-  const Duration measured_time =
-      compute_wire_time(frame_bytes, get_receiver(receiver_id).report.peak_bytes_per_s);
+  const ReceiverReport& report = get_receiver(receiver_id).report;
+  const Duration declared_time = get_declared_wire_time(receiver_id, frame_bytes);
+  std::uint64_t bytes_per_s = report.peak_bytes_per_s;
+  if (bytes_per_s == 0) {
+    const auto entry = link_classes_.find(report.link_bytes_per_s);
+    if (entry == link_classes_.end()) return declared_time;
+    bytes_per_s = entry->second.total_bytes_per_s / entry->second.receiver_count;
+  }
   // A rate that was measured during a fault must leave the receiver frames that correct it.
-  return std::max(get_declared_wire_time(receiver_id, frame_bytes),
-                  std::min(measured_time, timing_.get_drop_age() / 2));
+  return std::min(compute_wire_time(frame_bytes, bytes_per_s),
+                  std::max(declared_time, timing_.get_drop_age() / 2));
 }
 
 Duration FarmMonitor::get_sender_timeout() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/timing.h"
 #include "scheduler/policy/admission_controller.h"
 #include "scheduler/policy/position_clock.h"
@@ -75,7 +77,7 @@ class FarmMonitor {
   Duration get_declared_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
     return compute_wire_time(frame_bytes, get_receiver(receiver_id).report.link_bytes_per_s);
   }
-  // At the lower of the receiver's declared and measured rates.
+  // At the receiver's measured rate, or else the mean of those that declare the same rate.
   Duration get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const;
   const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
   const SenderHealth& get_sender(SenderId sender_id) const;
@@ -92,6 +94,13 @@ class FarmMonitor {
                                           TimePoint now) const;
 
  private:
+  // The measured links of the receivers that declare one rate.
+  struct LinkClass {
+    std::size_t receiver_count = 0;
+    std::uint64_t total_bytes_per_s = 0;
+  };
+
+  void update_link_classes(const ReceiverReport& previous, const ReceiverReport& report);
   void record_missing_senders(const ReceiverReport& report, TimePoint now);
   void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
 
@@ -100,7 +109,8 @@ class FarmMonitor {
   PositionClock position_clock_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
-  TimePoint decay_time_ = kLongAgo;  // Of SenderHealth::missing_count.
+  std::map<std::uint64_t, LinkClass> link_classes_;  // By link_bytes_per_s. None is empty.
+  TimePoint decay_time_ = kLongAgo;                  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
 };

@@ -172,8 +172,8 @@ bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time
 }
 
 // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
-AttemptOverhead FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
-  return parts_.attempts.get_open_count() == 0 ? AttemptOverhead{}
+Duration FrameAssigner::get_overhead(std::uint64_t frame_bytes) const {
+  return parts_.attempts.get_open_count() == 0 ? Duration{}
                                                : parts_.admission.get_overhead(frame_bytes);
 }
 
@@ -182,13 +182,8 @@ bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, Duration
   const FrameRecord& record = state_.frames.at(key);
   const std::uint64_t frame_bytes = record.is_incomplete() ? 0 : record.frame_bytes;
   // An optimistic prediction would waste an attempt that advances, even in an idle farm.
-  AttemptOverhead overhead =
+  const Duration overhead =
       is_advancing ? parts_.admission.get_overhead(frame_bytes) : get_overhead(frame_bytes);
-  // Before the first sample, that attempt is the only measurement of the undeclared links.
-  if (is_advancing && parts_.admission.get_estimate().sample_count == 0) {
-    overhead.undeclared_time = context_.farm.get_wire_time(failed_receiver, frame_bytes) -
-                               context_.farm.get_declared_wire_time(failed_receiver, frame_bytes);
-  }
   return parts_.turns.has_fast_receiver(
       frame_bytes, {.max_duration = available_time, .overhead = overhead}, failed_receiver);
 }
@@ -208,7 +203,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
   const Duration available_time = context_.get_drop_time(key) - now;
-  const AttemptOverhead overhead = get_overhead(frame_bytes);
+  const Duration overhead = get_overhead(frame_bytes);
   if (record != nullptr) extender_.end_turn();
   auto choice = extender_.find_extension(frame_bytes);
   if (!choice) {

@@ -60,7 +60,7 @@ class FrameAssigner {
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
                             TimePoint now) const;
-  AttemptOverhead get_overhead(std::uint64_t frame_bytes) const;
+  Duration get_overhead(std::uint64_t frame_bytes) const;
   bool must_shed(FrameKey key, const Wait& wait, TimePoint end_time, TimePoint now) const;
   void admit_frames(TimePoint now);
   void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);

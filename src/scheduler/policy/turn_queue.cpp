@@ -178,22 +178,19 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
 }
 
 Duration TurnQueue::predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
-                                          const AttemptOverhead& overhead) const {
-  const bool is_measured = monitor_.get_receiver(receiver_id).report.peak_bytes_per_s > 0;
-  const Duration duration = monitor_.get_wire_time(receiver_id, frame_bytes) + overhead.latency +
-                            (is_measured ? 0ns : overhead.undeclared_time);
+                                          Duration overhead) const {
+  const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
   // What is measured may include a queue, and must not refuse the attempts that would correct it.
-  return std::max(monitor_.get_declared_wire_time(receiver_id, frame_bytes),
-                  std::min(duration, monitor_.get_timing().get_drop_age() / 2));
+  return std::max(wire_time,
+                  std::min(wire_time + overhead, monitor_.get_timing().get_drop_age() / 2));
 }
 
 Duration TurnQueue::predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
-                                     const AttemptOverhead& overhead) const {
+                                     Duration overhead) const {
   const double pending_frame_count =
       static_cast<double>(count_pending_bytes(receiver_id)) / static_cast<double>(frame_bytes + 1);
-  const Duration wire_time = predict_idle_duration(receiver_id, frame_bytes,
-                                                   {.undeclared_time = overhead.undeclared_time});
-  Duration pending_time = scale_duration(wire_time, pending_frame_count);
+  Duration pending_time =
+      scale_duration(predict_idle_duration(receiver_id, frame_bytes, {}), pending_frame_count);
   // Only the forecasts show a link that has become slower than its peak rate.
   for (const SlotReport& slot : monitor_.get_receiver(receiver_id).report.slots) {
     if (slot.forecast && !slot.forecast->is_stalled)

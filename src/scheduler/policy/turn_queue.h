@@ -25,7 +25,7 @@ class TurnQueue {
     bool avoids_repeated_failures = false;    // Its last two attempts did not both fail.
     std::size_t lookahead_count = 0;          // How many receivers may be passed over.
     Duration max_duration = Duration::max();  // If none is that fast, the fastest are preferred.
-    AttemptOverhead overhead{};
+    Duration overhead{};
     bool is_search_bounded = false;  // Only the next few receivers are compared by duration.
   };
 
@@ -48,7 +48,7 @@ class TurnQueue {
   std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
   // Of an attempt that has the receiver's link to itself.
   Duration predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
-                                 const AttemptOverhead& overhead) const;
+                                 Duration overhead) const;
   // True if a trusted receiver could build the frame within preference.max_duration.
   bool has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
                          ReceiverId excluded_receiver) const;
@@ -80,7 +80,7 @@ class TurnQueue {
   Choice apply_deficit(Choice choice, TimePoint now);
   // Behind the transfers that the receiver already has.
   Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
-                            const AttemptOverhead& overhead) const;
+                            Duration overhead) const;
   std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);

@@ -11,6 +11,8 @@ void GrantScheduler::add_frame(const FrameAssembly& assembly, TimePoint now) {
   }
   const Assembly& description = assembly.get_assembly();
   if (!description.is_incomplete) latest_frame_bytes_ = description.frame_bytes;
+  estimator_.record_frame(
+      link_.get_wire_time(latest_frame_bytes_ > 0 ? latest_frame_bytes_ : description.frame_bytes));
   Frame frame{&assembly, latest_frame_bytes_,
               reserve_interval(frames_, link_.get_wire_time(latest_frame_bytes_), now)};
   frame.pieces.reserve(description.senders.size());

@@ -6,8 +6,18 @@
 
 namespace tfb {
 
+void LinkEstimator::record_frame(Duration declared_wire_time) {
+  if (declaration_ == Declaration::kUnverified && declared_wire_time > kMaxUnverifiedWireTime) {
+    declaration_ = Declaration::kInVerification;
+  }
+}
+
 void LinkEstimator::record_delivery(std::uint64_t payload_bytes, Duration duration) {
   latest_excess_ = duration - link_.get_wire_time(payload_bytes);
+  if (declaration_ == Declaration::kInVerification &&
+      latest_excess_ < -kMaxQueueTime * kQueueMargin) {
+    declaration_ = Declaration::kTooLow;
+  }
   latest_bytes_per_s_ =
       static_cast<std::uint64_t>(static_cast<double>(payload_bytes) / kPayloadFraction /
                                  to_seconds(std::max(duration, kQueueDelay)));
@@ -16,7 +26,7 @@ void LinkEstimator::record_delivery(std::uint64_t payload_bytes, Duration durati
 }
 
 void LinkEstimator::record_congestion() {
-  if (!requires_grants() && hold_count_ <= UINT32_MAX / kGrantHoldFactor) {
+  if (remaining_hold_count_ == 0 && hold_count_ <= UINT32_MAX / kGrantHoldFactor) {
     hold_count_ *= kGrantHoldFactor;
   }
   remaining_hold_count_ = hold_count_;
@@ -27,13 +37,18 @@ void LinkEstimator::record_congestion() {
 
 void LinkEstimator::record_idle() {
   if (std::exchange(is_congested_, false)) return;
-  if (!requires_grants()) {
+  // A frame that a fault has delayed verifies nothing.
+  if (declaration_ == Declaration::kInVerification &&
+      latest_excess_ < kMaxUnverifiedWireTime / kQueueMargin) {
+    declaration_ = Declaration::kVerified;
+  }
+  if (remaining_hold_count_ == 0) {
     if (hold_count_ > 1) --hold_count_;
     return;
   }
   // The senders' schedule would put the difference into the queue, and congest it again.
   if (latest_excess_ <= kMaxQueueTime) --remaining_hold_count_;
-  is_peak_measured_ = requires_grants();
+  is_peak_measured_ = remaining_hold_count_ > 0;
 }
 
 std::uint64_t LinkEstimator::get_window_bytes() const {

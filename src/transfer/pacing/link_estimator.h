@@ -10,6 +10,7 @@ class LinkEstimator {
  public:
   explicit LinkEstimator(const ReceiverLink& link) : link_(link) {}
 
+  void record_frame(Duration declared_wire_time);
   // The payload that has arrived since the link was last idle, and the time since then.
   void record_delivery(std::uint64_t payload_bytes, Duration duration);
   // Many pieces of one frame have lost packets.
@@ -17,8 +18,12 @@ class LinkEstimator {
   // The last frame under construction is complete.
   void record_idle();
 
-  // True from congestion until several frames have arrived about as fast as by the schedule.
-  bool requires_grants() const { return remaining_hold_count_ > 0; }
+  // True from congestion until several frames have arrived about as fast as by the schedule, and
+  // while the declared rate is being verified or is known to be too low.
+  bool requires_grants() const {
+    return remaining_hold_count_ > 0 || declaration_ == Declaration::kInVerification ||
+           declaration_ == Declaration::kTooLow;
+  }
   // The limit of granted bytes in flight; at least 1.
   std::uint64_t get_window_bytes() const;
   // Packet headers included. It is the declared rate, which is 0 if there is none, until a whole
@@ -26,7 +31,10 @@ class LinkEstimator {
   std::uint64_t get_bytes_per_s() const;
 
  private:
+  enum class Declaration : std::uint8_t { kUnverified, kInVerification, kTooLow, kVerified };
+
   const ReceiverLink link_;
+  Declaration declaration_ = Declaration::kUnverified;
   std::uint64_t latest_bytes_per_s_ = 0;
   Duration latest_excess_{};  // Over the wire time at the declared rate.
   std::uint64_t peak_bytes_per_s_ = 0;
