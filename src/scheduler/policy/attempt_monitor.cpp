@@ -161,7 +161,10 @@ TimePoint AttemptMonitor::get_outage_end_time() const {
 // Until when the silence of its senders explains the lag of an attempt whose receiver is alive.
 TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
   if (attempt.missing_senders.empty()) return kLongAgo;
-  if (attempt.report_due_time != kNever) return senders_.get_silence_time();
+  if (attempt.report_due_time != kNever) {
+    const auto get_end_time = [&](SenderId id) { return senders_.get_silence(id).end_time; };
+    return get_end_time(std::ranges::max(attempt.missing_senders, {}, get_end_time));
+  }
   TimePoint resume_time = kNever;
   for (const SenderId sender_id : attempt.missing_senders) {
     // Retransmissions and dials back off for up to the length of the silence. A retry is quicker
@@ -197,12 +200,11 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
       context_.get_drop_time(attempt.key) - attempt.due_time - attempt.sample.wire_time;
   const Duration max_timeout =
       std::max(context_.timing.get_lag_timeout(), scale_duration(slack, kSlackShare));
-  // A receiver that has every piece is syncing its store, which shows no progress.
-  const bool is_syncing = attempt.report_time != kLongAgo && attempt.missing_senders.empty();
   const Duration timeout =
-      is_syncing ? max_timeout
-                 : std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
-                                                  scale_duration(get_recent_lag(now), kLagMargin)));
+      attempt.is_syncing()
+          ? max_timeout
+          : std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
+                                           scale_duration(get_recent_lag(now), kLagMargin)));
   // Queues also delay the reports. They may use the slack that a retry does not need.
   return std::max(timeout, std::min(timeout + admission_.get_queue_delay(),
                                     slack - max_timeout - context_.timing.get_lag_timeout()));
@@ -237,6 +239,21 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   return is_stalled ? RevocationCause::kMissingSenders : RevocationCause::kSlowTransfer;
 }
 
+// The part of its link's rate that a retry would get: the highest that a later attempt forecasts.
+double AttemptMonitor::estimate_retry_speed(AttemptId id) const {
+  std::optional<double> speed;
+  int sample_count = 0;
+  for (auto next = attempts_.rbegin(); next->first != id && sample_count < kAverageSampleCount;
+       ++next) {
+    const Attempt& later = next->second;
+    if (later.end_time == kNever || later.end_time <= later.start_time) continue;
+    ++sample_count;
+    speed = std::max(speed.value_or(0), to_seconds(later.sample.wire_time) /
+                                            to_seconds(later.end_time - later.start_time));
+  }
+  return std::min(speed.value_or(1), 1.0);
+}
+
 void AttemptMonitor::record_timeout(const Attempt& attempt, TimePoint now) {
   --retry_budget_;
   latest_start_time_ = now;
@@ -267,10 +284,14 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     // An attempt that advances yields only to a retry that is clearly quicker.
     TimePoint end_time = context_.get_drop_time(attempt.key);
     const bool is_advancing = cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever;
+    // A sync that is only slow would end sooner than a retry that barely fits.
+    if (attempt.is_syncing() && cause != RevocationCause::kReceiverDisconnected)
+      end_time -= context_.timing.get_lag_timeout();
     if (is_advancing) {
       const double share = attempt.end_time < end_time ? 1 / kLagMargin : 1 - kSlackShare / 2;
-      end_time = now + scale_duration(std::min(end_time, attempt.end_time) - now, share) -
-                 admission_.get_queue_delay();
+      const Duration duration = scale_duration(std::min(end_time, attempt.end_time) - now, share);
+      end_time = now + std::min(duration - admission_.get_queue_delay(),
+                                scale_duration(duration, estimate_retry_speed(id)));
     }
     if (!can_retry(attempt.key, attempt.receiver_id, end_time, is_advancing)) continue;
     if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);

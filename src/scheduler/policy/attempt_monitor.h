@@ -54,6 +54,9 @@ class AttemptMonitor {
 
  private:
   struct Attempt {
+    // A receiver that has every piece is syncing its store, which shows no progress.
+    bool is_syncing() const { return report_time != kLongAgo && missing_senders.empty(); }
+
     FrameKey key;
     ReceiverId receiver_id{};
     AttemptSample sample;
@@ -76,6 +79,7 @@ class AttemptMonitor {
   void record_sample(const Attempt& attempt, TimePoint now);
   bool is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const;
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
+  double estimate_retry_speed(AttemptId id) const;
   void record_timeout(const Attempt& attempt, TimePoint now);
   bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
   TimePoint get_outage_end_time() const;
