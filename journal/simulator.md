@@ -81,3 +81,11 @@ differ in other commits too, so this is not the gain of that change alone.
 Left as it is: steps that are linear in the state. At 12,500 receivers the first second has a step of about
 60 ms. Others of 10 to 50 ms coincide with snapshots, elections and the restart of a replica; they were not
 profiled separately. Slicing them is the next step for a farm of that size.
+
+## Fresh seeds from 5,000,001
+
+| Seed | Cause | Change |
+|---|---|---|
+| 5,005,694 | The leader had the size of a stray piece. A wipe destroyed it, and the readout then published a larger one. | None in the product, whose receiver rejects that piece. The checker accepts the rejection for such a frame. Forgetting a sender's reports at its registration would leave the same case for frames that are already assigned. |
+| 5,061,173 | A retired receiver returned and was assigned its own frame. It never completed that attempt, so the frame could not move when its workers failed. | It reports the attempt as complete. The checker requires a synced slot for that. |
+| 5,037,295 and five others | The checker began a series at its first run, although that was empty and had passed its open start on | It begins at the first run with frames. |

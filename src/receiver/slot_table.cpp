@@ -106,6 +106,12 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
             .is_possible_redelivery = frame.is_saved || frame.fence != AttemptId{}};
     is_changed_ = is_changed_ || !has_open_attempt;
   }
+  // A retired receiver that returns can be assigned its own frame. An open attempt blocks its
+  // moves.
+  slot.has_redundant_attempt = has_open_attempt && !get_status(slot.state);
+  if (slot.has_redundant_attempt) {
+    is_changed_ |= std::exchange(slot.attempt, frame.attempt) != frame.attempt;
+  }
   slot.is_quarantine_allowed = frame.is_quarantine_allowed;
   is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
   if (slot.fence != AttemptId{}) withdraw_offer(slot_index);
@@ -351,10 +357,15 @@ std::optional<SlotStatus> SlotTable::get_status(State state) {
   }
 }
 
+std::optional<SlotStatus> SlotTable::get_reported_status(const Slot& slot) {
+  const auto status = get_status(slot.state);
+  return slot.has_redundant_attempt ? status.value_or(SlotStatus::kComplete) : status;
+}
+
 std::vector<SlotReport> SlotTable::create_reports() {
   std::vector<SlotReport> reports;
   for (const Slot& slot : slots_) {
-    const auto status = get_status(slot.state);
+    const auto status = get_reported_status(slot);
     if (!status) continue;
     AssemblyProgress progress;
     if (slot.state == State::kBuilding) progress = output_.get_progress(slot.attempt);
@@ -367,7 +378,7 @@ std::vector<SlotReport> SlotTable::create_reports() {
 
 bool SlotTable::has_reports() const {
   return std::any_of(slots_.begin(), slots_.end(),
-                     [](const Slot& slot) { return get_status(slot.state).has_value(); });
+                     [](const Slot& slot) { return get_reported_status(slot).has_value(); });
 }
 
 ReceiverCounters SlotTable::get_counters() const {

@@ -60,6 +60,8 @@ class SlotTable {
     State state = State::kEmpty;
     FrameKey key;
     AttemptId attempt{};
+    // The view has an open `attempt` to fetch the frame, which this slot already has.
+    bool has_redundant_attempt = false;
     bool is_listed = false;  // In the latest view or HandoverReply, or orphaned.
     bool is_orphaned = false;
     bool is_incomplete = false;  // As in ListedFrame, like the next two.
@@ -72,6 +74,7 @@ class SlotTable {
   };
 
   static std::optional<SlotStatus> get_status(State state);
+  static std::optional<SlotStatus> get_reported_status(const Slot& slot);
   void discard_frame(SlotIndex slot_index);
   void advance_frame(SlotIndex slot_index, const ListedFrame& frame);
   bool can_build(const ListedFrame& frame) const;

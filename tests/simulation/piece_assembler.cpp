@@ -185,7 +185,10 @@ void PieceAssembler::complete_piece(FrameAssembly& frame, SenderId sender_id) {
 }
 
 bool PieceAssembler::has_known_size(const Assembly& assembly) const {
-  return context_.history.attempts.at(assembly.attempt).payload_bytes != kUnknownBytes;
+  // The leader may have the size of a stray piece that was destroyed and replaced by a larger one.
+  const FrameHistory& frame = context_.history.frames.at(assembly.key);
+  return context_.history.attempts.at(assembly.attempt).payload_bytes != kUnknownBytes &&
+         !(frame.has_stray_piece && frame.is_piece_destroyed);
 }
 
 void PieceAssembler::send_grants() {

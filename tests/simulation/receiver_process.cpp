@@ -106,17 +106,28 @@ Slot& ReceiverProcess::get_slot(SlotIndex slot_index,
   return slot;
 }
 
-void ReceiverProcess::record_credit(ByteView message) {
+void ReceiverProcess::record_report(ByteView message) {
   const NodeMessage decoded = decode<NodeMessage>(message).value();
-  if (const auto* report = std::get_if<ReceiverReport>(std::get_if<NodeReport>(&decoded))) {
-    std::uint64_t& credit_limit = context_.history.credit_limits[incarnation_];
-    credit_limit = std::max(credit_limit, report->credit_limit);
+  const auto* report = std::get_if<ReceiverReport>(std::get_if<NodeReport>(&decoded));
+  if (report == nullptr) return;
+  std::uint64_t& credit_limit = context_.history.credit_limits[incarnation_];
+  credit_limit = std::max(credit_limit, report->credit_limit);
+  // The fetch of a saved frame needs no transfer if a slot already has that frame synced.
+  for (const SlotReport& reported : report->slots) {
+    const auto is_synced = [&](const Slot& slot) {
+      return slot.key == reported.key && slot.state >= SlotState::kSealed;
+    };
+    if (reported.status == SlotStatus::kComplete &&
+        context_.history.attempts.at(reported.attempt).is_saved &&
+        std::ranges::any_of(host_.get_slots(), is_synced)) {
+      context_.history.completed_attempts.insert(reported.attempt);
+    }
   }
 }
 
 void ReceiverProcess::send_to_replica(ReplicaIndex replica, ByteView message) {
   if (!begin_output()) return;
-  record_credit(message);
+  record_report(message);
   if (!is_paused()) return dialers_.at(replica).send_message(message);
   // A fault point paused the process earlier in this step.
   post_input([this, replica, bytes = Bytes(message.begin(), message.end())] {

@@ -26,7 +26,7 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   void begin_transfer(const Assembly& assembly);
   void complete_transfer(const Assembly& assembly);
   void write_backup(const AttemptKey& backup);
-  void record_credit(ByteView message);
+  void record_report(ByteView message);
   // Throws unless the slot's state is one of `expected_states`.
   Slot& get_slot(SlotIndex slot_index, std::initializer_list<SlotState> expected_states,
                  std::string_view operation);

@@ -438,5 +438,18 @@ TEST_F(ReceiverTest, FetchesACorruptFrameAgainUnlessItIsUnsavedOrHeldByAWorker) 
   EXPECT_FALSE(receiver_->discard_corrupt_frame(kKey));
 }
 
+TEST_F(ReceiverTest, CompletesTheFetchOfAFrameThatItAlreadyHas) {
+  for (const StoredSlotState state : {StoredSlotState::kSealed, StoredSlotState::kHeld}) {
+    start_receiver({{0, kKey, state}});
+    receive_view(1, {{kKey, kAttempt, true}});
+    EXPECT_THAT(output_.assemblies, IsEmpty());
+    EXPECT_EQ(get_reported_status(), SlotStatus::kComplete);
+    EXPECT_EQ(output_.report.slots.at(0).attempt, kAttempt);
+    receive_view(1, {{kKey, {}, true}});
+    receiver_->advance_time(now_ += kReceiverHeartbeatPeriod);
+    EXPECT_THAT(output_.report.slots, IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace tfb
