@@ -35,9 +35,16 @@ struct Timing {
   Duration get_lag_timeout() const {
     return std::max(stall_timeout - progress_period, progress_period);
   }
-  // From the start of an attempt. The time doubles twice until the end.
+  // How long one piece may be overdue while others arrive. With the lag timeout, it outlasts one of
+  // TCP's retransmission timeouts.
+  Duration get_cut_path_timeout() const { return 2 * stall_timeout; }
+  // A silent failure shows only at the next milestone, which must leave time for a retry.
+  Duration get_max_milestone_interval(Duration attempt_duration) const {
+    return std::max(get_lag_timeout(), attempt_duration / 8);
+  }
+  // From the start of an attempt.
   Duration get_first_milestone(Duration wire_time) const {
-    return std::max(progress_period, wire_time / 4);
+    return std::clamp(wire_time / 4, progress_period, get_max_milestone_interval(wire_time));
   }
 };
 

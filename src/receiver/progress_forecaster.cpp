@@ -99,16 +99,16 @@ void ProgressForecaster::record_overdue_senders(Attempt& attempt,
 bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
   const bool has_progress = std::exchange(attempt.has_progress, false);
   attempt.check_time = now + timing_.progress_period;
-  // A cut path must show before the other pieces are complete. With the leader's timeout, this
-  // delay outlasts one retransmission timeout.
-  const bool has_cut_path = now - attempt.overdue_time >= 2 * timing_.stall_timeout;
+  const bool has_cut_path = now - attempt.overdue_time >= timing_.get_cut_path_timeout();
   if (attempt.check_time <= attempt.milestone_time && !has_cut_path && !attempt.is_stalled)
     return false;
   // The senders spread their pieces over the wire time, which can leave long gaps.
   const Duration wire_time =
       compute_wire_time(attempt.since_start.byte_count + attempt.pending_bytes, link_bytes_per_s_);
-  const bool is_on_schedule = now - attempt.since_start.start_time < wire_time &&
-                              now - attempt.progress_time < timing_.get_first_milestone(wire_time);
+  const bool is_on_schedule =
+      now - attempt.since_start.start_time < wire_time &&
+      now - attempt.progress_time <
+          std::max(timing_.progress_period, scale_duration(wire_time, kSlackShare));
   if (has_cut_path || (!has_progress && !is_on_schedule)) {
     attempt.since_milestone = {now};
     const std::size_t overdue_count = attempt.overdue_senders.size();
@@ -123,19 +123,18 @@ bool ProgressForecaster::check_attempt(Attempt& attempt, TimePoint now) const {
 
 void ProgressForecaster::set_next_milestone(Attempt& attempt, TimePoint now) const {
   const Duration elapsed = now - attempt.since_start.start_time;
-  // A delay that has ended must not make the forecast late.
-  const std::uint64_t bytes_per_s =
-      std::max(attempt.since_start.get_bytes_per_s(now),
-               std::exchange(attempt.since_milestone, {now}).get_bytes_per_s(now));
+  // A delay that has ended must not make the forecast late, but a link that has become slow must.
+  const std::uint64_t latest_bytes_per_s =
+      std::exchange(attempt.since_milestone, {now}).get_bytes_per_s(now);
+  const std::uint64_t bytes_per_s = std::max(
+      latest_bytes_per_s, std::exchange(attempt.milestone_bytes_per_s, latest_bytes_per_s));
   const Duration remaining =
       std::min(timing_.frame_deadline, compute_wire_time(attempt.pending_bytes, bytes_per_s + 1));
   if (now >= attempt.end_time)
     attempt.overrun_start_time = std::min(attempt.overrun_start_time, now);
   const Duration overrun = now - std::min(attempt.overrun_start_time, now);
   attempt.end_time = attempt.check_time + remaining;
-  // A silent failure shows only at the next milestone, which must leave time for a retry.
-  const Duration max_interval =
-      std::max(timing_.get_lag_timeout(), timing_.get_first_milestone(elapsed + remaining) / 2);
+  const Duration max_interval = timing_.get_max_milestone_interval(elapsed + remaining);
   attempt.milestone_time =
       attempt.check_time + std::min({elapsed, std::max(remaining, overrun), max_interval});
 }

@@ -38,6 +38,7 @@ class ProgressForecaster {
     std::uint64_t pending_bytes = 0;
     RateSample since_start;
     RateSample since_milestone;
+    std::uint64_t milestone_bytes_per_s = 0;  // Between the last two milestones.
     TimePoint progress_time;
     TimePoint check_time;
     TimePoint milestone_time;

@@ -73,6 +73,9 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   update_wire_time(attempt);
   if (attempt.report_time == kLongAgo && attempt.due_time != kNever)
     attempt.start_lag = get_lag(attempt, report_time);
+  const TimePoint met_due_time =
+      attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);
+  reported_due_time_ = std::max(reported_due_time_, met_due_time);
   attempt.report_time = report_time;
   attempt.missing_senders =
       report.overdue_senders.empty() ? report.missing_senders : report.overdue_senders;
@@ -90,6 +93,19 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
       has_retry_time && end_time <= attempt.start_time + expected_duration + allowance;
   attempt.due_time =
       is_on_schedule ? attempt.report_due_time : std::min(attempt.due_time, report_time);
+  if (is_on_schedule && report_time - attempt.start_time > context_.timing.get_cut_path_timeout() +
+                                                               context_.timing.get_lag_timeout()) {
+    advanced_due_time_ = std::max(advanced_due_time_, met_due_time);
+  }
+}
+
+// True if an attempt that was due later shows that what they share works. With a long wire time,
+// a report shows that much sooner than a save.
+bool AttemptMonitor::has_later_success(const Attempt& attempt, TimePoint now) const {
+  const Duration margin = context_.timing.get_lag_timeout() / 2;
+  if (attempt.due_time < saved_due_time_) return true;
+  if (attempt.report_due_time <= now) return attempt.report_due_time + margin < reported_due_time_;
+  return attempt.report_due_time == kNever && attempt.report_time + margin < advanced_due_time_;
 }
 
 // An attempt shares the links with later ones too. While the load rises, the count at its start
@@ -226,9 +242,8 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   const Duration excess_lag = get_lag(attempt, now) - get_timeout(attempt, now);
   if (excess_lag < 0ns) return {};
   if (attempt.report_due_time > now && is_queued_at_sender(attempt, excess_lag)) return {};
-  // A later attempt that is saved shows that the senders and the network work. While no attempts
-  // start, a retry is the probe for that.
-  if (is_overtaken(attempt)) {
+  // While no attempts start, a retry is the probe of the senders and the network.
+  if (has_later_success(attempt, now)) {
     set_in_window(attempt, false);
   } else if (now - std::max(latest_start_time_, senders_.get_silence_time()) < probe_interval_) {
     return {};
@@ -239,6 +254,14 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   return is_stalled ? RevocationCause::kMissingSenders : RevocationCause::kSlowTransfer;
 }
 
+// The first bytes of an attempt may be late by a batch period, which a short sample takes for its
+// rate.
+bool AttemptMonitor::has_reliable_forecast(const Attempt& attempt) const {
+  return attempt.end_time != kNever &&
+         std::min(attempt.report_time, attempt.end_time) - attempt.start_time >=
+             context_.timing.get_lag_timeout();
+}
+
 // The part of its link's rate that a retry would get: the highest that a later attempt forecasts.
 double AttemptMonitor::estimate_retry_speed(AttemptId id) const {
   std::optional<double> speed;
@@ -246,7 +269,7 @@ double AttemptMonitor::estimate_retry_speed(AttemptId id) const {
   for (auto next = attempts_.rbegin(); next->first != id && sample_count < kAverageSampleCount;
        ++next) {
     const Attempt& later = next->second;
-    if (later.end_time == kNever || later.end_time <= later.start_time) continue;
+    if (!has_reliable_forecast(later)) continue;
     ++sample_count;
     speed = std::max(speed.value_or(0), to_seconds(later.sample.wire_time) /
                                             to_seconds(later.end_time - later.start_time));
@@ -258,7 +281,7 @@ void AttemptMonitor::record_timeout(const Attempt& attempt, TimePoint now) {
   --retry_budget_;
   latest_start_time_ = now;
   const Timing& timing = context_.timing;
-  if (!is_overtaken(attempt))
+  if (!has_later_success(attempt, now))
     probe_interval_ = std::min(2 * probe_interval_, timing.get_drop_age() / 2);
   // A receiver that is alive but slow would otherwise lose every attempt to the same timeout.
   own_timeouts_[attempt.receiver_id] =
@@ -288,6 +311,9 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     if (attempt.is_syncing() && cause != RevocationCause::kReceiverDisconnected)
       end_time -= context_.timing.get_lag_timeout();
     if (is_advancing) {
+      if (!has_reliable_forecast(attempt) &&
+          attempt.report_due_time - now < context_.timing.get_lag_timeout())
+        continue;
       const double share = attempt.end_time < end_time ? 1 / kLagMargin : 1 - kSlackShare / 2;
       const Duration duration = scale_duration(std::min(end_time, attempt.end_time) - now, share);
       end_time = now + std::min(duration - admission_.get_queue_delay(),

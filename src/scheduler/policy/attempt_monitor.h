@@ -79,9 +79,10 @@ class AttemptMonitor {
   void record_sample(const Attempt& attempt, TimePoint now);
   bool is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const;
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
+  bool has_reliable_forecast(const Attempt& attempt) const;
   double estimate_retry_speed(AttemptId id) const;
   void record_timeout(const Attempt& attempt, TimePoint now);
-  bool is_overtaken(const Attempt& attempt) const { return attempt.due_time < saved_due_time_; }
+  bool has_later_success(const Attempt& attempt, TimePoint now) const;
   TimePoint get_outage_end_time() const;
   TimePoint get_resume_time(const Attempt& attempt) const;
   Duration get_lag(const Attempt& attempt, TimePoint now) const;
@@ -101,6 +102,9 @@ class AttemptMonitor {
   // Of the saved attempts, the one that was due last: when it was due, and how late it was.
   TimePoint saved_due_time_ = kLongAgo;
   Duration saved_lateness_{};
+  // The latest due times of the reports that have arrived, and of those that show working paths.
+  TimePoint reported_due_time_ = kLongAgo;
+  TimePoint advanced_due_time_ = kLongAgo;
   // The highest saved frame of the latest save's run, and the start_time of its attempt.
   FrameKey newest_saved_key_{};
   TimePoint newest_saved_start_time_ = kLongAgo;
