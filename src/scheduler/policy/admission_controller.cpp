@@ -22,8 +22,15 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   const auto update_mean = [&](double& value, double next) { value += (next - value) / span; };
   update_mean(mean.open_count, static_cast<double>(sample.open_count));
   update_mean(mean.duration_s, to_seconds(std::max(sample.duration, 1ns)));
-  if (sample.save_interval)
-    update_mean(mean.save_interval_s, to_seconds(std::min(*sample.save_interval, sample.duration)));
+  if (sample.save_interval) {
+    const double interval_s = to_seconds(std::min(*sample.save_interval, sample.duration));
+    // Before an attempt that met no queue, the bottleneck may have been idle.
+    const bool was_queued =
+        to_seconds(sample.duration) > get_base_duration_s() + get_allowance_s() / 2;
+    update_mean(mean.save_interval_s, was_queued || !mean.has_met_limit
+                                          ? interval_s
+                                          : std::min(interval_s, 2 * mean.save_interval_s));
+  }
   update_mean(mean.wire_time_s, to_seconds(sample.wire_time));
   update_mean(mean.undeclared_time_s, to_seconds(sample.undeclared_time));
   update_mean(mean.frame_bytes, static_cast<double>(sample.frame_bytes + 1));
@@ -81,6 +88,13 @@ double AdmissionController::get_target_duration_s() const {
 
 bool AdmissionController::has_queue() const {
   return estimate_.duration_s > get_base_duration_s() + get_allowance_s() / 2;
+}
+
+// A mean far above the target is from a larger window. It would shed every frame, and never be
+// corrected.
+Duration AdmissionController::predict_duration() const {
+  return convert_seconds(
+      std::min(estimate_.duration_s, get_base_duration_s() + kLagMargin * get_allowance_s()));
 }
 
 Duration AdmissionController::predict_drain_time(std::size_t open_count) const {

@@ -244,7 +244,9 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   if (attempt.report_due_time > now && is_queued_at_sender(attempt, excess_lag)) return {};
   // While no attempts start, a retry is the probe of the senders and the network.
   if (has_later_success(attempt, now)) {
-    set_in_window(attempt, false);
+    // An attempt that advances still uses the bottleneck.
+    if (attempt.report_due_time <= now || attempt.report_due_time == kNever)
+      set_in_window(attempt, false);
   } else if (now - std::max(latest_start_time_, senders_.get_silence_time()) < probe_interval_) {
     return {};
   }
@@ -300,6 +302,8 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   open_time_s_ += static_cast<double>(open_count_) * to_seconds(now - check_time_);
   check_time_ = now;
   if (admission_.is_overloaded()) overload_time_ = now;
+  // A window that has just become too small hides the bottleneck for which it sheds frames.
+  senders_.hold_slowest_senders(admission_.is_overloaded() && !admission_.has_queue());
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
     const auto cause = find_failure(attempt, now);
@@ -328,10 +332,15 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
 
 std::vector<SenderId> AttemptMonitor::list_responsible_senders(AttemptId id) const {
   const auto entry = attempts_.find(id);
-  return entry == attempts_.end() ||
-                 (entry->second.report_time == kLongAgo && stall_time_ == check_time_)
-             ? senders_.list_bottleneck_senders(check_time_)
-             : entry->second.missing_senders;
+  std::vector<SenderId> senders = senders_.list_bottleneck_senders(check_time_);
+  if (entry == attempts_.end()) return senders;
+  const Attempt& attempt = entry->second;
+  if (attempt.report_time == kLongAgo && stall_time_ == check_time_) return senders;
+  // An attempt that advances also lacks the pieces that are on time.
+  std::erase_if(senders, [&](SenderId sender_id) {
+    return !std::ranges::binary_search(attempt.missing_senders, sender_id);
+  });
+  return attempt.end_time == kNever || senders.empty() ? attempt.missing_senders : senders;
 }
 
 }  // namespace tfb

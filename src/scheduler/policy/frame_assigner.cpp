@@ -161,7 +161,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
 bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time,
                               TimePoint now) const {
   const Duration retry_time = parts_.admission.get_allowance();
-  const TimePoint mean_end_time = now + convert_seconds(parts_.admission.get_estimate().duration_s);
+  const TimePoint mean_end_time = now + parts_.admission.predict_duration();
   if (is_shedding(now))
     return std::max(end_time, parts_.attempts.get_open_count() > 0 ? mean_end_time : now) +
                retry_time >

@@ -24,17 +24,27 @@ bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration
   });
 }
 
-// Every piece is missing for the wire time, and those of a bottleneck for longer.
+void SenderMonitor::hold_slowest_senders(bool is_held) {
+  const RunInfo& run = context_.state.run;
+  if (!is_held || !std::ranges::includes(run.senders, held_senders_)) held_senders_.clear();
+  if (is_held && held_senders_.empty() && !run.senders.empty())
+    held_senders_ = list_slowest_senders();
+}
+
 std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) const {
-  const auto get_count = [&](SenderId sender_id) {
-    return context_.farm.get_sender(sender_id).missing_count;
-  };
   std::vector<SenderId> senders = context_.state.run.senders;
   const auto is_up = [&](SenderId sender_id) { return context_.farm.is_sender_up(sender_id, now); };
   if (!std::ranges::all_of(senders, is_up)) {
     std::erase_if(senders, is_up);
     return senders;
   }
+  return held_senders_.empty() ? list_slowest_senders() : held_senders_;
+}
+
+// Every piece is missing for the wire time, and those of a bottleneck for longer.
+std::vector<SenderId> SenderMonitor::list_slowest_senders() const {
+  const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
+  std::vector<SenderId> senders = context_.state.run.senders;
   const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
   // A difference within the averages' noise tells no sender from another.
   const double threshold =

@@ -10,6 +10,8 @@ class SenderMonitor {
   explicit SenderMonitor(const PolicyContext& context) : context_(context) {}
 
   void update_silences(TimePoint now);
+  // While `is_held`, the slowest senders stay those at its start.
+  void hold_slowest_senders(bool is_held);
 
   struct Silence {
     TimePoint end_time = kLongAgo;  // When the sender's status was last overdue.
@@ -29,9 +31,12 @@ class SenderMonitor {
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
 
  private:
+  std::vector<SenderId> list_slowest_senders() const;
+
   const PolicyContext& context_;
   TimePoint silence_time_ = kLongAgo;
   std::vector<Silence> silences_;  // Indexed by SenderId.
+  std::vector<SenderId> held_senders_;
   TimePoint outage_time_ = kLongAgo;
 };
 
