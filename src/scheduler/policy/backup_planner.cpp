@@ -19,12 +19,12 @@ constexpr int kMaxBackoffExponent = 5;
 }  // namespace
 
 BackupPlanner::BackupPlanner(const ClusterState& state, const FarmMonitor& farm,
-                             ProposeCommand propose_command)
+                             const HostLinks& host_links, ProposeCommand propose_command)
     : state_(state),
       farm_(farm),
       propose_command_(std::move(propose_command)),
       trigger_(state, farm),
-      selector_(state, farm) {}
+      selector_(state, farm, host_links) {}
 
 void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
   for (const SlotReport& backup : report.backups) {
@@ -213,7 +213,7 @@ void BackupPlanner::assign_backups(std::size_t max_transfer_count, TimePoint now
     if (!frame.copies.are_pieces_released && !plan.is_piece_missing && are_senders_up[key.run_id]) {
       sources.emplace(sources.begin());
     }
-    const auto holder_id = sources.empty() ? std::nullopt : selector_.choose_holder(key);
+    const auto holder_id = sources.empty() ? std::nullopt : selector_.choose_holder(key, now);
     if (holder_id &&
         propose_command_(
             AssignBackup{key, *holder_id, sources[plan.failure_count % sources.size()]}, now)) {

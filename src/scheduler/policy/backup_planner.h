@@ -20,7 +20,8 @@ class BackupPlanner {
   // It applies the command to `state` at once.
   using ProposeCommand = std::function<bool(const Command& command, TimePoint now)>;
 
-  BackupPlanner(const ClusterState& state, const FarmMonitor& farm, ProposeCommand propose_command);
+  BackupPlanner(const ClusterState& state, const FarmMonitor& farm, const HostLinks& host_links,
+                ProposeCommand propose_command);
 
   void handle_report(const ReceiverReport& report, TimePoint now);
   // `sender_id` lacks the piece that `unserved` asks for.

@@ -35,7 +35,7 @@ void HolderSelector::record_failure(ReceiverId holder_id, TimePoint now) {
 }
 
 // Of equals, the receiver whose next turn is latest has an idle link for longest.
-std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key) const {
+std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key, TimePoint now) const {
   const FrameRecord& frame = state_.frames.at(key);
   const auto move = state_.moves.find(key);
   std::optional<std::tuple<TimePoint, bool, std::size_t, bool, VirtualTime, ReceiverId>> best;
@@ -46,9 +46,11 @@ std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key) const {
       continue;
     }
     const ReceiverRecord& receiver = state_.get_receiver(id);
+    const bool is_link_busy =
+        state_.has_unsaved_frame(id) || host_links_.get_wait_time(id, now) > 0ns;
     const std::tuple rank(holders_[to_integer(id)].failure_time, is_near_other_holder(id, frame),
-                          receiver.backups.size(), state_.has_unsaved_frame(id),
-                          UINT64_MAX - receiver.next_turn, id);
+                          receiver.backups.size(), is_link_busy, UINT64_MAX - receiver.next_turn,
+                          id);
     if (!best || rank < *best) best = rank;
   }
   return best ? std::optional(std::get<ReceiverId>(*best)) : std::nullopt;

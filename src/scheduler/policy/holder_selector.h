@@ -1,19 +1,20 @@
 #pragma once
 
-#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/policy/host_links.h"
 
 namespace tfb {
 
 // Chooses the receiver that stores a backup.
 class HolderSelector {
  public:
-  HolderSelector(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
+  HolderSelector(const ClusterState& state, const FarmMonitor& farm, const HostLinks& host_links)
+      : state_(state), farm_(farm), host_links_(host_links) {}
 
   // Call periodically, and before choose_holder.
   void update_candidates(TimePoint now);
   // The receiver is chosen only after those whose latest failure is older.
   void record_failure(ReceiverId holder_id, TimePoint now);
-  std::optional<ReceiverId> choose_holder(FrameKey key) const;
+  std::optional<ReceiverId> choose_holder(FrameKey key, TimePoint now) const;
 
  private:
   struct Holder {
@@ -27,6 +28,7 @@ class HolderSelector {
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
+  const HostLinks& host_links_;
   std::vector<Holder> holders_;  // Indexed by ReceiverId.
   std::vector<ReceiverId> candidates_;
 };

@@ -38,7 +38,8 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
       expiry_(context_, attempts_),
       assigner_(context_, {admission_, attempts_, expiry_, load_, turns_, prober_},
                 std::bind_front(&Leader::propose_command, this)),
-      backups_(state_, farm, std::bind_front(&Leader::propose_command, this)),
+      backups_(state_, farm, turns_.get_host_links(),
+               std::bind_front(&Leader::propose_command, this)),
       check_time_(now),
       probe_time_(now) {
   tracker_.begin_run(now);
@@ -91,6 +92,7 @@ std::vector<Command> Leader::take_commands(std::size_t max_count) {
 
 void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   losses_.record_event(event);
+  turns_.get_host_links().record_event(event, now);
   const auto handle_assignment = [&](const FrameAssigned& assignment) {
     const FrameKey key = assignment.key;
     assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});

@@ -13,12 +13,13 @@ constexpr VirtualTime kMaxCompensatedStride = kMaxTurnDuration.count() / 2;
 }  // namespace
 
 TurnQueue::TurnQueue(const ClusterState& state, const FarmMonitor& monitor)
-    : state_(state), monitor_(monitor) {}
+    : state_(state), monitor_(monitor), host_links_(state, monitor) {}
 
 void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
   trusted_.erase({entry.turn, receiver_id});
   suspects_.erase(receiver_id);
+  host_links_.update_receiver(receiver_id);
   const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
   if (receiver.frames.size() >= receiver.profile.slot_count) {
     entry.full_turn = receiver.next_turn;
@@ -71,6 +72,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
   std::optional<Choice> on_busy_host;
+  std::size_t waiting_count = 0;
   int slow_count = 0;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
     const auto key = *next;
@@ -82,51 +84,65 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     ++next;
     if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
+    const Duration host_wait =
+        preference.is_search_bounded ? 0ns : host_links_.get_wait_time(receiver_id, now);
     if (const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
         duration > preference.max_duration) {
-      if (duration < min_duration) {
+      if (duration + host_wait < min_duration) {
         fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
-        min_duration = duration;
+        min_duration = duration + host_wait;
       }
       if (preference.is_search_bounded && ++slow_count == kAverageSampleCount) break;
       continue;
     }
-    if (!earliest) earliest = {receiver_id, turn, turn};
-    // A receiver takes at most one turn early, or it would get every frame of a failed group.
-    const bool is_turn_near =
-        turn <= earliest->turn + state_.get_receiver(receiver_id).get_stride();
-    const std::size_t failure_count = get_entry(receiver_id).failure_count;
-    const bool is_avoided = (preference.avoids_repeated_failures && failure_count >= 2) ||
-                            (preference.report_time != kLongAgo && failure_count >= 1);
-    if (is_turn_near && !is_avoided &&
-        monitor_.get_receiver(receiver_id).report_time >= preference.report_time) {
-      // Each receiver paces its frame at the whole rate of a link that it may share.
-      const Choice choice{receiver_id, turn, earliest->turn};
-      const HostTurn& host_turn = get_host_turn(receiver_id);
-      if (now >= host_turn.end_time || preference.is_search_bounded ||
-          (!on_busy_host && host_turn.receiver_id == receiver_id)) {
-        return take_turn(choice, frame_bytes, now);
-      }
-      if (!on_busy_host) on_busy_host = choice;
+    if (host_wait > 0ns) {
+      on_busy_host = choose_on_busy_host(on_busy_host, {receiver_id, turn, turn}, preference, now);
+      // Turns that wait for their hosts collect at the head of the queue. Up to one per host hold
+      // back neither the lookahead nor the virtual time; more mean that the links are too slow.
+      if (++waiting_count < host_links_.get_host_count()) continue;
     }
+    if (!earliest) earliest = {receiver_id, turn, turn};
+    const Choice choice{receiver_id, turn, earliest->turn};
+    if (host_wait == 0ns && is_preferred(choice, preference))
+      return take_turn(choice, frame_bytes, now);
     if (lookahead_count-- == 0) break;
   }
-  if (on_busy_host) return take_turn(*on_busy_host, frame_bytes, now);
-  return earliest ? std::optional(take_turn(*earliest, frame_bytes, now)) : fastest;
+  if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns)) {
+    earliest = on_busy_host;
+  }
+  if (earliest) return take_turn(*earliest, frame_bytes, now);
+  if (fastest) host_links_.reserve_link(fastest->receiver_id, frame_bytes, now);
+  return fastest;
+}
+
+// Returns the one that meets `preference`, and of equals the one whose link is idle first.
+TurnQueue::Choice TurnQueue::choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
+                                                 const Preference& preference, TimePoint now) {
+  if (!earlier) return later;
+  later.virtual_time = earlier->virtual_time;
+  const bool is_idle_sooner = host_links_.get_wait_time(later.receiver_id, now) <
+                              host_links_.get_wait_time(earlier->receiver_id, now);
+  return is_preferred(later, preference) && (is_idle_sooner || !is_preferred(*earlier, preference))
+             ? later
+             : *earlier;
+}
+
+bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference) {
+  const ReceiverId receiver_id = choice.receiver_id;
+  // A receiver takes at most one turn early, or it would get every frame of a failed group.
+  const bool is_turn_near =
+      choice.turn <= choice.virtual_time + state_.get_receiver(receiver_id).get_stride();
+  const std::size_t failure_count = get_entry(receiver_id).failure_count;
+  const bool is_avoided = (preference.avoids_repeated_failures && failure_count >= 2) ||
+                          (preference.report_time != kLongAgo && failure_count >= 1);
+  return is_turn_near && !is_avoided &&
+         monitor_.get_receiver(receiver_id).report_time >= preference.report_time;
 }
 
 TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,
                                        TimePoint now) {
-  // Receivers that change their addresses leave entries behind.
-  if (host_turns_.size() > state_.receivers.size()) host_turns_.clear();
-  get_host_turn(choice.receiver_id) = {
-      choice.receiver_id, now + monitor_.get_wire_time(choice.receiver_id, frame_bytes)};
+  host_links_.reserve_link(choice.receiver_id, frame_bytes, now);
   return apply_deficit(choice, now);
-}
-
-TurnQueue::HostTurn& TurnQueue::get_host_turn(ReceiverId receiver_id) {
-  const std::string& address = state_.get_receiver(receiver_id).copy_address;
-  return host_turns_[address.substr(0, address.rfind(':'))];
 }
 
 // The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <map>
 #include <set>
-#include <string>
 
 #include "scheduler/policy/farm_monitor.h"
+#include "scheduler/policy/host_links.h"
 #include "scheduler/policy/return_pacer.h"
 
 namespace tfb {
@@ -55,6 +54,7 @@ class TurnQueue {
   std::vector<ReceiverId> list_next_receivers(std::size_t count) const;
   std::size_t get_trusted_count() const { return trusted_.size(); }
   std::size_t get_suspect_count() const { return suspects_.size(); }
+  HostLinks& get_host_links() { return host_links_; }
 
  private:
   struct Entry {
@@ -68,14 +68,10 @@ class TurnQueue {
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
   };
 
-  // The latest turn of any receiver of one host.
-  struct HostTurn {
-    ReceiverId receiver_id{};
-    TimePoint end_time = kLongAgo;  // Of its frame on the host's link.
-  };
-
   Entry& get_entry(ReceiverId receiver_id);
-  HostTurn& get_host_turn(ReceiverId receiver_id);
+  bool is_preferred(const Choice& choice, const Preference& preference);
+  Choice choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
+                             const Preference& preference, TimePoint now);
   Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
   Choice apply_deficit(Choice choice, TimePoint now);
   // Behind the transfers that the receiver already has.
@@ -92,7 +88,7 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
-  std::map<std::string, HostTurn> host_turns_;
+  HostLinks host_links_;
   ReturnPacer return_pacer_;
 };
 

@@ -59,8 +59,10 @@ class BackupPlannerTest : public testing::Test {
   TimePoint now_{1h};
   FarmMonitor farm_{timing_};
   ClusterState state_ = make_running_cluster(1, std::vector(kReceiverCount, 1.0));
-  BackupPlanner planner_{
-      state_, farm_, [this](const Command& command, TimePoint) { return apply_to_state(command); }};
+  HostLinks host_links_{state_, farm_};
+  BackupPlanner planner_{state_, farm_, host_links_, [this](const Command& command, TimePoint) {
+                           return apply_to_state(command);
+                         }};
   std::set<ReceiverId> silent_ids_;
   SlotStatus reported_status_ = SlotStatus::kComplete;  // Of each open backup.
   bool are_receiver_copies_failing_ = false;

@@ -22,29 +22,63 @@ TEST(TurnQueueTest, ARecentReportEarnsAtMostOneEarlyTurn) {
   EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{0});
 }
 
-TEST(TurnQueueTest, PassesOverAReceiverWhileAnotherOfItsHostGetsAFrame) {
-  ClusterState state = make_running_cluster(1, {1, 1, 1});
-  FarmMonitor farm{Timing{}};
-  TurnQueue turns(state, farm);
-  const TimePoint now{1h};
-  for (std::uint32_t index = 0; index < 3; ++index) {
-    ReceiverRecord& receiver = state.receivers[index];
-    receiver.next_turn = index;
-    receiver.copy_address = (index < 2 ? "10.0.0.1:" : "10.0.0.2:") + std::to_string(index + 1);
-    ReceiverReport report{ReceiverId{index}, receiver.incarnation, 1, kSlotCount};
-    report.link_bytes_per_s = 1000;
-    farm.record_report(report, true, now);
-    turns.update_receiver(ReceiverId{index}, now);
+// Two hosts with two receivers each, whose turns are in the order of their ids. A frame needs 100
+// ms.
+class SharedHostTest : public testing::Test {
+ protected:
+  static constexpr TimePoint kStart{1h};
+
+  SharedHostTest() {
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      ReceiverRecord& receiver = state_.receivers[index];
+      receiver.next_turn = index;
+      receiver.copy_address = (index < 2 ? "10.0.0.1:" : "10.0.0.2:") + std::to_string(index + 1);
+      record_report(index, kStart);
+    }
   }
-  const auto choose_index = [&](Duration delay) {
+
+  void record_report(std::uint32_t index, TimePoint now) {
+    ReceiverReport report{ReceiverId{index}, state_.receivers[index].incarnation,
+                          ++sequence_number_, kSlotCount};
+    report.link_bytes_per_s = 1000;
+    farm_.record_report(report, true, now);
+    turns_.update_receiver(ReceiverId{index}, now);
+  }
+
+  void advance_turn(std::uint32_t index) {
+    state_.receivers[index].next_turn += state_.receivers[index].get_stride();
+  }
+
+  std::uint32_t choose_index(Duration delay, TimePoint report_time = kLongAgo) {
     return to_integer(
-        turns.choose_receiver(100, {.lookahead_count = 4}, now + delay).value().receiver_id);
-  };
+        turns_.choose_receiver(100, {report_time, false, 4}, kStart + delay).value().receiver_id);
+  }
+
+  ClusterState state_ = make_running_cluster(1, {1, 1, 1, 1});
+  FarmMonitor farm_{Timing{}};
+  TurnQueue turns_{state_, farm_};
+  std::uint32_t sequence_number_ = 0;
+};
+
+TEST_F(SharedHostTest, PassesOverAReceiverWhileAnotherOfItsHostGetsAFrame) {
   ASSERT_EQ(choose_index(0ms), 0);
-  state.receivers[0].next_turn += state.receivers[0].get_stride();
+  advance_turn(0);
   EXPECT_EQ(choose_index(50ms), 2);
   EXPECT_EQ(choose_index(60ms), 1) << "every host is busy";
   EXPECT_EQ(choose_index(500ms), 1) << "every host is idle";
+}
+
+TEST_F(SharedHostTest, AnOverdueTurnOnABusyHostDoesNotBlockIdleHosts) {
+  ASSERT_EQ(choose_index(0ms), 0);
+  for (const std::uint32_t index : {0, 0, 0, 2, 2, 3, 3}) advance_turn(index);
+  EXPECT_EQ(choose_index(50ms), 2);
+}
+
+TEST_F(SharedHostTest, ARetryPrefersAnIdleHostToARecentReport) {
+  ASSERT_EQ(choose_index(0ms), 0);
+  advance_turn(0);
+  record_report(1, kStart + 40ms);
+  EXPECT_EQ(choose_index(50ms, kStart + 10ms), 2);
 }
 
 // One receiver, whose turns are at 0, 1e9, 2e9 and so on.
