@@ -794,3 +794,15 @@ Two checks became more lenient, each with tests on both sides.
 - A frame may be dropped as `outside_run` if a fault delayed its run's start beyond the age of 1.2 s (finding 18, [run-start.md](run-start.md)).
 - Seed 964 at the full shape reported four early releases. In each, a rollback had destroyed one piece, and the ledger then released
   the others, as documented. The check now accepts that record's time after such a fault.
+
+## Audit of resumed pieces, measured links and open starts
+
+A model that wrote none of the product's code fixed these seeds before any run, and repeated 9108, 9202, 9203, 9204 and 9306.
+The shapes are those of the previous audit. Rehearsals used 9501 to 9508, and the old seeds.
+
+| Seed | Covers | Options |
+|---|---|---|
+| 9401, 9403 to 9406 | As 9201 and 9203 to 9206 | The same; on one machine, 9405 has links of 10 Mbit/s at the full shape |
+| 9402 | Run starts during lossy faults | `--is-lossy --run-count 3 --run-duration-s 12` |
+| 9407 | Resumed and very uneven pieces; small shape | `--piece-scale 16 --sender-link-mbit-s 200 --receiver-link-mbit-s 15 --ring-duration-s 20 --run-duration-s 40` |
+| 9408 | Restored disks | `--is-restoring --is-lossy --run-count 2 --run-duration-s 20` |

@@ -111,7 +111,18 @@ def release_piece_before_backup(_, frame):
 def delay_run_start(history, frame):
     history.run_start_times_s[1] = frame.time_s + 1.9
     history.faults.clear()
+    history.ledger = [record for record in history.ledger if record["type"] != "leader_elected"]
     drop_frame(history, frame, "outside_run")
+
+
+def delay_run_start_beyond_a_fault(history, frame):
+    delay_run_start(history, frame)
+    history.faults.append({"node": "sender-0", "kind": "pause", "start_s": -0.5, "end_s": 0.5})
+
+
+def add_election_before_refusal(history, exit_time_s):
+    add_duplicate_process(history, exit_time_s)
+    history.ledger.append({"type": "leader_elected", "time_s": 104})
 
 
 def displace_receiver(history, _):
@@ -163,6 +174,8 @@ DEFECTS = {
     "0.008 s before": ("P3", release_piece_before_backup),
     "expected a start": ("P1", lambda history, frame: drop_frame(history, frame, "outside_run")),
     "that a fault delayed": ("P1", delay_run_start),
+    "a start that a fault": ("P1", delay_run_start_beyond_a_fault),
+    "by 108.000 s": ("P2", lambda history, _: add_election_before_refusal(history, 108.1)),
     "displaced a running": ("P2", displace_receiver),
     "returned a healthy frame": ("P2", return_frame),
     "90.0% of the link's": (

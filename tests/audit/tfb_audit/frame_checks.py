@@ -10,7 +10,7 @@ from tfb_cluster.checker.outages import DropTimes
 from .history import Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
 from .overload_checks import is_shed
-from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, RUN_GAP_S, format_name
+from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, format_name
 
 OUTCOMES = (
     *("saved", "no_credit", "missing_piece", "sender_overflow", "frame_too_large"),
@@ -51,6 +51,16 @@ def extend_loss(end_s: float, replica_faults: list[dict]) -> float:
     return end_s
 
 
+def list_start_delays(history: History) -> list[tuple[float, float]]:
+    """A start needs every sender, and the previous run's stop, whose timeout a leader restarts."""
+    outages = find_majority_losses(history) + [(t, t) for t in history.list_election_times_s()]
+    delays = [(start_s, end_s + OUTCOME_DEADLINE_S) for start_s, end_s in outages]
+    for fault in history.faults:
+        if fault["node"].startswith("sender"):
+            delays.append((fault["start_s"], fault["end_s"] + RESTART_S + CATCH_UP_S))
+    return sorted(delays)
+
+
 def destroys_receiver_copy(fault: dict) -> bool:
     if fault["kind"] == "duplicate":
         return bool(fault["end_s"] - fault["start_s"] + RESTART_S >= HANDOVER_TIMEOUT_S)
@@ -61,6 +71,7 @@ class FrameChecker:
     def __init__(self, history: History) -> None:
         self.history = history
         self.majority_losses = find_majority_losses(history)
+        self.start_delays = list_start_delays(history)
         self.sender_faults = [f for f in history.faults if f["node"].startswith("sender")]
         self.piece_losses = [f for f in self.sender_faults if f["kind"] in DESTRUCTIVE_FAULTS]
 
@@ -84,9 +95,11 @@ class FrameChecker:
         start_s = self.history.run_start_times_s.get(run_id, 0)
         if start_s < frame.time_s + SEND_LIMIT_S:
             return False
-        gap_start_s = plan.get_time_s((run_id - 1) * plan.run_tick_count) - RUN_GAP_S
-        outages = self.majority_losses + [(f["start_s"], f["end_s"]) for f in self.sender_faults]
-        return any(first_s <= start_s and gap_start_s <= last_s for first_s, last_s in outages)
+        deadline_s = plan.get_time_s((run_id - 1) * plan.run_tick_count)
+        for first_s, last_s in self.start_delays:
+            if first_s <= deadline_s:
+                deadline_s = max(deadline_s, last_s)
+        return start_s <= deadline_s + self.history.skew_s
 
     def check_outcome(self, frame: Frame) -> Violations:
         pieces = frame.pieces

@@ -154,6 +154,9 @@ class History:
                 held[worker].digests.append(digest)
                 held[worker].release_s = time_ms / 1000
 
+    def list_election_times_s(self) -> list[float]:
+        return [record["time_s"] for record in self.ledger if record["type"] == "leader_elected"]
+
     def find_faults(self, node: str, start_s: float, end_s: float) -> list[dict]:
         """Returns the node's faults that overlap the interval. A retirement never ends."""
         return [

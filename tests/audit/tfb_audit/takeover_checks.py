@@ -8,19 +8,24 @@ from .plan import get_worker_count
 
 EXIT_TIMEOUT_S = 5.0
 RELEASE_EXIT_TIMEOUT_S = 1.0  # From the release of the last frame that its workers held.
+REFUSAL_EXIT_TIMEOUT_S = 4.0  # From an election: each leader hears the first process for 3 s.
 SUPERSEDED_EXIT_STATUS = 4
 WORKER_TIMEOUT_FACTOR = 6  # In declared processing times.
+
+
+def has_takeover(history: History, fault: dict) -> bool:
+    return any(
+        record["type"] == "receiver_registered"
+        and record["receiver"] == fault["node"]
+        and fault["start_s"] <= record["time_s"] <= fault["end_s"] + history.skew_s
+        for record in history.ledger
+    )
 
 
 def list_held_frames(history: History, fault: dict) -> list[tuple[Delivery, float]]:
     """Returns each delivery that a takeover interrupted, with its release time in the ledger."""
     start_s = fault["start_s"]
-    if not any(
-        record["type"] == "receiver_registered"
-        and record["receiver"] == fault["node"]
-        and start_s <= record["time_s"] <= fault["end_s"] + history.skew_s
-        for record in history.ledger
-    ):
+    if not has_takeover(history, fault):
         return []
     return [
         (delivery, frame.releases[0]["time_s"])
@@ -57,6 +62,10 @@ def find_exit_interval(history: History, fault: dict) -> tuple[float, float]:
 
     start_s = fault["start_s"]
     deadline_s = find_last_fetch_time_s(history, fault) + EXIT_TIMEOUT_S
+    if not has_takeover(history, fault):
+        for election_s in history.list_election_times_s():
+            if election_s <= deadline_s:
+                deadline_s = max(deadline_s, election_s + REFUSAL_EXIT_TIMEOUT_S)
     held_frames = list_held_frames(history, fault)
     for delivery, ledger_s in held_frames:
         first_hung_s = delivery.acquire_s + compute_worker_timeout_s(len(held_frames))
