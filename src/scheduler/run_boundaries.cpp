@@ -168,8 +168,10 @@ FrameId RunBoundaries::find_exclusion_boundary(
   return boundary;
 }
 
+// An assignment proves it too, before the senders have reported to a new leader.
 bool RunBoundaries::has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const {
-  return 2 * frame.piece_count > state_.get_run(frame_id).senders.size();
+  return 2 * frame.piece_count > state_.get_run(frame_id).senders.size() ||
+         state_.find_frame(state_.get_frame_key(frame_id)) != nullptr;
 }
 
 }  // namespace tfb

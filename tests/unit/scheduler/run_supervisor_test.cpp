@@ -240,6 +240,16 @@ TEST_F(RunSupervisorTest, FramesThatExpireBecauseOfALateStartAreOutsideTheRun) {
   EXPECT_EQ(get_state().history.find_outcome({kLateRunId, 3}), Outcome::kMissingPiece);
 }
 
+TEST(RunBoundariesTest, ANewLeaderEndsTheRunAfterAFrameThatWasAssignedEarly) {
+  ClusterState state = make_running_cluster(3, {1});
+  state.frames[{kRunId, 5}].payload_bytes = kUnknownBytes;
+  const Timing timing;
+  const TimePoint now{1h};
+  FrameTracker tracker(state, timing);
+  tracker.begin_run(now);
+  EXPECT_EQ(RunBoundaries(state, tracker, timing, now).find_end_frame_id(state.run), 6);
+}
+
 TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {
   readouts_[2].is_publishing = false;
   advance_by(4s);
