@@ -89,3 +89,8 @@ profiled separately. Slicing them is the next step for a farm of that size.
 | 5,005,694 | The leader had the size of a stray piece. A wipe destroyed it, and the readout then published a larger one. | None in the product, whose receiver rejects that piece. The checker accepts the rejection for such a frame. Forgetting a sender's reports at its registration would leave the same case for frames that are already assigned. |
 | 5,061,173 | A retired receiver returned and was assigned its own frame. It never completed that attempt, so the frame could not move when its workers failed. | It reports the attempt as complete. The checker requires a synced slot for that. |
 | 5,037,295 and five others | The checker began a series at its first run, although that was empty and had passed its open start on | It begins at the first run with frames. |
+| 5,074,470 | A new leader without reports stopped a run before its early assignments, whose piece counts it did not know | An assignment proves that most senders had the frame. |
+
+The random plans no longer find two planted bugs: a stale registration in 17,000 seeds, and unsynced acknowledgements in 19,000.
+Both first seemed caught, but by the checker's defect above. Each now has a directed scenario. For the registration, three attempts
+that held the request between a follower and the leader did not expose the bug; a delay between the receiver and a follower does.

@@ -23,22 +23,32 @@ def replace_code(text: str, original: str, replacement: str) -> str:
     return result
 
 
-def find_first_failure(tree: Path, seed_count: int, job_count: int) -> tuple[int, str] | None:
-    """Builds the simulator of `tree`. Returns the lowest failing seed and its violation."""
+def build_and_run(program: Path, arguments: list[str], job_count: int) -> str:
+    """Returns the standard output of `program`, which is in a subdirectory of its build tree."""
     subprocess.run(
-        ["ninja", "-C", tree / "build", f"-j{job_count}", "tfb-simulate"],
+        ["ninja", "-C", program.parents[1], f"-j{job_count}", program.name],
         check=True,
         stdout=subprocess.DEVNULL,
     )
-    arguments = [f"--seed-count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
-    result = subprocess.run(
-        [str(tree / "build/bin/tfb-simulate"), *arguments],
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)
-    return min(((int(seed), violation) for seed, violation in failures), default=None)
+    return subprocess.run(
+        [str(program), *arguments], capture_output=True, text=True, check=False
+    ).stdout
+
+
+def find_first_failure(
+    tree: Path, test: str | None, seed_count: int, job_count: int
+) -> tuple[int, str] | None:
+    """Returns the lowest failing seed of `test`, or of the random plans, and its violation."""
+    if test:
+        program, arguments = "test-bin/simulator_test", [f"--gtest_filter={test}"]
+        pattern = r'Which is: "(?P<violation>.+)"(?s:.*?)^seed=(?P<seed>\d+)'
+    else:
+        program = "bin/tfb-simulate"
+        arguments = [f"--seed-count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+        pattern = r"^seed (?P<seed>\d+) failed: (?P<violation>.*)$"
+    output = build_and_run(tree / "build" / program, arguments, job_count)
+    failures = re.finditer(pattern, output, re.MULTILINE)
+    return min(((int(match["seed"]), match["violation"]) for match in failures), default=None)
 
 
 def copy_tree(tree: Path) -> None:
@@ -66,7 +76,9 @@ def main() -> int:
             path = tree / bugs[name]["file"]
             text = path.read_text()
             path.write_text(replace_code(text, bugs[name]["original"], bugs[name]["replacement"]))
-            failure = find_first_failure(tree, options.seed_count, options.jobs)
+            failure = find_first_failure(
+                tree, bugs[name].get("test"), options.seed_count, options.jobs
+            )
             path.write_text(text)
             missed_count += failure is None
             verdict = f"seed {failure[0]}: {failure[1]}" if failure else "NOT FOUND"

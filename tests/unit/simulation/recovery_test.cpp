@@ -1,4 +1,4 @@
-// Faults that take committed decisions from a majority of the replicas.
+// Restarts and lost decisions that the random fault plans rarely produce.
 #include <gmock/gmock.h>
 
 #include "simulation.h"
@@ -63,6 +63,27 @@ TEST(RecoverySurveyTest, RecoveryWaitsForNodesThatAreCutOff) {
   const Fault receivers_cut{FaultKind::kIsolate, 2s, 4s, kAllReceivers};
   expect_result({kReplicaLag, kMajorityWipe, senders_cut, receivers_cut}, kRefusal);
   expect_result({{FaultKind::kKill, 2s, 300ms, kAllReplicas}, senders_cut, receivers_cut}, "");
+}
+
+TEST(RestartTest, PowerLossOfAllReplicasWithSlowDisksLosesNoDecision) {
+  expect_result({{FaultKind::kSlowDisk, 500ms, 3s, kAllReplicas},
+                 {FaultKind::kPowerLoss, 1s, 100ms, kAllReplicas},
+                 {FaultKind::kPowerLoss, 3s, 100ms, kAllReplicas}},
+                "");
+}
+
+// A process reaches only a replica without a leader, so it repeats its request. One repeat arrives
+// after its exit, while its successor is paused and disconnected.
+TEST(RestartTest, DelayedRegistrationDoesNotSupersedeANewerProcess) {
+  const Target receiver{TargetRole::kReceivers};
+  expect_result({{FaultKind::kPartition, 900ms, 500ms, kFirstReplica, kOtherReplicas},
+                 {FaultKind::kPartition, 1020ms, 730ms, receiver, kOtherReplicas},
+                 {FaultKind::kKill, 1s, 50ms, receiver},
+                 {FaultKind::kDelay, 1300ms, 480ms, receiver, kFirstReplica, 1s},
+                 {FaultKind::kKill, 1750ms, 50ms, receiver},
+                 {FaultKind::kPause, 2200ms, 1s, receiver},
+                 {FaultKind::kResetConnections, 2300ms, 0s, receiver, kOtherReplicas}},
+                "");
 }
 
 }  // namespace
