@@ -100,9 +100,9 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   flow.state = FlowState::kWriting;
 
   Piece& piece = *find_next_piece(flow);
-  const std::uint64_t byte_count =
-      std::min({get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
-                std::max(window_.get_write_limit(receiver_id), kInitialWindowBytes)});
+  const std::uint64_t byte_count = std::min(
+      {get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
+       std::max(window_.get_write_limit(receiver_id, ready_.size() + 1), kInitialWindowBytes)});
   PieceWrite write{receiver_id,        piece.attempt,
                    piece.offset_bytes, piece.offset_bytes + byte_count,
                    piece.size_bytes,   !std::exchange(piece.is_begun, true)};
@@ -234,7 +234,7 @@ SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
 std::optional<ReceiverId> SendScheduler::find_writable_receiver() const {
   if (window_.is_full()) return std::nullopt;
   const auto entry = std::find_if(ready_.rbegin(), ready_.rend(), [&](const Entry& ready) {
-    return window_.get_write_limit(ready.receiver_id) > 0;
+    return window_.get_write_limit(ready.receiver_id, ready_.size()) > 0;
   });
   return entry == ready_.rend() ? std::nullopt : std::optional(entry->receiver_id);
 }

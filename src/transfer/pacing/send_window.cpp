@@ -96,15 +96,22 @@ bool SendWindow::is_full() const {
   return pending_count_ >= min_write_count_ && pending_bytes_ > get_window_bytes();
 }
 
-// Given a whole large piece, TCP would fill the queue until it overflows.
-std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id) const {
+// Given a whole large piece, TCP would fill the queue until it overflows. The connections share the
+// window: if a few slow ones filled it, their rate would shrink it further.
+std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t flow_count) const {
   if (is_full()) return 0;
   if (!is_congested()) return UINT64_MAX;
   const std::uint64_t window_bytes = get_window_bytes();
-  if (pending_bytes_ > window_bytes &&
-      std::ranges::binary_search(writes_, receiver_id, {}, &Write::receiver_id))
-    return 0;
-  return std::max(window_bytes / kQueueMargin, kInitialWindowBytes);
+  const auto own_writes = std::ranges::equal_range(writes_, receiver_id, {}, &Write::receiver_id);
+  const auto get_share = [&](std::size_t count) {
+    return std::max(window_bytes / std::max<std::size_t>(count, kQueueMargin), kInitialWindowBytes);
+  };
+  // Beyond the window, min_write_count_ admits one write per connection.
+  if (pending_bytes_ > window_bytes) return own_writes.empty() ? get_share(kQueueMargin) : 0;
+  std::uint64_t own_bytes = 0;
+  for (const Write& write : own_writes) own_bytes += write.is_held_back ? 0 : write.pending_bytes;
+  const bool has_share = own_bytes > kInitialWindowBytes && own_bytes * flow_count > window_bytes;
+  return has_share ? 0 : get_share(flow_count);
 }
 
 std::uint64_t SendWindow::get_window_bytes() const {

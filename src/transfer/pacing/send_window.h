@@ -42,7 +42,8 @@ class SendWindow {
   void poll_acknowledgements(TimePoint now);
   TimePoint get_next_poll_time() const;
   bool is_full() const;
-  std::uint64_t get_write_limit(ReceiverId receiver_id) const;
+  // flow_count connections have bytes that are due, this receiver's included.
+  std::uint64_t get_write_limit(ReceiverId receiver_id, std::size_t flow_count) const;
   // The receivers whose overtaken writes have probably lost a packet, within a budget.
   std::vector<ReceiverId> take_probe_targets();
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/transport_tuning.h"
 
@@ -175,6 +176,20 @@ TEST(SendSchedulerTest, KeepsABacklogInUserSpaceAndASlowLinkBusy) {
     EXPECT_TRUE(std::ranges::is_sorted(sender.writes, {}, &PieceWrite::attempt));
     EXPECT_THAT(sender.probed_receivers, IsEmpty());
   }
+}
+
+TEST(SendSchedulerTest, SharesACongestedWindowAmongLargePieces) {
+  ModelSender sender;
+  sender.bytes_per_s = 1'000'000'000;
+  for (std::uint32_t index = 0; index < 100; ++index) sender.add_piece(index, 9'000'000);
+  sender.run_for(400ms);
+  std::set<ReceiverId> pending_receivers;
+  for (const auto& write : sender.writes) {
+    if (write.acknowledgement_time > sender.now) pending_receivers.insert(write.receiver_id);
+  }
+  EXPECT_GE(pending_receivers.size(), 16) << "the window holds only five whole pieces";
+  EXPECT_GT(sender.scheduler.get_backlog(sender.now).delivered_bytes, 350'000'000);
+  EXPECT_LT(sender.longest_queue, 70ms);
 }
 
 TEST(SendSchedulerTest, KeepsItsRateWhenThePathBecomesLong) {
