@@ -22,7 +22,7 @@ void AdmissionController::record_sample(const AttemptSample& sample) {
   const auto update_mean = [&](double& value, double next) { value += (next - value) / span; };
   update_mean(mean.open_count, static_cast<double>(sample.open_count));
   update_mean(mean.duration_s, to_seconds(std::max(sample.duration, 1ns)));
-  if (sample.save_interval) {
+  if (sample.save_interval && !is_first) {
     const double interval_s = to_seconds(std::min(*sample.save_interval, sample.duration));
     // Before an attempt that met no queue, the bottleneck may have been idle.
     const bool was_queued =

@@ -79,6 +79,9 @@ class FarmMonitor {
   }
   // At the receiver's measured rate, or else the mean of those that declare the same rate.
   Duration get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const;
+  bool is_wire_time_measured(ReceiverId receiver_id) const {
+    return link_classes_.contains(get_receiver(receiver_id).report.link_bytes_per_s);
+  }
   const ReceiverHealth& get_receiver(ReceiverId receiver_id) const;
   const SenderHealth& get_sender(SenderId sender_id) const;
   // Returns the latest report of the receiver's current incarnation, or nullptr.

@@ -134,15 +134,9 @@ void FrameAssigner::admit_frames(TimePoint now) {
     if (must_shed(key, wait, end_time, now)) {
       shed_time_ = now;
       extender_.end_turn();
-      // A drop may name every sender and goes to each, so one covers consecutive frames.
       DropFrames drop = parts_.expiry.create_bandwidth_drop(key, now);
-      for (; record == nullptr && next != new_frames_.end() &&
-             next->first == FrameKey{key.run_id, drop.range.last + 1} &&
-             state_.find_frame(next->first) == nullptr &&
-             must_shed(next->first, next->second, end_time, now);
-           ++next) {
-        ++drop.range.last;
-      }
+      if (record == nullptr) drop.range.last = find_last_shed_frame(key, end_time, now);
+      next = new_frames_.upper_bound({key.run_id, drop.range.last});
       propose_command_(drop, now);
     } else if (has_early_attempt) {
       extender_.end_turn();
@@ -156,6 +150,18 @@ void FrameAssigner::admit_frames(TimePoint now) {
   }
 }
 
+// A drop may name every sender and goes to each, so one covers consecutive unassigned frames.
+FrameId FrameAssigner::find_last_shed_frame(FrameKey key, TimePoint end_time, TimePoint now) const {
+  for (auto next = new_frames_.upper_bound(key); next != new_frames_.end();
+       ++next, ++key.frame_id) {
+    const auto& [next_key, wait] = *next;
+    if (next_key != FrameKey{key.run_id, key.frame_id + 1} ||
+        state_.find_frame(next_key) != nullptr || !must_shed(next_key, wait, end_time, now))
+      break;
+  }
+  return key.frame_id;
+}
+
 // A backlog that shrinks delays no frame by more than the outage that caused it. One that does not
 // is cut back until the admitted frames have time for a retry.
 bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time,
@@ -167,8 +173,12 @@ bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time
                retry_time >
            context_.get_drop_time(key);
   const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
-  return parts_.admission.is_overloaded() && end_time - wait.start_time - outage_duration >
-                                                 context_.timing.get_drop_age() - retry_time / 2;
+  // The reports that completed the frame may have waited in the same queue.
+  const TimePoint start_time =
+      std::max(wait.start_time - parts_.admission.get_queue_delay(),
+               context_.tracker.get_frames().at(key.frame_id).first_piece_time);
+  return parts_.admission.is_overloaded() &&
+         end_time - start_time - outage_duration > context_.timing.get_drop_age() - retry_time / 2;
 }
 
 // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.
@@ -228,7 +238,11 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   // The receiver's other transfers may end sooner than predicted, so they cause no drop.
   const Duration duration =
       choice ? parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead) : 0ns;
-  if (duration > available_time) {
+  // A declared rate that excludes every such frame may be wrong. One attempt at a time measures it.
+  const bool is_probe = choice && duration > context_.timing.get_drop_age() &&
+                        !context_.farm.is_wire_time_measured(choice->receiver_id);
+  if (is_probe && parts_.attempts.get_open_count() > 0) return extender_.end_turn();
+  if (duration > available_time && !is_probe) {
     extender_.end_turn();
     // The last piece of a young frame is not late, although it took most of that frame's time.
     const bool is_link_slow = record == nullptr && duration > context_.tracker.get_age(key, now);

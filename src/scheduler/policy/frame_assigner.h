@@ -41,7 +41,8 @@ class FrameAssigner {
   void assign_blocked_frames(TimePoint now);
   // True if the backlog has recently failed to shrink.
   bool is_shedding(TimePoint now) const {
-    return now - shed_time_ < context_.timing.get_drop_age() / 2;
+    return now - shed_time_ <
+           context_.timing.get_drop_age() / (parts_.admission.is_overloaded() ? 1 : 2);
   }
   // The deadline test for a retry on any receiver with credit but `failed_receiver`, whose
   // attempt still receives bytes if `is_advancing`.
@@ -62,6 +63,7 @@ class FrameAssigner {
                             TimePoint now) const;
   Duration get_overhead(std::uint64_t frame_bytes) const;
   bool must_shed(FrameKey key, const Wait& wait, TimePoint end_time, TimePoint now) const;
+  FrameId find_last_shed_frame(FrameKey key, TimePoint end_time, TimePoint now) const;
   void admit_frames(TimePoint now);
   void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);

@@ -54,10 +54,13 @@ std::vector<Grant> GrantScheduler::issue_grants(TimePoint now) {
     const std::size_t flow_count =
         std::clamp<std::size_t>(frame.assembly->get_missing_count(), 1, kParallelFlowCount);
     const std::uint64_t share_bytes = std::max(window_bytes / flow_count, kInitialWindowBytes);
+    // If consecutive frames began with consecutive senders, they could all reach one sender at
+    // once.
+    const auto first_index = static_cast<std::size_t>(compute_phase({}, description.key.frame_id) *
+                                                      static_cast<double>(frame.pieces.size()));
     for (std::size_t count = 0; count < frame.pieces.size(); ++count) {
       if (in_flight_bytes >= window_bytes) return grants;
-      const std::size_t index =
-          (description.key.frame_id % frame.pieces.size() + count) % frame.pieces.size();
+      const std::size_t index = (first_index + count) % frame.pieces.size();
       const PieceProgress& progress = frame.assembly->get_piece_progress(index);
       Piece& piece = frame.pieces[index];
       // A grant is renewed before it is used up, which keeps its connection busy.

@@ -12,8 +12,8 @@ namespace {
 // Keeps sums of wire times within the range of Duration.
 constexpr double kMaxWireSeconds = 1e6;
 
-// In [0, 1). Multiples of the golden ratio and of the square root of 2 are spread evenly modulo 1.
-// So are therefore any consecutive senders in one frame, and one sender in consecutive frames.
+}  // namespace
+
 double compute_phase(SenderId sender_id, FrameId frame_id) {
   constexpr std::uint32_t kGoldenRatioFraction = 0x9E3779B9;
   constexpr std::uint32_t kRootTwoFraction = 0x6A09E667;
@@ -21,8 +21,6 @@ double compute_phase(SenderId sender_id, FrameId frame_id) {
                         static_cast<std::uint32_t>(frame_id) * kRootTwoFraction,
                     -32);
 }
-
-}  // namespace
 
 Duration compute_link_time(std::uint64_t payload_bytes, std::uint64_t bytes_per_s) {
   if (bytes_per_s == 0) return {};

@@ -12,6 +12,10 @@ namespace tfb {
 // The time for which this much payload occupies a link; 0 if bytes_per_s is 0.
 Duration compute_link_time(std::uint64_t payload_bytes, std::uint64_t bytes_per_s);
 
+// In [0, 1). Multiples of the golden ratio and of the square root of 2 are spread evenly modulo 1.
+// So are therefore any consecutive senders in one frame, and one sender in consecutive frames.
+double compute_phase(SenderId sender_id, FrameId frame_id);
+
 // A receiver's ingress link, as declared.
 struct ReceiverLink {
   Duration get_wire_time(std::uint64_t payload_bytes) const {

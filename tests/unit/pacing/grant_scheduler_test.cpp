@@ -31,6 +31,22 @@ TEST(FrameAssemblyTest, KeepsTheOffsetOfAResentPieceAndCountsItsBytesOnce) {
   EXPECT_THAT(frame.get_missing_senders(), ElementsAre(SenderId{2}));
 }
 
+TEST(LinkEstimatorTest, VerifiesOnlyALongWireTimeAndKeepsGrantsIfTheLinkIsFaster) {
+  const ReceiverLink link{1'000'000};
+  const Duration wire_time = link.get_wire_time(1'000'000);
+  for (const int speedup : {1, 2}) {
+    LinkEstimator estimator(link);
+    estimator.record_frame(kMaxUnverifiedWireTime);
+    EXPECT_FALSE(estimator.requires_grants());
+    estimator.record_frame(wire_time);
+    EXPECT_TRUE(estimator.requires_grants());
+    estimator.record_delivery(1'000'000, wire_time / speedup);
+    estimator.record_idle();
+    estimator.record_frame(wire_time);
+    EXPECT_EQ(estimator.requires_grants(), speedup > 1);
+  }
+}
+
 class GrantSchedulerTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kSenderCount = 16;
@@ -122,25 +138,25 @@ TEST_F(GrantSchedulerTest, GrantsOneWindowInRotatingOrderAndPassesOverSilentSend
   build_frame(8);
   FrameAssembly& frame = add_frame();
   add_frame();
-  EXPECT_THAT(list_granted_senders(), ElementsAre(1, 2));
+  EXPECT_THAT(list_granted_senders(), ElementsAre(6, 7));
   EXPECT_THAT(list_granted_senders(), IsEmpty());
   now_ += 5ms;
-  receive_piece(frame, SenderId{2});
-  EXPECT_THAT(list_granted_senders(), ElementsAre(3));
+  receive_piece(frame, SenderId{7});
+  EXPECT_THAT(list_granted_senders(), ElementsAre(8));
   now_ = scheduler_.get_next_overdue_time(now_);
-  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), ElementsAre(SenderId{1}));
-  EXPECT_THAT(list_granted_senders(), ElementsAre(4));
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), ElementsAre(SenderId{6}));
+  EXPECT_THAT(list_granted_senders(), ElementsAre(9));
 }
 
 TEST_F(GrantSchedulerTest, RenewsTheGrantOfALargePieceAsItArrives) {
   build_frame(8);
   FrameAssembly& frame = add_frame(64'000);
   EXPECT_THAT(scheduler_.issue_grants(now_),
-              ElementsAre(Grant{SenderId{1}, AttemptId{2}, kInitialWindowBytes}));
-  frame.allocate_piece(SenderId{1}, 64'000);
-  frame.record_progress(SenderId{1}, 10'000, now_);
+              ElementsAre(Grant{SenderId{6}, AttemptId{2}, kInitialWindowBytes}));
+  frame.allocate_piece(SenderId{6}, 64'000);
+  frame.record_progress(SenderId{6}, 10'000, now_);
   EXPECT_THAT(scheduler_.issue_grants(now_),
-              ElementsAre(Grant{SenderId{1}, AttemptId{2}, 10'000 + kInitialWindowBytes}));
+              ElementsAre(Grant{SenderId{6}, AttemptId{2}, 10'000 + kInitialWindowBytes}));
 }
 
 }  // namespace

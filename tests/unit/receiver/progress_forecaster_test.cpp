@@ -55,6 +55,25 @@ TEST_F(ProgressForecasterTest, ReportsALateStallOnceAtTheNextMilestone) {
   EXPECT_TRUE(receive_bytes(1s, 0).empty());
 }
 
+TEST_F(ProgressForecasterTest, ReportsACutPathOnceWhileOtherPiecesArrive) {
+  list_attempts({AttemptId{1}});
+  int stall_count = 0;
+  for (Duration time{}; time < 400ms; time += 1ms) {
+    slots_.front().overdue_senders = {SenderId{0}};
+    for (const ProgressForecast& forecast : receive_bytes(1ms, 1000)) {
+      EXPECT_EQ(forecast.is_stalled, time >= Timing{}.get_cut_path_timeout() + 10ms);
+      stall_count += forecast.is_stalled;
+    }
+  }
+  EXPECT_EQ(stall_count, 1);
+}
+
+TEST_F(ProgressForecasterTest, TheForecastFollowsALinkThatBecomesSlow) {
+  list_attempts({AttemptId{1}});
+  receive_bytes(600ms, 1000);
+  EXPECT_GT(receive_bytes(500ms, 100).back().end_delay, 1400ms);
+}
+
 TEST_F(ProgressForecasterTest, APieceThatIsResentAfterAReconnectionIsNoStall) {
   list_attempts({AttemptId{1}});
   receive_bytes(200ms, 1000);

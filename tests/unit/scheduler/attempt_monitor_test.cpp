@@ -134,6 +134,40 @@ TEST_F(AttemptMonitorTest, ASampleCountsTheAttemptsThatStartedAfterItsOwn) {
   EXPECT_LE(admission_.get_estimate().open_count, 50);
 }
 
+TEST_F(AttemptMonitorTest, ALaterReportShowsASilentReceiverBeforeAnySave) {
+  begin_attempt(kSlowReceiver);
+  now_ += 70ms;
+  const AttemptId later_attempt = begin_attempt(kHealthyReceiver);
+  farm_.record_status({SenderId{0}}, now_ += 20ms);
+  const auto can_retry = [](FrameKey, ReceiverId, TimePoint, bool) { return true; };
+  EXPECT_EQ(attempts_.find_failed_attempts(1, can_retry, now_).size(), 0);
+  report_forecast(later_attempt, {false, 100ms, 300ms});
+  EXPECT_EQ(attempts_.find_failed_attempts(1, can_retry, now_).size(), 1);
+}
+
+TEST_F(AttemptMonitorTest, ASlowAttemptThatAdvancesStaysInTheWindow) {
+  can_retry_ = false;
+  report_forecast(begin_attempt(kSlowReceiver), {false, 1200ms, 1800ms});
+  EXPECT_EQ(wait_for_revocation(), 1s);
+  EXPECT_EQ(attempts_.get_open_count(), 1);
+}
+
+TEST_F(AttemptMonitorTest, AnUnmeasuredLinkHasTheMeanRateOfThoseWithItsDeclaration) {
+  const auto report_rates = [&](ReceiverId id, std::uint64_t declared, std::uint64_t measured) {
+    farm_.record_report({.receiver_id = id,
+                         .sequence = declared,
+                         .link_bytes_per_s = declared,
+                         .peak_bytes_per_s = measured},
+                        true, now_);
+  };
+  report_rates(kOtherReceiver, 100, 0);
+  EXPECT_EQ(farm_.get_wire_time(kOtherReceiver, 100), 1s);
+  report_rates(kHealthyReceiver, 100, 200);
+  EXPECT_EQ(farm_.get_wire_time(kOtherReceiver, 100), 500ms);
+  report_rates(kHealthyReceiver, 200, 200);
+  EXPECT_EQ(farm_.get_wire_time(kOtherReceiver, 100), 1s);
+}
+
 TEST_F(AttemptMonitorTest, ASyncMayUseAQuarterOfTheSlack) {
   attempts_.record_progress(
       {.attempt = begin_attempt(kSlowReceiver), .forecast = ProgressForecast{true}}, now_);

@@ -128,8 +128,11 @@ TEST_F(LeaderAdmissionTest, AFrameGetsOnlyALinkOnWhichItCanFinish) {
 
 TEST_F(LeaderAdmissionTest, AYoungFrameThatNoLinkCanCarryLacksNoPiece) {
   link_rates_ = {{ReceiverId{0}, 192}};  // 2 s per frame.
+  measured_wire_time_ = 2s;
   start_leader({100});
-  publish_frame(0, kSenderCount - 1);
+  publish_frames(1, 50ms);
+  ASSERT_EQ(count_assignments(0), 1) << "one attempt measures the link";
+  publish_frame(1, kSenderCount - 1);
   advance_by(5ms);
   publish_frames(1, 1ms);
   EXPECT_EQ(count_outcomes(Outcome::kNoBandwidth), 1);
