@@ -102,6 +102,7 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   Piece& piece = *find_next_piece(flow);
   const std::uint64_t byte_count = std::min(
       {get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
+       std::max(get_link_limit(flow), kInitialWindowBytes),
        std::max(window_.get_write_limit(receiver_id, ready_.size() + 1), kInitialWindowBytes)});
   PieceWrite write{receiver_id,        piece.attempt,
                    piece.offset_bytes, piece.offset_bytes + byte_count,
@@ -148,6 +149,7 @@ SendBacklog SendScheduler::get_backlog(TimePoint now) const {
   SendBacklog backlog{.delivered_bytes = window_.get_delivered_bytes()};
   for (const Entry& entry : ready_) {
     const Flow& flow = flows_[to_integer(entry.receiver_id)];
+    if (get_link_limit(flow) == 0) continue;
     backlog.piece_count += std::ranges::count_if(flow.pieces, [&](const Piece& piece) {
       return !piece.is_written && get_due_time(flow, piece) <= now;
     });
@@ -218,6 +220,12 @@ std::uint64_t SendScheduler::get_due_bytes(const Flow& flow, const Piece& piece,
   return create_schedule(flow, piece).get_due_bytes(piece.offset_bytes, elapsed);
 }
 
+// Grants limit the bytes in flight themselves, also on a link that is faster than declared.
+std::uint64_t SendScheduler::get_link_limit(const Flow& flow) const {
+  return window_.get_link_limit(flow.greeting.receiver_id,
+                                flow.requires_grants ? 0 : flow.greeting.link.bytes_per_s);
+}
+
 SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
   // The kernel holds the end of the previous write back until this one.
   if (const auto receiver_id = std::exchange(follower_id_, std::nullopt)) {
@@ -234,7 +242,8 @@ SendScheduler::Flow* SendScheduler::select_flow(TimePoint now) {
 std::optional<ReceiverId> SendScheduler::find_writable_receiver() const {
   if (window_.is_full()) return std::nullopt;
   const auto entry = std::find_if(ready_.rbegin(), ready_.rend(), [&](const Entry& ready) {
-    return window_.get_write_limit(ready.receiver_id, ready_.size()) > 0;
+    return window_.get_write_limit(ready.receiver_id, ready_.size()) > 0 &&
+           get_link_limit(flows_[to_integer(ready.receiver_id)]) > 0;
   });
   return entry == ready_.rend() ? std::nullopt : std::optional(entry->receiver_id);
 }

@@ -106,6 +106,7 @@ class SendScheduler {
   static std::uint64_t get_granted_bytes(const Flow& flow, const Piece& piece);
   static TimePoint get_due_time(const Flow& flow, const Piece& piece);
   static std::uint64_t get_due_bytes(const Flow& flow, const Piece& piece, TimePoint now);
+  std::uint64_t get_link_limit(const Flow& flow) const;
   Flow* select_flow(TimePoint now);
   std::optional<ReceiverId> find_writable_receiver() const;
   void dequeue_flow(Flow& flow);

@@ -114,6 +114,22 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   return has_share ? 0 : get_share(flow_count);
 }
 
+std::uint64_t SendWindow::get_link_limit(ReceiverId receiver_id,
+                                         std::uint64_t link_bytes_per_s) const {
+  if (link_bytes_per_s == 0) return UINT64_MAX;
+  const double period_bytes =
+      static_cast<double>(link_bytes_per_s) * to_seconds(get_period() + kQueueDelay);
+  const std::uint64_t limit_bytes =
+      std::max(static_cast<std::uint64_t>(period_bytes), kQueueMargin * kInitialWindowBytes);
+  std::uint64_t free_bytes = limit_bytes;
+  for (const Write& write :
+       std::ranges::equal_range(writes_, receiver_id, {}, &Write::receiver_id)) {
+    free_bytes -= std::min(free_bytes, write.pending_bytes);
+  }
+  // One write of the whole limit would outlast a period, and so count as the path's delay.
+  return std::min(free_bytes, limit_bytes / kQueueMargin);
+}
+
 std::uint64_t SendWindow::get_window_bytes() const {
   const auto period_bytes = static_cast<std::uint64_t>(bytes_per_s_ * to_seconds(get_period()));
   return kQueueMargin *

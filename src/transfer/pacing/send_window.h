@@ -44,6 +44,10 @@ class SendWindow {
   bool is_full() const;
   // flow_count connections have bytes that are due, this receiver's included.
   std::uint64_t get_write_limit(ReceiverId receiver_id, std::size_t flow_count) const;
+  // What the receiver's link can take beyond its unacknowledged bytes before the next poll. A
+  // larger write would wait in that link's queue, which looks like congestion of the sender's own
+  // link.
+  std::uint64_t get_link_limit(ReceiverId receiver_id, std::uint64_t link_bytes_per_s) const;
   // The receivers whose overtaken writes have probably lost a packet, within a budget.
   std::vector<ReceiverId> take_probe_targets();
 

@@ -273,6 +273,20 @@ TEST(SendSchedulerTest, WritesThatWaitForTheirReceiversBlockOthersOnlyBehindALon
   EXPECT_EQ(count_begun_pieces(std::nullopt), 2);
 }
 
+TEST(SendSchedulerTest, AnOverduePieceFillsItsReceiversLinkButNotItsQueue) {
+  ModelSender sender;
+  sender.bytes_per_s = 2'000'000;
+  sender.scheduler.connect_receiver({.incarnation = kIncarnation, .link = {sender.bytes_per_s}},
+                                    kStart);
+  sender.add_piece(0, 1'000'000, 1'000'000, ReceiverId{0});
+  sender.scheduler.apply_feedback(ReceiverId{0}, {FeedbackKind::kProbe, AttemptId{1}, kWholePiece},
+                                  kStart);
+  sender.run_for(1s);
+  EXPECT_LT(sender.longest_queue, 40ms);
+  EXPECT_EQ(sender.writes.back().end_bytes, 1'000'000);
+  EXPECT_LT(sender.writes.back().acknowledgement_time - kStart, 560ms);
+}
+
 TEST(SendSchedulerTest, ResumesOnlyThePieceThatTheGreetingNames) {
   ModelSender sender;
   sender.scheduler.connect_receiver(
