@@ -421,9 +421,12 @@ void PieceTable::store_state() {
 }
 
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
+  // The first copy of a duplicate may still be used, if the sender is being included.
+  if (outcome != Outcome::kDuplicatePiece && !is_run_sender(piece.published.key)) {
+    outcome = Outcome::kOutsideRun;
+  }
   // The frame was saved with another copy of the piece.
   if (outcome == Outcome::kSaved && !piece.may_have_been_sent()) outcome = Outcome::kDuplicatePiece;
-  if (!is_run_sender(piece.published.key)) outcome = Outcome::kOutsideRun;
   ++counters_.outcome_counts.at(to_integer(outcome));
   discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);

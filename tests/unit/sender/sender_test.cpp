@@ -405,5 +405,13 @@ TEST_F(SenderTest, APieceThatExpiresJustAfterTheStartOfItsRunIsOutsideIt) {
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kOutsideRun));
 }
 
+TEST_F(SenderTest, AnExcludedSenderReportsTheSecondCopyOfAHeldPieceAsADuplicate) {
+  const RunInfo run{.run_id = 2, .state = RunState::kRunning, .senders = {SenderId{1}}};
+  receive_events({RunContinued{.previous_run_id = 1, .run = run}});
+  publish_piece();
+  publish_piece();
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
+}
+
 }  // namespace
 }  // namespace tfb
