@@ -53,7 +53,13 @@ def extend_loss(end_s: float, replica_faults: list[dict]) -> float:
 
 def list_start_delays(history: History) -> list[tuple[float, float]]:
     """A start needs every sender, and the previous run's stop, whose timeout a leader restarts."""
-    outages = find_majority_losses(history) + [(t, t) for t in history.list_election_times_s()]
+    outages = find_majority_losses(history)
+    is_run_active = False
+    for record in history.ledger:
+        if record["type"] == "run_changed":
+            is_run_active = record["state"] != "stopped"
+        elif record["type"] == "leader_elected" and is_run_active:
+            outages.append((record["time_s"], record["time_s"]))
     delays = [(start_s, end_s + OUTCOME_DEADLINE_S) for start_s, end_s in outages]
     for fault in history.faults:
         if fault["node"].startswith("sender"):
