@@ -47,7 +47,7 @@ struct AssemblyProgress {
   std::uint64_t received_bytes = 0;
   std::vector<SenderId> missing_senders;  // Those without a complete, verified piece.
   std::vector<SenderId> overdue_senders;  // Those whose next byte is overdue; ascending.
-  bool is_granted = false;  // Grants pace the pieces, so they may exceed the declared rate.
+  bool exceeds_declared_rate = false;     // Grants have shown that the link is faster.
 };
 
 // The location of one verified piece in its slot.

@@ -95,7 +95,7 @@ struct SlotReport {
   std::vector<SenderId> missing_senders;
   std::optional<ProgressForecast> forecast;  // With kBuilding, once the frame is complete.
   std::vector<SenderId> overdue_senders;     // Reported only if they have stalled the attempt.
-  bool is_granted = false;                   // See AssemblyProgress.
+  bool exceeds_declared_rate = false;        // See AssemblyProgress.
 };
 
 struct ReceiverReport {

@@ -77,8 +77,8 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
                                  link_sample_->byte_count >= attempts_.rbegin()->second.frame_bytes;
     if (now - link_sample_->start_time < timing_.stall_timeout && !has_whole_frame) return;
     std::uint64_t bytes_per_s = link_sample_->get_bytes_per_s(now);
-    // By the senders' schedule, only bytes that waited in the sockets exceed the declared rate.
-    if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::is_granted)) {
+    // Bytes that waited in the sockets can exceed the link's rate in one sample.
+    if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::exceeds_declared_rate)) {
       bytes_per_s = std::min(bytes_per_s, link_bytes_per_s_);
     }
     peak_bytes_per_s_ = std::max(peak_bytes_per_s_, bytes_per_s);

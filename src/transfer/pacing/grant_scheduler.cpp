@@ -94,8 +94,13 @@ std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, Ti
 }
 
 AssemblyProgress GrantScheduler::get_progress(const FrameAssembly& assembly, TimePoint now) const {
-  return {assembly.get_received_bytes(), assembly.get_missing_senders(),
-          list_overdue_senders(assembly.get_assembly().attempt, now), requires_grants()};
+  const Assembly& description = assembly.get_assembly();
+  // Each end assumes another size for an incomplete frame, so their schedules differ.
+  const bool has_exact_schedule = !description.is_incomplete || requires_grants();
+  return {
+      assembly.get_received_bytes(), assembly.get_missing_senders(),
+      has_exact_schedule ? list_overdue_senders(description.attempt, now) : std::vector<SenderId>(),
+      estimator_.exceeds_declared_rate()};
 }
 
 PartialPiece GrantScheduler::find_partial_piece(SenderId sender_id) const {

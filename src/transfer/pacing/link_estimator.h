@@ -22,8 +22,9 @@ class LinkEstimator {
   // while the declared rate is being verified or is known to be too low.
   bool requires_grants() const {
     return remaining_hold_count_ > 0 || declaration_ == Declaration::kInVerification ||
-           declaration_ == Declaration::kTooLow;
+           exceeds_declared_rate();
   }
+  bool exceeds_declared_rate() const { return declaration_ == Declaration::kTooLow; }
   // The limit of granted bytes in flight; at least 1.
   std::uint64_t get_window_bytes() const;
   // Packet headers included. It is the declared rate, which is 0 if there is none, until a whole

@@ -148,6 +148,15 @@ TEST_F(GrantSchedulerTest, GrantsOneWindowInRotatingOrderAndPassesOverSilentSend
   EXPECT_THAT(list_granted_senders(), ElementsAre(9));
 }
 
+TEST_F(GrantSchedulerTest, ReportsNoOverdueSenderForAFrameOfUnknownSize) {
+  const FrameAssembly& complete = add_frame();
+  const FrameAssembly incomplete(
+      {.attempt = AttemptId{9}, .senders = {SenderId{0}}, .is_incomplete = true});
+  scheduler_.add_frame(incomplete, now_);
+  EXPECT_THAT(scheduler_.get_progress(complete, now_ + 1s).overdue_senders, SizeIs(kSenderCount));
+  EXPECT_THAT(scheduler_.get_progress(incomplete, now_ + 1s).overdue_senders, IsEmpty());
+}
+
 TEST_F(GrantSchedulerTest, RenewsTheGrantOfALargePieceAsItArrives) {
   build_frame(8);
   FrameAssembly& frame = add_frame(64'000);
