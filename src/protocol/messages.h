@@ -60,6 +60,7 @@ struct SenderStatus {
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   std::uint16_t batch_timestamp = 0;        // Echoes the latest DecisionBatch.
+  std::uint32_t answer_delay_us = 0;        // How much of its status_delay_ms has passed.
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
   SenderActivity activity{};
@@ -187,6 +188,8 @@ struct DecisionBatch {
   std::uint16_t timestamp = 0;         // Opaque to the sender. Its echo gives the round-trip time.
   std::uint8_t period_ms = 0;          // The current batch period during a run.
   std::uint64_t report_gap_count = 0;  // A change means that the leader may have missed a status.
+  std::uint8_t status_delay_ms =
+      0;  // The part of period_ms that the sender waits before it answers.
 };
 
 struct SenderSnapshot {

@@ -49,6 +49,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
     const bool is_restoring = get_leader_index() && restorer_.is_state_incomplete(consensus_);
     return is_restoring ? RecoveryWaitReason::kSurveying : survey_.get_wait_reason(now_);
   }
+  TimePoint get_sender_status_time() const { return committed_.get_stream().get_status_time(); }
   std::uint64_t get_term() const { return consensus_.get_term(); }
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
   ClusterStatus get_status(TimePoint now) const;

@@ -33,11 +33,14 @@ class Sender::Implementation {
     const bool is_new_replica = selector_.record_batch(replica, now);
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
-    is_status_due_ = true;
+    batch_time_ = now;
+    status_delay_ = std::chrono::milliseconds(batch.status_delay_ms);
+    answer_time_ = std::min(answer_time_, now + status_delay_);
     if (is_new_replica || batch.term != term_ || batch.report_gap_count != report_gap_count_) {
       // Earlier reports may be lost.
       is_full_status_due_ = true;
       registration_time_ = kLongAgo;
+      answer_time_ = now;
     }
     term_ = batch.term;
     report_gap_count_ = batch.report_gap_count;
@@ -78,7 +81,9 @@ class Sender::Implementation {
                            get_replica_timeout());
     const auto replica = selector_.get_current_replica();
     if (now >= expiry_start_time_) table_.expire_pieces(now, replica && is_registered());
-    if (!std::exchange(is_status_due_, false) || !replica) return;
+    if (now < answer_time_) return;
+    answer_time_ = kNever;
+    if (!replica) return;
     if (is_registered()) {
       send_status(*replica, now);
       if (const auto report = table_.get_discard_counter().take_report(incarnation_, now)) {
@@ -93,8 +98,8 @@ class Sender::Implementation {
 
   TimePoint get_next_deadline() const {
     if (!selector_.get_current_replica()) return advance_time_ + options_.timing.progress_period;
-    return std::min(selector_.get_next_deadline(get_replica_timeout()),
-                    std::max(table_.get_next_expiry_time(), expiry_start_time_));
+    return std::min({answer_time_, selector_.get_next_deadline(get_replica_timeout()),
+                     std::max(table_.get_next_expiry_time(), expiry_start_time_)});
   }
 
   bool is_registered() const { return incarnation_ != Incarnation{}; }
@@ -119,6 +124,8 @@ class Sender::Implementation {
                                                                  : PieceTable::ReportScope::kNew;
     SenderStatus status{options_.sender_id, incarnation_};
     status.batch_timestamp = batch_timestamp_;
+    status.answer_delay_us =
+        static_cast<std::uint32_t>(std::min(now - batch_time_, status_delay_) / 1us);
     status.activity = activity_;
     table_.fill_status(status, scope, now);
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
@@ -169,7 +176,9 @@ class Sender::Implementation {
       return kIdlePeriodFactor *
              std::max(timing.replica_timeout, (kMissedPeriodCount + 1) * timing.batch_period);
     }
-    return std::max(timing.replica_timeout, (kMissedPeriodCount + 1) * batch_period_);
+    // Only the rest of the period reflects the path's delay.
+    return status_delay_ + std::max(timing.replica_timeout,
+                                    (kMissedPeriodCount + 1) * (batch_period_ - status_delay_));
   }
 
   const SenderOptions options_;
@@ -179,11 +188,13 @@ class Sender::Implementation {
   std::uint64_t report_gap_count_ = 0;
   std::uint16_t batch_timestamp_ = 0;
   Duration batch_period_{};
+  Duration status_delay_{};
   Incarnation latest_incarnation_{};  // Of this name, whichever process has it.
   bool needs_snapshot_ = true;
   bool is_joining_run_ = false;  // A run is active, and waits for this registration.
-  bool is_status_due_ = false;
   bool is_full_status_due_ = false;
+  TimePoint batch_time_;
+  TimePoint answer_time_ = kNever;  // When the answer to the latest batch is due.
   TimePoint advance_time_ = kLongAgo;
   TimePoint expiry_start_time_ = kLongAgo;
   TimePoint registration_time_ = kLongAgo;

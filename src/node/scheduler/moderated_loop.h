@@ -18,12 +18,14 @@ class ModeratedLoop {
   EventLoop& get_loop() { return loop_; }
   TimePoint get_next_deadline() const { return std::min(poll_time_, loop_.get_next_deadline()); }
 
-  // Call it after each iteration of the parent.
-  void poll_if_due() {
+  // Call it after each iteration of the parent. Before busy_time, polls may be three periods apart.
+  void poll_if_due(TimePoint busy_time = kLongAgo) {
     if (parent_.get_time() < get_next_deadline()) return;
     const std::size_t event_count = loop_.run_once(parent_.get_time());
     const bool has_backlog = event_count == EventLoop::kMaxEventCount;
-    poll_time_ = event_count == 0 ? kNever : loop_.get_time() + (has_backlog ? 0ns : period_);
+    const TimePoint now = loop_.get_time();
+    poll_time_ = has_backlog ? now : std::clamp(busy_time, now + period_, now + 3 * period_);
+    if (event_count == 0) poll_time_ = kNever;
     watch_.set_events(event_count == 0 ? std::uint32_t{EPOLLIN} : 0);
   }
 

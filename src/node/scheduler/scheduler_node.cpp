@@ -124,7 +124,7 @@ class SchedulerNode final : ReplicaOutput {
     context_.loop.run_once(
         std::min({deadline, replica_.get_next_deadline(), node_loop_.get_next_deadline()}));
     mesh_.flush_messages();
-    node_loop_.poll_if_due();
+    node_loop_.poll_if_due(replica_.get_sender_status_time());
     replica_.set_durable_record_count(ledger_.get_durable_record_count());
     replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
                                           std::chrono::system_clock::now().time_since_epoch()));

@@ -9,8 +9,9 @@ namespace tfb {
 namespace {
 
 constexpr Duration kTimestampUnit = 100us;  // Timestamps wrap after 6.5 s.
-// A frame waits for two periods on average, which then add a sixth to its wire time.
-constexpr int kPeriodsPerWireTime = 12;
+// A frame waits for half of the status delay twice, which adds at most this part of its wire time.
+constexpr int kPeriodsPerWireTime = 9;
+constexpr Duration kMaxStatusDelay = UINT8_MAX * 1ms;  // The range of its field.
 
 }  // namespace
 
@@ -26,13 +27,18 @@ void BatchPacer::record_echo(std::uint16_t timestamp, TimePoint now) {
 }
 
 void BatchPacer::record_wire_time(Duration wire_time) {
-  const Duration sample = std::min(wire_time / kPeriodsPerWireTime, batch_period_ * 3 / 2);
+  const Duration sample = std::min(wire_time / kPeriodsPerWireTime, 2 * batch_period_);
   wire_period_ += (sample - wire_period_) / kAverageSampleCount;
+}
+
+Duration BatchPacer::get_status_delay(std::size_t sender_count) const {
+  const Duration delay = get_period(sender_count) - std::max(2 * round_trip_time_, batch_period_);
+  return std::chrono::floor<std::chrono::milliseconds>(std::clamp(delay, 0ns, kMaxStatusDelay));
 }
 
 Duration BatchPacer::get_collection_duration(std::size_t sender_count) const {
   const Duration period = get_period(sender_count);
-  return period - std::max(batch_period_ / 2, std::min(round_trip_time_, period / 2));
+  return period - std::max(period - get_status_delay(sender_count), batch_period_) / 2;
 }
 
 Duration BatchPacer::get_period(std::size_t sender_count) const {

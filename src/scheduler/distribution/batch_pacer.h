@@ -20,6 +20,9 @@ class BatchPacer {
   // Call for each assignment, with the frame's time on its receiver's declared link, or 0.
   void record_wire_time(Duration wire_time);
   Duration get_period(std::size_t sender_count) const;
+  // The part of the period that the wire time adds, in whole milliseconds. Senders wait this long
+  // before they answer a batch, so that their status has the latest pieces.
+  Duration get_status_delay(std::size_t sender_count) const;
   // From a round until its statuses have arrived. The rest of the period is for the commit.
   Duration get_collection_duration(std::size_t sender_count) const;
 

@@ -144,7 +144,8 @@ Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position
                       .to_position = state_.position,
                       .timestamp = BatchPacer::create_timestamp(now),
                       .period_ms = static_cast<std::uint8_t>(period_ms),
-                      .report_gap_count = report_gap_count_};
+                      .report_gap_count = report_gap_count_,
+                      .status_delay_ms = static_cast<std::uint8_t>(get_status_delay() / 1ms)};
   auto chunk = std::partition_point(backlog_.begin(), backlog_.end(), [&](const Chunk& candidate) {
     return candidate.position <= from_position;
   });

@@ -27,7 +27,7 @@ class DecisionStream {
   void record_leader_round(TimePoint now) { leader_round_time_ = now; }
   // Call for each status that a sender has sent to this replica.
   void record_status(const SenderStatus& status, TimePoint now) {
-    pacer_.record_echo(status.batch_timestamp, now);
+    pacer_.record_echo(status.batch_timestamp, now - status.answer_delay_us * 1us);
   }
   void record_wire_time(Duration wire_time) { pacer_.record_wire_time(wire_time); }
 
@@ -42,6 +42,8 @@ class DecisionStream {
   TimePoint get_collection_end_time() const;
   // The earliest time for the log entry that follows one submitted at previous_time.
   TimePoint get_submission_time(TimePoint previous_time) const;
+  // When the senders answer the latest round.
+  TimePoint get_status_time() const { return batch_time_ + get_status_delay(); }
 
  private:
   struct Chunk {
@@ -58,6 +60,7 @@ class DecisionStream {
   Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
   Bytes encode_snapshot(SenderId sender_id) const;
   TimePoint get_batch_time() const;
+  Duration get_status_delay() const { return pacer_.get_status_delay(state_.senders.size()); }
 
   const ClusterState& state_;
   Timing timing_;

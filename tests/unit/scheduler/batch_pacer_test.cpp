@@ -43,18 +43,29 @@ TEST_F(BatchPacerTest, FollowsRoundTripTimeUpToLimitAndReturns) {
   EXPECT_EQ(pacer_.get_period(240), 10ms);
 }
 
-TEST_F(BatchPacerTest, FollowsWireTime) {
+TEST_F(BatchPacerTest, FollowsWireTimeAndDelaysTheStatusByTheExcess) {
   run_rounds(300us, 300us);
   record_assignments(50ms);
-  EXPECT_EQ(pacer_.get_period(8) / 1ms, 4);
+  EXPECT_EQ(pacer_.get_period(8) / 1ms, 5);
   EXPECT_EQ(pacer_.get_period(240), 10ms);
+  EXPECT_EQ(pacer_.get_status_delay(240), 0ms);
   record_assignments(175ms);
-  EXPECT_EQ(pacer_.get_period(240) / 1ms, 14);
-  EXPECT_EQ(pacer_.get_collection_duration(240) / 1ms, 9);
+  EXPECT_EQ(pacer_.get_period(240) / 1ms, 19);
+  EXPECT_EQ(pacer_.get_status_delay(240), 9ms);
+  EXPECT_EQ(pacer_.get_collection_duration(240) / 1ms, 14);
   record_assignments(1h);
   EXPECT_LE(pacer_.get_period(240), 20ms);
   record_assignments(0ms);
   EXPECT_EQ(pacer_.get_period(8), 1ms);
+}
+
+TEST_F(BatchPacerTest, RoundTripTimeShortensTheStatusDelay) {
+  record_assignments(700ms);
+  run_rounds(8200us, 8200us);
+  EXPECT_EQ(pacer_.get_status_delay(240), 3ms);
+  run_rounds(150ms, 150ms);
+  EXPECT_EQ(pacer_.get_status_delay(240), 0ms);
+  EXPECT_EQ(pacer_.get_collection_duration(240), 10ms);
 }
 
 TEST_F(BatchPacerTest, IgnoresOneSlowSender) {

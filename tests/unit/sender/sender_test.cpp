@@ -119,6 +119,22 @@ class SenderTest : public testing::Test {
   std::optional<Sender> sender_;
 };
 
+TEST_F(SenderTest, DelayedStatusHasThePiecesPublishedMeanwhile) {
+  const TimePoint answer_time = now_ + 9ms;
+  receive_message(DecisionBatch{.term = 1,
+                                .from_position = position_,
+                                .to_position = position_,
+                                .period_ms = 19,
+                                .status_delay_ms = 9});
+  publish_piece();
+  EXPECT_EQ(sender_->get_next_deadline(), answer_time);
+  sender_->advance_time(answer_time - 1us);
+  EXPECT_EQ(output_.piece_report_count, 0);
+  sender_->advance_time(answer_time);
+  EXPECT_EQ(output_.piece_report_count, 1);
+  EXPECT_EQ(sender_->get_next_deadline(), answer_time + 40ms);
+}
+
 TEST_F(SenderTest, SendsAndReportsAPieceThatIsPublishedAfterItsEarlyAssignment) {
   receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt, .payload_bytes = kUnknownBytes}});
   publish_piece();
