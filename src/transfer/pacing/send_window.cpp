@@ -102,7 +102,7 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   if (is_full()) return 0;
   if (!is_congested()) return UINT64_MAX;
   const std::uint64_t window_bytes = get_window_bytes();
-  const auto own_writes = std::ranges::equal_range(writes_, receiver_id, {}, &Write::receiver_id);
+  const auto own_writes = find_writes(receiver_id);
   const auto get_share = [&](std::size_t count) {
     return std::max(window_bytes / std::max<std::size_t>(count, kQueueMargin), kInitialWindowBytes);
   };
@@ -122,12 +122,16 @@ std::uint64_t SendWindow::get_link_limit(ReceiverId receiver_id,
   const std::uint64_t limit_bytes =
       std::max(static_cast<std::uint64_t>(period_bytes), kQueueMargin * kInitialWindowBytes);
   std::uint64_t free_bytes = limit_bytes;
-  for (const Write& write :
-       std::ranges::equal_range(writes_, receiver_id, {}, &Write::receiver_id)) {
+  for (const Write& write : find_writes(receiver_id)) {
     free_bytes -= std::min(free_bytes, write.pending_bytes);
   }
   // One write of the whole limit would outlast a period, and so count as the path's delay.
   return std::min(free_bytes, limit_bytes / kQueueMargin);
+}
+
+std::span<const SendWindow::Write> SendWindow::find_writes(ReceiverId receiver_id) const {
+  return {std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id),
+          std::ranges::upper_bound(writes_, receiver_id, {}, &Write::receiver_id)};
 }
 
 std::uint64_t SendWindow::get_window_bytes() const {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/transport_tuning.h"
@@ -75,6 +76,7 @@ class SendWindow {
     bool is_count_limited = false;
   };
 
+  std::span<const Write> find_writes(ReceiverId receiver_id) const;
   Duration get_period() const;
   Duration get_stall_time() const;
   bool is_congested() const;
