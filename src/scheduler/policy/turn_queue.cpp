@@ -25,7 +25,12 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
     entry.full_turn = receiver.next_turn;
     entry.deficit = 0;
   }
+  const ReceiverReport& report = monitor_.get_receiver(receiver_id).report;
+  max_link_bytes_per_s_ = std::max(max_link_bytes_per_s_, report.peak_bytes_per_s);
   if (!has_credit(receiver_id)) return;
+  const std::uint64_t bytes_per_s = report.link_bytes_per_s;
+  max_link_bytes_per_s_ =
+      std::max(max_link_bytes_per_s_, bytes_per_s > 0 ? bytes_per_s : UINT64_MAX);
   entry.turn = get_next_turn(receiver_id);
   // Receivers that a leader has not heard from because it is new or has stalled share no host.
   const bool is_first_contact =
@@ -195,7 +200,10 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_b
 
 Duration TurnQueue::predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
                                           Duration overhead) const {
-  const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
+  return add_overhead(monitor_.get_wire_time(receiver_id, frame_bytes), overhead);
+}
+
+Duration TurnQueue::add_overhead(Duration wire_time, Duration overhead) const {
   // What is measured may include a queue, and must not refuse the attempts that would correct it.
   return std::max(wire_time,
                   std::min(wire_time + overhead, monitor_.get_timing().get_drop_age() / 2));
@@ -230,6 +238,9 @@ std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {
 
 bool TurnQueue::has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
                                   ReceiverId excluded_receiver) const {
+  // Every lagging attempt asks at every check, and a search in vain visits the whole farm.
+  const Duration min_wire_time = compute_wire_time(frame_bytes, max_link_bytes_per_s_);
+  if (add_overhead(min_wire_time, preference.overhead) > preference.max_duration) return false;
   return std::ranges::any_of(trusted_, [&](const auto& entry) {
     const ReceiverId id = entry.second;
     return id != excluded_receiver && state_.get_receiver(id).profile.slot_bytes >= frame_bytes &&

@@ -74,6 +74,7 @@ class TurnQueue {
                              const Preference& preference, TimePoint now);
   Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
   Choice apply_deficit(Choice choice, TimePoint now);
+  Duration add_overhead(Duration wire_time, Duration overhead) const;
   // Behind the transfers that the receiver already has.
   Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
                             Duration overhead) const;
@@ -88,6 +89,8 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
+  std::uint64_t max_link_bytes_per_s_ =
+      0;  // Of any receiver so far. An undeclared link is unlimited.
   HostLinks host_links_;
   ReturnPacer return_pacer_;
 };
