@@ -55,6 +55,12 @@ with 19 ms as it did with 15. One run of 10 s on a machine with other load had a
 
 Of 1,000 real-size seeds, 12 failed without the longer period, 14 with it, and 12 with the delay too.
 
+## A search in vain
+
+After a change of the revocation rules, the leader of a short `slow_links.toml` was back at 0.53 and 0.59 core. Half of that was
+`has_fast_receiver`: each lagging attempt searched all receivers every 5 ms for a retry that no link could carry in
+time. With a bound from the fastest link, the whole scenario had 0.26 core, on a machine with other load.
+
 ## 9 MB pieces
 
 At 16 x 40 and 150 Hz, the receiver's copy took 3.3 cores, `sendfile` 2.2, the sender's checksum 1.8, the worker's check
