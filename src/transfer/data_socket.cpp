@@ -68,7 +68,9 @@ SocketBacklog read_socket_backlog(int socket) {
   if (memory[SK_MEMINFO_WMEM_ALLOC] > 0) return {byte_count};
   const tcp_info info = read_tcp_info(socket);
   if (info.tcpi_notsent_bytes == 0) return {byte_count};
-  return {byte_count, std::chrono::microseconds(info.tcpi_rtt)};
+  // After an idle time, the smoothed round trip does not yet show a new queue.
+  const std::chrono::milliseconds wait_time(info.tcpi_unacked > 0 ? info.tcpi_last_data_sent : 0);
+  return {byte_count, std::max<Duration>(std::chrono::microseconds(info.tcpi_rtt), wait_time)};
 }
 
 bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcpi_retransmits > 1; }

@@ -127,10 +127,6 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
   retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
-  if (attempt.key.run_id != newest_saved_key_.run_id || attempt.key > newest_saved_key_) {
-    newest_saved_key_ = attempt.key;
-    newest_saved_start_time_ = attempt.start_time;
-  }
   if (attempt.due_time == kNever) return;
   update_wire_time(attempt);
   attempt.sample.duration = now - attempt.admission_time;
@@ -226,14 +222,6 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
                                     slack - max_timeout - context_.timing.get_lag_timeout()));
 }
 
-// A sender serves the oldest frame first, so its queue does not explain the lag of an attempt that
-// a newer frame has passed. Pieces that wait for the lagging receiver itself can cause that queue.
-bool AttemptMonitor::is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const {
-  const bool is_passed = attempt.key.frame_id < newest_saved_key_.frame_id &&
-                         attempt.due_time < newest_saved_start_time_;
-  return !is_passed && senders_.is_any_queued(attempt.missing_senders, excess_lag);
-}
-
 std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, TimePoint now) {
   if (context_.farm.get_receiver(attempt.receiver_id).is_disconnected) {
     return RevocationCause::kReceiverDisconnected;
@@ -241,7 +229,8 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   if (attempt.due_time > now) return {};
   const Duration excess_lag = get_lag(attempt, now) - get_timeout(attempt, now);
   if (excess_lag < 0ns) return {};
-  if (attempt.report_due_time > now && is_queued_at_sender(attempt, excess_lag)) return {};
+  if (attempt.report_due_time > now && senders_.is_any_queued(attempt.missing_senders, excess_lag))
+    return {};
   // While no attempts start, a retry is the probe of the senders and the network.
   if (has_later_success(attempt, now)) {
     // An attempt that advances still uses the bottleneck.

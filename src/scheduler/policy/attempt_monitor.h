@@ -77,7 +77,6 @@ class AttemptMonitor {
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
   void record_sample(const Attempt& attempt, TimePoint now);
-  bool is_queued_at_sender(const Attempt& attempt, Duration excess_lag) const;
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   bool has_reliable_forecast(const Attempt& attempt) const;
   double estimate_retry_speed(AttemptId id) const;
@@ -105,9 +104,6 @@ class AttemptMonitor {
   // The latest due times of the reports that have arrived, and of those that show working paths.
   TimePoint reported_due_time_ = kLongAgo;
   TimePoint advanced_due_time_ = kLongAgo;
-  // The highest saved frame of the latest save's run, and the start_time of its attempt.
-  FrameKey newest_saved_key_{};
-  TimePoint newest_saved_start_time_ = kLongAgo;
   // The longest lag of a recently saved attempt, and when that was saved.
   Duration recent_lag_;
   TimePoint recent_lag_time_;

@@ -102,6 +102,8 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   if (is_full()) return 0;
   if (!is_congested()) return UINT64_MAX;
   const std::uint64_t window_bytes = get_window_bytes();
+  // Smaller shares would gain no rate, and only delay the oldest pieces.
+  flow_count = std::min<std::size_t>(flow_count, window_bytes / kCacheBlockBytes);
   const auto own_writes = find_writes(receiver_id);
   const auto get_share = [&](std::size_t count) {
     return std::max(window_bytes / std::max<std::size_t>(count, kQueueMargin), kInitialWindowBytes);
@@ -109,7 +111,7 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   // Beyond the window, min_write_count_ admits one write per connection.
   if (pending_bytes_ > window_bytes) return own_writes.empty() ? get_share(kQueueMargin) : 0;
   std::uint64_t own_bytes = 0;
-  for (const Write& write : own_writes) own_bytes += write.is_held_back ? 0 : write.pending_bytes;
+  for (const Write& write : own_writes) own_bytes += write.pending_bytes;
   const bool has_share = own_bytes > kInitialWindowBytes && own_bytes * flow_count > window_bytes;
   return has_share ? 0 : get_share(flow_count);
 }
@@ -200,7 +202,7 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
       is_held_back =
           backlog.remote_round_trip && *backlog.remote_round_trip < kQueueDelay + path_delay_;
     }
-    write.is_held_back = is_held_back;
+    write.is_held_back = is_held_back && !is_congested();
     if (!write.is_complete()) return false;
     const bool is_acknowledged = socket_bytes == 0;
     if (is_acknowledged || socket_bytes < write.pending_bytes) {

@@ -118,10 +118,11 @@ TEST_F(AttemptMonitorTest, AForecastCountsOnlyWithinTheAllowanceOfTheExpectedDur
   }
 }
 
-TEST_F(AttemptMonitorTest, ASendersQueueDoesNotProtectAnAttemptThatNewerFramesPass) {
+// Their pieces may be much smaller. The queue ends after 900 ms, and its excuse decays with it.
+TEST_F(AttemptMonitorTest, ASendersQueueProtectsAnAttemptThatNewerFramesPass) {
   farm_.record_status({.sender_id = SenderId{0}, .queue_delay = 900ms}, now_);
-  report_forecast(begin_attempt(kSlowReceiver), {false, 500ms, 1800ms});
-  EXPECT_EQ(wait_for_revocation(), 60ms);
+  report_forecast(begin_attempt(kSlowReceiver), {true});
+  EXPECT_EQ(wait_for_revocation(), 564ms);
 }
 
 TEST_F(AttemptMonitorTest, ASampleCountsTheAttemptsThatStartedAfterItsOwn) {
