@@ -93,7 +93,9 @@ On seeds that guided nothing, the gain is small: 131 to 121 failures in 2,500 of
 | 1,097,896 | A receiver waited the documented 3 s for the name of a killed duplicate. The checker granted 1.5 s of the promised 5 s | 4.5 s in that case |
 | 89,874 | A change of the senders 24 ms into a run fixed its open start above a reordered frame 0 | An early start stays at the announced id if that is near |
 
-## What still fails
+## What still failed
+
+At `65f8e69`. [long-wire-times.md](long-wire-times.md) and [run-start.md](run-start.md) continue from here.
 
 - An early stop and seed 3,013,013 failed until the changes of [run-start.md](run-start.md).
 - Of 493 failures in 10,000 `real-size` seeds at `f8bd97d`, 459 have 25 Gb/s or shared links, where a frame has time for two attempts, and 219 declare half of the
