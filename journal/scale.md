@@ -1,6 +1,6 @@
 # Scale: feedback loops that only separate machines showed
 
-All runs are at 240 x 1,400 and 357 Hz on virtual machines whose packets pass two user-space tunnel
+Except in section 9, all runs are at 240 x 1,400 and 357 Hz. They are on virtual machines whose packets pass two user-space tunnel
 processes. These cost some 30 to 150 µs per packet, so a scheduler host saturates near 70,000
 packets/s and a one-core host at a few thousand. Loopback has no such limit, and had hidden three
 places where a queue made the system send more. [docs/scale.md](../docs/scale.md) has the current figures.
@@ -174,6 +174,86 @@ What remains in run 4:
 
 A frame's median age at its assignment rose from 83 to 126 ms in 22 minutes, probably with the clocks' drift.
 
+## 7. A shared link that never drained
+
+We repeated run 4 with synchronized clocks. The median fell from 325 to 226 ms, all of it in the age at the assignment.
+Nothing was dropped, but two receivers were 18% below their shares. The attempts of one host showed why:
+
+1. Something that the rule of section 6 did not count overlapped a turn: a backup, the refetches after a restart, or
+   a retry. After a sender restart, the backlog also exceeded the lookahead.
+2. The turn was revoked, and stayed due. Soon all ten receivers of the host had a turn due.
+3. The rule spaced those by exactly one wire time. So a link with a mean load of 36% ran at 100% for 6 to 10 s, its queue
+   never drained, and most attempts failed. A restarted host's core had no idle time either.
+
+We had suspected that restarted receivers begin without grants. Hosts that had not restarted collapsed in the same way
+after one backup, and we changed nothing about grants.
+
+| Run | Source | Drops | Violations | Revocations | TCP retransmissions | p50 / p99 / maximum, ms |
+|---|---|---|---|---|---|---|
+| 5 | `1ef5eb2` | 0 | 2 | 649 | 72,405 | 226 / 791 / 1,662 |
+| 6 | Reservations, shortly before `29501ff` | 7 | 12 | 531 | 76,787 | 217 / 791 / 1,755 |
+| 7 | `29501ff` with the change of `9ca1f17` (kept) | 0 | 0 | 55 | 6,998 | 248 / 519 / 994 |
+
+In run 6, `HostLinks` reserved 1.5 wire times for every transfer. The sender restart then caused no revocation instead of 73,
+but the hosts' restart was worse. Their 70 waiting turns stayed at the head of the queue and held the virtual time back.
+By our reading, every other receiver was soon more than one stride early, so the frames went to the busy hosts after all.
+Retries also preferred a receiver with a recent report, even on a busy host.
+
+In run 7, a waiting turn holds back neither the virtual time nor the lookahead, and an idle host goes before a recent report.
+That applies to at most one waiting turn per host: without a limit, a receiver that is alone on its host would get the frames of
+a crowded one. The revocation rule also changed between these runs, so the table does not isolate the gains.
+
+A restarted host's refetches still overlap each other, and take up to 3 s.
+
+## 8. 1,000 machines
+
+The only run, at `27c1d1d`, [passed](../docs/scale.md#full-shape-with-limited-links). The leader kill caused one election; the
+saturation of section 2 did not recur. We opened the tunnels over 35 s before the launch.
+
+The maximum is 851 ms above the median. A frame that lacks only the killed sender's last bytes has already used one
+median latency, so an outage of 0.5 s takes all of the goal's 500 ms. The rest is the sender's start and its handshakes on one core.
+In run 6, the process needed 0.1 s from its start to its first connection to a replica.
+
+## 9. The send window with slow connections
+
+12 x 28 with 9 MB pieces. The slowest sender's plain TCP rate depends on its number of connections in use: 9.5, 16, 26, 36 to 41
+and 58 Hz with 2, 4, 8, 16 and 28. We now use 28. An earlier result of 109% (23.8 against 21.9 Hz) probably had too few, and
+does not compare.
+
+The first runs saved 52 Hz when offered 80, but dropped frames at 32 and 40 Hz. A trace of the window showed why. Each write could take half
+of the window, so two or three connections filled it. Their rate set the next window, which fell from 20 to 5 MB and stayed there
+for seconds. The test for more writes compares rounds of 25 ms, whose rates differed by 30% without any change.
+
+| Machines (plain TCP) | Variant | Offered: drops | Offered: frames saved / 30 s |
+|---|---|---|---|
+| First set (58 Hz) | `84ce8c1` | 32 Hz: 25; 40 Hz: 77 | 80 Hz: 52 |
+| | No window | 40 Hz: 0; 48 Hz: 21 | 115 Hz: 43 |
+| Second (42, later 53 Hz) | `29501ff`: sockets that TCP holds back do not count | 40 Hz: 75 | 48 Hz: 21 |
+| | Also equal shares of the window | | 48 Hz: 37 |
+| | No window | | 48 Hz: 46 |
+| | `cc9cd4f`: shares, but a whole write for each one beyond the window | 37 Hz: 17 | 86 Hz: 46 |
+| Third (53, 57, 51 Hz) | `6d4e284` | 36 Hz: 0; 42 Hz: 12 | |
+| | `ff881b9`: shares of at least 256 KiB (kept) | 39 Hz: 0; 43 Hz: 60 | 110 Hz: 45, 45, 40 |
+
+The last column includes frames that were saved just after the load; the manual does not count those.
+
+Shares end the collapse, but they [delay the oldest frame](long-wire-times.md) behind a real bottleneck, and both targets are missed.
+The window still costs rate, and [an overloaded link needs it](send-window.md). We did not try to tell a queue per connection from a
+shared one by the delay of a write's first acknowledgement; a fair queue at a real bottleneck would look the same.
+
+In overload, the leader also admits too much before its first sample: 115 attempts expired in the first 6 s of the worst run.
+
+## 10. Long runs
+
+| Source | Machines | Result |
+|---|---|---|
+| `84ce8c1`, 600 s | 43 | No drop or violation; p50 105 ms, maximum 617 ms. Without synchronized clocks, the age at the assignment rose from 53 to 74 ms |
+| `1ef5eb2`, 1,800 s planned | 43 | Void: a sender's virtual machine was lost at 1,003 s. No drop before |
+| `6d4e284` | 61 | Stopped after 110 s, to start again with the next commit. No drop |
+
+The lost machines, these and the earlier ones, were sender hosts. We suspected their memory, but a neighbour used 0.9 of 16 GB, and another was
+lost while idle. They all had 4 cores, so the later runs use 30 sender hosts with 2.
+
 ## Superseded runs
 
 All on 43 machines, except where noted.
@@ -310,5 +390,4 @@ The table has samples from `/proc`, one a minute:
 | Ledger, MB | 19 | 38 | 56 | 76 | 94 | 113 |
 
 A replica's memory grew by about 1 MiB in the hour; one run cannot show whether that ends. The ledger took 88
-bytes per frame. On separate machines, [two earlier soaks failed](#superseded-runs), and none has been
-run since.
+bytes per frame. On separate machines, [two earlier soaks failed](#superseded-runs).
