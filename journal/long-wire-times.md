@@ -56,6 +56,12 @@ threshold in bytes, so at this point a scale model does not behave like the real
 - **Simulated writes as large as the real senders that one stands for.** It was meant to restore oldest-first after an outage.
   32 of 1,800 seeds failed instead of 24. The likely reason: the fluid model lets a whole write pass the sender's link and wait in the fabric.
 - **A retry prefers a link that leaves time for another.** 10 of 1,200 failed, as before.
+- **A sender's queue delay includes its writes' time in the sockets.** One overload audit had lost 20% at the onset, with no
+  queue reported. Three runs each: 108 to 112% without it, 102 to 113% with it.
+- **A stalled attempt stays in the window while the retry budget is empty.** Twelve overload audits each, beside a full-shape
+  scenario of higher priority: 7 failed without it (goodput 87 to 113%, and late outcomes), and 6 with it (75 to 111%).
+- **Drops name the clearest recent ranking of the senders.** It corrected 2 of the 9 `overloaded` seeds with wrong names. In six
+  others a rack of receivers is the bottleneck, and a frame that the window delayed expires on a healthy rack.
 
 A retry is now judged by the speed of later attempts (`29501ff`). That gained nothing measurable, and chains of
 `slow_transfer` revocations remain.
