@@ -109,7 +109,6 @@ class FaultPlanner {
   // The balance check needs receivers that are never full, and constant shares.
   bool is_allowed(FaultKind kind) const {
     if (kFaultTypes[to_integer(kind)].weight == 0) return false;
-    if (kFaultTypes[to_integer(kind)].weight == 0) return false;
     if (scenario_.links && kind == FaultKind::kOverload) return false;  // See Bottleneck.
     return !scenario_.has_balance_check() ||
            (kind != FaultKind::kOverload && kind != FaultKind::kSetCapacity);

@@ -22,6 +22,7 @@ BackupPlanner::BackupPlanner(const ClusterState& state, const FarmMonitor& farm,
                              const HostLinks& host_links, ProposeCommand propose_command)
     : state_(state),
       farm_(farm),
+      inherited_position_(state.position),
       propose_command_(std::move(propose_command)),
       trigger_(state, farm),
       selector_(state, farm, host_links) {}
@@ -152,11 +153,17 @@ void BackupPlanner::release_pieces(FrameKey key, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
   if (frame.copies.are_pieces_released) return;
   std::size_t saved_count = 0;
-  for (const BackupRecord& backup : frame.copies.backups) {
-    saved_count += backup.is_saved && farm_.is_receiver_up(state_, backup.holder_id, now) ? 1 : 0;
-  }
   Plan& plan = plans_.at(key);
-  plan.first_backup_time = saved_count > 0 ? std::min(plan.first_backup_time, now) : kNever;
+  for (const BackupRecord& backup : frame.copies.backups) {
+    if (!backup.is_saved || !farm_.is_receiver_up(state_, backup.holder_id, now)) continue;
+    ++saved_count;
+    // An inherited backup counts from its assignment, or each election would restart the wait.
+    const LogPosition position = to_integer(backup.attempt);
+    const Duration age =
+        position <= inherited_position_ ? farm_.get_position_clock().get_age(position, now) : 0ns;
+    plan.first_backup_time = std::min(plan.first_backup_time, now - age);
+  }
+  if (saved_count == 0) plan.first_backup_time = kNever;
   const bool is_sending = std::ranges::any_of(frame.copies.backups, [](const BackupRecord& backup) {
     return !backup.is_saved && !backup.source_id;
   });

@@ -58,6 +58,7 @@ class BackupPlanner {
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
+  LogPosition inherited_position_;  // Backups up to it are those of earlier leaders.
   ProposeCommand propose_command_;
   BackupTrigger trigger_;
   HolderSelector selector_;

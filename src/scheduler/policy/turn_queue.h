@@ -89,8 +89,8 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
-  std::uint64_t max_link_bytes_per_s_ =
-      0;  // Of any receiver so far. An undeclared link is unlimited.
+  // Of any receiver so far. An undeclared link is unlimited.
+  std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;
   ReturnPacer return_pacer_;
 };

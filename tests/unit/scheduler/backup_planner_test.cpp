@@ -12,6 +12,13 @@ constexpr std::uint32_t kReceiverCount = 40;
 // Drives a BackupPlanner in steps of 50 ms. Each receiver reports in every step.
 class BackupPlannerTest : public testing::Test {
  protected:
+  BackupPlannerTest() { begin_term(); }
+
+  void begin_term() {
+    planner_.emplace(state_, farm_, host_links_,
+                     [this](const Command& command, TimePoint) { return apply_to_state(command); });
+  }
+
   bool apply_to_state(const Command& command) {
     Effects effects;
     return apply_command(state_, command, effects);
@@ -43,7 +50,7 @@ class BackupPlannerTest : public testing::Test {
       for (const auto& [name, id] : state_.receiver_ids) {
         if (!silent_ids_.contains(id)) send_report(id);
       }
-      planner_.advance_time(now_, is_congested_);
+      planner_->advance_time(now_, is_congested_);
     }
   }
 
@@ -60,25 +67,26 @@ class BackupPlannerTest : public testing::Test {
   FarmMonitor farm_{timing_};
   ClusterState state_ = make_running_cluster(1, std::vector(kReceiverCount, 1.0));
   HostLinks host_links_{state_, farm_};
-  BackupPlanner planner_{state_, farm_, host_links_, [this](const Command& command, TimePoint) {
-                           return apply_to_state(command);
-                         }};
+  std::optional<BackupPlanner> planner_;
   std::set<ReceiverId> silent_ids_;
   SlotStatus reported_status_ = SlotStatus::kComplete;  // Of each open backup.
   bool are_receiver_copies_failing_ = false;
+  bool are_second_backups_failing_ = false;
   bool is_congested_ = false;
 
  private:
   void send_report(ReceiverId id) {
     ReceiverReport report{id, state_.get_receiver(id).incarnation, ++sequence_};
     for (const FrameKey key : state_.get_receiver(id).backups) {
-      const BackupRecord& backup = *state_.frames.at(key).copies.find_backup(id);
-      const SlotStatus status =
-          are_receiver_copies_failing_ && backup.source_id ? SlotStatus::kFailed : reported_status_;
+      const FrameCopies& copies = state_.frames.at(key).copies;
+      const BackupRecord& backup = *copies.find_backup(id);
+      const bool is_failing = (are_receiver_copies_failing_ && backup.source_id) ||
+                              (are_second_backups_failing_ && copies.backups[0].holder_id != id);
+      const SlotStatus status = is_failing ? SlotStatus::kFailed : reported_status_;
       if (!backup.is_saved) report.backups.push_back({key, backup.attempt, status});
     }
     farm_.record_report(report, true, now_);
-    planner_.handle_report(report, now_);
+    planner_->handle_report(report, now_);
   }
 
   std::uint64_t sequence_ = 0;
@@ -96,6 +104,22 @@ TEST_F(BackupPlannerTest, FrameOfASilentOwnerGetsTwoBackupsAndKeepsItsOwner) {
   EXPECT_EQ(state_.frames.at({kRunId, 0}).receiver_id, ReceiverId{0});
   release_frame(0);
   EXPECT_EQ(count_backups(), 0);
+}
+
+TEST_F(BackupPlannerTest, ElectionsDoNotProlongTheWaitForASecondBackup) {
+  are_second_backups_failing_ = true;
+  save_frames(1);
+  silence_receivers(1);
+  advance_by(kBackupDelay + 1s);
+  ASSERT_TRUE(get_copies().backups.at(0).is_saved);
+  begin_term();
+  advance_by(500ms);
+  EXPECT_FALSE(get_copies().are_pieces_released);
+  for (int count = 0; count < 3; ++count) {
+    begin_term();
+    advance_by(kBackupDelay - 500ms);
+  }
+  EXPECT_TRUE(get_copies().are_pieces_released);
 }
 
 TEST_F(BackupPlannerTest, SilentHolderIsReplacedFromTheOtherOne) {
@@ -177,7 +201,7 @@ TEST_F(BackupPlannerTest, AttemptThatLackedAPieceIsReplacedWithoutABackoff) {
   reported_status_ = SlotStatus::kBuilding;
   are_receiver_copies_failing_ = true;
   advance_by(6s);
-  planner_.record_missing_piece(SenderId{0}, {{kRunId, 0}, get_copies().backups.at(0).attempt});
+  planner_->record_missing_piece(SenderId{0}, {{kRunId, 0}, get_copies().backups.at(0).attempt});
   for (int step = 0; step < 100 && !get_copies().are_pieces_released; ++step) advance_by(50ms);
   ASSERT_EQ(count_backups(), 2);
   EXPECT_EQ(get_copies().backups[0].source_id, ReceiverId{0});
