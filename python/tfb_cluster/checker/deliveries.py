@@ -171,11 +171,15 @@ def _find_durability_defect(history: History, row: int) -> str | None:
     if frame.release_result is None:
         return "reconstructed, but the ledger has no release"
     min_release_s = done_times_s[0] - 0.001
+    expected = f"reconstruction was done at {done_times_s[0]:.3f} s"
     if frame.piece_release_unix_us is not None:
         decision_s = _convert_ledger_time(history, frame.piece_release_unix_us)
         min_release_s = min(min_release_s, decision_s - CLOCK_TOLERANCE_S)
+        expected += f", and before pieces_released at {decision_s:.3f} s by the wall clock"
     if history.release_times_s and history.release_times_s[row] < min_release_s:
-        return "a sender released its copy before reconstruction was done or a backup saved"
+        return (
+            f"a sender released its copy at {history.release_times_s[row]:.3f} s, before {expected}"
+        )
     return None
 
 
