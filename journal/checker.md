@@ -65,3 +65,14 @@ a whole window at the same rate. `worst_deviation` is still reported against the
 - "A sender released its copy before reconstruction was done" appeared once at a load average of 200.
   The readout emulator read the clock before it polled, and was preempted in between. The emulator was
   fixed; the check stayed.
+
+## Early releases that were not reproduced
+
+At `ff881b9`, one of three rounds on a benchmark machine took 45 s longer than the others. In it, `silent_faults.toml` had
+1,572 `scheduler_unavailable` drops near its end and 7 durability violations. `crashes.toml`, which ran next, had no drop and 8
+durability violations, the first an early release. Two overload scenarios after it missed the balance. The records were not kept.
+
+A pause of the whole machine, followed by corrections of its wall clock, would explain this. The check compares the ledger's wall
+clock with the readouts' monotonic one, so a step over 0.25 s flags every later frame that has a backup. The first flagged frame
+was on a healthy receiver and due at 44 s, and a passing run has 7 such backups from then on. **The cause is not confirmed.** The
+check is unchanged, but its message now gives the times that it compared.
