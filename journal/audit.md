@@ -806,3 +806,94 @@ The shapes are those of the previous audit. Rehearsals used 9501 to 9508, and th
 | 9402 | Run starts during lossy faults | `--is-lossy --run-count 3 --run-duration-s 12` |
 | 9407 | Resumed and very uneven pieces; small shape | `--piece-scale 16 --sender-link-mbit-s 200 --receiver-link-mbit-s 15 --ring-duration-s 20 --run-duration-s 40` |
 | 9408 | Restored disks | `--is-restoring --is-lossy --run-count 2 --run-duration-s 20` |
+| 9416 | Overload | As 9406. It was added before its first run, because the author had run 9406 once, after the fix of finding 23. |
+
+### Runs at ff881b9
+
+**On one machine, 17 of 18 runs pass. On 43 virtual machines, 2 of 13 do.** No run had wrong bytes, a second outcome, an unmarked second
+delivery, an overcommitted receiver, an early release, or a lost frame whose copies the faults had not all hit. The audit takes a
+restored disk to destroy every copy on it, so it cannot show that each of seed 9408's 27 and 308 lost frames had no copy left.
+
+Each seed ran once per column. The virtual machines had 4 cores per replica and 2 otherwise, and their hosts took 3 to 17% of their busy time.
+Over half of the rest went to work outside the nodes and clients, such as the tunnels, and their readouts stalled for 0.2 to 0.5 s. Drops in the table are the avoidable ones.
+
+| Seed | Small shape | Full shape, one machine | Full shape, 43 machines |
+|---|---|---|---|
+| 9108 | Passes; balance 3.8% | | **500 drops, 409 late outcomes, 2 wrong names, balance 13.9%** |
+| 9202 | Passes | | **436 drops, 330 late outcomes, 1 wrong name** |
+| 9203 | Passes | Passes | **13 drops, 12 late outcomes** |
+| 9204 | Passes; 198 refusals | | Passes; 1,604 refusals |
+| 9306 | Passes; goodput 98.9% | | **Goodput 85.0%, 1 late outcome** |
+| 9401 | Passes | Passes, at 26f0001 | Passes |
+| 9402 | Passes | Passes | **307 drops** |
+| 9403 | Passes | | **35 drops, 17 late outcomes** |
+| 9404 | Passes; 192 refusals | | **1 drop, 1 late outcome, 1 late exit** (28); 1,545 correct refusals |
+| 9405 | Passes; balance 1.1% | Passes, at 26f0001; balance 4.7% | **2,616 drops, 153 of them by full rings; 2 late outcomes; balance 35%** |
+| 9406 | Passes; goodput 95.3% | | **Goodput 86.6%, 1 late outcome** |
+| 9407 | Passes | | |
+| 9408 | Passes | | **3,403 drops, 254 late outcomes, 40 wrong names** |
+| 9416 | **Goodput 79.6%** (24) | | **Goodput 83.4%** |
+
+At 60a47ec, which adds the fix of finding 25, seeds 9108, 9401 and 9408 pass at the small shape. On the 43 machines, 9401 then had
+**231 drops** and one late outcome, but no full ring.
+
+The previous audit passed four of six seeds on other machines, so 84ce8c1 also ran on these, once per seed:
+
+| Avoidable drops | 9202 | 9402 | 9405 |
+|---|---|---|---|
+| 84ce8c1 | 164 | 692 | 2,825 |
+| ff881b9 | 436 | 307 | 2,616 |
+
+The first 43 machines had 2 cores per replica and one core per 50 receivers. The one that was sampled had no idle time. **All six runs failed.**
+A seventh run, and one at half of the shape, were stopped without a result when the larger machines were requested and ready.
+
+| Seed | Result |
+|---|---|
+| 9306 | 408 receivers not ready at the start; goodput 77.7%, 24 drops, 1,813 wrong names |
+| 9406, 9416 | Goodput 96.5% and 99.6%; 1 and 236 drops also name senders outside the bottleneck |
+| 9203 | Receivers not ready; 852 drops, 14 late outcomes, 1 wrong name, 10 late exits. Five second processes took over 3 to 8 s after the last injected fault of the first. |
+| 9204 | 1,094 drops, 216 late outcomes, and 556 refusals while some receivers had a slot |
+| 9401 | Receivers not ready; 1,359 drops, 1,243 of them by full rings (25); 70 late outcomes, 3 late exits, and one marked second delivery (28) |
+
+### Rehearsals
+
+All were at the small shape, on a machine with a load average of 14 to 120.
+
+| Commit | Result |
+|---|---|
+| 29501ff | 9202 passes. 9108: **one late exit** (27). 9507: **597 and 115 drops** (21). 24 random cases of a stop or restart near an open start, with a paused or killed sender or leader, pass. |
+| a7a2c78 | 9507: **9 drops**, and 4 without the send window. Three runs without faults pass. |
+| 8f15575 | Pieces of 1.5 MB in rings, through resets of all connections and sender kills: no wrong byte or checksum error in four runs. One had **8 drops** (22). |
+| 153e89f | 9503, 9508 and the case of 22 pass. 9506: **goodput 46%**. |
+| 26f0001 | 9306: **goodput 68%**. 9516: **54%**; 57% at 29501ff, 64% at a7a2c78, and 83% without shares of the window (23). Three more runs of 9306 stalled for 2 s beside a full-shape run, and showed nothing. |
+
+### Findings
+
+| | Finding | Cause | State |
+|---|---|---|---|
+| 21 | Very uneven pieces on links at 30% load were revoked and dropped | An overdue piece was written at once, queued at its receiver's link, and filled the sender's window | Fixed: 4935cd7 |
+| 22 | A link declared ten times too slow got no frame, and the drops named all senders | No frame fitted the declared rate, so nothing measured the link | Fixed before 153e89f |
+| 23 | Goodput of 46 to 68% at an overloaded sender with uneven pieces | Shares of the send window, and writes that did not count in it, let small pieces pass older ones | Fixed: ff881b9 |
+| 24 | Goodput of 79.6%, lost mostly in the first 7 s of an overload | 87 attempts were revoked in the first second, and about 200 expired. The sender seems to report no queue while its backlog is in its sockets. Four overloads of 5 s gave 100 to 116%, and 125 to 146% when writes that TCP holds back counted in the window. | **Open**. Those repeats had at most 32 revocations. |
+| 25 | A piece stayed for 28.9 s, although its frame had a backup after 6.6 s | Congestion starved the second backup, and each of 14 elections restarted the wait for it | Fixed: 13350fe. Only its unit test has that many elections. |
+| 26 | On virtual machines, backlogs expire, and later frames are shed | After a majority loss, the leader assigns 440 to 540 frames in 0.5 s, and they take 0.6 to 1.1 s. In 9408, 233 receivers reconnect every 4 s. Many drops name the senders of the machine that lost most CPU time. | **Open**. Why the goodput is 83 to 87% there, and why rings filled in 9405, is unknown. |
+| 27 | A refused second receiver exited after 7.2 s | Each leader must itself hear the first process for 3 s | The check was wrong: 8f15575, reviewed by another model |
+| 28 | A superseded process exited 1.5 s late; a marked second delivery had no fault that the audit accepts | The first exited 0.1 s after the release of a frame that its paused worker probably held unrecorded. In the second, a process that had waited for 16 s replaced a killed one whose worker still ran. | Both fit the documented rules. The checks were not changed after the runs. |
+
+Found by reading, and not measured: both ends compute the checksum of a resumed piece's first part on the event loop. For a restarted
+sender at the real size, that is 0.3 to 1.1 GB.
+
+### Review of changed tests
+
+The range is 84ce8c1 to 60a47ec. Changes that are not listed only add cases, or follow a new name or constant with equal assertions.
+
+| Change | Verdict |
+|---|---|
+| Simulator: receivers that share a link have one host address | **Less strict.** The leader now knows every shared receiver link, so one that several hosts share is no longer simulated. |
+| `ASendersQueueDoesNotProtect...` is inverted | **Less strict:** an attempt behind a queued sender is revoked after 564 ms, not 60. Accepted, since the old rule was wrong for uneven pieces (23). |
+| Audit: `outside_run` after a delayed start | **Too lenient:** any fault excused any delay. 8f15575 and 153e89f bound the delay. |
+| Audit: release after a destroyed piece; exit of a process whose worker is hung | Accepted: both were false alarms. The first also excuses a rollback whose copy had the piece. |
+| Simulator: the size of a destroyed stray piece; the fetch of a frame that a synced slot has; an empty first run; `outside_run` as a drop reason | Accepted: each follows a documented behaviour or was a false alarm |
+| `AnEarlyStartKeepsTheLowerIds...` is removed | Accepted: tests of a stop, a failover and a continuation replace it |
+| `AYoungFrameThatNoLinkCanCarry...` first measures the link | Accepted: its assertions are unchanged |
+| `soak.toml` has permanent faults | Stricter |
