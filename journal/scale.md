@@ -250,9 +250,21 @@ In overload, the leader also admits too much before its first sample: 115 attemp
 | `84ce8c1`, 600 s | 43 | No drop or violation; p50 105 ms, maximum 617 ms. Without synchronized clocks, the age at the assignment rose from 53 to 74 ms |
 | `1ef5eb2`, 1,800 s planned | 43 | Void: a sender's virtual machine was lost at 1,003 s. No drop before |
 | `6d4e284` | 61 | Stopped after 110 s, to start again with the next commit. No drop |
+| `37cc033`, 3,600 s | 61 | [Failed](../docs/scale.md#soak): no avoidable drop; 45 balance and 57 durability violations |
 
 The lost machines, these and the earlier ones, were sender hosts. We suspected their memory, but a neighbour used 0.9 of 16 GB, and another was
-lost while idle. They all had 4 cores, so the later runs use 30 sender hosts with 2.
+lost while idle. They all had 4 cores, so the later runs use 30 sender hosts with 2. That guess was wrong: the last run lost three of those. Its
+sender outage lasted 598 s because we noticed it late.
+
+What the last run leaves open:
+
+- **Balance.** From 1,198 to 1,208 s, one receiver host had 30% of its CPU time stolen, and 250 of its attempts were revoked. Its receivers
+  forfeited one or two turns. Another receiver saved 11 frames for a share of 12.23. The report's worst deviation is 155,929%; we suspect a window
+  that lies almost wholly in the outage, and did not check it.
+- **Durability.** The checker excuses a record that a destroyed host took with it only if the frame's owner never restarted. The listed frames
+  are from the seconds around planned faults of receivers and workers, and ended on hosts that were lost later. So their reconstruction rests on the ledger alone.
+- **Memory.** The largest receiver of a host grows in steps of about one frame, and does not shrink; on a host that we looked at without such steps
+  it stayed at 1.7 MB. We suspect freed backup buffers that the allocator keeps. The replicas grew by about 3 MB after their first ten minutes.
 
 ## Superseded runs
 
