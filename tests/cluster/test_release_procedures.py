@@ -15,6 +15,9 @@ from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCl
 
 # The data directories of release 0.1.0 after two runs. No worker has seen the second run's frames.
 SAMPLE = PROJECT_DIRECTORY / "tests/samples/cluster-0.1.0.tar.xz"
+# The same of release 0.2.0. receiver-0 was killed, and the senders have released its five frames,
+# which have backups. The schedulers have these decisions as log entries, or in a snapshot.
+BACKUP_SAMPLES = ["cluster-0.2.0.tar.xz"]
 PREVIOUS_CHECKOUT = os.environ.get("TFB_PREVIOUS_CHECKOUT")
 FRAME_COUNT = 20
 
@@ -88,6 +91,19 @@ def cluster(tmp_path):
 
 def test_upgrade_keeps_the_ledger_and_the_unreleased_frames(cluster):
     shutil.unpack_archive(SAMPLE, cluster.directory)
+    cluster.start_cluster()
+    cluster.start_workers()
+    assert cluster.run_json("run", "report", "--run-id", 1)["reconstructed"] == FRAME_COUNT
+    cluster.save_run()
+    cluster.check_reconstruction(2, 3)
+
+
+@pytest.mark.parametrize("sample_name", BACKUP_SAMPLES)
+@pytest.mark.parametrize("is_owner_disk_lost", [False, True])
+def test_upgrade_keeps_pending_frames_and_backups(cluster, sample_name, is_owner_disk_lost):
+    shutil.unpack_archive(SAMPLE.with_name(sample_name), cluster.directory)
+    if is_owner_disk_lost:
+        shutil.rmtree(cluster.get_data_directory("receiver-0"))
     cluster.start_cluster()
     cluster.start_workers()
     assert cluster.run_json("run", "report", "--run-id", 1)["reconstructed"] == FRAME_COUNT
