@@ -5,7 +5,8 @@
 // An enum with a member `kCount` is range-checked on decoding.
 //
 // A stored aggregate grows only at its end. It then declares `static constexpr std::size_t
-// kVersion1FieldCount`, and data of format version 1 leaves the later fields at their defaults.
+// kVersion1FieldCount` or `kVersion2FieldCount`, and data of that format version, or an earlier
+// one, leaves the later fields at their defaults.
 #pragma once
 
 #include <array>
@@ -148,7 +149,10 @@ class Decoder {
   template <typename T>
   bool has_stored_field(std::size_t index) const {
     if constexpr (requires { T::kVersion1FieldCount; }) {
-      return format_version_ > 1 || index < T::kVersion1FieldCount;
+      if (format_version_ <= 1) return index < T::kVersion1FieldCount;
+    }
+    if constexpr (requires { T::kVersion2FieldCount; }) {
+      if (format_version_ <= 2) return index < T::kVersion2FieldCount;
     }
     return true;
   }

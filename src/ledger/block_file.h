@@ -11,7 +11,7 @@
 namespace tfb {
 
 // Version 2 has more record types and enum values. Files of version 1 are read, never extended.
-inline constexpr std::uint32_t kLedgerFormatVersion = 2;
+inline constexpr std::uint32_t kLedgerFormatVersion = 3;
 inline constexpr std::uint64_t kFileHeaderBytes = 16;
 
 enum class LedgerFileType { kSegment, kIndex };

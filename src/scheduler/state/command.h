@@ -114,7 +114,7 @@ using Command = std::variant<
     DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
-inline constexpr std::uint32_t kStateFormatVersion = 2;
+inline constexpr std::uint32_t kStateFormatVersion = 3;
 
 struct CommandBatch {
   std::uint32_t format_version = kStateFormatVersion;

@@ -160,8 +160,8 @@ TEST_F(LedgerStoreTest, DecodesOrRejectsMutatedPayloads) {
 
 TEST_F(LedgerStoreTest, RefusesAnotherFormatVersion) {
   write_store(directory, records, 100);
-  overwrite_file_bytes(get_segment_path(200), 8, Bytes{3, 0, 0, 0, 0xFC, 0xFF, 0xFF, 0xFF});
-  EXPECT_THAT([&] { LedgerStore(directory, 100); }, throws_message("format version 3"));
+  overwrite_file_bytes(get_segment_path(200), 8, Bytes{4, 0, 0, 0, 0xFB, 0xFF, 0xFF, 0xFF});
+  EXPECT_THAT([&] { LedgerStore(directory, 100); }, throws_message("format version 4"));
 }
 
 TEST_F(LedgerStoreTest, ReplacesAnAbandonedHistoryAndKeepsItsBytes) {
