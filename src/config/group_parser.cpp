@@ -8,6 +8,7 @@
 #include "config/name_range.h"
 #include "config/placement.h"
 #include "net/address.h"
+#include "protocol/buffer_limits.h"
 
 namespace tfb {
 namespace {
@@ -82,7 +83,8 @@ NodeSettings parse_settings(TableReader& table, NodeRole role) {
   if (role == NodeRole::kSender) {
     const std::int64_t buffer_bytes = table.get_integer("buffer_bytes", {4096, kMaxBytes});
     settings.buffer_bytes = buffer_bytes;
-    settings.max_piece_count = table.get_integer("max_piece_count", {16, 1 << 24}, 32768);
+    settings.max_piece_count =
+        table.get_integer("max_piece_count", {16, kMaxDescriptorCount}, 32768);
     settings.piece_bytes = table.get_integer("piece_bytes", {0, buffer_bytes}, 0);
     // Off by default, because frames then lack a piece. It limits the cost of a dead readout node
     // to this time: set it where such frames are still of use. See journal/run-continuation.md.

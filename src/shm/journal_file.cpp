@@ -24,6 +24,6 @@ MappedFile open_journal(const std::filesystem::path& path, std::uint64_t memory_
 }  // namespace
 
 JournalFile::JournalFile(const std::filesystem::path& data_directory, std::uint64_t memory_bytes)
-    : file_(open_journal(data_directory / "decisions.journal", memory_bytes)) {}
+    : file_(open_journal(data_directory / kName, memory_bytes)) {}
 
 }  // namespace tfb

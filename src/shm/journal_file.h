@@ -8,6 +8,8 @@ namespace tfb {
 // The file decisions.journal: the memory of a node's RecordJournal. It is not synced.
 class JournalFile {
  public:
+  static constexpr const char* kName = "decisions.journal";
+
   // A node can work without its earlier journal, so one with an invalid header is replaced.
   JournalFile(const std::filesystem::path& data_directory, std::uint64_t memory_bytes);
 

@@ -1,6 +1,6 @@
 #include "shm/piece_layout.h"
 
-#include "protocol/ids.h"
+#include "protocol/buffer_limits.h"
 
 namespace tfb {
 
@@ -8,8 +8,6 @@ namespace {
 
 static_assert(round_up(sizeof(SenderState), 64) == 128, "format version 1 has this section size");
 static_assert(sizeof(PieceDescriptor) == 64, "format version 1 has this descriptor size");
-
-constexpr std::uint64_t kMaxDescriptorCount = 1 << 22;
 
 // The low byte of a stored result is the outcome or kNoOutcome, and this flag.
 constexpr std::uint64_t kReleaseFlag = 0x80;

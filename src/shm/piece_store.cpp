@@ -19,8 +19,6 @@ namespace {
 
 static_assert(kMaxSenderStateBytes <= StateFile::kMaxStateBytes);
 
-constexpr const char* kStateFileName = "sender.state";
-
 // The private copy of a descriptor.
 struct Piece final : ChecksumRecord {
   using Segments = boost::container::small_vector<ByteView, 2>;
@@ -57,7 +55,7 @@ struct Piece final : ChecksumRecord {
 class PieceStore::Implementation {
  public:
   explicit Implementation(const PieceStoreOptions& options)
-      : state_file(options.data_directory / kStateFileName),
+      : state_file(options.data_directory / StateFile::kName),
         notifier_(Notifier::create_pipe(options.data_directory / kProducerNotifierName)),
         file_(open_piece_buffer(options.data_directory / kPieceBufferName,
                                 {options.region_bytes, options.descriptor_count})),
@@ -200,8 +198,8 @@ class PieceStore::Implementation {
     notifier_.send_signal();
     const std::filesystem::path directory = file_.get_path().parent_path();
     create_synced_directories(directory);
-    if (!exists(directory / kStateFileName)) {
-      StateFile(directory / kStateFileName).store_state(state_file.load_state());
+    if (!exists(directory / StateFile::kName)) {
+      StateFile(directory / StateFile::kName).store_state(state_file.load_state());
     }
     if (!exists(file_.get_path())) restore_piece_buffer(file_);
   }

@@ -11,7 +11,6 @@ namespace tfb {
 namespace {
 
 constexpr BufferFormat kStateFormat{{'T', 'F', 'B', 'S', 'T', 'A', 'T', 'E'}, 1};
-constexpr std::uint64_t kBlockBytes = 4096;
 
 }  // namespace
 
@@ -30,8 +29,8 @@ struct StateFile::Copy {
 
 StateFile::StateFile(const std::filesystem::path& path)
     : file_(open_or_create_buffer(
-          path, {kStateFormat, 3 * kBlockBytes},
-          [](const MappedFile& file) { return file.get_bytes().size() == 3 * kBlockBytes; })),
+          path, {kStateFormat, kFileBytes},
+          [](const MappedFile& file) { return file.get_bytes().size() == kFileBytes; })),
       copies_(file_.get_array<Copy>(kBlockBytes, 2)) {
   if (const Copy* newest = find_newest_copy()) version_ = newest->version;
 }

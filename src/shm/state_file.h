@@ -9,7 +9,10 @@ namespace tfb {
 // power loss it may be old or empty, but never torn.
 class StateFile {
  public:
+  static constexpr const char* kName = "sender.state";
   static constexpr std::size_t kMaxStateBytes = 4072;
+  static constexpr std::uint64_t kBlockBytes = 4096;
+  static constexpr std::uint64_t kFileBytes = 3 * kBlockBytes;  // The header and both copies.
 
   explicit StateFile(const std::filesystem::path& path);
 

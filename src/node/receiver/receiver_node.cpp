@@ -6,6 +6,7 @@
 #include "node/receiver/receiver_metrics.h"
 #include "node/receiver/slot_writer.h"
 #include "node/replica_links.h"
+#include "protocol/buffer_limits.h"
 #include "shm/journal_file.h"
 
 namespace tfb {
@@ -15,8 +16,6 @@ namespace {
 constexpr Duration kEmptyDrainTimeout = 1s;
 // A faster receiver can get most of its slots filled in the first second of a run.
 constexpr double kMinPrefaultCapacityHz = 1;
-// A saved frame can still be fetched after this many senders were removed from the cluster file.
-constexpr std::uint32_t kSparePieceCount = 64;
 
 PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
@@ -77,9 +76,8 @@ class ReceiverNode final : ReceiverOutput {
              .slot_bytes = context.node.settings.slot_bytes,
              .sender_count = count_nodes(context.config, NodeRole::kSender),
              .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz,
-             .spare_piece_count = std::min<std::uint32_t>(
-                 kSparePieceCount,
-                 kMaxSenderCount - count_nodes(context.config, NodeRole::kSender))}),
+             .spare_piece_count =
+                 count_spare_pieces(count_nodes(context.config, NodeRole::kSender))}),
         store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
                      [this](std::uint32_t) { poll_workers(); }),
         slot_writer_(loop_, store_, context.node.settings.slot_count,
