@@ -17,7 +17,7 @@ from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCl
 SAMPLE = PROJECT_DIRECTORY / "tests/samples/cluster-0.1.0.tar.xz"
 # The same of release 0.2.0. receiver-0 was killed, and the senders have released its five frames,
 # which have backups. The schedulers have these decisions as log entries, or in a snapshot.
-BACKUP_SAMPLES = ["cluster-0.2.0.tar.xz"]
+BACKUP_SAMPLES = ["cluster-0.2.0.tar.xz", "cluster-0.2.0-snapshot.tar.xz"]
 PREVIOUS_CHECKOUT = os.environ.get("TFB_PREVIOUS_CHECKOUT")
 FRAME_COUNT = 20
 
