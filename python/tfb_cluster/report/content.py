@@ -49,7 +49,7 @@ class Content:
     latency_caption: str = ""
     latency_by_bin: dict[int, LatencyBin] = field(default_factory=dict)
     drop_count_by_bin: Counter[int] = field(default_factory=Counter)
-    slot_count: int = 0
+    slot_count: int = 0  # 0 if it is unknown.
     slot_change_by_bin: Counter[int] = field(default_factory=Counter)
     balance_caption: str = ""
     # In display order. A deviation is a signed fraction of the share, or None if it is unknown.

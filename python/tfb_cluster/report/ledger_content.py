@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any
 
@@ -12,26 +13,72 @@ from tfb_cluster.report.content import Content, Marker, Table, get_bin
 Record = dict[str, Any]
 
 _FRAME_RECORD_TYPES = frozenset(
-    {"frame_assigned", "attempt_revoked", "frame_saved", "frames_dropped", "frame_released"}
+    {
+        "frame_assigned",
+        "attempt_revoked",
+        "frame_saved",
+        "frames_dropped",
+        "frame_released",
+        "frame_records_lost",
+    }
 )
 MARKER_MERGE_S = 1.0  # Events of one kind that are closer than this share a marker.
 
 
+@dataclass
+class _Receiver:
+    """A value is None if the record that has it is archived."""
+
+    slot_count: int | None = None
+    declared_capacity_hz: float | None = None
+    capacity_hz: float = 0
+
+    def read_record(self, record: Record) -> None:
+        if record["type"] == "receiver_changed":
+            self.capacity_hz = record["capacity_hz"]
+            return
+        # A restart keeps the value of `tfb capacity`, unless the cluster file has another one.
+        if self.declared_capacity_hz != record["capacity_hz"]:
+            self.capacity_hz = self.declared_capacity_hz = record["capacity_hz"]
+        self.slot_count = record["slot_count"]
+
+
+def _count_frames(record: Record, first_id: int = 0, end_id: int | None = None) -> int:
+    """Counts the ids of the record's range from `first_id` up to, but not including, `end_id`."""
+    range_end_id: int = record["last_frame_id"] + 1
+    range_first_id: int = record["first_frame_id"]
+    end_id = range_end_id if end_id is None else min(end_id, range_end_id)
+    return max(0, end_id - max(first_id, range_first_id))
+
+
 class _RunReader:
-    def __init__(self, run_id: int, receivers: dict[str, Record]) -> None:
-        self.run_id = run_id
+    def __init__(self, run: Record, receivers: dict[str, _Receiver]) -> None:
+        self.run_id = run["run_id"]
         self.is_stopped = False
-        self._content = Content(f"Run {run_id}")
-        self._receivers = receivers
+        self._run = run
+        self._content = Content(f"Run {self.run_id}")
+        self._slot_counts: dict[str, int | None] = {}  # By receiver.
+        # The number of saves before the change, the receiver, and its capacity from then on.
+        self._capacity_changes: list[tuple[int, str, float]] = []
+        self._drops: list[tuple[float, Record]] = []  # With their times.
+        self._unknown_outcome_count = 0
+        self._unrecorded_save_count = 0
+        self._has_unknown_capacity = False
         self._start_us: int | None = None
         self._time_s = 0.0
         self._saved_counts: Counter[str] = Counter()  # By receiver.
         self._release_counts: Counter[str] = Counter()  # By result.
-        self._drop_counts: Counter[tuple[str, str]] = Counter()  # By reason and nodes.
         self._saved_bytes = 0
         self._missing_record_count = 0
         self._occupied_slots: dict[tuple[int, str], bool] = {}  # By frame and receiver: is saved.
         self._events: list[tuple[float, str, str]] = []  # Time, kind and subject.
+        for name, receiver in receivers.items():
+            self.record_receiver(name, receiver)
+
+    def record_receiver(self, name: str, receiver: _Receiver) -> None:
+        if not self.is_stopped:
+            self._slot_counts[name] = receiver.slot_count
+            self._capacity_changes.append((self._saved_counts.total(), name, receiver.capacity_hz))
 
     def read_record(self, record: Record) -> None:
         if record["type"] == "records_missing":
@@ -57,11 +104,15 @@ class _RunReader:
 
     def _read_frame_record(self, record: Record) -> None:
         if record["type"] == "frames_dropped":
-            count = record["last_frame_id"] - record["first_frame_id"] + 1
-            nodes = ", ".join(filter(None, [*record["senders"][:5], record["receiver"]]))
-            self._drop_counts[record["reason"], nodes] += count
-            self._content.drop_count_by_bin[get_bin(self._time_s)] += count
+            self._drops.append((self._time_s, record))
             self._content.duration_s = self._time_s
+            return
+        if record["type"] == "frame_records_lost":
+            self._release_counts["unknown"] += _count_frames(record)
+            if record["outcome"] == "saved":
+                self._unrecorded_save_count += _count_frames(record)
+            else:
+                self._unknown_outcome_count += _count_frames(record)
             return
         slot = (record["frame_id"], record["receiver"])
         if record["type"] == "frame_assigned":
@@ -74,6 +125,7 @@ class _RunReader:
         elif not record["is_copy"]:
             self._occupied_slots[slot] = True
             self._saved_counts[record["receiver"]] += 1
+            self._has_unknown_capacity |= record["receiver"] not in self._slot_counts
             self._saved_bytes += record["payload_bytes"]
             self._content.add_latency(self._time_s, record["age_us"] / 1000)
             self._content.duration_s = self._time_s
@@ -86,8 +138,9 @@ class _RunReader:
                 self._events.append((self._time_s, "command", record["description"]))
             case "condition_observed" if record["condition"] != "recovered":
                 self._events.append((self._time_s, record["condition"], record["node"]))
-            case "run_changed" if record["state"] == "stopped":
-                self.is_stopped = True
+            case "run_changed" if record["run_id"] == self.run_id:
+                self._run = record
+                self.is_stopped = record["state"] == "stopped"
 
     def _list_markers(self) -> list[Marker]:
         groups: list[list[tuple[float, str, str]]] = []
@@ -109,27 +162,54 @@ class _RunReader:
         ]
 
     def _get_deviations(self) -> dict[str, float | None]:
-        capacities_hz = {name: self._receivers[name]["capacity_hz"] for name in self._saved_counts}
-        load = self._saved_counts.total() / (sum(capacities_hz.values()) or 1)
+        """Shares follow the capacities at each save. One unknown capacity hides all of them."""
+        names = sorted(
+            {*self._slot_counts, *self._saved_counts}, key=lambda name: (len(name), name)
+        )
+        if self._has_unknown_capacity:
+            return dict.fromkeys(names)
+        changes = [change for change in self._capacity_changes if change[1] in self._saved_counts]
+        capacities_hz: dict[str, float] = {}
+        shares = dict.fromkeys(self._saved_counts, 0.0)
+        previous_count = 0
+        for saved_count, name, capacity_hz in [*changes, (self._saved_counts.total(), "", 0)]:
+            if saved_count > previous_count and capacities_hz:
+                load = (saved_count - previous_count) / sum(capacities_hz.values())
+                for receiver_name, receiver_capacity_hz in capacities_hz.items():
+                    shares[receiver_name] += load * receiver_capacity_hz
+            previous_count = saved_count
+            if name:
+                capacities_hz[name] = capacity_hz
         return {
-            name: self._saved_counts[name] / (load * capacities_hz[name]) - 1
-            if name in capacities_hz
-            else None
-            for name in sorted(self._receivers, key=lambda name: (len(name), name))
+            name: self._saved_counts[name] / shares[name] - 1 if name in shares else None
+            for name in names
         }
+
+    def _count_drops(self) -> Counter[tuple[str, str]]:
+        """By reason and nodes. As in `tfb run report`, ids outside the run do not count."""
+        counts: Counter[tuple[str, str]] = Counter()
+        for time_s, record in self._drops:
+            count = _count_frames(record, self._run["first_frame_id"], self._run["end_frame_id"])
+            nodes = ", ".join(filter(None, [*record["senders"][:5], record["receiver"]]))
+            counts[record["reason"], nodes] += count
+            self._content.drop_count_by_bin[get_bin(time_s)] += count
+        return +counts
 
     def build_content(self) -> Content:
         content = self._content
-        saved_count = self._saved_counts.total()
+        saved_count = self._saved_counts.total() + self._unrecorded_save_count
+        drop_counts = self._count_drops()
         start = datetime.fromtimestamp((self._start_us or 0) / 1e6, UTC)
         counts = {
             "Saved": saved_count,
             "Reconstructed": self._release_counts["reconstructed"],
-            "Pending": saved_count - self._release_counts.total(),
+            "Pending": saved_count + self._unknown_outcome_count - self._release_counts.total(),
             "Failed": self._release_counts["failed"],
             "Lost": self._release_counts["lost"],
-            "Dropped": self._drop_counts.total(),
+            "Dropped": drop_counts.total(),
         }
+        if self._release_counts["unknown"]:
+            counts["Unknown"] = self._release_counts["unknown"]
         if self._missing_record_count:
             counts["Missing ledger records"] = self._missing_record_count
         content.figures = {
@@ -139,40 +219,43 @@ class _RunReader:
         }
         content.markers = self._list_markers()
         content.latency_caption = "From a frame's first piece to its save, at the leader."
-        content.slot_count = sum(record["slot_count"] for record in self._receivers.values())
+        if not self._has_unknown_capacity and None not in self._slot_counts.values():
+            content.slot_count = sum(filter(None, self._slot_counts.values()))
         content.balance_caption = (
             "Saved frames against the capacity-weighted share, over the whole run and regardless "
             "of health. Grey: saved no frame."
         )
+        if self._has_unknown_capacity:
+            content.balance_caption = "Unknown: the receivers' capacities are in an archive."
         content.deviation_by_receiver = self._get_deviations()
-        drop_rows: list[list[object]] = [
-            [*key, count] for key, count in self._drop_counts.most_common()
-        ]
+        drop_rows: list[list[object]] = [[*key, count] for key, count in drop_counts.most_common()]
         content.tables = [Table("Drops", ["Reason", "Responsible nodes", "Frames"], drop_rows)]
         return content
 
 
 def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
     """Reports the run `run_id`, or the last one. Raises InputError."""
-    receivers: dict[str, Record] = {}
+    receivers: dict[str, _Receiver] = {}
     reader: _RunReader | None = None
     for line_number, line in enumerate(lines, 1):
         if not line.strip():
             continue
         try:
             record = json.loads(line)
-            if record["type"] == "receiver_registered":
-                receivers[record["receiver"]] = record
-            is_selected = record["type"] == "run_changed" and run_id in (None, record["run_id"])
+            if record["type"] in ("receiver_registered", "receiver_changed"):
+                receiver = receivers.setdefault(record["receiver"], _Receiver())
+                receiver.read_record(record)
+                if reader is not None:
+                    reader.record_receiver(record["receiver"], receiver)
+            # A run stops after the start of the one that continues it.
+            is_start = record["type"] == "run_changed" and record["state"] == "running"
+            is_selected = is_start and run_id in (None, record["run_id"])
             if is_selected and (reader is None or reader.run_id != record["run_id"]):
-                reader = _RunReader(record["run_id"], receivers)
+                reader = _RunReader(record, receivers)
             if reader is not None:
                 reader.read_record(record)
         except (ValueError, KeyError, TypeError) as error:
             raise InputError(f"line {line_number} is no ledger record: {error!r}") from error
     if reader is None:
         raise InputError("the ledger has no run" + ("" if run_id is None else f" with {run_id=}"))
-    try:
-        return reader.build_content()
-    except KeyError as error:
-        raise InputError(f"the ledger lacks the registration of receiver {error}") from error
+    return reader.build_content()

@@ -65,6 +65,10 @@ def render_page(content: Content) -> str:
         _render_plot("Latency", f"{content.latency_caption} {legend}", plot_latency(content)),
         _render_plot(
             "Slot occupancy", f"Share of the {content.slot_count:,} slots.", plot_occupancy(content)
+        )
+        if content.slot_count
+        else _render_plot(
+            "Slot occupancy", "Unknown: the receivers' slot counts are in an archive.", ""
         ),
         _render_plot("Balance", content.balance_caption, plot_balance(content)),
         *map(_render_table, [events, *content.tables]),

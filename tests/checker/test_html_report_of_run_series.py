@@ -1,0 +1,116 @@
+"""The HTML report of a ledger with continued runs, capacity changes and archived records."""
+
+import json
+import re
+
+import pytest
+
+from tfb_cluster.report import write_ledger_report
+
+
+def make_run(run_id, state, first_frame_id, end_frame_id=None):
+    keys = {"first_frame_id": first_frame_id, "end_frame_id": end_frame_id}
+    return {"type": "run_changed", "run_id": run_id, "state": state, **keys}
+
+
+def make_registration(receiver, capacity_hz=10):
+    keys = {"receiver": receiver, "slot_count": 4, "capacity_hz": capacity_hz}
+    return {"type": "receiver_registered", **keys}
+
+
+def make_frames(run_id, first_frame_id, receivers):
+    """One reconstructed frame for each letter of `receivers`."""
+    return [
+        {"run_id": run_id, "frame_id": frame_id, "receiver": receiver, **keys}
+        for frame_id, receiver in enumerate(receivers, first_frame_id)
+        for keys in (
+            {"type": "frame_saved", "is_copy": False, "payload_bytes": 1, "age_us": 1},
+            {"type": "frame_released", "result": "reconstructed"},
+        )
+    ]
+
+
+def make_range(record_type, first_frame_id, last_frame_id, **keys):
+    keys |= {"first_frame_id": first_frame_id, "last_frame_id": last_frame_id}
+    return {"type": record_type, "run_id": 1, **keys}
+
+
+REGISTRATIONS = [make_registration("a"), make_registration("b")]
+SERIES = [
+    *REGISTRATIONS,
+    make_run(1, "running", 0),
+    *make_frames(1, 0, "ab"),
+    make_run(1, "stopping", 0, 2),
+    make_run(2, "running", 2),
+    *make_frames(2, 2, "ab"),
+    make_run(1, "stopped", 0, 2),
+    {"type": "leader_elected", "replica": "sched-2"},
+    *make_frames(2, 4, "abab"),
+    make_run(2, "stopped", 2, 8),
+]
+
+
+@pytest.fixture
+def render_ledger(tmp_path):
+    def render_records(records, run_id=None):
+        lines = [
+            json.dumps({"unix_time_us": 1000 * index, **record})
+            for index, record in enumerate(records)
+        ]
+        (tmp_path / "ledger.jsonl").write_text("\n".join(lines))
+        write_ledger_report(tmp_path / "ledger.jsonl", tmp_path / "run.html", run_id)
+        return (tmp_path / "run.html").read_text()
+
+    return render_records
+
+
+def parse_figures(page):
+    return dict(re.findall(r"<dt>(.*?)</dt><dd>(.*?)</dd>", page))
+
+
+def parse_deviations(page):
+    return {name: float(value) for name, value in re.findall(r"(\w): ([-+][\d.]+)%", page)}
+
+
+@pytest.mark.parametrize("run_id", [None, 2])
+def test_continued_run_has_its_frames_and_events(render_ledger, run_id):
+    page = render_ledger(SERIES, run_id)
+    assert {"Saved": "6", "Pending": "0"}.items() <= parse_figures(page).items()
+    assert "leader elected: sched-2" in page
+
+
+def test_shares_follow_the_capacity_of_their_time(render_ledger):
+    records = [
+        *REGISTRATIONS,
+        make_run(1, "running", 0),
+        *make_frames(1, 0, "abab"),
+        {"type": "receiver_changed", "receiver": "a", "capacity_hz": 30},
+        *make_frames(1, 4, "aaab"),
+        make_registration("a"),
+        *make_frames(1, 8, "aaab"),
+        make_run(1, "stopped", 0, 12),
+        make_registration("b", capacity_hz=99),
+    ]
+    assert parse_deviations(render_ledger(records)) == {"a": 0, "b": 0}
+
+
+def test_archived_registrations_leave_only_balance_and_slots_unknown(render_ledger):
+    page = render_ledger(SERIES[SERIES.index(make_run(2, "running", 2)) :])
+    assert (parse_figures(page)["Saved"], parse_deviations(page)) == ("6", {})
+    assert page.count("Unknown: the receivers") == 2
+
+
+def test_totals_are_those_of_the_run_report(render_ledger):
+    drop = {"reason": "missing_piece", "senders": [], "receiver": None}
+    records = [
+        *REGISTRATIONS,
+        make_run(1, "running", 10),
+        make_range("frames_dropped", 8, 10, **drop),
+        *make_frames(1, 11, "a"),
+        make_range("frame_records_lost", 12, 13, outcome="saved"),
+        make_range("frame_records_lost", 14, 14, outcome="unknown"),
+        make_range("frames_dropped", 15, 99, **drop),
+        make_run(1, "stopped", 10, 16),
+    ]
+    expected = {"Saved": "3", "Reconstructed": "1", "Pending": "0", "Unknown": "3", "Dropped": "2"}
+    assert expected.items() <= parse_figures(render_ledger(records)).items()
