@@ -1,1 +1,1 @@
-tfb_add_library(preflight tfb_node)
+tfb_add_library(preflight tfb_node tfb_shm)

@@ -31,10 +31,6 @@ std::string format_size(double bytes) {
                      : fmt::format("{:.1f} GB", bytes / 1e9);
 }
 
-double get_link_load(const NodeGroup& group, double node_bytes_per_s) {
-  return count_nodes_per_link(group) * node_bytes_per_s / get_payload_bytes_per_s(group.settings);
-}
-
 std::string describe_link_load(const NodeGroup& group, double link_load) {
   return fmt::format("{}: the mean load is {:.1f}% of link_mbit_s = {}, a headroom of {:.1f}%",
                      describe_group(group), 100 * link_load, group.settings.link_mbit_s,
@@ -65,6 +61,19 @@ class ConfigChecker {
     findings_.push_back({severity, std::move(check), std::move(message)});
   }
 
+  double get_share_hz(const NodeGroup& receivers) const {
+    return load_.frame_rate_hz * receivers.settings.capacity_hz / load_.capacity_hz;
+  }
+
+  double get_link_load(const NodeGroup& group) const {
+    const auto get_node_bytes_per_s = [&](const NodeGroup& nodes) {
+      return nodes.role == NodeRole::kSender ? nodes.settings.piece_bytes * load_.frame_rate_hz
+                                             : get_share_hz(nodes) * load_.frame_bytes;
+    };
+    return sum_link_bytes_per_s(config_, group, get_node_bytes_per_s) /
+           get_payload_bytes_per_s(group.settings);
+  }
+
   void check_safety() {
     if (config_.cluster_key_file.empty()) {
       add_finding(Severity::kWarning, "keys",
@@ -82,9 +91,11 @@ class ConfigChecker {
   void check_replicas() {
     const std::vector<NodeConfig> replicas = list_nodes(config_, NodeRole::kScheduler);
     std::map<std::string, std::size_t> host_counts;
+    std::map<std::string, std::size_t> address_counts;
     std::size_t max_count = 0;
     for (const NodeConfig& replica : replicas) {
-      max_count = std::max(max_count, ++host_counts[replica.host]);
+      max_count = std::max(
+          {max_count, ++host_counts[replica.host], ++address_counts[replica.endpoint.host]});
     }
     const bool survives_host = max_count <= replicas.size() / 2;
     add_finding(select_severity(false, !survives_host), "replicas",
@@ -108,7 +119,7 @@ class ConfigChecker {
   void report_memory(const NodeGroup& group) {
     add_finding(Severity::kOk, "memory",
                 fmt::format("{}: each needs {} of memory", describe_group(group),
-                            format_size(get_memory_bytes(group.settings))));
+                            format_size(get_memory_bytes(config_, group.role, group.settings))));
   }
 
   void check_capacity() {
@@ -163,7 +174,7 @@ class ConfigChecker {
 
   // Returns the link's load.
   double check_sender_link(const NodeGroup& group) {
-    const double link_load = get_link_load(group, group.settings.piece_bytes * load_.frame_rate_hz);
+    const double link_load = get_link_load(group);
     add_finding(
         select_severity(link_load > kMaxLinkLoad, link_load > kMaxAdvisedSenderLoad), "link_load",
         fmt::format("{}; retries, backups and backlogs need {:.0f}%, and {:.0f}% is advised",
@@ -205,8 +216,7 @@ class ConfigChecker {
 
   void check_receiver_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
-    const double share_hz = load_.frame_rate_hz * settings.capacity_hz / load_.capacity_hz;
-    const double share_frames = share_hz * kBalanceWindowSeconds;
+    const double share_frames = get_share_hz(group) * kBalanceWindowSeconds;
     add_finding(select_severity(false, share_frames < kMinShareFrames), "balance",
                 fmt::format("{}: the share is {:.1f} frames in {} s, so the balance bound is {}",
                             describe_group(group), share_frames, kBalanceWindowSeconds,
@@ -219,7 +229,7 @@ class ConfigChecker {
                             describe_group(group), settings.slot_bytes, headroom, load_.frame_bytes,
                             kSlotHeadroom));
     if (!check_link_declared(group)) return;
-    const double link_load = get_link_load(group, share_hz * load_.frame_bytes);
+    const double link_load = get_link_load(group);
     add_finding(select_severity(link_load > 1, link_load > kMaxLinkLoad), "link_load",
                 describe_link_load(group, link_load));
     check_deadline(group);

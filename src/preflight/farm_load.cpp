@@ -3,6 +3,11 @@
 #include <algorithm>
 
 #include "base/transport_tuning.h"
+#include "protocol/buffer_limits.h"
+#include "shm/frame_layout.h"
+#include "shm/journal_file.h"
+#include "shm/piece_layout.h"
+#include "shm/state_file.h"
 
 namespace tfb {
 
@@ -50,8 +55,28 @@ double get_payload_bytes_per_s(const NodeSettings& settings) {
   return settings.link_mbit_s * 1e6 / 8 * kPayloadFraction;
 }
 
-std::uint64_t get_memory_bytes(const NodeSettings& settings) {
-  return settings.buffer_bytes + (settings.slot_count + 1) * settings.slot_bytes;
+std::map<std::string, std::uint64_t> list_buffer_files(const ClusterConfig& config, NodeRole role,
+                                                       const NodeSettings& settings) {
+  if (role == NodeRole::kScheduler) return {};
+  if (role == NodeRole::kSender) {
+    return {
+        {kPieceBufferName,
+         make_piece_buffer_header({settings.buffer_bytes, settings.max_piece_count}).file_bytes},
+        {JournalFile::kName, sizeof(BufferHeader) + kSenderJournalBytes},
+        {StateFile::kName, StateFile::kFileBytes}};
+  }
+  const std::uint32_t sender_count = count_nodes(config, NodeRole::kSender);
+  const FrameDimensions dimensions{settings.slot_count, settings.slot_bytes,
+                                   sender_count + count_spare_pieces(sender_count)};
+  return {{kFrameBufferName, make_frame_buffer_header(dimensions).file_bytes},
+          {JournalFile::kName, sizeof(BufferHeader) + kReceiverJournalBytes}};
+}
+
+std::uint64_t get_memory_bytes(const ClusterConfig& config, NodeRole role,
+                               const NodeSettings& settings) {
+  std::uint64_t total_bytes = settings.slot_bytes;
+  for (const auto& [name, bytes] : list_buffer_files(config, role, settings)) total_bytes += bytes;
+  return total_bytes;
 }
 
 }  // namespace tfb

@@ -29,7 +29,12 @@ struct FarmLoad {
 
 // What the declared link of a node carries after the packet headers; 0 if it is not declared.
 double get_payload_bytes_per_s(const NodeSettings& settings);
-// The buffers, and a receiver's copy of the frame that it backs up.
-std::uint64_t get_memory_bytes(const NodeSettings& settings);
+
+// The size of each file that a sender or receiver creates at its start, by name.
+std::map<std::string, std::uint64_t> list_buffer_files(const ClusterConfig& config, NodeRole role,
+                                                       const NodeSettings& settings);
+// Those files, and a receiver's copy of the frame that it backs up.
+std::uint64_t get_memory_bytes(const ClusterConfig& config, NodeRole role,
+                               const NodeSettings& settings);
 
 }  // namespace tfb

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/mapped_file.h"
 #include "node/data_directory.h"
 #include "node/node_context.h"
 #include "preflight/farm_load.h"
@@ -42,9 +43,10 @@ void check_limits(const ClusterConfig& config, const Nodes& nodes, Findings& fin
                                   required_count, limit.rlim_max)});
 }
 
-void check_memory(const Nodes& nodes, Findings& findings) {
+void check_memory(const ClusterConfig& config, const Nodes& nodes, Findings& findings) {
   std::uint64_t required_bytes = 0;
-  for (const NodeConfig& node : nodes) required_bytes += get_memory_bytes(node.settings);
+  for (const NodeConfig& node : nodes)
+    required_bytes += get_memory_bytes(config, node.role, node.settings);
   if (required_bytes == 0) return;
   const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE);
   findings.push_back(
@@ -94,21 +96,48 @@ CheckFinding check_key_file(const fs::path& path) {
                       is_public ? " that every user may access; run chmod o= on it" : "")};
 }
 
-// Space that the node's earlier buffers already have counts as available.
-std::uint64_t get_missing_bytes(const NodeConfig& node) {
-  const NodeSettings& settings = node.settings;
-  std::uint64_t bytes = settings.buffer_bytes + settings.slot_count * settings.slot_bytes;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(node.data_directory, error)) {
-    if (entry.is_regular_file()) bytes -= std::min<std::uint64_t>(bytes, entry.file_size());
+struct SpaceDemand {
+  void add_node(const ClusterConfig& config, const NodeConfig& node) {
+    const NodeSettings& settings = node.settings;
+    std::uint64_t new_bytes = 0;
+    for (const auto& [name, file_bytes] : list_buffer_files(config, node.role, settings)) {
+      std::error_code error;
+      const std::uint64_t stored_bytes = fs::file_size(node.data_directory / name, error);
+      if (stored_bytes == file_bytes) continue;
+      new_bytes += round_up(file_bytes, kPageBytes);
+      if (!error) replaced_bytes += stored_bytes;
+    }
+    const std::uint64_t new_payload_bytes =
+        std::min(new_bytes, settings.buffer_bytes + settings.slot_count * settings.slot_bytes);
+    payload_bytes += new_payload_bytes;
+    table_bytes += new_bytes - new_payload_bytes;
   }
-  return bytes;
-}
 
-void check_directories(const Nodes& nodes, Findings& findings) {
+  CheckFinding check_space(const std::string& path) const {
+    const std::uint64_t available_bytes = fs::space(path).available;
+    const std::uint64_t required_bytes = payload_bytes + table_bytes;
+    const bool needs_replaced_bytes = required_bytes > available_bytes && replaced_bytes > 0;
+    return {
+        select_severity(required_bytes > available_bytes + replaced_bytes, needs_replaced_bytes),
+        "space",
+        fmt::format(
+            "{}: new buffers need {} bytes, and {} for tables and journals; {} are "
+            "available{}",
+            path, payload_bytes, table_bytes, available_bytes,
+            needs_replaced_bytes
+                ? fmt::format(", and {} more when no client has an old buffer open", replaced_bytes)
+                : "")};
+  }
+
+  std::uint64_t payload_bytes = 0;
+  std::uint64_t table_bytes = 0;
+  std::uint64_t replaced_bytes = 0;  // Of buffers with other sizes.
+};
+
+void check_directories(const ClusterConfig& config, const Nodes& nodes, Findings& findings) {
   struct FileSystem {
     fs::path path;
-    std::uint64_t missing_bytes = 0;
+    SpaceDemand demand;
     bool has_log = false;
     bool has_buffer = false;
   };
@@ -121,7 +150,7 @@ void check_directories(const Nodes& nodes, Findings& findings) {
     if (!S_ISDIR(status.st_mode) || access(path.c_str(), W_OK) != 0) unwritable_paths.insert(path);
     FileSystem& file_system =
         file_systems.try_emplace(status.st_dev, FileSystem{path}).first->second;
-    file_system.missing_bytes += get_missing_bytes(node);
+    file_system.demand.add_node(config, node);
     (node.role == NodeRole::kScheduler ? file_system.has_log : file_system.has_buffer) = true;
   }
   for (const fs::path& path : unwritable_paths) {
@@ -130,11 +159,7 @@ void check_directories(const Nodes& nodes, Findings& findings) {
   }
   for (const auto& [device, file_system] : file_systems) {
     const std::string path = file_system.path;
-    const std::uint64_t available_bytes = fs::space(path).available;
-    findings.push_back({select_severity(available_bytes < file_system.missing_bytes, false),
-                        "space",
-                        fmt::format("{}: new buffers need {} bytes; {} are available", path,
-                                    file_system.missing_bytes, available_bytes)});
+    findings.push_back(file_system.demand.check_space(path));
     struct statfs status {};
     const bool is_tmpfs = statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
     if (is_tmpfs ? !file_system.has_log : !file_system.has_buffer) continue;
@@ -189,10 +214,10 @@ Findings check_host(const ClusterConfig& config, const std::string& host) {
     findings.push_back(check_key_file(config.operator_key_file));
   }
   check_limits(config, nodes, findings);
-  check_memory(nodes, findings);
+  check_memory(config, nodes, findings);
   check_kernel(findings);
   check_kernel_settings(config, nodes, findings);
-  check_directories(nodes, findings);
+  check_directories(config, nodes, findings);
   check_addresses(config, nodes, findings);
   if (!has_cluster_key) return findings;
   // Receivers are last in `nodes`, and only they connect to the senders.

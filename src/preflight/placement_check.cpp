@@ -50,15 +50,20 @@ std::string describe_group(const NodeGroup& group) {
                                  : group.names.front() + " to " + group.names.back();
 }
 
-std::size_t count_nodes_per_link(const NodeGroup& group) {
-  std::size_t max_count = 1;
-  for (std::size_t index = 0; index < group.names.size(); ++index) {
-    const Placement placement = get_data_placement(group, index);
-    if (placement.port_offset >= max_count && !is_loopback_host(placement.address)) {
-      max_count = placement.port_offset + 1;
+double sum_link_bytes_per_s(const ClusterConfig& config, const NodeGroup& group,
+                            const std::function<double(const NodeGroup&)>& get_node_bytes_per_s) {
+  std::map<std::string_view, double> loads;
+  for (const NodeGroup& other : config.groups) {
+    for (std::size_t index = 0; index < other.names.size() && other.role == group.role; ++index) {
+      loads[get_data_placement(other, index).address] += get_node_bytes_per_s(other);
     }
   }
-  return max_count;
+  double max_load = get_node_bytes_per_s(group);
+  for (std::size_t index = 0; index < group.names.size(); ++index) {
+    const std::string_view address = get_data_placement(group, index).address;
+    if (loads.at(address) > max_load && !is_loopback_host(address)) max_load = loads.at(address);
+  }
+  return max_load;
 }
 
 bool is_loopback_host(std::string_view host) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "config/cluster_config.h"
 #include "preflight/check_finding.h"
 
@@ -7,8 +9,10 @@ namespace tfb {
 
 // The group's first and last name.
 std::string describe_group(const NodeGroup& group);
-// The most nodes of `group` that have one data address, other than a loopback address.
-std::size_t count_nodes_per_link(const NodeGroup& group);
+// The load on the busiest link of `group`. The nodes of its role that have one data address share a
+// link, whatever their group, unless that is a loopback address.
+double sum_link_bytes_per_s(const ClusterConfig& config, const NodeGroup& group,
+                            const std::function<double(const NodeGroup&)>& get_node_bytes_per_s);
 bool is_loopback_host(std::string_view host);
 
 // Finds lists of hosts and addresses that give a node the entry of another.

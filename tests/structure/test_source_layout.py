@@ -31,7 +31,7 @@ DIRECT_DEPENDENCIES = {
     "transfer/pacing": "protocol",
     "transfer": "net transfer/pacing",
     "node": "config metrics",
-    "preflight": "node",
+    "preflight": "node shm",
     "operator": "config ledger scheduler",
     "node/sender": "node sender shm transfer",
     "node/receiver": "node receiver shm transfer",

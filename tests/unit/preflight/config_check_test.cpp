@@ -1,5 +1,6 @@
 #include "preflight/config_check.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "node/data_directory.h"
@@ -74,6 +75,35 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
     EXPECT_EQ(find_worst_severity(check_config(config), entry.check), entry.expected)
         << entry.check << " with " << entry.new_text;
   }
+}
+
+TEST(ConfigCheckTest, GroupsOnOneHostShareItsLink) {
+  const auto check_link = [](const std::string& host) {
+    const std::string second_group = fmt::format(
+        "8_000_000\nlink_mbit_s = 5\n[[sender_group]]\nnames = 'extra'\nhosts = '{}'\nport = 7600\n"
+        "data_directory = 'extra'\nbuffer_bytes = 8_000_000\npiece_bytes = 1024\nlink_mbit_s = 5",
+        host);
+    const ClusterConfig config = ClusterFile()
+                                     .replace_text("\"127.0.0.1\"", "'h[1-4]'")
+                                     .replace_text("8_000_000", second_group)
+                                     .load_config();
+    return find_worst_severity(check_config(config), "link_load");
+  };
+  EXPECT_NE(check_link("h5"), kError);
+  EXPECT_EQ(check_link("h4"), kError);
+}
+
+TEST(ConfigCheckTest, ReplicasWithOneAddressShareAHost) {
+  ClusterConfig config = ClusterFile().load_config();
+  config.groups.front().hosts = {};
+  config.groups.front().addresses = {"10.0.0.1"};
+  EXPECT_EQ(find_worst_severity(check_config(config), "replicas"), kWarning);
+}
+
+TEST(ConfigCheckTest, PieceCountThatNoBufferHoldsIsBadInput) {
+  EXPECT_THROW(
+      ClusterFile().replace_text("= 1024", "= 1024\nmax_piece_count = 4_194_305").load_config(),
+      ConfigError);
 }
 
 TEST(ConfigCheckTest, ManualShowsTheSizingOfItsExample) {
