@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include "cli/ledger_access.h"
+#include "cli/standard_streams.h"
 #include "operator/enum_names.h"
+#include "operator/errors.h"
 #include "operator/event_report.h"
 #include "operator/frame_report.h"
 #include "operator/record_json.h"
@@ -28,15 +30,21 @@ struct QueryOptions : LedgerCommandOptions {
 
 ExitStatus show_waiting_frames(const QueryOptions& options) {
   const ClusterConfig config = load_cluster_config(options.config_path);
-  std::vector<WaitingFrame> frames = ClusterClient(config, PeerRole::kObserver)
-                                         .fetch_leader_status(options.make_deadline())
-                                         .waiting_frames;
+  const ClusterView view =
+      ClusterClient(config, PeerRole::kObserver).fetch_view(options.make_deadline());
+  if (!view.get_status().is_caught_up) {
+    throw OperatorError(OperatorError::Kind::kUnavailable,
+                        fmt::format("no current replica answered ({})", view.describe_replicas()));
+  }
+  std::vector<WaitingFrame> frames = view.get_status().waiting_frames;
   std::erase_if(frames, [&](const WaitingFrame& frame) {
     return options.run_id && frame.key.run_id != options.run_id;
   });
   options.print_report(describe_waiting_frames(frames, options.limit.value_or(kDefaultLimit)),
                        format_waiting_frames);
-  return ExitStatus::kSuccess;
+  if (view.has_leader_status()) return ExitStatus::kSuccess;
+  print_diagnostic("tfb: warning: no leader answered; the answer may be old\n");
+  return ExitStatus::kUnavailable;
 }
 
 ExitStatus show_frames(const QueryOptions& options) {
@@ -80,6 +88,8 @@ ExitStatus show_run_report(const QueryOptions& options) {
     options.print_report(describe_frame_ranges(account), format_frame_ranges_as_csv);
     return access.check_answer();
   }
+  // The ids of the discard records are translated.
+  account.run.senders = ledger.find_run_senders(run.run_id);
   ledger.visit_records(
       {.types = get_type_mask<PiecesDiscarded>()}, [&](const IndexedRecord& entry) {
         const auto& discard = std::get<PiecesDiscarded>(entry.record.event);
@@ -90,7 +100,7 @@ ExitStatus show_run_report(const QueryOptions& options) {
         return true;
       });
   Json report = describe_run_account(account, options.block_frame_count);
-  report["senders"] = access.get_nodes().get_names(ledger.find_run_senders(run.run_id));
+  report["senders"] = access.get_nodes().get_names(account.run.senders);
   report["sender_ids"] = run.senders;
   if (options.lists_ranges) report["ranges"] = describe_frame_ranges(account);
   return access.print_report(report, format_run_account);
@@ -98,8 +108,11 @@ ExitStatus show_run_report(const QueryOptions& options) {
 
 ExitStatus export_ledger(const QueryOptions& options) {
   RecordFilter filter = options.make_time_filter();
-  if (options.run_id) filter.frames = RunFrames{*options.run_id};
   LedgerAccess access(options);
+  if (options.run_id) {
+    access.get_ledger().reject_archived_run(*options.run_id);
+    filter.frames = RunFrames{*options.run_id};
+  }
   access.get_ledger().visit_records(
       filter,
       [&](const IndexedRecord& entry) {

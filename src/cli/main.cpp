@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <span>
 #include <sstream>
 
 #include "base/log.h"
-#include "cli/command_line.h"
+#include "cli/operator_options.h"
 #include "cli/standard_streams.h"
 #include "config/cluster_config.h"
 
@@ -57,6 +59,10 @@ int run_command_line(int argument_count, char** arguments) {
     std::ostringstream message;
     const bool is_success = app.exit(error, std::cout, message) == 0;
     print_diagnostic(message.str());
+    if (!is_success &&
+        std::ranges::count(std::span(arguments, argument_count), std::string_view("--json")) > 0) {
+      print_json_error(error.what(), {});
+    }
     return static_cast<int>(is_success ? ExitStatus::kSuccess : ExitStatus::kBadInput);
   }
   return static_cast<int>(ExitStatus::kSuccess);

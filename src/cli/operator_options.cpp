@@ -21,9 +21,7 @@ ExitStatus report_error(const OperatorOptions& options, const std::string& messa
                         const std::vector<std::string>& node_names, ExitStatus status) {
   print_diagnostic(fmt::format("tfb: error: {}{}{}\n", message, node_names.empty() ? "" : ": ",
                                format_node_names(node_names)));
-  if (options.prints_json) {
-    fmt::print("{}\n", format_json({{"error", message}, {"nodes", node_names}}));
-  }
+  if (options.prints_json) print_json_error(message, node_names);
   return status;
 }
 
@@ -60,6 +58,10 @@ void OperatorOptions::print_report(const Json& report,
                                    std::string (*format_text)(const Json&)) const {
   fmt::print("{}", prints_json ? format_json(report) + "\n" : format_text(report));
   flush_output();
+}
+
+void print_json_error(const std::string& message, const std::vector<std::string>& node_names) {
+  fmt::print("{}\n", format_json({{"error", message}, {"nodes", node_names}}));
 }
 
 void flush_output() { check_system_call(std::fflush(stdout), "write to standard output"); }

@@ -33,6 +33,7 @@ CLI::Option* add_integer_option(CLI::App& command, const std::string& name,
                                 std::optional<std::uint64_t>& value, const std::string& description,
                                 std::uint64_t min, std::uint64_t max);
 
+void print_json_error(const std::string& message, const std::vector<std::string>& node_names);
 // Throws if the output could not be written, for example to a full disk.
 void flush_output();
 

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
+#include <set>
 
+#include "base/codec.h"
 #include "base/mapped_file.h"
 #include "ledger/block_file.h"
 #include "ledger/reader.h"
@@ -16,26 +19,151 @@ namespace fs = std::filesystem;
 
 constexpr LedgerFileType kFileTypes[] = {LedgerFileType::kIndex, LedgerFileType::kSegment};
 
-fs::path get_start_path(const fs::path& directory, std::uint64_t start_index) {
-  return directory / fmt::format("{:020}.start", start_index);
+fs::path get_marker_path(const fs::path& directory, std::uint64_t index, std::string_view suffix) {
+  return directory / fmt::format("{:020}.{}", index, suffix);
 }
 
-std::uint64_t find_run_start(const LedgerReader& reader, RunId run_id) {
-  LedgerQuery query{{0, reader.get_end_index()}, {.types = get_type_mask<RunChanged>()}};
-  while (query.range.first < query.range.end) {
-    const LedgerPage page = reader.read_page(query);
-    if (!page.missing.empty()) {
+std::optional<std::uint64_t> find_highest_marker(const fs::path& directory,
+                                                 std::string_view suffix) {
+  std::optional<std::uint64_t> highest_index;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    std::uint64_t index = 0;
+    std::from_chars(name.data(), name.data() + name.size(), index);
+    if (entry.path() == get_marker_path(directory, index, suffix)) {
+      highest_index = std::max(highest_index.value_or(0), index);
+    }
+  }
+  return highest_index;
+}
+
+void write_marker(const fs::path& path, ByteView contents = {}) {
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  write_at_offset(file.get(), 0, contents);
+  sync_file_and_directory(file.get(), path);
+}
+
+void write_archived_names(const fs::path& directory, std::uint64_t start_index,
+                          const std::vector<IndexedRecord>& records) {
+  Bytes contents;
+  append_file_header(LedgerFileType::kIndex, contents);
+  append_block(start_index, 0, encode(records), contents);
+  write_marker(get_marker_path(directory, start_index, "names"), contents);
+}
+
+// Follows the ledger until every run that starts before `kept_run_id` has a final report. Their
+// stops and releases can follow that start.
+class ArchivePlanner {
+ public:
+  explicit ArchivePlanner(RunId kept_run_id) : kept_run_id_(kept_run_id) {}
+
+  void add_record(const IndexedRecord& entry) {
+    entry_ = &entry;
+    std::visit(*this, entry.record.event);
+    if (start_index)
+      std::erase_if(open_runs_, [](const auto& run) { return run.second.is_final(); });
+  }
+
+  void operator()(const RunChanged& event) {
+    const RunInfo& run = event.run;
+    // A run whose start is in an earlier archive has only records with an end.
+    const bool is_start = !start_index && !run.end_frame_id;
+    if (is_start && run.run_id == kept_run_id_) {
+      start_index = entry_->index;
+    } else if (is_start || open_runs_.contains(run.run_id)) {
+      open_runs_[run.run_id].is_active = run.is_active();
+    }
+  }
+  void operator()(const FrameSaved& event) {
+    const auto run = open_runs_.find(event.key.run_id);
+    if (run != open_runs_.end()) run->second.unreleased.insert(event.key.frame_id);
+  }
+  void operator()(const FrameReleased& event) {
+    erase_frames(event.key.run_id, {event.key.frame_id, event.key.frame_id});
+  }
+  void operator()(const FrameRecordsLost& event) { erase_frames(event.run_id, event.range); }
+  void operator()(const SenderRegistered& event) { keep_name(to_integer(event.sender_id)); }
+  void operator()(const ReceiverRegistered& event) { keep_name(to_integer(event.receiver_id)); }
+  void operator()(const SendersListed& /*event*/) { keep_name(0); }
+  void operator()(const auto& /*event*/) {}
+
+  bool is_complete() const { return start_index && open_runs_.empty(); }
+
+  void check_complete() const {
+    if (is_complete()) return;
+    throw std::runtime_error(
+        start_index ? fmt::format("cannot archive: run {0} has pending frames; start the replica, "
+                                  "and repeat this when tfb run report --run-id {0} is final",
+                                  open_runs_.begin()->first)
+                    : fmt::format("cannot archive: the ledger has no run {}", kept_run_id_));
+  }
+
+  std::vector<IndexedRecord> list_names() const {
+    std::vector<IndexedRecord> records;
+    for (const auto& [key, entry] : names_) records.push_back(entry);
+    std::ranges::sort(records, {}, &IndexedRecord::index);
+    return records;
+  }
+
+  std::optional<std::uint64_t> start_index;  // Of the run that stays.
+
+ private:
+  struct OpenRun {
+    bool is_final() const { return !is_active && unreleased.empty(); }
+
+    bool is_active = false;
+    std::set<FrameId> unreleased;
+  };
+
+  void erase_frames(RunId run_id, FrameRange range) {
+    const auto run = open_runs_.find(run_id);
+    if (run == open_runs_.end()) return;
+    std::set<FrameId>& frame_ids = run->second.unreleased;
+    frame_ids.erase(frame_ids.lower_bound(range.first), frame_ids.upper_bound(range.last));
+  }
+
+  void keep_name(std::uint32_t node_index) {
+    if (!start_index) names_[{entry_->record.event.index(), node_index}] = *entry_;
+  }
+
+  RunId kept_run_id_;
+  const IndexedRecord* entry_ = nullptr;
+  std::map<RunId, OpenRun> open_runs_;
+  std::map<std::pair<std::size_t, std::uint32_t>, IndexedRecord> names_;  // By type and node.
+};
+
+[[noreturn]] void reject_damage(std::uint64_t index, const fs::path& directory) {
+  throw std::runtime_error(fmt::format("cannot archive: the record with index={} is damaged in {}",
+                                       index, directory.string()));
+}
+
+// Returns the segments that hold the records of the archived runs.
+std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const LedgerReader& reader,
+                                        ArchivePlanner& planner) {
+  std::uint64_t index = reader.get_start_index();
+  for (const IndexedRecord& entry : read_archived_names(directory, index))
+    planner.add_record(entry);
+  std::vector<SegmentSummary> segments;
+  for (const SegmentSummary& segment : reader.list_segments()) {
+    if (planner.is_complete()) break;
+    if (segment.range.first > index) {
       throw std::runtime_error(
           fmt::format("cannot archive: the ledger lacks the record with index={}; start the "
                       "replica, so that it copies the record from a peer",
-                      page.missing.front().first));
+                      index));
     }
-    for (const IndexedRecord& entry : page.records) {
-      if (std::get<RunChanged>(entry.record.event).run.run_id == run_id) return entry.index;
-    }
-    query.range.first = page.next_index;
+    const std::uint64_t first_index = index;
+    index = scan_segment(directory, segment.range.first, {index, segment.range.end},
+                         [&](const IndexedRecord& entry) {
+                           planner.add_record(entry);
+                           return !planner.is_complete();
+                         });
+    if (!planner.is_complete() && index < segment.range.end) reject_damage(index, directory);
+    const bool has_only_kept_runs = planner.start_index == first_index && index == first_index + 1;
+    if (!has_only_kept_runs || !planner.is_complete()) segments.push_back(segment);
   }
-  throw std::runtime_error(fmt::format("cannot archive: the ledger has no run {}", run_id));
+  planner.check_complete();
+  return segments;
 }
 
 // Reads the copy back, because the original is about to be removed.
@@ -48,28 +176,55 @@ void copy_segment(const fs::path& directory, const fs::path& output, RecordRange
     sync_file_and_directory(open_file(copy, O_RDONLY).get(), copy);
   }
   const std::uint64_t end_index = summarize_segment(output, range.first, range.end).range.end;
-  if (end_index == range.end) return;
-  throw std::runtime_error(fmt::format("cannot archive: the record with index={} is damaged in {}",
-                                       end_index, output.string()));
+  if (end_index != range.end) reject_damage(end_index, output);
+}
+
+// The archive gets its name only when it is complete, so no query takes a part for the whole.
+void write_archive(const fs::path& directory, const fs::path& output, RecordRange range,
+                   const std::vector<SegmentSummary>& segments) {
+  const fs::path partial_output = output.string() + ".partial";
+  fs::remove_all(partial_output);
+  create_synced_directories(partial_output);
+  write_archived_names(partial_output, range.first, read_archived_names(directory, range.first));
+  write_start_index(partial_output, range.first);
+  write_marker(get_marker_path(partial_output, range.end, "end"));
+  for (const SegmentSummary& segment : segments) {
+    copy_segment(directory, partial_output, segment.range);
+  }
+  fs::rename(partial_output, output);
+  sync_directory(fs::absolute(output).parent_path());
+}
+
+void remove_segments(const fs::path& directory, const std::vector<SegmentSummary>& segments,
+                     std::uint64_t end_index) {
+  for (const SegmentSummary& segment : segments) {
+    if (segment.range.end > end_index) continue;
+    for (const LedgerFileType type : kFileTypes) {
+      fs::remove(get_ledger_file_path(directory, segment.range.first, type));
+    }
+  }
 }
 
 }  // namespace
 
 std::uint64_t read_start_index(const fs::path& directory) {
-  std::uint64_t start_index = 0;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    std::uint64_t index = 0;
-    std::from_chars(name.data(), name.data() + name.size(), index);
-    if (entry.path() == get_start_path(directory, index))
-      start_index = std::max(start_index, index);
-  }
-  return start_index;
+  return find_highest_marker(directory, "start").value_or(0);
 }
 
 void write_start_index(const fs::path& directory, std::uint64_t start_index) {
-  const fs::path path = get_start_path(directory, start_index);
-  sync_file_and_directory(open_file(path, O_WRONLY | O_CREAT).get(), path);
+  write_marker(get_marker_path(directory, start_index, "start"));
+}
+
+std::optional<std::uint64_t> read_archive_end_index(const fs::path& directory) {
+  return find_highest_marker(directory, "end");
+}
+
+std::vector<IndexedRecord> read_archived_names(const fs::path& directory,
+                                               std::uint64_t start_index) {
+  BlockReader reader(get_marker_path(directory, start_index, "names"), LedgerFileType::kIndex);
+  const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
+  auto records = payload ? decode<std::vector<IndexedRecord>>(*payload) : std::nullopt;
+  return std::move(records).value_or(std::vector<IndexedRecord>{});
 }
 
 RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
@@ -80,20 +235,25 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
     throw std::runtime_error(fmt::format("cannot archive: {} exists", output.string()));
   }
   const LedgerReader reader(directory);
-  const RecordRange range{reader.get_start_index(), find_run_start(reader, run_id)};
-  std::vector<SegmentSummary> segments = reader.list_segments();
-  std::erase_if(segments, [&](const auto& segment) { return segment.range.first >= range.end; });
-
-  create_synced_directories(output);
-  write_start_index(output, range.first);
-  for (const SegmentSummary& segment : segments) copy_segment(directory, output, segment.range);
-  write_start_index(directory, range.end);
-  for (const SegmentSummary& segment : segments) {
-    if (segment.range.end > range.end) continue;
-    for (const LedgerFileType type : kFileTypes) {
-      fs::remove(get_ledger_file_path(directory, segment.range.first, type));
-    }
+  ArchivePlanner planner(run_id);
+  const std::vector<SegmentSummary> segments = scan_ledger(directory, reader, planner);
+  const RecordRange range{reader.get_start_index(), planner.start_index.value()};
+  write_archive(directory, output, range, segments);
+  if (range.first == range.end) return range;
+  const auto write_start = [&] {
+    write_archived_names(directory, range.end, planner.list_names());
+    write_start_index(directory, range.end);
+  };
+  try {
+    write_start();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_space_on_device) throw;
+    // On a full disk, the removal comes first. After a crash, the records then count as missing.
+    remove_segments(directory, segments, range.end);
+    write_start();
   }
+  remove_segments(directory, segments, range.end);
+  fs::remove(get_marker_path(directory, range.first, "names"));
   return range;
 }
 

@@ -1,5 +1,7 @@
 // Moves old records out of a ledger. An empty file INDEX.start marks the records below INDEX as
-// archived: they are neither read, nor copied, nor missing.
+// archived: they are neither read, nor copied, nor missing. INDEX.names keeps those of them that
+// give later records their node names. In an archive, an empty file INDEX.end marks the start of
+// the first run that it does not have whole.
 #pragma once
 
 #include <filesystem>
@@ -12,11 +14,17 @@ namespace tfb {
 std::uint64_t read_start_index(const std::filesystem::path& directory);
 // Durable. The highest index that was ever written counts.
 void write_start_index(const std::filesystem::path& directory, std::uint64_t start_index);
+// Returns nullopt unless `directory` is an archive.
+std::optional<std::uint64_t> read_archive_end_index(const std::filesystem::path& directory);
+// In ledger order. Empty if the file is absent or damaged.
+std::vector<IndexedRecord> read_archived_names(const std::filesystem::path& directory,
+                                               std::uint64_t start_index);
 
-// Copies the records before the start of `run_id` to the ledger of `output_directory`, syncs them,
-// and removes them from the ledger of `data_directory`, which no process may be writing. Returns
-// their range. Throws std::runtime_error, before it changes that ledger, if the run is unknown,
-// records are missing or damaged, or `output_directory` already has a ledger.
+// Copies all records of the runs before `run_id` to the ledger of `output_directory`, syncs them,
+// and removes those before the start of `run_id` from the ledger of `data_directory`, which no
+// process may be writing. Returns their range. Throws std::runtime_error, before it changes either
+// ledger, if the run is unknown, an earlier run is not final, records are missing or damaged, or
+// `output_directory` already has a ledger.
 RecordRange archive_ledger(const std::filesystem::path& data_directory, RunId run_id,
                            const std::filesystem::path& output_directory);
 

@@ -54,6 +54,8 @@ struct LedgerQuery {
   RecordFilter filter;
   // Return this run's LedgerPage::progress instead of records. `filter` is then ignored.
   std::optional<RunId> summarized_run_id;
+  // Also return the archived registrations and sender list that name the nodes of later records.
+  bool includes_archived_names = false;
 };
 
 // One bounded part of an answer. Repeat the query from `next_index` until that is `range.end`.

@@ -72,6 +72,16 @@ LedgerPage LedgerReader::read_page(const LedgerQuery& query,
                                   ? RecordFilter{.frames = RunFrames{*query.summarized_run_id}}
                                   : query.filter;
   LedgerPage page{.next_index = query.range.end, .start_index = start_index_};
+  if (query.includes_archived_names && query.range.first < page.start_index) {
+    page.next_index = std::min(query.range.end, page.start_index);
+    PageBuilder builder(query, filter, page);
+    for (const IndexedRecord& entry : read_archived_names(directory_, page.start_index)) {
+      if (entry.index < query.range.first || entry.index >= page.next_index) continue;
+      builder.add_entry(entry);
+      if (builder.is_full()) page.next_index = entry.index + 1;
+    }
+    return page;
+  }
   const std::uint64_t start_index = std::max(query.range.first, page.start_index);
   const auto segment = select_segment({start_index, query.range.end}, filter, page.missing);
   if (!segment) return page;

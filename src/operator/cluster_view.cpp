@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "net/handshake.h"
+
 namespace tfb {
 namespace {
 
@@ -37,6 +41,16 @@ std::optional<ReplicaIndex> ClusterView::get_leader_index() const {
 
 bool ClusterView::has_leader_status() const {
   return get_leader_index() == get_status().replica_index;
+}
+
+bool ClusterView::is_rejected() const {
+  using enum HandshakeStatus;
+  const auto has_rejected = [](const ReplicaView& replica) {
+    return std::ranges::any_of(
+        std::array{kWrongVersion, kWrongCluster, kWrongNode, kWrongKey},
+        [&](auto status) { return replica.error.ends_with(describe_status(status)); });
+  };
+  return find_best_status() == nullptr && std::ranges::any_of(replicas, has_rejected);
 }
 
 std::string ClusterView::describe_replicas() const {

@@ -22,6 +22,9 @@ struct ClusterView {
   std::optional<ReplicaIndex> get_leader_index() const;
   bool has_majority() const { return get_leader_index().has_value(); }
   bool has_leader_status() const;
+  // No replica answered, and one that is up has rejected the key, the version or the cluster file.
+  // The state of the cluster is then unknown.
+  bool is_rejected() const;
   // Names each replica and its state, for an error message.
   std::string describe_replicas() const;
 };

@@ -7,6 +7,7 @@
 #include "operator/enum_names.h"
 #include "operator/errors.h"
 #include "operator/status_report.h"
+#include "scheduler/state/cluster_state.h"
 
 namespace tfb {
 namespace {
@@ -95,6 +96,10 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
     request.is_dry_run = true;
     if (CommandResult result = submit_request(request, {}); !result.message.empty()) return result;
   }
+  // A repeat after a stop must not begin to take data again.
+  if (!run.is_active() && !options.first_frame_id && !options.run_id) {
+    throw OperatorError(OperatorError::Kind::kRefused, "no run is active: use tfb run start");
+  }
   const RunInfo stopped = stop_run({.run_id = run.run_id}, true).run;
   const FrameId first_frame_id = options.first_frame_id.value_or(stopped.end_frame_id.value_or(0));
   return submit_start(StartRunRequest{options.run_id.value_or(status.next_run_id),
@@ -144,6 +149,10 @@ CommandResult ClusterControl::drain_receivers(const SelectorOptions& receivers,
 }
 
 CommandResult ClusterControl::set_capacity(const SelectorOptions& receivers, double capacity_hz) {
+  if (!is_valid_capacity(capacity_hz)) {
+    throw std::invalid_argument(
+        fmt::format("--hz {} is out of range: expected 0.0001 to 1000000", capacity_hz));
+  }
   return submit_request(SetCapacityRequest{select_receivers(receivers), capacity_hz},
                         fmt::format("capacity {} frames/s", capacity_hz));
 }
@@ -182,7 +191,10 @@ CommandResult ClusterControl::submit_start(const Request& request, bool waits_fo
       if (!result.node_names.empty()) result.message += "; not ready";
       return result;
     } catch (const OperatorError& error) {
-      if (!waits_for_nodes || error.node_names.empty() || get_current_time() >= deadline_) throw;
+      if (!waits_for_nodes || error.node_names.empty()) throw;
+      if (get_current_time() < deadline_) continue;
+      throw OperatorError(OperatorError::Kind::kUnavailable,
+                          fmt::format("timeout: {}", error.what()), error.node_names);
     }
   }
 }

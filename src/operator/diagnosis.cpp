@@ -103,15 +103,39 @@ Json describe_finding(const Finding& finding, const NodeDirectory& nodes) {
   return json;
 }
 
+// Nothing is recorded without a majority, so its loss follows the last record before the election.
+void set_outage_onsets(LedgerSession& ledger, const std::vector<IndexedRecord>& records,
+                       std::chrono::microseconds min_time, std::vector<Symptom>& symptoms) {
+  auto entry = records.begin();
+  for (Symptom& symptom : symptoms) {
+    if (symptom.cause != FaultCause::kNoMajority) continue;
+    std::optional<std::uint64_t> election_index;
+    for (; entry != records.end() && entry->record.unix_time <= symptom.start_time; ++entry) {
+      if (std::holds_alternative<LeaderElected>(entry->record.event)) election_index = entry->index;
+    }
+    if (!election_index) continue;
+    for (const IndexedRecord& last : ledger.find_last_records({}, 1, {}, *election_index)) {
+      symptom.onset_time = std::max(last.record.unix_time, min_time);
+    }
+  }
+}
+
 }  // namespace
 
 LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter period,
                                        std::uint32_t replica_count) {
   period.types = ~get_routine_type_mask();
   const std::vector<IndexedRecord> records = ledger.find_last_records(period, kMaxRecordCount);
-  return {find_recorded_symptoms(records, ledger.find_context_before(records), replica_count,
-                                 period.max_unix_time),
-          records.size() == kMaxRecordCount};
+  const bool is_truncated = records.size() == kMaxRecordCount;
+  const std::vector<IndexedRecord> earlier_records = ledger.find_last_records(
+      {.types = get_condition_record_types(), .max_unix_time = period.max_unix_time},
+      kMaxRecordCount, {}, records.empty() ? UINT64_MAX : records.front().index);
+  std::vector<Symptom> symptoms = find_recorded_symptoms(
+      earlier_records, records,
+      ledger.find_context_before(earlier_records.empty() ? records : earlier_records),
+      replica_count, period.min_unix_time, period.max_unix_time);
+  set_outage_onsets(ledger, records, period.min_unix_time, symptoms);
+  return {std::move(symptoms), is_truncated};
 }
 
 Json describe_diagnosis(LedgerEvidence evidence, const NodeDirectory& nodes,

@@ -18,6 +18,7 @@ struct Event {
   std::string message;
   std::set<NodeId> nodes;
   std::set<NodeId> peers;
+  bool is_path = false;  // The fault may be at either end.
   std::string type;
   std::chrono::microseconds first_time{};
   std::chrono::microseconds last_time{};
@@ -79,6 +80,7 @@ class EventReader {
     Event result{fmt::format("{} {}", is_path ? "network" : get_role_name(event.role),
                              get_name(event.condition)),
                  {{event.role, event.node_index}}};
+    result.is_path = is_path;
     for (const SenderId id : event.senders) result.peers.insert(get_node_id(id));
     const bool involves_leader =
         event.condition == NodeCondition::kLeaderPath ||
@@ -114,19 +116,29 @@ class EventReader {
     return {"discarded a backup: " + get_name(event.cause), {get_node_id(event.receiver_id)}};
   }
 
-  // The filter excludes the other records about frames.
-  Event operator()(const auto&) { return {}; }
-
  private:
   const NodeDirectory& nodes_;
   std::optional<ReplicaIndex> leader_index_;
 };
 
+// The records for which EventReader has a method, except the releases of reconstructed frames.
+template <typename... Types>
+RecordTypeMask get_event_types(const std::variant<Types...>& /*event*/) {
+  const RecordTypeMask types =
+      ((std::invocable<EventReader&, const Types&> ? get_type_mask<Types>() : 0) | ...);
+  return (types & ~get_routine_type_mask()) | kUnreconstructedRelease;
+}
+
 std::vector<Event> merge_events(const std::vector<IndexedRecord>& records, EventReader& reader) {
   std::vector<Event> events;
   std::map<std::string, std::size_t> latest_by_message;
   for (const IndexedRecord& entry : records) {
-    Event event = std::visit(reader, entry.record.event);
+    Event event = std::visit(
+        [&](const auto& content) {
+          if constexpr (requires { reader(content); }) return reader(content);
+          return Event{};
+        },
+        entry.record.event);
     event.type = get_type_name(entry.record.event);
     event.first_time = event.last_time = entry.record.unix_time;
     const auto latest = latest_by_message.find(event.message);
@@ -150,16 +162,14 @@ std::vector<Event> merge_events(const std::vector<IndexedRecord>& records, Event
 
 Json describe_events(LedgerSession& ledger, const NodeDirectory& nodes, RecordFilter filter,
                      std::size_t limit) {
-  filter.types =
-      ~(get_routine_type_mask() | get_type_mask<AttemptRevoked, FramesDropped, SendersListed,
-                                                BackupAssigned, PiecesReleased>());
+  filter.types = get_event_types(LedgerEvent{});
   const std::vector<IndexedRecord> records = ledger.find_last_records(filter, kMaxRecordCount);
   EventReader reader(nodes, ledger.find_context_before(records));
   std::vector<Event> events = merge_events(records, reader);
   Json entries = Json::array();
   for (auto event = events.rbegin(); event != events.rend() && entries.size() < limit; ++event) {
     // What several paths have in common comes first.
-    if (!event->peers.empty() && event->peers.size() < event->nodes.size())
+    if (event->is_path && !event->peers.empty() && event->peers.size() < event->nodes.size())
       event->nodes.swap(event->peers);
     entries.push_back({{"time", format_unix_time(event->first_time)},
                        {"unix_time_us", event->first_time.count()},

@@ -20,7 +20,12 @@ bool has_data_loss(const Finding& finding) {
   return finding.cost.drop_count + finding.cost.unreconstructed_count > 0;
 }
 
-void add_symptom(Finding& finding, const Symptom& symptom) {
+bool is_ongoing(const Symptom& symptom, microseconds now) {
+  return symptom.is_active ||
+         (symptom.cost.drop_count > 0 && now - symptom.end_time < kActiveDropTime);
+}
+
+void add_symptom(Finding& finding, const Symptom& symptom, microseconds now) {
   for (const NodeId node : symptom.nodes) finding.nodes[node] += symptom.cost;
   for (const NodeId peer : symptom.peers) finding.peers[peer] += symptom.cost;
   finding.cost += symptom.cost;
@@ -28,7 +33,9 @@ void add_symptom(Finding& finding, const Symptom& symptom) {
   finding.end_time = std::max(finding.end_time, symptom.end_time);
   finding.max_symptom_duration =
       std::max(finding.max_symptom_duration, symptom.end_time - symptom.start_time);
-  finding.is_active |= symptom.is_active;
+  finding.is_active |= is_ongoing(symptom, now);
+  finding.start_time =
+      std::min(finding.start_time, symptom.onset_time.value_or(symptom.start_time));
 }
 
 // A node that fails long after the others begins a new finding, although they are still down.
@@ -80,6 +87,21 @@ auto make_incidental_test(const std::vector<Symptom>& symptoms) {
   };
 }
 
+// A node that has recovered must not stay in the active finding of those that failed with it.
+auto make_recovery_test(const std::vector<Symptom>& symptoms, microseconds now) {
+  std::map<FaultCause, std::set<NodeId>> faulty_nodes;
+  for (const Symptom& symptom : symptoms) {
+    if (!is_ongoing(symptom, now) || symptom.cause == FaultCause::kNoFreeSlot) continue;
+    faulty_nodes[symptom.cause].insert(symptom.nodes.begin(), symptom.nodes.end());
+  }
+  return [faulty_nodes](const Symptom& symptom) {
+    const auto nodes = faulty_nodes.find(symptom.cause);
+    return nodes != faulty_nodes.end() && !std::ranges::all_of(symptom.nodes, [&](NodeId node) {
+             return nodes->second.contains(node);
+           });
+  };
+}
+
 void sort_findings(std::vector<Finding>& findings, microseconds now) {
   const auto get_class = [&](const Finding& finding) {
     return std::pair(!finding.is_active && now - finding.end_time > kRecentTime, is_minor(finding));
@@ -95,7 +117,7 @@ void sort_findings(std::vector<Finding>& findings, microseconds now) {
              first->latest_symptom_time - finding.latest_symptom_time > kIncidentGap;
     });
     std::stable_sort(first, end, [](const Finding& left, const Finding& right) {
-      return left.cause < right.cause;
+      return std::pair(left.cause, !left.is_active) < std::pair(right.cause, !right.is_active);
     });
     first = end;
   }
@@ -105,21 +127,22 @@ void sort_findings(std::vector<Finding>& findings, microseconds now) {
 
 std::vector<Finding> form_findings(std::vector<Symptom> symptoms, microseconds now) {
   const auto is_incidental = make_incidental_test(symptoms);
+  const auto has_recovered_node = make_recovery_test(symptoms, now);
+  const auto get_group = [&](const Symptom& symptom) {
+    return std::tuple(symptom.cause, is_incidental(symptom), has_recovered_node(symptom));
+  };
   std::ranges::stable_sort(symptoms, {}, [&](const Symptom& symptom) {
-    return std::tuple(symptom.cause, is_incidental(symptom), symptom.start_time);
+    return std::pair(get_group(symptom), symptom.start_time);
   });
   std::vector<Finding> findings;
-  bool was_incidental = false;
+  const Symptom* previous = nullptr;
   for (const Symptom& symptom : symptoms) {
-    const bool is_same_kind =
-        std::exchange(was_incidental, is_incidental(symptom)) == is_incidental(symptom);
-    if (findings.empty() || !is_same_kind || findings.back().cause != symptom.cause ||
+    if (previous == nullptr || get_group(*previous) != get_group(symptom) ||
         !continues_finding(findings.back(), symptom)) {
       findings.push_back({.cause = symptom.cause, .start_time = symptom.start_time});
     }
-    add_symptom(findings.back(), symptom);
-    findings.back().is_active |=
-        symptom.cost.drop_count > 0 && now - symptom.end_time < kActiveDropTime;
+    previous = &symptom;
+    add_symptom(findings.back(), symptom, now);
   }
   // What many broken paths have in common is the end with fewer nodes.
   for (Finding& finding : findings) {

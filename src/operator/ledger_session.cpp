@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
+#include "ledger/archive.h"
 #include "ledger/reader.h"
 #include "operator/errors.h"
 
@@ -61,7 +63,9 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
 void LedgerSession::load_sender_history() {
   SenderHistory senders;
   const FrameSet missing_records = missing_records_;
-  visit_stored_pages({{0, record_count_}, {.types = SenderHistory::get_record_types()}},
+  visit_stored_pages({.range = {0, record_count_},
+                      .filter = {.types = SenderHistory::get_record_types()},
+                      .includes_archived_names = true},
                      [&](const LedgerPage& page) {
                        for (const IndexedRecord& entry : page.records)
                          senders.add_record(entry, *nodes_);
@@ -75,7 +79,7 @@ void LedgerSession::visit_pages(LedgerQuery query, const std::function<bool(Ledg
   if (nodes_ != nullptr && !senders_) load_sender_history();
   visit_stored_pages(query, [&](LedgerPage& page) {
     for (IndexedRecord& entry : page.records) {
-      if (senders_) senders_->translate_ids(entry);
+      if (senders_) senders_->translate_ids(entry, *nodes_);
     }
     return visit(page);
   });
@@ -118,11 +122,13 @@ std::vector<IndexedRecord> LedgerSession::find_first_records(const RecordFilter&
 
 std::vector<IndexedRecord> LedgerSession::find_last_records(const RecordFilter& filter,
                                                             std::size_t limit,
-                                                            const RecordPredicate& predicate) {
+                                                            const RecordPredicate& predicate,
+                                                            std::uint64_t end_index) {
   std::vector<IndexedRecord> records;
+  end_index = std::min(end_index, record_count_);
   // Segments can be read only forwards, so the query goes back in windows of growing size.
-  for (std::uint64_t end = record_count_; end > 0 && records.size() < limit;) {
-    const std::uint64_t window = std::max(kFirstWindowRecordCount, record_count_ - end);
+  for (std::uint64_t end = end_index; end > 0 && records.size() < limit;) {
+    const std::uint64_t window = std::max(kFirstWindowRecordCount, end_index - end);
     const RecordRange range{end - std::min(end, window), end};
     std::deque<IndexedRecord> older;
     visit_pages({range, filter}, [&](LedgerPage& page) {
@@ -140,10 +146,15 @@ std::vector<IndexedRecord> LedgerSession::find_last_records(const RecordFilter& 
 
 RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   std::optional<RunInfo> found;
+  std::set<RunId> started_run_ids;
   visit_stored_pages(
       {{0, record_count_}, {.types = get_type_mask<RunChanged>()}}, [&](const LedgerPage& page) {
         for (const IndexedRecord& entry : page.records) {
           const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
+          // The record of a start may also be among the missing ones.
+          const bool may_be_start = !run.end_frame_id || !missing_records_.empty();
+          if (may_be_start && entry.index < archive_end_index_) started_run_ids.insert(run.run_id);
+          if (!started_run_ids.contains(run.run_id)) continue;
           // A run stops after the start of one that continues it.
           const bool is_latest = !found || !found->is_active() || run.state == RunState::kRunning ||
                                  run.run_id == found->run_id;
@@ -154,9 +165,19 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   if (found) return *found;
   throw OperatorError(
       OperatorError::Kind::kRefused,
-      fmt::format("the ledger has no run{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
-                  missing_records_.empty() ? "" : ", but it lacks records",
-                  start_index_ > 0U ? "; its oldest runs are archived" : ""));
+      fmt::format(
+          "the ledger has no run{}{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
+          missing_records_.empty() ? "" : ", but it lacks records",
+          start_index_ > 0U ? "; its oldest runs are archived" : "",
+          archive_end_index_ != UINT64_MAX ? "; the later runs are not in this archive" : ""));
+}
+
+void LedgerSession::reject_archived_run(RunId run_id) {
+  try {
+    find_run(run_id);
+  } catch (const OperatorError&) {
+    if (missing_records_.empty() && (start_index_ > 0U || archive_end_index_ != UINT64_MAX)) throw;
+  }
 }
 
 std::vector<SenderId> LedgerSession::find_run_senders(RunId run_id) {
@@ -195,11 +216,13 @@ RunProgress LedgerSession::summarize_run(RunId run_id) {
 }
 
 void LedgerSession::add_registrations(NodeDirectory& directory) {
-  visit_records({.types = get_type_mask<SenderRegistered, ReceiverRegistered>()},
-                [&](const IndexedRecord& entry) {
-                  directory.add_record(entry.record);
-                  return true;
-                });
+  visit_pages({.range = {0, record_count_},
+               .filter = {.types = get_type_mask<ReceiverRegistered>()},
+               .includes_archived_names = true},
+              [&](const LedgerPage& page) {
+                for (const IndexedRecord& entry : page.records) directory.add_record(entry.record);
+                return true;
+              });
 }
 
 LedgerSession open_stored_ledger(const std::filesystem::path& data_directory) {
@@ -212,7 +235,8 @@ LedgerSession open_stored_ledger(const std::filesystem::path& data_directory) {
   const std::uint64_t end_index = find_end_index(directory);
   const auto reader = std::make_shared<LedgerReader>(directory);
   return {[reader](const LedgerQuery& query) { return reader->read_page(query); },
-          std::max(end_index, reader->get_end_index())};
+          std::max(end_index, reader->get_end_index()),
+          read_archive_end_index(directory).value_or(UINT64_MAX)};
 }
 
 LedgerSession open_cluster_ledger(ClusterClient& client, const ClusterView& view,

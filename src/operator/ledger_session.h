@@ -25,8 +25,12 @@ class LedgerSession {
   using GapVisitor = std::function<void(RecordRange)>;
   using RecordPredicate = std::function<bool(const LedgerRecord&)>;
 
-  LedgerSession(PageSource source, std::uint64_t record_count)
-      : source_(std::move(source)), record_count_(record_count) {}
+  // An archive has only a part of the runs that start at `archive_end_index` or later.
+  LedgerSession(PageSource source, std::uint64_t record_count,
+                std::uint64_t archive_end_index = UINT64_MAX)
+      : source_(std::move(source)),
+        record_count_(record_count),
+        archive_end_index_(archive_end_index) {}
 
   // From now on, the records of all queries but find_run have the sender ids of `nodes`, which
   // outlives the session.
@@ -38,9 +42,13 @@ class LedgerSession {
   std::vector<IndexedRecord> find_first_records(const RecordFilter& filter, std::size_t limit,
                                                 const RecordPredicate& predicate = {});
   std::vector<IndexedRecord> find_last_records(const RecordFilter& filter, std::size_t limit,
-                                               const RecordPredicate& predicate = {});
-  // The latest state of the run; by default, of the latest run. Throws OperatorError.
+                                               const RecordPredicate& predicate = {},
+                                               std::uint64_t end_index = UINT64_MAX);
+  // The latest state of the run; by default, of the latest run. Throws OperatorError if it is
+  // unknown, or if an archive has separated its records.
   RunInfo find_run(std::optional<RunId> run_id);
+  // Throws OperatorError if an archive may have the records of the run instead.
+  void reject_archived_run(RunId run_id);
   // The senders of a run that find_run has returned, in the same order, with translated ids.
   std::vector<SenderId> find_run_senders(RunId run_id);
   LedgerContext find_context_before(const std::vector<IndexedRecord>& records);
@@ -59,6 +67,7 @@ class LedgerSession {
   NodeDirectory* nodes_ = nullptr;
   std::optional<SenderHistory> senders_;
   std::uint64_t record_count_;
+  std::uint64_t archive_end_index_;
   std::optional<std::uint64_t>
       start_index_;           // Of the first page: the earlier records are archived.
   FrameSet missing_records_;  // Of record indexes.

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "operator/symptom.h"
 
 namespace tfb {
@@ -38,6 +40,15 @@ class SymptomReader {
     std::visit(*this, record.event);
   }
 
+  // Forgets the symptoms so far, except the conditions that last.
+  void begin_period(microseconds start_time) {
+    const std::vector<Symptom> earlier_symptoms = std::exchange(symptoms, {});
+    for (auto& [node, index] : open_conditions_) {
+      symptoms.push_back(earlier_symptoms[std::exchange(index, symptoms.size())]);
+      symptoms.back().start_time = std::max(symptoms.back().start_time, start_time);
+    }
+  }
+
   void operator()(const LeaderElected& event) {
     // Each leader observes the replicas anew.
     for (std::uint32_t index = 0; index < replica_count_; ++index) {
@@ -73,11 +84,18 @@ class SymptomReader {
   }
 
   void operator()(const ReceiverChanged& event) {
-    if (event.is_retired) end_condition(get_node_id(event.receiver_id));
+    if (!event.is_retired) return;
+    end_condition(get_node_id(event.receiver_id));
+    retired_receivers_.insert(get_node_id(event.receiver_id));
+  }
+
+  void operator()(const ReceiverRegistered& event) {
+    retired_receivers_.erase(get_node_id(event.receiver_id));
   }
 
   void operator()(const ConditionObserved& event) {
     const NodeId node{event.role, event.node_index};
+    if (retired_receivers_.contains(node)) return;
     // The connections of a silent node time out later, which is no new fault.
     if (event.condition == NodeCondition::kDisconnected && is_silent(node)) return;
     end_condition(node);
@@ -180,10 +198,8 @@ class SymptomReader {
         return add_symptom(FaultCause::kRunStartedLate, {});
       default:
         if (!nodes.empty()) return add_symptom(FaultCause::kSenderSilent, nodes);
-        for (std::uint32_t index = 0; index < replica_count_; ++index) {
-          nodes.push_back({NodeRole::kScheduler, index});
-        }
-        return add_symptom(FaultCause::kNoMajority, nodes);
+        // No leader recorded which replicas were absent.
+        return add_symptom(FaultCause::kNoMajority, {});
     }
   }
 
@@ -207,6 +223,7 @@ class SymptomReader {
   microseconds now_;
   microseconds time_{};
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
+  std::set<NodeId> retired_receivers_;
 };
 
 using Outages = std::multimap<NodeId, Symptom>;
@@ -267,10 +284,19 @@ std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition
   return std::nullopt;
 }
 
-std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& records,
+RecordTypeMask get_condition_record_types() {
+  return get_type_mask<ConditionObserved, LeaderElected, RunChanged, SendersListed,
+                       SenderRegistered, ReceiverRegistered, ReceiverChanged>();
+}
+
+std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
+                                            const std::vector<IndexedRecord>& records,
                                             const LedgerContext& context,
-                                            std::uint32_t replica_count, microseconds now) {
+                                            std::uint32_t replica_count, microseconds start_time,
+                                            microseconds now) {
   SymptomReader reader(context, replica_count, now);
+  for (const IndexedRecord& entry : earlier_records) reader.read_record(entry.record);
+  reader.begin_period(start_time);
   for (const IndexedRecord& entry : records) reader.read_record(entry.record);
   Outages outages;
   for (const Symptom& symptom : reader.symptoms) {

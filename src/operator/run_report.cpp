@@ -108,6 +108,9 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
     if (!is_drop_reason(outcome)) continue;
     const std::uint64_t count = count_frames(totals.frames);
     totals.frames = subtract_frames(totals.frames, beyond_end);
+    if (run.first_frame_id > 0) {
+      totals.frames = subtract_frames(totals.frames, {{0, run.first_frame_id - 1}});
+    }
     account.beyond_end_drop_count += count - count_frames(totals.frames);
   }
   return account;

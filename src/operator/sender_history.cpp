@@ -1,5 +1,7 @@
 #include "operator/sender_history.h"
 
+#include <fmt/core.h>
+
 #include <boost/pfr/core.hpp>
 
 namespace tfb {
@@ -38,22 +40,25 @@ void SenderHistory::add_record(const IndexedRecord& entry, NodeDirectory& nodes)
   }
 }
 
-void SenderHistory::translate_ids(IndexedRecord& entry) const {
-  const auto translate = [&](SenderId& id) { id = translate_id(id, entry.index); };
+void SenderHistory::translate_ids(IndexedRecord& entry, NodeDirectory& nodes) const {
+  const auto translate = [&](SenderId& id) { id = translate_id(id, entry.index, nodes); };
   std::visit([&](auto& event) { visit_sender_ids(event, translate); }, entry.record.event);
   auto* condition = std::get_if<ConditionObserved>(&entry.record.event);
   if (condition != nullptr && condition->role == NodeRole::kSender) {
     condition->node_index =
-        to_integer(translate_id(static_cast<SenderId>(condition->node_index), entry.index));
+        to_integer(translate_id(static_cast<SenderId>(condition->node_index), entry.index, nodes));
   }
 }
 
-// A ledger whose older runs are archived begins with the start of a run, before its list.
-SenderId SenderHistory::translate_id(SenderId id, std::uint64_t record_index) const {
+// The list of a run directly follows its start. Any later name may belong to another cluster file.
+SenderId SenderHistory::translate_id(SenderId id, std::uint64_t record_index,
+                                     NodeDirectory& nodes) const {
   const auto changes = changes_.find(id);
   if (changes == changes_.end()) return id;
   const auto next = changes->second.upper_bound(record_index);
-  return (next == changes->second.begin() ? next : std::prev(next))->second;
+  if (next != changes->second.begin()) return std::prev(next)->second;
+  if (next->first == record_index + 1) return next->second;
+  return nodes.find_or_add_sender({fmt::format("sender#{}", to_integer(id))});
 }
 
 }  // namespace tfb

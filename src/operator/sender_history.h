@@ -15,10 +15,11 @@ class SenderHistory {
 
   // Call for each record of get_record_types(), in ledger order. Adds former senders to `nodes`.
   void add_record(const IndexedRecord& entry, NodeDirectory& nodes);
-  void translate_ids(IndexedRecord& entry) const;
+  // A sender whose name the ledger lacks is added to `nodes`, with a name like sender#7.
+  void translate_ids(IndexedRecord& entry, NodeDirectory& nodes) const;
 
  private:
-  SenderId translate_id(SenderId id, std::uint64_t record_index) const;
+  SenderId translate_id(SenderId id, std::uint64_t record_index, NodeDirectory& nodes) const;
 
   // For each stored id: the record indexes at which its meaning changes, and the directory's id.
   std::map<SenderId, std::map<std::uint64_t, SenderId>> changes_;

@@ -55,7 +55,9 @@ Json describe_replica(const ClusterView& view, ReplicaIndex index) {
           {"error", replica.status ? Json() : Json(replica.error)}};
 }
 
-Json describe_senders(const ClusterConfig& config, const ClusterStatus& status) {
+// Only the leader hears every sender.
+Json describe_senders(const ClusterConfig& config, const ClusterView& view) {
+  const ClusterStatus& status = view.get_status();
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
   std::vector<std::string> down_names;
@@ -69,11 +71,13 @@ Json describe_senders(const ClusterConfig& config, const ClusterStatus& status) 
     }
     held_piece_count += sender.held_piece_count;
     held_bytes += sender.held_bytes;
-    if (!sender.is_up) down_names.push_back(sender.profile.name);
+    if (view.has_leader_status() && !sender.is_up) down_names.push_back(sender.profile.name);
     if (sender.is_discarding) discarding_names.push_back(sender.profile.name);
   }
   return {{"total", count_nodes(config, NodeRole::kSender)},
-          {"up", std::ranges::count_if(status.senders, &SenderSummary::is_up)},
+          {"up", view.has_leader_status()
+                     ? Json(std::ranges::count_if(status.senders, &SenderSummary::is_up))
+                     : Json()},
           {"excluded_nodes", excluded_names},
           {"is_list_outdated", status.is_caught_up && status.has_other_sender_list},
           {"down_nodes", down_names},
@@ -249,6 +253,7 @@ Json describe_replicas(const ClusterView& view) {
   const bool has_answer = view.find_best_status() != nullptr;
   return {
       {"has_majority", view.has_majority()},
+      {"is_rejected", view.is_rejected()},
       {"leader", leader_index ? Json(view.replicas[*leader_index].name) : Json()},
       {"recovery_obstacle", get_name(status.recovery_wait_reason)},
       {"term", status.term},
@@ -262,7 +267,7 @@ Json describe_status(const ClusterConfig& config, const ClusterView& view, bool 
   const ClusterStatus& status = view.get_status();
   const std::vector<ReceiverSummary> receivers = list_receivers(config, status);
   Json json = describe_replicas(view);
-  json["senders"] = describe_senders(config, status);
+  json["senders"] = describe_senders(config, view);
   json["receivers"] = describe_receivers(receivers);
   json["run"] = describe_run(status.run);
   json["frames"] = describe_frames(status);
@@ -276,6 +281,9 @@ Json describe_status(const ClusterConfig& config, const ClusterView& view, bool 
     std::vector<SenderSummary> senders = status.senders;
     std::erase_if(senders, std::mem_fn(&SenderSummary::is_removed));
     json["sender_nodes"] = describe_nodes(senders);
+    if (!view.has_leader_status()) {
+      for (Json& sender : json["sender_nodes"]) sender["is_up"] = Json();
+    }
     json["receiver_nodes"] = describe_nodes(receivers);
   }
   return json;

@@ -13,6 +13,7 @@ std::string format_majority(const Json& status) {
         "RECOVERY WAITS ({recovery_obstacle}): no frame is being built; see tfb diagnose\n",
         status);
   }
+  if (status["is_rejected"] == true) return "UNKNOWN: the replicas reject this command\n";
   if (status["has_majority"] == false) return "NO MAJORITY: no frame is being built\n";
   return fill_template(
       "leader {leader} in term {term}; further failures tolerated: {tolerated_failure_count}\n",
@@ -90,7 +91,9 @@ std::string format_status(const Json& status) {
   }
   text += format_waiting_summary(status["frames"]["waiting"]);
   text += format_rates(status["rates"]);
-  text += fill_template("Senders     {up} of {total} up; {held_piece_count} pieces held\n",
+  text += fill_template(status["senders"]["up"].is_null()
+                            ? "Senders     unknown: the leader did not answer\n"
+                            : "Senders     {up} of {total} up; {held_piece_count} pieces held\n",
                         status["senders"]);
   text += format_details("", {{"down", status["senders"]["down_nodes"]},
                               {"DISCARDING PIECES", status["senders"]["discarding_nodes"]},

@@ -65,13 +65,21 @@ struct Symptom {
   std::chrono::microseconds end_time{};
   bool is_active = false;  // It lasts until `end_time`, which is the time of the diagnosis.
   FaultCost cost;
+  // When the fault began, if it showed only later.
+  std::optional<std::chrono::microseconds> onset_time;
 };
 
-// `records` are in ledger order. A retry or a drop that involves a node which was down at the time
+// The records that begin or end a condition of a node.
+RecordTypeMask get_condition_record_types();
+
+// `records` are in ledger order. `earlier_records` precede them, and supply the conditions that
+// still last at `start_time`. A retry or a drop that involves a node which was down at the time
 // is attributed to that.
-std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& records,
+std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
+                                            const std::vector<IndexedRecord>& records,
                                             const LedgerContext& context,
                                             std::uint32_t replica_count,
+                                            std::chrono::microseconds start_time,
                                             std::chrono::microseconds now);
 
 // Adds what the replicas report now and the records do not show. A condition of unknown age starts

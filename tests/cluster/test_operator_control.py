@@ -86,7 +86,7 @@ def test_capacity_changes_only_the_selected_receivers(operator_cluster):
     cluster = operator_cluster
     cluster.run_json("capacity", "receiver-1", "--hz", 12.5)
     for bad_value in ("0", "nan"):
-        cluster.run_json("capacity", "receiver-1", "--hz", bad_value, exit_status=1)
+        cluster.run_json("capacity", "receiver-1", "--hz", bad_value, exit_status=2)
     refusal = cluster.run_json("capacity", "receiver-[3-4]", "--hz", 1, exit_status=1)
     assert "receiver-4" in refusal["error"]
     nodes = cluster.run_json("status", "--nodes")["receiver_nodes"]

@@ -63,6 +63,13 @@ TEST_F(ArchiveTest, ReplayedRecordsStayArchived) {
   expect_records(data, {230, 450});
 }
 
+TEST_F(ArchiveTest, FreesTheArchivedSegmentsOfADiskThatTakesNoNewFile) {
+  fs::create_symlink("/dev/full", directory / "00000000000000000230.names");
+  EXPECT_THAT([&] { archive_ledger(data, 8, archive); }, throws_message("No space left"));
+  expect_records(archive, {0, 300});
+  EXPECT_EQ(LedgerReader(directory).list_segments().front().range.first, 200U);
+}
+
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
 
 TEST_F(ArchiveTest, RefusesToReplaceALedger) {

@@ -150,5 +150,44 @@ TEST_F(DiagnosisTest, ALateRunStartNamesNoNode) {
                  R"({"cause": "run_started_late", "nodes": [], "drop_count": 5})");
 }
 
+TEST_F(DiagnosisTest, AnOutageThatBeganBeforeThePeriodExplainsItsDrops) {
+  add_condition(1500ms, NodeRole::kSender, 2, NodeCondition::kDisconnected);
+  add_condition(1500ms, NodeRole::kSender, 3, NodeCondition::kDisconnected);
+  add_condition(1600ms, NodeRole::kSender, 3, NodeCondition::kRecovered);
+  add_drop(30s, Outcome::kMissingPiece, {SenderId{2}});
+  const Json findings = find_faults(31s);
+  ASSERT_EQ(findings.size(), 1);
+  expect_members(findings[0], R"({"cause": "sender_down", "nodes": ["s2"], "drop_count": 5,
+      "start_time": "1970-01-01T00:00:02.000Z"})");
+}
+
+TEST_F(DiagnosisTest, AnActiveFindingLacksTheNodesThatReturned) {
+  for (std::uint32_t index = 0; index < 3; ++index)
+    add_condition(10s, NodeRole::kReceiver, index, NodeCondition::kDisconnected);
+  add_condition(11s, NodeRole::kReceiver, 0, NodeCondition::kRecovered);
+  add_condition(11s, NodeRole::kReceiver, 2, NodeCondition::kRecovered);
+  const Json findings = find_faults(12s);
+  ASSERT_EQ(findings.size(), 2);
+  expect_members(findings[0], R"({"nodes": ["r1"], "is_active": true})");
+  expect_members(findings[1], R"({"nodes": ["r0", "r2"], "is_active": false})");
+}
+
+TEST_F(DiagnosisTest, ARetiredReceiverIsNotDownUntilItHasReturned) {
+  add_event(10s, ReceiverChanged{.receiver_id = ReceiverId{1}, .is_retired = true});
+  add_condition(11s, NodeRole::kReceiver, 1, NodeCondition::kDisconnected);
+  EXPECT_EQ(find_faults(12s).size(), 0);
+  add_event(20s, ReceiverRegistered{ReceiverId{1}, {}, {"r1"}});
+  add_condition(21s, NodeRole::kReceiver, 1, NodeCondition::kDisconnected);
+  expect_members(find_faults(22s)[0], R"({"nodes": ["r1"], "is_active": true})");
+}
+
+TEST_F(DiagnosisTest, APastLossOfTheMajorityBeginsAtTheLastRecordAndBlamesNoReplica) {
+  add_event(10s, FrameSaved{{1, 99}});
+  add_event(17s, LeaderElected{2, 0});
+  add_drop(17030ms, Outcome::kSchedulerUnavailable, {});
+  expect_members(find_faults(20s)[0], R"({"cause": "no_majority", "nodes": [],
+      "start_time": "1970-01-01T00:00:10.000Z"})");
+}
+
 }  // namespace
 }  // namespace tfb

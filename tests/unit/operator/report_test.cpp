@@ -128,5 +128,28 @@ TEST_F(ReportTest, EventsAreMergedAndNewestFirst) {
   expect_members(events[1], R"({"message": "receiver silent", "nodes": ["r2", "r3"]})");
 }
 
+TEST_F(ReportTest, SilentFollowersAreNamedAndNotTheirLeader) {
+  add_condition(10s, NodeRole::kScheduler, 1, NodeCondition::kSilent);
+  add_condition(10200ms, NodeRole::kScheduler, 2, NodeCondition::kSilent);
+  LedgerSession ledger = open_ledger();
+  expect_members(describe_events(ledger, nodes, {.min_unix_time = 5s}, 10)["events"][0],
+                 R"({"nodes": ["scheduler#1", "scheduler#2"], "peers": ["scheduler#0"]})");
+}
+
+TEST_F(ReportTest, DiscardedPiecesDisplaceNoEvent) {
+  add_event(10s, FrameReleased{{1, 100}, ReceiverId{1}, ReleaseResult::kLost});
+  add_event(11s, PiecesDiscarded{1, SenderId{0}, DiscardCause::kDuplicate, 5});
+  LedgerSession ledger = open_ledger();
+  expect_members(describe_events(ledger, nodes, {}, 1)["events"][0],
+                 R"({"message": "frame 100 of run 1 is lost"})");
+}
+
+TEST_F(ReportTest, ADropBelowTheStartIsNotPartOfTheRun) {
+  add_event(2s, FramesDropped{1, {90, 100}, Outcome::kMissingPiece});
+  save_frames({101, 101}, ReleaseResult::kReconstructed);
+  expect_members(describe_run_account(make_account(), {}),
+                 R"({"total": 2, "dropped": 1, "dropped_beyond_end": 10, "live_fraction": 0.5})");
+}
+
 }  // namespace
 }  // namespace tfb
