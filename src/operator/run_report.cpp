@@ -104,15 +104,19 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
   account.end_frame_id = run.end_frame_id.value_or(std::max(saved_end, decided_end));
   const FrameSet beyond_end{{account.end_frame_id, kMaxFrameId}};
   account.without_outcome = subtract_frames(unknown, beyond_end);
+  FrameSet outside_run = beyond_end;
+  if (run.first_frame_id > 0) add_frames(outside_run, {0, run.first_frame_id - 1});
+  const auto clip_frames = [&](FrameSet& frames) {
+    const std::uint64_t count = count_frames(frames);
+    frames = subtract_frames(frames, outside_run);
+    return count - count_frames(frames);
+  };
   for (auto& [outcome, totals] : account.progress.outcomes) {
-    if (!is_drop_reason(outcome)) continue;
-    const std::uint64_t count = count_frames(totals.frames);
-    totals.frames = subtract_frames(totals.frames, beyond_end);
-    if (run.first_frame_id > 0) {
-      totals.frames = subtract_frames(totals.frames, {{0, run.first_frame_id - 1}});
-    }
-    account.beyond_end_drop_count += count - count_frames(totals.frames);
+    (is_drop_reason(outcome) ? account.beyond_end_drop_count : account.beyond_end_save_count) +=
+        clip_frames(totals.frames);
   }
+  for (auto& [result, totals] : account.progress.releases) clip_frames(totals.frames);
+  account.has_unreleased_frame_beyond_end = clip_frames(account.unreleased) > 0;
   return account;
 }
 
@@ -122,7 +126,8 @@ Json describe_run_account(const RunAccount& account,
   const std::uint64_t pending_count = count_frames(account.unreleased) + without_outcome_count;
   const FrameTotals& saved = account.progress.outcomes.at(Outcome::kSaved);
   Json report = describe_run(account.run);
-  report["is_final"] = account.run.state == RunState::kStopped && pending_count == 0;
+  report["is_final"] = account.run.state == RunState::kStopped && pending_count == 0 &&
+                       !account.has_unreleased_frame_beyond_end;
   report["total"] = 0;
   std::uint64_t released_count = 0;
   report["saved"] = count_frames(saved.frames);
@@ -147,6 +152,7 @@ Json describe_run_account(const RunAccount& account,
   report["dropped"] = dropped_count;
   report["dropped_by_reason"] = by_reason;
   report["dropped_beyond_end"] = account.beyond_end_drop_count;
+  report["saved_beyond_end"] = account.beyond_end_save_count;
   report["total"] = released_count + pending_count + dropped_count;
   report["bytes"] = bytes;
   report["discarded_frames"] = count_discarded_frames(account);

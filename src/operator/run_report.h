@@ -12,8 +12,10 @@ struct RunAccount {
   RunInfo run;
   // The run's end, or while it has none, the end of what is certain to belong to it.
   FrameId end_frame_id = 0;
-  RunProgress progress;  // Without the drops of ids outside the run, such as a stray piece's.
+  RunProgress progress;  // Without the ids outside the run, such as a stray piece's.
   std::uint64_t beyond_end_drop_count = 0;
+  std::uint64_t beyond_end_save_count = 0;
+  bool has_unreleased_frame_beyond_end = false;
   FrameSet unreleased;       // Saved, and waiting for reconstruction.
   FrameSet without_outcome;  // In flight, or recorded only in missing records.
   std::map<SenderId, DiscardCounts> discard_counts;

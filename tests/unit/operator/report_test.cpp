@@ -48,12 +48,15 @@ TEST_F(ReportTest, ARunIsFinalOnlyWhenStoppedWithNothingPending) {
   expect_members(describe_run_account(make_account(), {}), R"({"total": 3, "is_final": true})");
 }
 
-TEST_F(ReportTest, AFrameSavedBeyondTheEndIsCounted) {
+TEST_F(ReportTest, AFrameSavedBeyondTheEndIsCountedApart) {
   run.state = RunState::kStopped;
   run.end_frame_id = 102;
   save_frames({100, 101}, ReleaseResult::kReconstructed);
-  save_frames({105, 105}, ReleaseResult::kReconstructed);
-  expect_members(describe_run_account(make_account(), {}), R"({"total": 3, "is_final": true})");
+  save_frames({105, 105}, std::nullopt);
+  expect_members(describe_run_account(make_account(), {}), R"({"total": 2, "is_final": false})");
+  add_event(4s, FrameReleased{{1, 105}, ReceiverId{1}, ReleaseResult::kReconstructed, 10});
+  expect_members(describe_run_account(make_account(), {}),
+                 R"({"total": 2, "reconstructed": 2, "saved_beyond_end": 1, "is_final": true})");
 }
 
 TEST_F(ReportTest, AStrayDropIsNotPartOfTheRun) {
