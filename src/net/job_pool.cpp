@@ -5,6 +5,7 @@
 namespace tfb {
 
 JobPool::~JobPool() {
+  if (is_abandoned_) return;
   std::unique_lock lock(state_->mutex);
   state_->thread_finished.wait(lock, [this] { return state_->thread_count == 0; });
 }
@@ -21,13 +22,21 @@ void JobPool::add_job(std::function<void()> job) {
   }
 }
 
+void JobPool::abandon_jobs(std::chrono::nanoseconds timeout) {
+  is_abandoned_ = true;
+  std::unique_lock lock(state_->mutex);
+  state_->thread_finished.wait_for(lock, timeout, [this] { return state_->thread_count == 0; });
+  state_->jobs.clear();
+}
+
 void JobPool::run_jobs(const std::shared_ptr<State>& state) {
   std::unique_lock lock(state->mutex);
   while (!state->jobs.empty()) {
-    const auto job = std::move(state->jobs.front());
+    auto job = std::move(state->jobs.front());
     state->jobs.pop_front();
     lock.unlock();
     job();
+    job = nullptr;  // Freeing what it has captured must not block add_job.
     lock.lock();
   }
   --state->thread_count;

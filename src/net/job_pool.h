@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -14,11 +15,14 @@ class JobPool {
   explicit JobPool(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
   JobPool(const JobPool&) = delete;
   JobPool& operator=(const JobPool&) = delete;
-  // Waits for every job.
+  // Waits for every job, unless abandon_jobs was called.
   ~JobPool();
 
   // `job` does not throw. The caller bounds the number of waiting jobs.
   void add_job(std::function<void()> job);
+  // Waits at most `timeout`, and then discards the waiting jobs. The running ones may outlive this
+  // object.
+  void abandon_jobs(std::chrono::nanoseconds timeout = {});
 
  private:
   // Shared, because a thread still unlocks the mutex after the destructor has seen it finish.
@@ -31,6 +35,7 @@ class JobPool {
   static void run_jobs(const std::shared_ptr<State>& state);
 
   std::size_t max_thread_count_;
+  bool is_abandoned_ = false;
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 

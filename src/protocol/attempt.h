@@ -28,6 +28,9 @@ struct Transfer {
 struct CopySource {
   std::string name;
   std::string address;  // HOST:PORT.
+  // Random, and fixed at the name's first registration. It tells the receiver's copies from those
+  // of another cluster with the same cluster_id and names. 0: the log has none.
+  std::uint64_t copy_token = 0;
 };
 
 // One frame to build in one slot.
@@ -41,6 +44,7 @@ struct Assembly {
   // The id that each of `senders` had in the frame's run. Empty if those are the present ids.
   std::vector<SenderId> piece_ids;
   std::optional<CopySource> source;  // Empty: the senders push their pieces.
+  bool is_saved = false;  // It copies a saved frame, of which a sender may lack its piece.
 };
 
 struct AssemblyProgress {

@@ -32,11 +32,14 @@ struct RegisterSender {
 
 struct RegisterReceiver {
   static constexpr std::size_t kVersion1FieldCount = 3;
+  static constexpr std::size_t kVersion2FieldCount = 5;
   ReceiverProfile profile;
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
-  std::string copy_address;  // HOST:PORT, where other receivers fetch saved frames.
-  bool is_restart = false;   // As in RegisterSender.
+  std::string copy_address;      // HOST:PORT, where other receivers fetch saved frames.
+  bool is_restart = false;       // As in RegisterSender.
+  std::string host;              // Its entry in the cluster file's `hosts`.
+  std::uint64_t copy_token = 0;  // Applies if the name has none yet. See CopySource.
 };
 
 struct PieceReport {
@@ -64,6 +67,9 @@ struct SenderStatus {
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
   SenderActivity activity{};
+  // It has its piece of every unreleased frame that was saved after this position. With
+  // release_on = "saved", it is UINT64_MAX.
+  LogPosition missing_piece_position = 0;
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -73,6 +79,9 @@ enum class SlotStatus : std::uint8_t {
   kReleased,
   kFailed,
   kWriting,  // Only for a backup: it has every piece, and its file is not synced yet.
+  // Only for a saved backup, whose file may still exist.
+  kUnreadable,  // The disk fails or blocks, or the file has not been checked yet.
+  kNotFound,    // The directory lacks the file, but may not be the one that it was written to.
   kCount
 };
 
@@ -117,13 +126,16 @@ struct ReceiverReport {
   // Backups that wait for a decision: kMissing is a lost file, and kFailed a write error.
   std::vector<SlotReport> backups;
   WorkerReport workers;
-  std::uint64_t peak_bytes_per_s = 0;  // The highest at which pieces have arrived, or 0.
+  std::uint64_t peak_bytes_per_s = 0;     // The highest at which pieces have arrived, or 0.
+  std::vector<FrameKey> unplaced_frames;  // The view lists them, and they have no slot yet.
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
 struct HandoverReport {
   std::vector<SlotReport> slots;
   std::vector<FrameKey> held_frames;  // By workers that are not hung.
+  std::vector<AttemptKey> backups;
+  std::string copy_address;  // Where the process serves them.
 };
 
 // What a follower forwards to the leader.
@@ -224,6 +236,8 @@ struct ListedFrame {
   // move lists the frame as unsaved.
   AttemptId fence{};
   bool is_quarantine_allowed = false;
+  // Of `senders`, for a saved frame: the receiver's cluster file may list them in another order.
+  std::vector<std::string> sender_names;
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.
@@ -242,6 +256,7 @@ struct ReceiverView {
   LogPosition loss_position = 0;  // A recovery may have lost decisions before it.
   // If the subscription's position is of lost decisions: the end of their positions. Otherwise 0.
   LogPosition gap_end_position = 0;
+  std::uint64_t copy_token = 0;  // See CopySource.
 };
 
 struct RequiredFrame {
@@ -253,6 +268,7 @@ struct RequiredFrame {
 struct HandoverReply {
   LogPosition position = 0;
   std::vector<RequiredFrame> frames;
+  std::vector<AttemptId> backups;  // Those that the log lists, and that the successor lacks.
 };
 
 using ReceiverMessage =

@@ -15,7 +15,7 @@ enum class WaitCause : std::uint8_t {
   kSlot,      // Its owner is retired, and no receiver has a free slot that fits.
   kTransfer,  // Its owner fetches it from nodes that are up.
   kSenders,   // Its owner lacks it, it has no backup, and a sender is down.
-  kHolders,   // Its owner lacks it, and the holders of its backups are down.
+  kHolders,   // Its owner lacks it, and its backups are unreadable or their holders are down.
   kCount
 };
 
@@ -29,8 +29,9 @@ struct WaitingFrame {
   WaitCause cause{};
   std::optional<std::string> owner_name;
   std::vector<std::string> down_node_names;  // The first few of the nodes that `cause` refers to.
-  std::vector<std::string> holder_names;     // Of its saved backups.
+  std::vector<std::string> holder_names;     // Of its saved backups, without unreadable ones.
   bool are_pieces_released = false;
+  bool has_available_backup = false;  // A running process has a readable one.
 };
 
 }  // namespace tfb

@@ -5,18 +5,41 @@
 
 namespace tfb {
 
+namespace {
+
+bool may_have_file(SlotStatus status) {
+  return status == SlotStatus::kComplete || status == SlotStatus::kUnreadable ||
+         status == SlotStatus::kNotFound;
+}
+
+}  // namespace
+
 bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count) {
   const auto is_listed = [&](SenderId id) { return to_integer(id) < sender_count; };
   return frame.source || std::ranges::all_of(frame.senders, is_listed);
 }
 
-BackupTable::BackupTable(const std::vector<AttemptKey>& stored_backups, std::uint32_t sender_count,
-                         BackupOutput& output)
-    : sender_count_(sender_count), output_(output) {
-  for (const AttemptKey& stored : stored_backups) {
-    backups_[stored.attempt] = {stored.key, SlotStatus::kComplete, false,
-                                to_integer(stored.attempt)};
+void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_names) {
+  const std::vector<SenderId>& run_ids = frame.piece_ids.empty() ? frame.senders : frame.piece_ids;
+  if (frame.source || frame.sender_names.size() != run_ids.size()) return;
+  std::multimap<SenderId, SenderId> piece_ids;  // A name that the file lacks gets an id beyond it.
+  for (std::size_t index = 0; index < run_ids.size(); ++index) {
+    const auto name = std::ranges::find(sender_names, frame.sender_names[index]);
+    piece_ids.emplace(static_cast<SenderId>(name - sender_names.begin()), run_ids[index]);
   }
+  frame.senders.clear();
+  frame.piece_ids.clear();
+  for (const auto& [sender_id, piece_id] : piece_ids) {
+    frame.senders.push_back(sender_id);
+    frame.piece_ids.push_back(piece_id);
+  }
+}
+
+void BackupTable::add_stored_backup(const AttemptKey& stored) {
+  is_changed_ |= backups_
+                     .try_emplace(stored.attempt, Backup{stored.key, SlotStatus::kComplete, false,
+                                                         to_integer(stored.attempt)})
+                     .second;
 }
 
 void BackupTable::apply_view(const ReceiverView& view) {
@@ -24,7 +47,7 @@ void BackupTable::apply_view(const ReceiverView& view) {
     auto& [attempt, backup] = *next++;
     const auto listed = std::ranges::find(view.backups, attempt, &ListedFrame::attempt);
     if (listed != view.backups.end() && listed->key == backup.key) continue;
-    if (backup.status == SlotStatus::kComplete && backup.listed_position < view.loss_position) {
+    if (may_have_file(backup.status) && backup.listed_position < view.loss_position) {
       is_changed_ = std::exchange(backup.is_saved, false) || is_changed_;
     } else {
       output_.delete_backup({backup.key, attempt});
@@ -41,8 +64,9 @@ void BackupTable::apply_view(const ReceiverView& view) {
 void BackupTable::add_backup(const ListedFrame& listed) {
   if (listed.is_saved || !can_reach_source(listed, sender_count_)) {
     backups_[listed.attempt] = {listed.key,
-                                listed.is_saved ? SlotStatus::kMissing : SlotStatus::kFailed};
+                                listed.is_saved ? SlotStatus::kUnreadable : SlotStatus::kFailed};
     is_changed_ = true;
+    if (listed.is_saved) output_.find_backup({listed.key, listed.attempt});
     return;
   }
   backups_[listed.attempt] = {listed.key, SlotStatus::kBuilding};
@@ -52,7 +76,8 @@ void BackupTable::add_backup(const ListedFrame& listed) {
                         .frame_bytes = listed.frame_bytes,
                         .senders = listed.senders,
                         .piece_ids = listed.piece_ids,
-                        .source = listed.source});
+                        .source = listed.source,
+                        .is_saved = true});
 }
 
 void BackupTable::set_status(AttemptId attempt, SlotStatus status) {
@@ -60,6 +85,22 @@ void BackupTable::set_status(AttemptId attempt, SlotStatus status) {
   if (entry == backups_.end()) return;
   entry->second.status = status;
   is_changed_ = true;
+}
+
+std::vector<AttemptKey> BackupTable::list_required_backups() const {
+  std::vector<AttemptKey> required;
+  for (const auto& [attempt, backup] : backups_) {
+    if (backup.is_required && backup.status == SlotStatus::kComplete) {
+      required.push_back({backup.key, attempt});
+    }
+  }
+  return required;
+}
+
+void BackupTable::apply_handover(const std::vector<AttemptId>& required_attempts) {
+  for (auto& [attempt, backup] : backups_) {
+    backup.is_required = backup.is_required && std::ranges::count(required_attempts, attempt) > 0;
+  }
 }
 
 bool BackupTable::take_change() { return std::exchange(is_changed_, false); }

@@ -10,10 +10,19 @@ namespace tfb {
 // False if the frame needs a sender beyond the `sender_count` of this process's cluster file.
 bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count);
 
+// Changes the sender ids of `frame` from the log's to those of this process's cluster file, which
+// has `sender_names`. Its pieces keep the ids of their run.
+void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_names);
+
 // Methods never call back.
 class BackupOutput {
  public:
   virtual ~BackupOutput() = default;
+  // Looks for the files of earlier processes with this CopySource::copy_token. Call
+  // BackupTable::add_stored_backup for each.
+  virtual void list_backups(std::uint64_t copy_token) = 0;
+  // Looks for the file of a saved backup. Call BackupTable::set_status with each new result.
+  virtual void find_backup(const AttemptKey& backup) = 0;
   // Builds the frame outside the slots, and writes it to a synced file. Call
   // BackupTable::set_status after each step.
   virtual void begin_backup(const Assembly& assembly) = 0;
@@ -24,15 +33,21 @@ class BackupOutput {
 
 class BackupTable {
  public:
-  // `stored_backups` are the files that an earlier process left.
-  BackupTable(const std::vector<AttemptKey>& stored_backups, std::uint32_t sender_count,
-              BackupOutput& output);
+  BackupTable(std::uint32_t sender_count, BackupOutput& output)
+      : sender_count_(sender_count), output_(output) {}
 
+  // A file that an earlier process left. Ignored if the table has the backup.
+  void add_stored_backup(const AttemptKey& stored);
   // Deletes the backups that `view` omits, except complete ones whose decisions may be lost.
   void apply_view(const ReceiverView& view);
-  // kWriting, then kComplete; kFailed if the file cannot be written; kMissing if it was complete
-  // and is now absent or corrupt. Ignored if the backup was deleted meanwhile.
+  // kWriting, then kComplete; kFailed if the file cannot be written; kMissing if it is shown to be
+  // deleted or corrupt; kUnreadable or kNotFound until it is kComplete again. Ignored if the backup
+  // was deleted meanwhile.
   void set_status(AttemptId attempt, SlotStatus status);
+
+  // For a superseded process: the files that its successor may lack.
+  std::vector<AttemptKey> list_required_backups() const;
+  void apply_handover(const std::vector<AttemptId>& required_attempts);
 
   // Returns true once after each change that the scheduler should learn at once.
   bool take_change();
@@ -44,6 +59,7 @@ class BackupTable {
     SlotStatus status{};
     bool is_saved = false;            // In the latest view.
     LogPosition listed_position = 0;  // The latest at which the log is known to have had it.
+    bool is_required = true;          // In the latest HandoverReply.
   };
 
   void add_backup(const ListedFrame& listed);

@@ -48,6 +48,11 @@ class Receiver::Implementation {
                               next.worker_fault != view_.worker_fault ||
                               next.probe_position != view_.probe_position;
     view_ = std::move(next);
+    for (ListedFrame& frame : view_.frames) map_sender_ids(frame, options_.sender_names);
+    for (ListedFrame& backup : view_.backups) map_sender_ids(backup, options_.sender_names);
+    if (view_.copy_token != 0 && std::exchange(copy_token_, view_.copy_token) != copy_token_) {
+      output_.list_backups(copy_token_);
+    }
     is_superseded_ =
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
@@ -70,7 +75,14 @@ class Receiver::Implementation {
 
   // A replica that is behind may not know of the supersession, or of a frame's save.
   void receive_handover_reply(const HandoverReply& reply) {
-    if (is_superseded_ && reply.position >= view_.position) table_.apply_handover(reply.frames);
+    if (!is_superseded_ || reply.position < view_.position) return;
+    table_.apply_handover(reply.frames);
+    backups_.apply_handover(reply.backups);
+  }
+
+  void add_stored_backup(const AttemptKey& backup) {
+    backups_.add_stored_backup(backup);
+    if (is_registered() && !is_superseded_) backups_.apply_view(view_);
   }
 
   void set_sender_reachable(SenderId sender_id, bool is_reachable) {
@@ -120,6 +132,8 @@ class Receiver::Implementation {
       report_time_ = now + kHandoverReportPeriod;
       HandoverReport report = table_.create_handover_report();
       report.held_frames = table_.list_held_frames(watchdog_, now);
+      report.backups = backups_.list_required_backups();
+      report.copy_address = copy_address_;
       send_to_replicas(std::move(report));
       return;
     }
@@ -128,7 +142,8 @@ class Receiver::Implementation {
     if (view_.position != 0) {
       const bool is_restart = journal_.get_knowledge().position >= to_integer(view_.incarnation);
       send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_, is_restart});
+                                        copy_address_, is_restart, options_.host,
+                                        copy_token_ != 0 ? copy_token_ : options_.process_token});
     }
   }
 
@@ -160,7 +175,8 @@ class Receiver::Implementation {
         .view_position = view_.position,
         .backups = backups_.create_reports(),
         .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now),
-        .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s()});
+        .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
+        .unplaced_frames = table_.list_unplaced_frames()});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -196,8 +212,9 @@ class Receiver::Implementation {
   ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
   WorkerWatchdog watchdog_{options_.profile.capacity_hz};
   SlotTable table_;
-  BackupTable backups_{options_.stored_backups, options_.sender_count, output_};
+  BackupTable backups_{options_.sender_count, output_};
   std::string copy_address_;
+  std::uint64_t copy_token_ = 0;  // It outlasts a recovery that loses the name's registration.
   ReceiverView view_;
   ViewJournal journal_{options_.journal_memory};
   bool is_superseded_ = false;
@@ -267,6 +284,14 @@ void Receiver::set_worker_status(WorkerStatus status) {
   implementation_->set_worker_status(std::move(status));
 }
 
+void Receiver::discard_corrupt_slot(SlotIndex slot_index) {
+  implementation_->table_.discard_corrupt_slot(slot_index);
+}
+
+void Receiver::add_stored_backup(const AttemptKey& backup) {
+  implementation_->add_stored_backup(backup);
+}
+
 void Receiver::set_backup_status(AttemptId attempt, SlotStatus status) {
   implementation_->backups_.set_status(attempt, status);
 }
@@ -287,7 +312,8 @@ bool Receiver::is_drained() const {
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }
 
 bool Receiver::is_handed_over() const {
-  return is_superseded() && implementation_->table_.create_handover_report().slots.empty();
+  return is_superseded() && implementation_->table_.create_handover_report().slots.empty() &&
+         implementation_->backups_.list_required_backups().empty();
 }
 
 ReceiverCounters Receiver::get_counters() const { return implementation_->table_.get_counters(); }

@@ -56,10 +56,11 @@ struct ReceiverOptions {
   std::uint32_t max_delivery_count = 3;
   Timing timing;
   std::vector<StoredSlot> stored_slots;
-  std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
-  std::vector<AttemptKey> stored_backups;
+  std::uint64_t link_bytes_per_s = 0;      // As declared, or 0.
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kReceiverJournalBytes.
   std::uint32_t max_piece_count = kMaxSenderCount;  // In one slot.
+  std::vector<std::string> sender_names;            // From the cluster file, indexed by SenderId.
+  std::string host;                                 // See RegisterReceiver.
 };
 
 struct ReceiverCounters {
@@ -95,7 +96,10 @@ class Receiver {
   // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
   // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.
   bool discard_corrupt_frame(FrameKey key);
-  // See BackupTable::set_status.
+  // The same for a slot that was not offered, or not quarantined, because of a wrong checksum.
+  void discard_corrupt_slot(SlotIndex slot_index);
+  // See the methods of BackupTable.
+  void add_stored_backup(const AttemptKey& backup);
   void set_backup_status(AttemptId attempt, SlotStatus status);
   // Call it after the events of the same moment, and at least every second.
   void set_worker_status(WorkerStatus status);
@@ -110,7 +114,8 @@ class Receiver {
   // Another process has this name, or an operator retired this receiver: this process
   // builds no more frames, and delivers only those whose last copy it has.
   bool is_superseded() const;
-  // It is superseded, and no frame depends on its buffer any longer: the process must exit.
+  // It is superseded, and no frame depends on its buffer or its backups any longer: the process
+  // must exit.
   bool is_handed_over() const;
   ReceiverCounters get_counters() const;
 

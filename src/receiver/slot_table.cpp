@@ -124,7 +124,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     slot.attempt = frame.attempt;
     counters_.refetched_count += frame.is_saved ? 1 : 0;
     output_.begin_assembly({frame.attempt, frame.key, slot_index, frame.frame_bytes, frame.senders,
-                            frame.is_incomplete, frame.piece_ids, frame.source});
+                            frame.is_incomplete, frame.piece_ids, frame.source, frame.is_saved});
     output_.reach_fault_point(FaultPoint::kBuilding);
   } else if (slot.state == State::kComplete && !has_open_attempt) {
     ++counters_.saved_count;
@@ -221,9 +221,22 @@ bool SlotTable::discard_corrupt_frame(FrameKey key) {
   const auto slot_index = static_cast<SlotIndex>(slot - slots_.begin());
   withdraw_offer(slot_index);
   if (slot->state != State::kSealed) return false;
-  discard_frame(slot_index);
-  advance_frame(slot_index, {.key = key, .is_saved = true});
+  discard_corrupt_slot(slot_index);
   return true;
+}
+
+// Only the owner of a frame that the log lists can fetch it again.
+void SlotTable::discard_corrupt_slot(SlotIndex slot_index) {
+  Slot& slot = slots_.at(slot_index);
+  withdraw_offer(slot_index);
+  if (slot.state != State::kSealed && slot.state != State::kQuarantining) return;
+  const ListedFrame frame{.key = slot.key, .is_saved = true};
+  const bool is_owner = slot.is_listed && !slot.is_orphaned && !is_handing_over_;
+  slot.is_listed = slot.is_orphaned = false;
+  slot.state = State::kSealed;
+  if (!is_owner) return finish_frame(slot_index, State::kEmpty);
+  discard_frame(slot_index);
+  advance_frame(slot_index, frame);
 }
 
 void SlotTable::begin_redelivery_delays(TimePoint now) {
@@ -379,6 +392,13 @@ std::vector<SlotReport> SlotTable::create_reports() {
 bool SlotTable::has_reports() const {
   return std::any_of(slots_.begin(), slots_.end(),
                      [](const Slot& slot) { return get_reported_status(slot).has_value(); });
+}
+
+std::vector<FrameKey> SlotTable::list_unplaced_frames() const {
+  std::vector<FrameKey> keys;
+  keys.reserve(unplaced_frames_.size());
+  for (const ListedFrame& frame : unplaced_frames_) keys.push_back(frame.key);
+  return keys;
 }
 
 ReceiverCounters SlotTable::get_counters() const {

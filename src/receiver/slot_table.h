@@ -21,6 +21,7 @@ class SlotTable {
   void record_worker_loss(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
   bool discard_corrupt_frame(FrameKey key);
+  void discard_corrupt_slot(SlotIndex slot_index);
 
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
   void begin_redelivery_delays(TimePoint now);
@@ -42,6 +43,7 @@ class SlotTable {
   bool take_change();
   std::vector<SlotReport> create_reports();
   bool has_reports() const;
+  std::vector<FrameKey> list_unplaced_frames() const;
   ReceiverCounters get_counters() const;
 
  private:

@@ -34,6 +34,9 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   for (const FrameKey key : record.frames) {
     ++(state.frames.at(key).is_saved ? summary.saved_count : summary.building_count);
   }
+  for (const auto& entry : state.moves) {
+    summary.building_count += entry.second.receiver_id == receiver_id ? 1 : 0;
+  }
   summary.backup_count = record.backups.size();
   return summary;
 }

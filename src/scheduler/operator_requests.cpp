@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scheduler/policy/copy_inventory.h"
 #include "scheduler/run_requests.h"
 #include "scheduler/waiting_frames.h"
 
@@ -135,18 +136,8 @@ class RequestPlanner : public RequestPlan {
            (frame.receiver_id == id && frame.is_saved && frame.attempt == AttemptId{});
   }
 
-  // Counts only the copies on nodes that are up.
   bool has_other_copy(FrameKey key, const std::vector<ReceiverId>& excluded_ids) const {
-    const FrameRecord& frame = state_.frames.at(key);
-    const auto is_source = [&](ReceiverId id) {
-      return has_copy(id, frame) && std::ranges::count(excluded_ids, id) == 0 &&
-             context_.farm.is_receiver_up(state_, id, context_.now);
-    };
-    const auto is_up = [&](SenderId id) { return context_.farm.is_sender_up(id, context_.now); };
-    return (frame.receiver_id && is_source(*frame.receiver_id)) ||
-           std::ranges::any_of(frame.copies.backups, is_source, &BackupRecord::holder_id) ||
-           (!frame.copies.are_pieces_released &&
-            std::ranges::all_of(state_.run_senders.at(key.run_id), is_up));
+    return inventory_.list_copies(key).has_copy_outside(excluded_ids);
   }
 
   bool is_available(ReceiverId id) const {
@@ -173,6 +164,7 @@ class RequestPlanner : public RequestPlan {
 
   const RequestContext& context_;
   const ClusterState& state_;
+  const CopyInventory inventory_{state_, context_.farm, context_.now};
 };
 
 }  // namespace

@@ -236,7 +236,7 @@ bool Replica::update_term() {
 void Replica::answer_handover(ConnectionId connection, const HandoverReport& report) {
   if (!has_current_state()) return;
   const LossMonitor* losses = update_term() ? &term_->get_leader().get_loss_monitor() : nullptr;
-  HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses);
+  HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses, now_);
   add_deferred_frames(report, get_state(), reply);
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
 }

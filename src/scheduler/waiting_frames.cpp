@@ -1,5 +1,7 @@
 #include "scheduler/waiting_frames.h"
 
+#include "scheduler/policy/copy_inventory.h"
+
 namespace tfb {
 
 namespace {
@@ -8,15 +10,19 @@ constexpr std::size_t kMaxNamedSenderCount = 4;
 
 // `down_sender_names` are those of the frame's run.
 WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, FrameKey key,
+                           const CopyList& copies,
                            const std::vector<std::string>& down_sender_names, TimePoint now) {
   const FrameRecord& frame = state.frames.at(key);
-  WaitingFrame wait{.key = key, .are_pieces_released = frame.copies.are_pieces_released};
-  bool is_holder_up = false;
-  for (const BackupRecord& backup : frame.copies.backups) {
-    if (!backup.is_saved) continue;
+  WaitingFrame wait{.key = key,
+                    .are_pieces_released = frame.copies.are_pieces_released,
+                    .has_available_backup = copies.can_fetch_backup()};
+  for (const BackupCopy& backup : copies.backups) {
+    if (backup.state == BackupState::kUnreadable || backup.state == BackupState::kNotFound)
+      continue;
     wait.holder_names.push_back(state.get_receiver(backup.holder_id).profile.name);
-    is_holder_up = is_holder_up || farm.is_receiver_up(state, backup.holder_id, now);
   }
+  const bool may_senders_serve =
+      copies.pieces == PieceState::kAvailable || copies.pieces == PieceState::kUnverified;
   if (frame.receiver_id) wait.owner_name = state.get_receiver(*frame.receiver_id).profile.name;
   if (!frame.receiver_id) {
     wait.cause = WaitCause::kSlot;
@@ -24,11 +30,13 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
     wait.cause = WaitCause::kOwner;
     wait.down_node_names = {*wait.owner_name};
   } else if (frame.attempt == AttemptId{}) {
-    wait.cause = WaitCause::kWorker;
-  } else if (!wait.holder_names.empty() && !is_holder_up) {
+    wait.cause = copies.slot_receiver_id ? WaitCause::kWorker : WaitCause::kTransfer;
+  } else if (!copies.backups.empty() && !wait.has_available_backup && !may_senders_serve) {
     wait.cause = WaitCause::kHolders;
-    wait.down_node_names = wait.holder_names;
-  } else if (wait.holder_names.empty() && !down_sender_names.empty()) {
+    for (const BackupCopy& backup : copies.backups) {
+      wait.down_node_names.push_back(state.get_receiver(backup.holder_id).profile.name);
+    }
+  } else if (copies.backups.empty() && !down_sender_names.empty()) {
     wait.cause = WaitCause::kSenders;
     wait.down_node_names = down_sender_names;
   } else {
@@ -49,10 +57,12 @@ std::vector<WaitingFrame> list_waiting_frames(const ClusterState& state, const F
       names.push_back(state.senders.at(to_integer(id)).profile.name);
     }
   }
+  const CopyInventory inventory(state, farm, now);
   std::vector<WaitingFrame> waits;
   for (const auto& [key, frame] : state.frames) {
     if (frame.is_saved) {
-      waits.push_back(describe_wait(state, farm, key, down_sender_names[key.run_id], now));
+      waits.push_back(describe_wait(state, farm, key, inventory.list_copies(key),
+                                    down_sender_names[key.run_id], now));
     }
   }
   std::stable_partition(waits.begin(), waits.end(),

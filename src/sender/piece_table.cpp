@@ -132,6 +132,7 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                                            Outcome::kSaved);
                    end_attempt(save.key);
                    save_piece(save.key);
+                   if (!save.is_copy) check_saved_piece(save.key);
                  },
                  [&](const FramesDropped& drop) { drop_pieces(drop); },
                  [&](const FrameRecordsLost& loss) {
@@ -178,6 +179,7 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     }
   }
   change_run(snapshot.run);
+  for (const FrameKey key : snapshot.unreleased_frames) check_saved_piece(key);
   if (unavailable_.restore_releases(run_.run_id, history_)) store_state();
   // No decision will come for an overdue piece of a run that has not started.
   for (auto& [key, expiry_time] : undecided_) {
@@ -249,6 +251,12 @@ void PieceTable::save_piece(FrameKey key) {
   piece.is_saved = true;
   undecided_.erase(key);
   report_outcome(piece, Outcome::kSaved);
+}
+
+void PieceTable::check_saved_piece(FrameKey key) {
+  const auto entry = pieces_.find(key);
+  const bool has_piece = entry != pieces_.end() && entry->second.published.kind == PieceKind::kData;
+  has_missing_piece_ = has_missing_piece_ || (!has_piece && is_run_sender(key));
 }
 
 void PieceTable::drop_pieces(const FramesDropped& drop) {

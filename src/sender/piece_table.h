@@ -40,6 +40,9 @@ class PieceTable {
   };
   void fill_status(SenderStatus& status, ReportScope scope, TimePoint now);
 
+  // Returns true once after it has learned of a saved frame whose piece it lacks.
+  bool take_missing_piece() { return std::exchange(has_missing_piece_, false); }
+
   const RunInfo& get_run() const { return run_; }
   const OutcomeHistory& get_history() const { return history_; }
   SenderCounters get_counters() const;
@@ -73,6 +76,7 @@ class PieceTable {
   Outcome get_expiry_reason(FrameKey key) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);
+  void check_saved_piece(FrameKey key);
   void start_backup(const BackupAssigned& backup, TimePoint now);
   void end_backup(AttemptId attempt);
   void save_piece(FrameKey key);
@@ -96,6 +100,7 @@ class PieceTable {
   const SenderOptions& options_;
   SenderOutput& output_;
   bool has_snapshot_ = false;
+  bool has_missing_piece_ = false;
   RunInfo run_;
   TimePoint run_start_time_ = kLongAgo;  // When this process learned of the start of its series.
   RunCatalog catalog_;

@@ -127,6 +127,9 @@ class Sender::Implementation {
     status.answer_delay_us =
         static_cast<std::uint32_t>(std::min(now - batch_time_, status_delay_) / 1us);
     status.activity = activity_;
+    if (table_.take_missing_piece()) missing_piece_position_ = position_;
+    status.missing_piece_position =
+        options_.release_on_saved ? UINT64_MAX : missing_piece_position_;
     table_.fill_status(status, scope, now);
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
@@ -184,6 +187,7 @@ class Sender::Implementation {
   const SenderOptions options_;
   SenderOutput& output_;
   LogPosition position_ = 0;
+  LogPosition missing_piece_position_ = 0;
   std::uint64_t term_ = 0;
   std::uint64_t report_gap_count_ = 0;
   std::uint16_t batch_timestamp_ = 0;

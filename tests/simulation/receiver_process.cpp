@@ -4,8 +4,20 @@
 
 #include "base/codec.h"
 #include "protocol/messages.h"
+#include "sender_host.h"
 
 namespace tfb::simulation {
+
+namespace {
+
+std::vector<std::string> list_sender_names(const ClusterContext& context) {
+  std::vector<std::string> names;
+  names.reserve(context.senders.size());
+  for (const SenderHost* sender : context.senders) names.push_back(sender->get_profile().name);
+  return names;
+}
+
+}  // namespace
 
 ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> stored_slots)
     : Process(host),
@@ -20,8 +32,8 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                      context_.scenario.links
                          ? context_.scenario.links->get_declared_bytes_per_s(host.index_)
                          : 0),
-                 .stored_backups = host.list_backups(),
-                 .journal_memory = host.journal_},
+                 .journal_memory = host.journal_,
+                 .sender_names = list_sender_names(context_)},
                 *this),
       assembler_(context_, *this,
                  {[this](SenderId sender_id, bool is_connected) {

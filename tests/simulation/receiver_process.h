@@ -43,6 +43,8 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   void clear_slot(SlotIndex slot_index) override;
   void quarantine_slot(SlotIndex slot_index) override;
   void begin_backup(const Assembly& assembly) override;
+  void list_backups(std::uint64_t copy_token) override;
+  void find_backup(const AttemptKey& backup) override;
   void delete_backup(const AttemptKey& backup) override;
   void reach_fault_point(FaultPoint point) override;
 

@@ -34,6 +34,20 @@ void ReceiverProcess::notify_backup_lost(AttemptId attempt) {
                    [this, attempt] { receiver_.set_backup_status(attempt, SlotStatus::kMissing); });
 }
 
+void ReceiverProcess::list_backups(std::uint64_t /*copy_token*/) {
+  post_input_after(0s, [this] {
+    for (const AttemptKey& backup : host_.list_backups()) receiver_.add_stored_backup(backup);
+  });
+}
+
+// A simulated disk is always mounted, so a file that it lacks is shown to be gone.
+void ReceiverProcess::find_backup(const AttemptKey& backup) {
+  post_input_after(0s, [this, attempt = backup.attempt] {
+    receiver_.set_backup_status(
+        attempt, host_.backups_.contains(attempt) ? SlotStatus::kComplete : SlotStatus::kMissing);
+  });
+}
+
 void ReceiverProcess::begin_backup(const Assembly& assembly) {
   if (!begin_output()) return;
   building_backups_.insert(assembly.attempt);

@@ -1,169 +1,296 @@
 #include "node/receiver/backup_store.h"
 
-#include <cinttypes>
+#include <sys/mman.h>
 
 #include "base/log.h"
-#include "base/mapped_file.h"
-#include "tfb/recording.h"
+#include "node/receiver/frame_stream.h"
 
 namespace tfb {
 namespace {
 
 // Each file's checksums are verified at the start, and then this often.
 constexpr Duration kScrubPeriod = 10min;
-// A file gets its name when it is complete.
-constexpr const char* kPartialFileName = "backup.new";
+// A receiver that is refused dials again.
+constexpr std::size_t kMaxSendCount = 16;
 
 }  // namespace
 
-BackupStore::BackupStore(EventLoop& loop, std::filesystem::path directory, StatusCallback on_status,
-                         Duration check_period)
+// Beside the sends, one thread each checks, scrubs, and frees memory.
+BackupStore::BackupStore(EventLoop& loop, std::filesystem::path directory, Callbacks callbacks,
+                         BackupTiming timing)
     : loop_(loop),
-      directory_(std::move(directory)),
-      on_status_(std::move(on_status)),
-      check_period_(check_period),
-      check_timer_(loop, [this] { check_files(); }) {
-  std::error_code error;
-  remove(directory_ / kPartialFileName, error);
-  for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
-    FrameKey key;
-    LogPosition attempt = 0;
-    // NOLINTNEXTLINE(cert-err34-c): the comparison of the paths rejects what was misread.
-    std::sscanf(entry.path().filename().c_str(), "run-%" SCNu64 "-frame-%" SCNu64 "-%" SCNu64,
-                &key.run_id, &key.frame_id, &attempt);
-    if (entry.path() == get_path({key, AttemptId{attempt}})) files_[AttemptId{attempt}] = key;
-  }
-  check_files();
+      callbacks_(std::move(callbacks)),
+      timing_(timing),
+      disk_(std::move(directory), 0),
+      check_timer_(loop, [this] { check_files(); }),
+      read_timer_(loop, [this] { handle_read_timeout(); }),
+      other_jobs_(kMaxSendCount + 3) {}
+
+// The deletions take no time on a disk that works, and nobody else knows these files any longer.
+BackupStore::~BackupStore() {
+  *is_destroyed_ = true;
+  other_jobs_.abandon_jobs();
+  write_jobs_.abandon_jobs(running_write_ ? 0s : timing_.check_period);
 }
 
-std::vector<AttemptKey> BackupStore::list_backups() const {
-  std::vector<AttemptKey> backups;
-  backups.reserve(files_.size());
-  for (const auto& [attempt, key] : files_) backups.push_back({key, attempt});
-  return backups;
+void BackupStore::list_backups(std::uint64_t copy_token) {
+  copy_token_ = copy_token;
+  disk_ = {disk_.get_directory(), copy_token};
+  listed_directory_id_.reset();
+  schedule_check(0s);
 }
 
-std::optional<AttemptKey> BackupStore::find_backup(FrameKey key) const {
-  for (const auto& [attempt, stored_key] : files_) {
-    if (stored_key == key) return AttemptKey{key, attempt};
-  }
-  return std::nullopt;
+void BackupStore::find_backup(const AttemptKey& backup) {
+  files_[backup.attempt] = {backup.key, SlotStatus::kUnreadable};
+  schedule_check(0s);
 }
 
+// The allocator would keep a freed block, so the memory is mapped.
 std::span<std::uint8_t> BackupStore::allocate_memory(const Assembly& assembly) {
-  static constexpr std::align_val_t kAlignment{kPieceAlignmentBytes};
-  auto* const memory = static_cast<std::uint8_t*>(operator new(assembly.frame_bytes, kAlignment));
-  buffers_[assembly.attempt].reset(memory, [](void* block) { operator delete(block, kAlignment); });
+  const std::size_t size_bytes = std::max<std::size_t>(assembly.frame_bytes, 1);
+  void* const address =
+      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot allocate the memory of a backup");
+  auto* const memory = static_cast<std::uint8_t*>(address);
+  buffers_[assembly.attempt].reset(memory,
+                                   [size_bytes](void* block) { munmap(block, size_bytes); });
   return {memory, assembly.frame_bytes};
 }
 
-// The jobs free the memory, which would block the loop for 0.1 s per GB.
+// It would block the loop for 0.1 s per GB.
+void BackupStore::free_memory(AttemptId attempt) {
+  if (auto entry = buffers_.extract(attempt)) {
+    other_jobs_.add_job([memory = std::move(entry.mapped())] {});
+  }
+}
+
 void BackupStore::write_backup(const AttemptKey& backup,
                                const std::vector<PieceLocation>& locations) {
-  on_status_(backup.attempt, SlotStatus::kWriting);
-  jobs_.add_job([this, backup, locations, memory = std::move(buffers_.at(backup.attempt))] {
+  callbacks_.on_status(backup.attempt, SlotStatus::kWriting);
+  waiting_writes_.push_back({backup, locations});
+  begin_write();
+}
+
+// Writes wait on the loop, where a deletion frees their memory although the disk is blocked.
+void BackupStore::begin_write() {
+  if (running_write_ || waiting_writes_.empty()) return;
+  const Write write = std::move(waiting_writes_.front());
+  waiting_writes_.pop_front();
+  running_write_ = write.backup.attempt;
+  write_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, write,
+                       memory = std::move(buffers_.extract(write.backup.attempt).mapped())] {
     std::vector<PieceView> pieces;
-    pieces.reserve(locations.size());
-    for (const PieceLocation& piece : locations) {
+    pieces.reserve(write.locations.size());
+    for (const PieceLocation& piece : write.locations) {
       pieces.push_back({to_integer(piece.sender_id),
                         {memory.get() + piece.offset_bytes, piece.size_bytes},
                         piece.checksum});
     }
     std::ranges::sort(pieces, {}, &PieceView::sender_id);
-    bool is_written = false;
-    try {
-      create_synced_directories(directory_);
-      remove(directory_ / kPartialFileName);
-      RecordingWriter writer(directory_ / kPartialFileName);
-      writer.write_frame({backup.key.run_id, backup.key.frame_id, pieces});
-      writer.sync_file();
-      rename(directory_ / kPartialFileName, get_path(backup));
-      sync_directory(directory_);
-      is_written = true;
-    } catch (const std::runtime_error& error) {
-      log_error("backup_not_written", {{"cause", error.what()}});
-      std::error_code ignored;
-      remove(directory_ / kPartialFileName, ignored);
-    }
-    loop_.get_task_queue()->post_task(
-        std::bind_front(&BackupStore::finish_write, this, backup, is_written));
+    tasks->post_task(std::bind_front(&BackupStore::finish_write, this, write.backup,
+                                     disk.write_file(write.backup, pieces)));
   });
 }
 
-void BackupStore::finish_write(const AttemptKey& backup, bool is_written) {
+void BackupStore::finish_write(const AttemptKey& backup, const FileCheck& check) {
+  const bool is_written = check.status == SlotStatus::kComplete;
   ++(is_written ? counters_.written_count : counters_.write_error_count);
-  if (buffers_.erase(backup.attempt) == 0) return;
-  if (is_written) files_[backup.attempt] = backup.key;
-  on_status_(backup.attempt, is_written ? SlotStatus::kComplete : SlotStatus::kFailed);
-  if (!std::exchange(is_checking_, true)) check_timer_.set_timeout(check_period_);
+  if (!is_written) log_error("backup_not_written", {{"cause", check.cause}});
+  if (std::exchange(running_write_, std::nullopt) == backup.attempt) {
+    // The file of a failed write exists if only the directory's sync has failed.
+    files_[backup.attempt] = {.key = backup.key,
+                              .status = check.status,
+                              .directory_id = check.directory_id,
+                              .is_checked = true,
+                              .scrub_time = loop_.get_time() + kScrubPeriod};
+    callbacks_.on_status(backup.attempt, check.status);
+    schedule_check(timing_.check_period);
+  }
+  begin_write();
 }
 
 void BackupStore::delete_backup(const AttemptKey& backup) {
-  jobs_.add_job([path = get_path(backup), memory = std::move(buffers_[backup.attempt])] {
-    std::error_code error;
-    remove(path, error);
-    if (error)
+  std::erase_if(waiting_writes_,
+                [&](const Write& write) { return write.backup.attempt == backup.attempt; });
+  free_memory(backup.attempt);
+  if (running_write_ == backup.attempt) {
+    running_write_ = AttemptId{};
+  } else if (files_.erase(backup.attempt) == 0) {
+    return;
+  }
+  write_jobs_.add_job([tasks = loop_.get_task_queue(), disk = disk_, backup] {
+    const std::error_code error = disk.delete_file(backup);
+    if (!error) return;
+    tasks->post_task([path = disk.get_path(backup), error] {
       log_warning("backup_not_deleted", {{"path", path.string()}, {"cause", error.message()}});
-  });
-  buffers_.erase(backup.attempt);
-  files_.erase(backup.attempt);
-}
-
-void BackupStore::read_backup(const AttemptKey& backup,
-                              const std::function<void(const FrameView&)>& use_frame) {
-  std::optional<RecordingReader> reader;
-  std::optional<FrameView> frame;
-  try {
-    frame = reader.emplace(get_path(backup)).read_frame();
-  } catch (const std::system_error& error) {
-    // Other errors, such as a lack of descriptors, say nothing about the file.
-    if (error.code() != std::errc::no_such_file_or_directory) {
-      return log_warning("backup_not_read", {{"cause", error.what()}});
-    }
-  } catch (const std::runtime_error& error) {
-    return report_loss(backup, error.what());
-  }
-  if (!frame || FrameKey{frame->run_id, frame->frame_id} != backup.key) {
-    return report_loss(backup, "the file does not exist, or lacks its frame");
-  }
-  use_frame(*frame);
-}
-
-// Thread-safe.
-void BackupStore::report_loss(const AttemptKey& backup, const std::string& cause) {
-  loop_.get_task_queue()->post_task([this, backup, cause] {
-    if (files_.erase(backup.attempt) == 0) return;
-    ++counters_.lost_file_count;
-    log_error("backup_lost", {{"path", get_path(backup).string()}, {"cause", cause}});
-    on_status_(backup.attempt, SlotStatus::kMissing);
+    });
   });
 }
 
-void BackupStore::check_files() {
-  is_checking_ = !files_.empty();
-  if (!is_checking_) return;
-  const bool is_scrub_due = loop_.get_time() >= scrub_time_;
-  if (is_scrub_due) scrub_time_ = loop_.get_time() + kScrubPeriod;
-  jobs_.add_job([this, backups = list_backups(), is_scrub_due] {
-    for (const AttemptKey& backup : backups) {
-      std::error_code error;
-      if (is_scrub_due || !exists(get_path(backup), error)) {
-        read_backup(backup, [](const FrameView&) {});
+std::optional<AttemptKey> BackupStore::find_readable_backup(FrameKey key) const {
+  for (const auto& [attempt, file] : files_) {
+    if (file.key == key && file.status == SlotStatus::kComplete) return AttemptKey{key, attempt};
+  }
+  return std::nullopt;
+}
+
+void BackupStore::send_backup(const AttemptKey& backup, FileDescriptor socket) {
+  if (send_count_ == kMaxSendCount) return;
+  ++send_count_;
+  set_blocking(socket.get());
+  other_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, backup,
+                       socket = std::make_shared<FileDescriptor>(std::move(socket))] {
+    std::string send_error;
+    const FileCheck check = disk.read_file(backup, /*is_uncached=*/false, [&](ByteView bytes) {
+      try {
+        send_bytes(socket->get(), bytes);
+      } catch (const std::system_error& error) {
+        send_error = error.what();
       }
+      return send_error.empty();
+    });
+    tasks->post_task([this, backup, check, send_error] {
+      --send_count_;
+      if (!send_error.empty()) log_warning("copy_not_sent", {{"cause", send_error}});
+      if (check.status != SlotStatus::kComplete) apply_read(backup, check);
+    });
+  });
+}
+
+void BackupStore::schedule_check(Duration delay) {
+  check_time_ = std::min(check_time_, loop_.get_time() + delay);
+  if (!is_checking_) check_timer_.set_deadline(check_time_);
+}
+
+// One read from the disk stands for all files, unless it fails.
+void BackupStore::check_files() {
+  check_time_ = kNever;
+  is_checking_ = true;
+  read_timer_.set_timeout(timing_.read_timeout);
+  other_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, files = files_,
+                       listed_id = listed_directory_id_, is_destroyed = is_destroyed_] {
+    bool is_uncached = true;
+    for (const auto& [attempt, file] : files) {
+      if (*is_destroyed) return;
+      const AttemptKey backup{file.key, attempt};
+      const FileCheck check = disk.probe_file(backup, file.probe_offset_bytes, is_uncached);
+      is_uncached = check.status != SlotStatus::kComplete;
+      tasks->post_task([this, backup, check] {
+        read_timer_.set_timeout(timing_.read_timeout);
+        apply_probe(backup, check);
+      });
     }
-    loop_.get_task_queue()->post_task([this] { check_timer_.set_timeout(check_period_); });
+    try {
+      if (!listed_id || *listed_id != disk.find_directory_id()) {
+        tasks->post_task(std::bind_front(&BackupStore::apply_listing, this, disk.list_files()));
+      }
+    } catch (const std::system_error&) {  // The next check repeats it.
+    }
+    tasks->post_task([this] { finish_check(); });
+  });
+}
+
+void BackupStore::finish_check() {
+  is_checking_ = false;
+  read_timer_.set_deadline(kNever);
+  if (!files_.empty() || !listed_directory_id_) schedule_check(timing_.check_period);
+  scrub_next_file();
+}
+
+void BackupStore::apply_listing(const DirectoryListing& listing) {
+  listed_directory_id_ = listing.directory_id;
+  if (listing.other_file_count > 0) {
+    log_warning("other_backup_files", {{"directory", disk_.get_directory().string()},
+                                       {"file_count", listing.other_file_count}});
+  }
+  for (const std::filesystem::path& path : listing.partial_paths) {
+    write_jobs_.add_job([path] {
+      std::error_code ignored;
+      remove(path, ignored);
+    });
+  }
+  for (const AttemptKey& backup : listing.backups) {
+    const File file{backup.key, SlotStatus::kComplete, listing.directory_id, 0, true};
+    if (running_write_ == backup.attempt || !files_.emplace(backup.attempt, file).second) continue;
+    callbacks_.on_stored_backup(backup);
+  }
+}
+
+// An absent file is shown to be deleted only by the directory in which this process has seen it.
+void BackupStore::apply_check(const AttemptKey& backup, const FileCheck& check) {
+  const auto entry = files_.find(backup.attempt);
+  if (entry == files_.end()) return;
+  File& file = entry->second;
+  if (file.status == SlotStatus::kMissing || file.status == SlotStatus::kFailed) return;
+  const bool is_deleted = check.status == SlotStatus::kNotFound && check.directory_id &&
+                          check.directory_id == file.directory_id;
+  const SlotStatus status = is_deleted ? SlotStatus::kMissing : check.status;
+  if (status == SlotStatus::kComplete && check.directory_id) file.directory_id = check.directory_id;
+  if (std::exchange(file.is_checked, true) && file.status == status) return;
+  file.status = status;
+  if (status == SlotStatus::kMissing) ++counters_.lost_file_count;
+  if (status != SlotStatus::kComplete) {
+    log_error(status == SlotStatus::kMissing ? "backup_lost" : "backup_not_read",
+              {{"path", disk_.get_path(backup).string()}, {"cause", check.cause}});
+  }
+  callbacks_.on_status(backup.attempt, status);
+}
+
+void BackupStore::apply_probe(const AttemptKey& backup, const FileCheck& check) {
+  const auto entry = files_.find(backup.attempt);
+  if (entry == files_.end()) return;
+  File& file = entry->second;
+  const bool is_readable = check.status == SlotStatus::kComplete;
+  if (!is_readable || file.status != SlotStatus::kComplete) {
+    file.scrub_time = is_readable ? kLongAgo : kNever;
+  }
+  if (!is_readable || !file.has_failed_read) apply_check(backup, check);
+}
+
+void BackupStore::apply_read(const AttemptKey& backup, const FileCheck& check) {
+  const auto entry = files_.find(backup.attempt);
+  if (entry == files_.end()) return;
+  File& file = entry->second;
+  const bool has_failed = check.status != SlotStatus::kComplete;
+  file.probe_offset_bytes = check.offset_bytes;
+  if (std::exchange(file.has_failed_read, has_failed) || has_failed) apply_check(backup, check);
+}
+
+void BackupStore::handle_read_timeout() {
+  for (const auto& [attempt, file] : files_) {
+    apply_check({file.key, attempt}, {SlotStatus::kUnreadable, "a read of the disk is blocked"});
+  }
+}
+
+void BackupStore::scrub_next_file() {
+  const auto entry = std::ranges::find_if(files_, [&](const auto& candidate) {
+    const File& file = candidate.second;
+    return (file.status == SlotStatus::kComplete ||
+            (file.has_failed_read && file.status != SlotStatus::kMissing)) &&
+           file.scrub_time <= loop_.get_time();
+  });
+  if (entry == files_.end() || std::exchange(is_scrubbing_, true)) return;
+  entry->second.scrub_time = loop_.get_time() + kScrubPeriod;
+  other_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_,
+                       backup = AttemptKey{entry->second.key, entry->first},
+                       is_destroyed = is_destroyed_] {
+    const FileCheck check =
+        disk.read_file(backup, /*is_uncached=*/true, [&](ByteView) { return !*is_destroyed; });
+    tasks->post_task([this, backup, check] {
+      is_scrubbing_ = false;
+      apply_read(backup, check);
+      scrub_next_file();
+    });
   });
 }
 
 BackupCounters BackupStore::get_counters() const {
   BackupCounters counters = counters_;
-  counters.file_count = files_.size();
+  for (const auto& [attempt, file] : files_) {
+    counters.file_count += file.status == SlotStatus::kComplete ? 1 : 0;
+    counters.unreadable_count += file.is_checked && file.status >= SlotStatus::kUnreadable ? 1 : 0;
+  }
   return counters;
-}
-
-std::filesystem::path BackupStore::get_path(const AttemptKey& backup) const {
-  return directory_ / fmt::format("run-{}-frame-{}-{}.tfb", backup.key.run_id, backup.key.frame_id,
-                                  to_integer(backup.attempt));
 }
 
 }  // namespace tfb

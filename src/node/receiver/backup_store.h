@@ -1,64 +1,109 @@
 // A receiver's backup files. Each is a recording of one frame.
 #pragma once
 
-#include <filesystem>
+#include <atomic>
+#include <deque>
 
 #include "net/event_loop.h"
 #include "net/job_pool.h"
-#include "protocol/messages.h"
-#include "tfb/frame_view.h"
+#include "node/receiver/backup_file.h"
 
 namespace tfb {
 
 struct BackupCounters {
   std::uint64_t file_count = 0;
+  std::uint64_t unreadable_count = 0;  // Saved backups that are kUnreadable or kNotFound.
   std::uint64_t written_count = 0;
   std::uint64_t write_error_count = 0;
   std::uint64_t lost_file_count = 0;
 };
 
-// Only the constructor and read_backup block on the disk. The loop must not run after this object's
-// destruction.
+struct BackupTiming {
+  Duration check_period = 2s;  // A missing or unreadable file is noticed within it.
+  Duration read_timeout = 5s;  // A disk that completes no read of a check for this long is blocked.
+};
+
+// No method blocks on the disk, and neither does the destructor. The loop must not run after this
+// object's destruction.
 class BackupStore {
  public:
-  // Called from the loop, with the arguments of BackupTable::set_status.
-  using StatusCallback = std::function<void(AttemptId attempt, SlotStatus status)>;
+  // Called from the loop, with the arguments of BackupTable's methods.
+  struct Callbacks {
+    std::function<void(AttemptId attempt, SlotStatus status)> on_status;
+    std::function<void(const AttemptKey& backup)> on_stored_backup;
+  };
 
-  // `directory` is created with the first backup. A missing file is noticed within `check_period`.
-  BackupStore(EventLoop& loop, std::filesystem::path directory, StatusCallback on_status,
-              Duration check_period = 2s);
+  // `directory` is created with the first backup.
+  BackupStore(EventLoop& loop, std::filesystem::path directory, Callbacks callbacks,
+              BackupTiming timing = {});
+  ~BackupStore();
 
-  std::vector<AttemptKey> list_backups() const;
-  std::optional<AttemptKey> find_backup(FrameKey key) const;
+  // As in BackupOutput. Files of another `copy_token` are never read or deleted.
+  void list_backups(std::uint64_t copy_token);
+  void find_backup(const AttemptKey& backup);
+  std::uint64_t get_copy_token() const { return copy_token_; }
 
   // Returns the memory in which the frame is built, valid until write_backup or delete_backup.
   std::span<std::uint8_t> allocate_memory(const Assembly& assembly);
   void write_backup(const AttemptKey& backup, const std::vector<PieceLocation>& locations);
   void delete_backup(const AttemptKey& backup);
-  // Thread-safe. Passes the verified frame to `use_frame`, or reports the backup as missing.
-  void read_backup(const AttemptKey& backup,
-                   const std::function<void(const FrameView&)>& use_frame);
+
+  std::optional<AttemptKey> find_readable_backup(FrameKey key) const;
+  // Sends the frame as in frame_stream.h, and verifies it. Beyond a limit, it closes the socket.
+  void send_backup(const AttemptKey& backup, FileDescriptor socket);
 
   BackupCounters get_counters() const;
 
  private:
-  std::filesystem::path get_path(const AttemptKey& backup) const;
-  void finish_write(const AttemptKey& backup, bool is_written);
-  void report_loss(const AttemptKey& backup, const std::string& cause);
+  using Memory = std::shared_ptr<std::uint8_t>;
+  struct Write {
+    AttemptKey backup;
+    std::vector<PieceLocation> locations;
+  };
+  struct File {
+    FrameKey key;
+    SlotStatus status{};
+    std::optional<DirectoryId> directory_id;  // Of the directory in which this process has seen it.
+    std::uint64_t probe_offset_bytes = 0;     // Of the latest failed read.
+    bool is_checked = false;
+    bool has_failed_read = false;     // Only a read of the whole file makes it kComplete again.
+    TimePoint scrub_time = kLongAgo;  // When its checksums are due to be verified.
+  };
+
+  void free_memory(AttemptId attempt);
+  void begin_write();
+  void finish_write(const AttemptKey& backup, const FileCheck& check);
+  void schedule_check(Duration delay);
   void check_files();
+  void finish_check();
+  void apply_listing(const DirectoryListing& listing);
+  void apply_check(const AttemptKey& backup, const FileCheck& check);
+  void apply_probe(const AttemptKey& backup, const FileCheck& check);
+  void apply_read(const AttemptKey& backup, const FileCheck& check);
+  void handle_read_timeout();
+  void scrub_next_file();
 
   EventLoop& loop_;
-  const std::filesystem::path directory_;
-  const StatusCallback on_status_;
-  const Duration check_period_;
-  // The backups in progress. The pointer is null while the file is being written.
-  std::map<AttemptId, std::shared_ptr<std::uint8_t>> buffers_;
-  std::map<AttemptId, FrameKey> files_;
+  const Callbacks callbacks_;
+  const BackupTiming timing_;
+  std::uint64_t copy_token_ = 0;
+  BackupFiles disk_;
+  std::map<AttemptId, Memory> buffers_;  // Of the backups whose writes have not begun.
+  std::deque<Write> waiting_writes_;
+  std::optional<AttemptId> running_write_;  // 0 once that backup is deleted.
+  std::map<AttemptId, File> files_;
+  std::optional<std::optional<DirectoryId>> listed_directory_id_;  // Empty: no listing yet.
   BackupCounters counters_;
-  bool is_checking_ = false;  // A check is scheduled or in progress.
-  TimePoint scrub_time_ = kLongAgo;
+  bool is_checking_ = false;
+  bool is_scrubbing_ = false;
+  TimePoint check_time_ = kNever;  // Of the next check.
+  std::size_t send_count_ = 0;
   Timer check_timer_;
-  JobPool jobs_{1};  // One thread keeps a file's write and its deletion in order.
+  Timer read_timer_;
+  // The jobs may outlive this object, so they use it only in the tasks that they post.
+  const std::shared_ptr<std::atomic<bool>> is_destroyed_ = std::make_shared<std::atomic<bool>>();
+  JobPool write_jobs_{1};  // One thread keeps a file's write and its deletion in order.
+  JobPool other_jobs_;
 };
 
 }  // namespace tfb

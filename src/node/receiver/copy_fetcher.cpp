@@ -4,6 +4,17 @@
 #include "base/log.h"
 
 namespace tfb {
+namespace {
+
+void check_senders(const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
+  auto expected_ids = assembly.piece_ids.empty() ? assembly.senders : assembly.piece_ids;
+  std::ranges::sort(expected_ids);
+  if (!std::ranges::equal(pieces, expected_ids, {}, &PieceLocation::sender_id)) {
+    throw std::runtime_error("the copy has other senders than the frame's run");
+  }
+}
+
+}  // namespace
 
 CopyFetcher::CopyFetcher(EventLoop& loop, const Credentials& credentials,
                          std::string source_address, Callback on_complete)
@@ -13,9 +24,10 @@ CopyFetcher::CopyFetcher(EventLoop& loop, const Credentials& credentials,
       on_complete_(std::move(on_complete)) {}
 
 void CopyFetcher::begin_assembly(const Assembly& assembly, std::span<std::uint8_t> memory) {
-  DialOptions options{.peer_name = assembly.source.value().name,
+  const CopyRequest request{assembly.key, assembly.source.value().copy_token};
+  DialOptions options{.peer_name = assembly.source->name,
                       .source_address = source_address_,
-                      .create_greeting = [key = assembly.key] { return encode(key); }};
+                      .create_greeting = [request] { return encode(request); }};
   try {
     options.endpoint = parse_endpoint(assembly.source->address);
   } catch (const std::invalid_argument& error) {  // The attempt stalls, and the leader replaces it.
@@ -42,7 +54,9 @@ void CopyFetcher::receive_copy(Fetch& fetch, int socket) {
   std::optional<std::vector<PieceLocation>> pieces;
   try {
     pieces = receive_frame(socket, fetch.assembly.key, fetch.memory, fetch.received_bytes);
+    check_senders(fetch.assembly, *pieces);
   } catch (const std::runtime_error& error) {
+    pieces.reset();
     log_warning("copy_not_fetched",
                 {{"peer", fetch.assembly.source->name}, {"cause", error.what()}});
   }

@@ -24,24 +24,27 @@ CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const En
 
 // A slot may be reused during the transfer. The peer then finds a wrong checksum.
 void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
-  const auto key = decode<FrameKey>(peer.greeting);
-  if (peer.role != PeerRole::kReceiver || !key || threads_.size() == kMaxConnectionCount) return;
-  auto pieces = slots_.find_frame(*key);
-  const auto backup = backups_.find_backup(*key);
-  if (!pieces && !backup) return on_damage_(*key);
+  const auto request = decode<CopyRequest>(peer.greeting);
+  if (peer.role != PeerRole::kReceiver || !request ||
+      (request->copy_token != 0 && request->copy_token != backups_.get_copy_token())) {
+    return;
+  }
+  const FrameKey key = request->key;
+  if (const auto backup = backups_.find_readable_backup(key)) {
+    return backups_.send_backup(*backup, std::move(socket));
+  }
+  auto pieces = slots_.find_frame(key);
+  if (!pieces) return on_damage_(key);
+  if (threads_.size() == kMaxConnectionCount) return;
   const auto thread = threads_.emplace(threads_.end());
-  thread->emplace(std::move(socket), [this, thread, key = *key, pieces = std::move(pieces), backup,
+  thread->emplace(std::move(socket), [this, thread, key, pieces = std::move(*pieces),
                                       peer_name = peer.name](int descriptor) {
     try {
-      if (backup) {
-        backups_.read_backup(*backup, std::bind_front(send_frame, descriptor));
-      } else {
-        send_frame(descriptor, {key.run_id, key.frame_id, *pieces});
-      }
+      send_frame(descriptor, {key.run_id, key.frame_id, pieces});
     } catch (const std::runtime_error& error) {
       log_warning("copy_not_sent", {{"peer", peer_name}, {"cause", error.what()}});
     }
-    const bool has_mismatch = !backup && find_corrupt_piece(*pieces) != nullptr;
+    const bool has_mismatch = find_corrupt_piece(pieces) != nullptr;
     loop_.get_task_queue()->post_task([this, thread, key, has_mismatch] {
       threads_.erase(thread);
       if (has_mismatch) verify_slot(key);

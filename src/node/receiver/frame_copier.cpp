@@ -1,5 +1,7 @@
 #include "node/receiver/frame_copier.h"
 
+#include "node/receiver/copy_address.h"
+
 namespace tfb {
 
 FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
@@ -9,16 +11,14 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
       transport_(transport),
       on_slot_complete_(std::move(callbacks.on_slot_complete)),
       on_slot_damage_(std::move(callbacks.on_slot_damage)),
-      backups_(context.loop, std::move(backup_directory), std::move(callbacks.on_backup_status)),
+      backups_(context.loop, std::move(backup_directory), std::move(callbacks.backups)),
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
 
-const std::string& FrameCopier::start_server(const std::string& default_host) {
+const std::string& FrameCopier::start_server(const std::string& link_host) {
   if (server_) return server_address_;
   const NodeConfig& node = context_.node;
-  const Endpoint endpoint{
-      node.data_source_address.empty() ? default_host : node.data_source_address,
-      node.endpoint.port};
+  const Endpoint endpoint{choose_copy_host(context_.config, node, link_host), node.endpoint.port};
   server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_);
   return server_address_ = format_endpoint({endpoint.host, server_->get_port()});
 }
@@ -55,6 +55,8 @@ void FrameCopier::complete_assembly(const Assembly& assembly,
 void FrameCopier::add_metrics(MetricsPage& page) const {
   const BackupCounters counters = backups_.get_counters();
   page.add_gauge("receiver_backups", "Backup files.", counters.file_count);
+  page.add_gauge("receiver_unreadable_backups", "Backups whose files cannot be read or found.",
+                 counters.unreadable_count);
   page.add_counter("receiver_written_backups_total", "Backups written and synced.",
                    counters.written_count);
   page.add_counter("receiver_backup_write_errors_total", "Backups that could not be written.",

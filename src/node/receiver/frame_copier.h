@@ -12,7 +12,7 @@ class FrameCopier {
  public:
   struct Callbacks {
     CopyFetcher::Callback on_slot_complete;
-    BackupStore::StatusCallback on_backup_status;
+    BackupStore::Callbacks backups;
     CopyServer::DamageCallback on_slot_damage;
   };
 
@@ -20,20 +20,21 @@ class FrameCopier {
   FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
               std::filesystem::path backup_directory, Callbacks callbacks);
 
-  // Listens, from the first call on, on the node's data address, or on `default_host` if the
-  // cluster file has none. Returns HOST:PORT. Throws like Listener.
-  const std::string& start_server(const std::string& default_host);
+  // Listens, from the first call on, on the address of choose_copy_host. Returns HOST:PORT. Throws
+  // like Listener.
+  const std::string& start_server(const std::string& link_host);
 
   // As in ReceiverOutput.
   void begin_assembly(const Assembly& assembly);
   AssemblyProgress get_progress(AttemptId attempt) const;
   void cancel_assembly(AttemptId attempt);
+  void list_backups(std::uint64_t copy_token) { backups_.list_backups(copy_token); }
+  void find_backup(const AttemptKey& backup) { backups_.find_backup(backup); }
   void begin_backup(const Assembly& assembly);
   void delete_backup(const AttemptKey& backup);
 
   // `pieces` have the sender ids of the frame's run.
   void complete_assembly(const Assembly& assembly, const std::vector<PieceLocation>& pieces);
-  std::vector<AttemptKey> list_backups() const { return backups_.list_backups(); }
   void add_metrics(MetricsPage& page) const;
 
  private:

@@ -11,14 +11,6 @@
 namespace tfb {
 namespace {
 
-void send_bytes(int socket, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (count < 0 && errno == EINTR) continue;
-    bytes = bytes.subspan(check_system_call(count, "cannot send the frame"));
-  }
-}
-
 // Returns the part of `buffer` that one call has filled.
 ByteView receive_part(int socket, std::span<std::uint8_t> buffer) {
   const ssize_t count = recv(socket, buffer.data(), std::min(buffer.size(), kCacheBlockBytes), 0);
@@ -34,6 +26,14 @@ void receive_objects(int socket, std::span<T> objects) {
 }
 
 }  // namespace
+
+void send_bytes(int socket, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno == EINTR) continue;
+    bytes = bytes.subspan(check_system_call(count, "cannot send the frame"));
+  }
+}
 
 void send_frame(int socket, const FrameView& frame) {
   const std::vector<PieceEntry> entries = make_piece_table(frame.pieces);
@@ -74,9 +74,13 @@ std::vector<PieceLocation> receive_frame(int socket, FrameKey key, std::span<std
   return locations;
 }
 
+void set_blocking(int socket) {
+  check_system_call(fcntl(socket, F_SETFL, 0), "cannot make a socket blocking");
+}
+
 SocketThread::SocketThread(FileDescriptor socket, std::function<void(int socket)> function)
     : socket_(std::move(socket)) {
-  check_system_call(fcntl(socket_.get(), F_SETFL, 0), "cannot make a socket blocking");
+  set_blocking(socket_.get());
   thread_ = std::jthread(std::move(function), socket_.get());
 }
 

@@ -6,17 +6,27 @@
 #include <functional>
 #include <thread>
 
+#include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "protocol/attempt.h"
 #include "tfb/frame_view.h"
 
 namespace tfb {
 
-// Both block, and throw std::runtime_error with the cause.
+// The greeting of the receiver that fetches the frame.
+struct CopyRequest {
+  FrameKey key;
+  std::uint64_t copy_token = 0;  // See CopySource.
+};
+
+// These block, and throw std::runtime_error with the cause.
+void send_bytes(int socket, ByteView bytes);
 void send_frame(int socket, const FrameView& frame);
 // Returns the verified pieces of `key` in `memory`. It only ever raises `received_bytes`.
 std::vector<PieceLocation> receive_frame(int socket, FrameKey key, std::span<std::uint8_t> memory,
                                          std::atomic<std::uint64_t>& received_bytes);
+
+void set_blocking(int socket);
 
 // Runs `function` on its own thread, with the socket in blocking mode. The destructor makes the
 // socket's calls fail, and joins the thread.

@@ -33,6 +33,13 @@ PieceReceiverOptions make_transport_options(const NodeContext& context) {
   return options;
 }
 
+std::vector<std::string> list_sender_names(const ClusterConfig& config) {
+  std::vector<std::string> names;
+  for (const NodeConfig& sender : list_nodes(config, NodeRole::kSender))
+    names.push_back(sender.name);
+  return names;
+}
+
 // The user's state directory of the XDG specification, or the system's for a process without one.
 std::filesystem::path get_state_directory() {
   const auto read_path = [](const char* name) {
@@ -183,7 +190,8 @@ class ReceiverNode final : ReceiverOutput {
                 receiver_.complete_assembly(attempt);
               });
             },
-            std::bind_front(&Receiver::set_backup_status, &receiver_),
+            {std::bind_front(&Receiver::set_backup_status, &receiver_),
+             std::bind_front(&Receiver::add_stored_backup, &receiver_)},
             [this](FrameKey key) {
               if (!receiver_.discard_corrupt_frame(key)) return;
               log_error("frame_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
@@ -210,9 +218,10 @@ class ReceiverNode final : ReceiverOutput {
             .stored_slots = store_.get_stored_slots(),
             .link_bytes_per_s =
                 static_cast<std::uint64_t>(context_.node.settings.link_mbit_s * 1e6 / 8),
-            .stored_backups = copier_.list_backups(),
             .journal_memory = journal_file_.get_memory(),
-            .max_piece_count = store_.get_max_piece_count()};
+            .max_piece_count = store_.get_max_piece_count(),
+            .sender_names = list_sender_names(context_.config),
+            .host = context_.node.host};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {
@@ -241,6 +250,8 @@ class ReceiverNode final : ReceiverOutput {
     slot_writer_.quarantine_slot(slot_index,
                                  [this, slot_index] { receiver_.complete_quarantine(slot_index); });
   }
+  void list_backups(std::uint64_t copy_token) override { copier_.list_backups(copy_token); }
+  void find_backup(const AttemptKey& backup) override { copier_.find_backup(backup); }
   void begin_backup(const Assembly& assembly) override { copier_.begin_backup(assembly); }
   void delete_backup(const AttemptKey& backup) override { copier_.delete_backup(backup); }
   void reach_fault_point(FaultPoint point) override { fault_injector_.reach_point(point); }

@@ -88,10 +88,10 @@ void add_waiting_metrics(const std::vector<WaitingFrame>& frames, MetricsPage& p
                    {{"waits_for", get_name(WaitCause{index})}});
   }
   const auto is_unprotected = [](const WaitingFrame& frame) {
-    return frame.cause != WaitCause::kWorker && frame.holder_names.empty();
+    return frame.cause != WaitCause::kWorker && !frame.has_available_backup;
   };
   page.add_gauge("unprotected_frames",
-                 "Saved frames in no running receiver's slot, and without a backup.",
+                 "Saved frames in no running receiver's slot, and without a readable backup.",
                  std::ranges::count_if(frames, is_unprotected));
 }
 

@@ -16,7 +16,11 @@ void describe_attempt(const ClusterState& state, std::optional<ReceiverId> sourc
                       ListedFrame& frame) {
   frame.senders = state.run_senders.at(frame.key.run_id);
   frame.piece_ids = state.get_piece_ids(frame.key.run_id);
-  if (source_id) frame.source = state.get_copy_source(*source_id);
+  if (source_id) frame.source = state.get_copy_source(frame.key, *source_id);
+  if (source_id || !state.frames.at(frame.key).is_saved) return;
+  for (const SenderId id : frame.senders) {
+    frame.sender_names.push_back(state.senders.at(to_integer(id)).profile.name);
+  }
 }
 
 // The target of a move lists the frame as unsaved, so that it never offers an older copy of it.
@@ -145,6 +149,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
     if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
   }
   view.loss_position = state_.decision_loss.command_position;
+  view.copy_token = receiver.copy_token;
   describe_moves(state_, view);
   return view;
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/handover_timing.h"
+
 namespace tfb {
 
 namespace {
@@ -29,14 +31,32 @@ BackupPlanner::BackupPlanner(const ClusterState& state, const FarmMonitor& farm,
 
 void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
   for (const SlotReport& backup : report.backups) {
-    has_finished_transfer_ = has_finished_transfer_ || backup.status != SlotStatus::kBuilding;
+    has_finished_transfer_ = has_finished_transfer_ || (backup.status != SlotStatus::kBuilding &&
+                                                        backup.status < SlotStatus::kUnreadable);
     if (backup.status == SlotStatus::kComplete) {
-      propose_command_(SaveBackup{backup.key, backup.attempt}, now);
+      if (propose_command_(SaveBackup{backup.key, backup.attempt}, now)) {
+        selector_.record_success(report.receiver_id);
+        save_times_[report.receiver_id] = now;
+      }
       propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {
       const auto cause = backup.status == SlotStatus::kFailed ? BackupDiscardCause::kWriteFailed
                                                               : BackupDiscardCause::kFileLost;
       discard_failed_backup({backup.key, backup.attempt, cause}, report.receiver_id, now);
+    }
+  }
+}
+
+void BackupPlanner::handle_handover(const HandoverReport& report, TimePoint now) {
+  const CopyInventory inventory(state_, farm_, now);
+  for (const auto& [key, attempt] : report.backups) {
+    const FrameRecord* frame = state_.find_frame(key);
+    if (frame == nullptr || !frame->is_saved) continue;
+    for (const BackupCopy& backup : inventory.list_copies(key).backups) {
+      if (backup.attempt != attempt || backup.state == BackupState::kAvailable) continue;
+      plans_[key].handover_times[attempt] = now;
+      if (backup.state == BackupState::kSuperseded) continue;
+      propose_command_(RelocateBackup{key, attempt, report.copy_address}, now);
     }
   }
 }
@@ -61,18 +81,23 @@ void BackupPlanner::advance_time(TimePoint now, bool is_congested) {
   selector_.update_candidates(now);
   update_plans(now);
   previous_progress_ = std::exchange(progress_, {});
+  const CopyInventory inventory(state_, farm_, now);
   for (const auto& [key, plan] : plans_) {
     discard_stalled_backups(key, now);
-    release_pieces(key, now);
-    replace_stalled_source(key, now);
-    discard_surplus_backups(key, now);
+    const CopyList copies = inventory.list_copies(key);
+    update_saved_backups(key, copies, now);
+    release_pieces(key, copies, now);
+    replace_stalled_source(key, copies, now);
+    discard_surplus_backups(key, copies, now);
+    discard_absent_backup(key, copies, now);
   }
-  if (!plans_.empty()) assign_backups(is_congested ? 1 : kMaxTransferCount, now);
+  if (!plans_.empty()) assign_backups(inventory, is_congested ? 1 : kMaxTransferCount, now);
 }
 
 void BackupPlanner::update_plans(TimePoint now) {
   auto previous_plans = std::exchange(plans_, {});
-  for (const FrameKey key : trigger_.find_due_frames(now)) plans_[key] = previous_plans[key];
+  for (const FrameKey key : trigger_.find_due_frames(now))
+    plans_[key] = std::move(previous_plans[key]);
 }
 
 // Also records the attempt's progress, from the latest report of its target.
@@ -93,6 +118,11 @@ bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId targe
       progress = {slot.received_bytes, is_writing, now, progress.timeout_factor};
     }
   }
+  // A holder writes its backups in turn.
+  if (const auto save = save_times_.find(target_id);
+      progress.is_writing && save != save_times_.end()) {
+    progress.change_time = std::max(progress.change_time, save->second);
+  }
   const bool is_reading =
       progress.received_bytes == 0 &&
       (attempt == frame.attempt || frame.copies.find_backup(attempt)->source_id);
@@ -111,6 +141,7 @@ void BackupPlanner::discard_failed_backup(const DiscardBackup& discard, Receiver
     return;
   }
   selector_.record_failure(holder_id, now);
+  plan.has_stalled = discard.cause == BackupDiscardCause::kStalled;
   plan.stall_count += discard.cause == BackupDiscardCause::kStalled ? 1 : 0;
   plan.retry_time = now + kCheckPeriod * (1 << std::min(plan.failure_count++, kMaxBackoffExponent));
 }
@@ -118,6 +149,14 @@ void BackupPlanner::discard_failed_backup(const DiscardBackup& discard, Receiver
 void BackupPlanner::discard_stalled_backups(FrameKey key, TimePoint now) {
   for (const BackupRecord& backup : std::vector(state_.frames.at(key).copies.backups)) {
     if (backup.is_saved || !is_stalled(key, backup.attempt, backup.holder_id, now)) continue;
+    // A retry would only queue behind this write, and discarding it would starve a slow disk.
+    Progress& progress = progress_.at(backup.attempt);
+    if (progress.is_writing && farm_.is_receiver_up(state_, backup.holder_id, now)) {
+      progress.is_write_overdue = true;
+      selector_.record_failure(backup.holder_id, now);
+      selector_.remove_candidate(backup.holder_id);
+      continue;
+    }
     const auto cause = plans_.at(key).is_piece_missing && !backup.source_id
                            ? BackupDiscardCause::kPieceMissing
                            : BackupDiscardCause::kStalled;
@@ -125,10 +164,32 @@ void BackupPlanner::discard_stalled_backups(FrameKey key, TimePoint now) {
   }
 }
 
+void BackupPlanner::update_saved_backups(FrameKey key, const CopyList& copies, TimePoint now) {
+  Plan& plan = plans_.at(key);
+  auto failure_times = std::exchange(plan.read_failure_times, {});
+  auto handover_times = std::exchange(plan.handover_times, {});
+  for (const BackupCopy& backup : copies.backups) {
+    const AttemptId attempt = backup.attempt;
+    if (backup.state != BackupState::kAvailable && backup.state != BackupState::kHolderDown) {
+      plan.read_failure_times.insert(*failure_times.try_emplace(attempt, now).first);
+    }
+    if (state_.frames.at(key).copies.find_backup(attempt)->handover_address.empty()) continue;
+    const auto handover = *handover_times.try_emplace(attempt, now).first;
+    if (backup.state == BackupState::kAvailable || now - handover.second >= kHandoverTimeout) {
+      propose_command_(RelocateBackup{key, attempt}, now);
+    } else {
+      plan.handover_times.insert(handover);
+    }
+  }
+}
+
 // Without any backup, the attempt asks the senders, whose answer leads to the frame's loss.
-void BackupPlanner::replace_stalled_source(FrameKey key, TimePoint now) {
+void BackupPlanner::replace_stalled_source(FrameKey key, const CopyList& copies, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
-  if (frame.attempt == AttemptId{} || !frame.copies.are_pieces_released ||
+  const bool are_senders_source = !frame.copies.are_pieces_released && !frame.copies.source_id;
+  if (frame.attempt == AttemptId{} ||
+      (are_senders_source &&
+       (copies.pieces == PieceState::kAvailable || !copies.can_fetch_backup())) ||
       !farm_.is_receiver_up(state_, *frame.receiver_id, now) ||
       !is_stalled(key, frame.attempt, *frame.receiver_id, now)) {
     return;
@@ -136,93 +197,123 @@ void BackupPlanner::replace_stalled_source(FrameKey key, TimePoint now) {
   // Only a report from the stall's end shows that the owner has not completed the attempt.
   const TimePoint report_time = farm_.get_receiver(*frame.receiver_id).report_time;
   if (report_time - progress_.at(frame.attempt).change_time < kStallTimeout) return;
-  const std::vector<Source> sources = list_receiver_sources(frame, now);
-  if (!sources.empty()) {
+  const std::vector<ReceiverId> sources = copies.list_sources();
+  if (!sources.empty() && copies.pieces != PieceState::kAvailable) {
     const auto current_index = std::ranges::find(sources, frame.copies.source_id) - sources.begin();
     ++plans_.at(key).stall_count;
     propose_command_(
         ChangeSource{key, frame.attempt, sources[(current_index + 1) % sources.size()]}, now);
-  } else if (frame.copies.backups.empty() && frame.copies.source_id) {
+  } else if (frame.copies.source_id &&
+             (frame.copies.backups.empty() || !frame.copies.are_pieces_released)) {
     propose_command_(ChangeSource{key, frame.attempt, std::nullopt}, now);
   }
 }
 
 // A held piece blocks a readout's ring, so the senders do not wait long for a second backup that
 // has not started. They also release a copy that is incomplete, once no attempt can use it.
-void BackupPlanner::release_pieces(FrameKey key, TimePoint now) {
+void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
   if (frame.copies.are_pieces_released) return;
   std::size_t saved_count = 0;
+  bool has_remote_backup = false;  // It survives the loss of the owner's host.
   Plan& plan = plans_.at(key);
-  for (const BackupRecord& backup : frame.copies.backups) {
-    if (!backup.is_saved || !farm_.is_receiver_up(state_, backup.holder_id, now)) continue;
+  for (const BackupCopy& backup : copies.backups) {
+    if (backup.state != BackupState::kAvailable || backup.holder_id == frame.receiver_id) continue;
     ++saved_count;
+    if (backup.is_on_owner_host) continue;
+    has_remote_backup = true;
     // An inherited backup counts from its assignment, or each election would restart the wait.
     const LogPosition position = to_integer(backup.attempt);
     const Duration age =
         position <= inherited_position_ ? farm_.get_position_clock().get_age(position, now) : 0ns;
     plan.first_backup_time = std::min(plan.first_backup_time, now - age);
   }
-  if (saved_count == 0) plan.first_backup_time = kNever;
-  const bool is_sending = std::ranges::any_of(frame.copies.backups, [](const BackupRecord& backup) {
-    return !backup.is_saved && !backup.source_id;
-  });
-  const bool is_owner_fetching = saved_count == 0 && frame.attempt != AttemptId{} &&
+  if (!has_remote_backup) plan.first_backup_time = kNever;
+  plan.is_piece_missing = plan.is_piece_missing || copies.pieces == PieceState::kReleased;
+  const bool is_sending =
+      std::ranges::any_of(frame.copies.backups, [&](const BackupRecord& backup) {
+        return !backup.is_saved && !backup.source_id &&
+               !(has_remote_backup && progress_.at(backup.attempt).is_write_overdue);
+      });
+  const bool is_owner_fetching = !copies.can_fetch_backup() && frame.attempt != AttemptId{} &&
                                  farm_.is_receiver_up(state_, *frame.receiver_id, now);
   const bool is_wait_over =
       plan.first_backup_time <= now - kBackupDelay || (plan.is_piece_missing && !is_owner_fetching);
-  if (saved_count >= kBackupCount || (is_wait_over && !is_sending)) {
+  if ((saved_count >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending)) {
     propose_command_(ReleasePieces{key}, now);
   }
 }
 
-void BackupPlanner::discard_surplus_backups(FrameKey key, TimePoint now) {
+void BackupPlanner::discard_surplus_backups(FrameKey key, const CopyList& copies, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
-  std::size_t kept_count = 0;
-  std::vector<AttemptId> surplus_attempts;
-  for (const BackupRecord& backup : frame.copies.backups) {
-    if (kept_count < kBackupCount && backup.is_saved && is_in_service(backup.holder_id, now) &&
-        farm_.is_receiver_up(state_, backup.holder_id, now)) {
-      ++kept_count;
-    } else if (frame.attempt == AttemptId{} || frame.copies.source_id != backup.holder_id) {
-      surplus_attempts.push_back(backup.attempt);
-    }
+  if (frame.copies.backups.size() <= kBackupCount) return;
+  const auto is_available = [&](const BackupRecord& backup) {
+    const auto copy = std::ranges::find(copies.backups, backup.attempt, &BackupCopy::attempt);
+    return copy != copies.backups.end() && copy->state == BackupState::kAvailable;
+  };
+  std::vector<AttemptId> kept_attempts = get_protection(key, is_available, now).attempts;
+  if (kept_attempts.size() < kBackupCount) return;
+  kept_attempts.resize(kBackupCount);
+  for (const BackupRecord& backup : std::vector(frame.copies.backups)) {
+    const bool is_source =
+        frame.attempt != AttemptId{} && frame.copies.source_id == backup.holder_id;
+    if (is_source || std::ranges::count(kept_attempts, backup.attempt) > 0) continue;
+    propose_command_(DiscardBackup{key, backup.attempt, BackupDiscardCause::kReplaced}, now);
   }
-  if (kept_count < kBackupCount) return;
-  for (const AttemptId attempt : surplus_attempts) {
-    propose_command_(DiscardBackup{key, attempt, BackupDiscardCause::kReplaced}, now);
+}
+
+// If no other receiver can take the replacement, the holder that lacks its file does. That deletes
+// no file, but the log forgets one, so another receiver must have the frame.
+void BackupPlanner::discard_absent_backup(FrameKey key, const CopyList& copies, TimePoint now) {
+  for (const BackupCopy& backup : copies.backups) {
+    const bool is_absent =
+        backup.state == BackupState::kNotFound || backup.state == BackupState::kSuperseded;
+    if (!is_absent || !is_read_overdue(key, backup.attempt, now) ||
+        !farm_.is_receiver_up(state_, backup.holder_id, now) ||
+        !copies.has_copy_outside({backup.holder_id})) {
+      continue;
+    }
+    const Protection protection = get_expected_protection(key, now);
+    const bool has_open_backup =
+        state_.frames.at(key).copies.backups.size() != copies.backups.size();
+    if (has_open_backup || protection.attempts.size() >= kBackupCount ||
+        selector_.has_eligible_candidate(key, protection.allows_owner_host)) {
+      return;
+    }
+    propose_command_(DiscardBackup{key, backup.attempt, BackupDiscardCause::kFileLost}, now);
+    return;
   }
 }
 
 // Every frame gets its first backup before any gets its second.
-void BackupPlanner::assign_backups(std::size_t max_transfer_count, TimePoint now) {
+void BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
+                                   TimePoint now) {
   std::size_t transfer_count = 0;
   std::multimap<std::size_t, FrameKey> queue;  // By the number of backups that count.
   for (const auto& [key, plan] : plans_) {
-    std::size_t backup_count = 0;
     for (const BackupRecord& backup : state_.frames.at(key).copies.backups) {
-      if (!backup.is_saved && !backup.source_id && plan.is_piece_missing) continue;
-      transfer_count += !backup.is_saved && !progress_.at(backup.attempt).is_writing ? 1 : 0;
-      backup_count += is_in_service(backup.holder_id, now) ? 1 : 0;
+      if (backup.is_saved || (!backup.source_id && plan.is_piece_missing)) continue;
+      transfer_count += progress_.at(backup.attempt).is_writing ? 0 : 1;
     }
-    if (now >= plan.retry_time) queue.emplace(backup_count, key);
-  }
-  std::map<RunId, bool> are_senders_up;
-  for (const auto& [run_id, senders] : state_.run_senders) {
-    are_senders_up[run_id] =
-        std::ranges::all_of(senders, [&](SenderId id) { return farm_.is_sender_up(id, now); });
+    if (now >= plan.retry_time || !plan.has_stalled) {
+      queue.emplace(get_expected_protection(key, now).attempts.size(), key);
+    }
   }
   for (const auto& [backup_count, key] : queue) {
     if (backup_count >= kBackupCount || transfer_count >= max_transfer_count) return;
-    const FrameRecord& frame = state_.frames.at(key);
     const Plan& plan = plans_.at(key);
-    std::vector<Source> sources = list_receiver_sources(frame, now);
-    if (!frame.copies.are_pieces_released && !plan.is_piece_missing && are_senders_up[key.run_id]) {
-      sources.emplace(sources.begin());
+    const CopyList copies = inventory.list_copies(key);
+    std::vector<Source> sources;
+    for (const ReceiverId id : copies.list_sources()) sources.emplace_back(id);
+    if (!plan.is_piece_missing && copies.pieces <= PieceState::kUnverified) {
+      sources.emplace(copies.pieces == PieceState::kAvailable ? sources.begin() : sources.end());
     }
-    const auto holder_id = sources.empty() ? std::nullopt : selector_.choose_holder(key, now);
-    if (holder_id &&
-        propose_command_(
+    if (sources.empty()) continue;
+    const auto holder_id =
+        selector_.choose_holder(key, get_expected_protection(key, now).allows_owner_host, now);
+    // One holder's write error says nothing about the disk of a holder that has had none.
+    if (!holder_id || (now < plan.retry_time && selector_.has_failed(*holder_id))) continue;
+    if (propose_command_(
             AssignBackup{key, *holder_id, sources[plan.failure_count % sources.size()]}, now)) {
       ++transfer_count;
       queue.emplace(backup_count + 1, key);
@@ -230,20 +321,50 @@ void BackupPlanner::assign_backups(std::size_t max_transfer_count, TimePoint now
   }
 }
 
+// The owner's own backup is lost with its slot, and at least one must be on another host if the
+// farm has one.
+BackupPlanner::Protection BackupPlanner::get_protection(
+    FrameKey key, const std::function<bool(const BackupRecord&)>& is_counted, TimePoint now) const {
+  const FrameRecord& frame = state_.frames.at(key);
+  Protection protection;
+  std::vector<AttemptId> local_attempts;
+  for (const BackupRecord& backup : frame.copies.backups) {
+    if (backup.holder_id == frame.receiver_id || !is_in_service(backup.holder_id, now) ||
+        !is_counted(backup)) {
+      continue;
+    }
+    const bool is_local =
+        frame.receiver_id && are_on_one_host(state_, backup.holder_id, *frame.receiver_id);
+    (is_local ? local_attempts : protection.attempts).push_back(backup.attempt);
+  }
+  protection.allows_owner_host = local_attempts.empty() || !selector_.has_remote_candidate(frame);
+  if (!protection.allows_owner_host) local_attempts.resize(1);
+  protection.attempts.insert(protection.attempts.end(), local_attempts.begin(),
+                             local_attempts.end());
+  return protection;
+}
+
+// Includes the attempts that can succeed, and the backups whose holders may soon read them again.
+BackupPlanner::Protection BackupPlanner::get_expected_protection(FrameKey key,
+                                                                 TimePoint now) const {
+  const auto is_expected = [&](const BackupRecord& backup) {
+    if (backup.is_saved) return !is_read_overdue(key, backup.attempt, now);
+    const auto progress = progress_.find(backup.attempt);
+    return (backup.source_id || !plans_.at(key).is_piece_missing) &&
+           (progress == progress_.end() || !progress->second.is_write_overdue);
+  };
+  return get_protection(key, is_expected, now);
+}
+
+bool BackupPlanner::is_read_overdue(FrameKey key, AttemptId attempt, TimePoint now) const {
+  const auto& failure_times = plans_.at(key).read_failure_times;
+  const auto entry = failure_times.find(attempt);
+  return entry != failure_times.end() && now - entry->second >= kBackupDelay;
+}
+
 bool BackupPlanner::is_in_service(ReceiverId holder_id, TimePoint now) const {
   return state_.get_receiver(holder_id).is_in_service() &&
          now - farm_.get_receiver(holder_id).report_time < kBackupDelay;
-}
-
-std::vector<BackupPlanner::Source> BackupPlanner::list_receiver_sources(const FrameRecord& frame,
-                                                                        TimePoint now) const {
-  std::vector<Source> sources;
-  for (const BackupRecord& backup : frame.copies.backups) {
-    if (backup.is_saved) sources.emplace_back(backup.holder_id);
-  }
-  if (frame.receiver_id && frame.attempt == AttemptId{}) sources.push_back(frame.receiver_id);
-  std::erase_if(sources, [&](Source id) { return !farm_.is_receiver_up(state_, *id, now); });
-  return sources;
 }
 
 }  // namespace tfb

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "scheduler/policy/backup_trigger.h"
+#include "scheduler/policy/copy_inventory.h"
 #include "scheduler/policy/holder_selector.h"
 
 namespace tfb {
@@ -24,6 +25,7 @@ class BackupPlanner {
                 ProposeCommand propose_command);
 
   void handle_report(const ReceiverReport& report, TimePoint now);
+  void handle_handover(const HandoverReport& report, TimePoint now);
   // `sender_id` lacks the piece that `unserved` asks for.
   void record_missing_piece(SenderId sender_id, const AttemptKey& unserved);
   // While new frames wait for bandwidth (`is_congested`), one backup is in transfer at a time.
@@ -33,15 +35,26 @@ class BackupPlanner {
   struct Plan {
     int failure_count = 0;
     int stall_count = 0;
+    bool has_stalled = false;  // In its latest failure, for which the source may be the cause.
     TimePoint retry_time = kLongAgo;
     TimePoint first_backup_time = kNever;
     bool is_piece_missing = false;
+    // Since when each running holder has been unable to read its backup.
+    std::map<AttemptId, TimePoint> read_failure_times;
+    // When a superseded process last reported each backup.
+    std::map<AttemptId, TimePoint> handover_times;
   };
   struct Progress {
     std::uint64_t received_bytes = 0;
     bool is_writing = false;
     TimePoint change_time;
     int timeout_factor = 1;
+    bool is_write_overdue = false;
+  };
+  // The backups, saved or open, that need no replacement.
+  struct Protection {
+    std::vector<AttemptId> attempts;  // Those on other hosts than the owner's come first.
+    bool allows_owner_host = false;   // A further one may be on the owner's host.
   };
   using Source = std::optional<ReceiverId>;  // Empty: the senders.
 
@@ -49,12 +62,19 @@ class BackupPlanner {
   bool is_stalled(FrameKey key, AttemptId attempt, ReceiverId target_id, TimePoint now);
   void discard_failed_backup(const DiscardBackup& discard, ReceiverId holder_id, TimePoint now);
   void discard_stalled_backups(FrameKey key, TimePoint now);
-  void replace_stalled_source(FrameKey key, TimePoint now);
-  void release_pieces(FrameKey key, TimePoint now);
-  void discard_surplus_backups(FrameKey key, TimePoint now);
-  void assign_backups(std::size_t max_transfer_count, TimePoint now);
+  void update_saved_backups(FrameKey key, const CopyList& copies, TimePoint now);
+  void replace_stalled_source(FrameKey key, const CopyList& copies, TimePoint now);
+  void release_pieces(FrameKey key, const CopyList& copies, TimePoint now);
+  void discard_surplus_backups(FrameKey key, const CopyList& copies, TimePoint now);
+  void discard_absent_backup(FrameKey key, const CopyList& copies, TimePoint now);
+  void assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
+                      TimePoint now);
+  Protection get_protection(FrameKey key,
+                            const std::function<bool(const BackupRecord&)>& is_counted,
+                            TimePoint now) const;
+  Protection get_expected_protection(FrameKey key, TimePoint now) const;
+  bool is_read_overdue(FrameKey key, AttemptId attempt, TimePoint now) const;
   bool is_in_service(ReceiverId holder_id, TimePoint now) const;
-  std::vector<Source> list_receiver_sources(const FrameRecord& frame, TimePoint now) const;
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
@@ -66,7 +86,8 @@ class BackupPlanner {
   // Of the open attempts, at this check and at the previous one.
   std::map<AttemptId, Progress> progress_;
   std::map<AttemptId, Progress> previous_progress_;
-  TimePoint check_time_ = kLongAgo;  // Of the latest check.
+  std::map<ReceiverId, TimePoint> save_times_;  // Of each holder's latest backup.
+  TimePoint check_time_ = kLongAgo;             // Of the latest check.
   bool has_finished_transfer_ = false;
 };
 

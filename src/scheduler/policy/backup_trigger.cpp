@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "scheduler/policy/copy_inventory.h"
+
 namespace tfb {
 
 namespace {
@@ -15,7 +17,10 @@ Duration find_median(std::vector<Duration>& values) {
 }  // namespace
 
 std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
-  update_typical_hold_time(now);
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  update_typical_hold_time(elapsed, now);
+  const CopyInventory inventory(state_, farm_, now);
+  const auto previous_allowances = std::exchange(stall_allowances_, {});
   const auto previous_times = std::exchange(exposure_times_, {});
   std::vector<FrameKey> keys;
   for (const auto& [key, frame] : state_.frames) {
@@ -23,7 +28,7 @@ std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
     const bool is_owner_up =
         frame.receiver_id && farm_.is_receiver_up(state_, *frame.receiver_id, now);
     TimePoint exposure_time = now;
-    if (!is_owner_up || frame.attempt != AttemptId{}) {
+    if (!inventory.is_in_owner_slot(key, frame)) {
       if (const auto previous = previous_times.find(key); previous != previous_times.end()) {
         exposure_time = previous->second;
       } else if (frame.receiver_id && !is_owner_up) {
@@ -31,8 +36,12 @@ std::vector<FrameKey> BackupTrigger::find_due_frames(TimePoint now) {
       }
       exposure_times_[key] = exposure_time;
     }
+    const auto allowance = previous_allowances.find(key);
+    const bool is_overdue = is_held_too_long(
+        key, frame, allowance == previous_allowances.end() ? 0ns : allowance->second - elapsed,
+        now);
     if (!frame.copies.backups.empty() || frame.copies.are_pieces_released ||
-        now - exposure_time >= kBackupDelay || is_held_too_long(frame, now)) {
+        now - exposure_time >= kBackupDelay || is_overdue) {
       keys.push_back(key);
     }
   }
@@ -57,10 +66,8 @@ void BackupTrigger::update_finished_age(const std::vector<HeldFrame>& previous_f
   if (!ages.empty()) finished_age_ = find_median(ages);
 }
 
-// It grows like every hold time only while most receivers hold frames and none finishes one. It
-// falls by at most a second per second, so the last frames of such a stall stay within the limit.
-void BackupTrigger::update_typical_hold_time(TimePoint now) {
-  const Duration elapsed = now - std::exchange(update_time_, now);
+// It grows like every hold time only while most receivers hold frames and none finishes one.
+void BackupTrigger::update_typical_hold_time(Duration elapsed, TimePoint now) {
   finished_age_ += elapsed;
   update_finished_age(std::exchange(held_frames_, {}), now);
   std::vector<Duration> hold_times;
@@ -78,17 +85,21 @@ void BackupTrigger::update_typical_hold_time(TimePoint now) {
       hold_time = std::max(hold_time, get_age(frame.copies.slot_position, now));
     }
   }
-  typical_hold_time_ -= std::min(typical_hold_time_, elapsed);
-  if (hold_times.empty()) return;
-  typical_hold_time_ =
-      std::max(typical_hold_time_, std::min(find_median(hold_times), finished_age_));
+  typical_hold_time_ = hold_times.empty() ? 0ns : std::min(find_median(hold_times), finished_age_);
 }
 
-bool BackupTrigger::is_held_too_long(const FrameRecord& frame, TimePoint now) const {
+// The typical hold time falls before the last frames of a stall are finished. Their allowance falls
+// by only a second per second, and a frame that is saved after the stall has none.
+bool BackupTrigger::is_held_too_long(FrameKey key, const FrameRecord& frame,
+                                     Duration previous_allowance, TimePoint now) {
   const Duration processing_time(
       frame.receiver_id ? state_.get_receiver(*frame.receiver_id).get_stride() : 0);
-  return get_age(frame.copies.save_position, now) >
-         get_hold_limit(std::max(processing_time, typical_hold_time_));
+  const Duration age = get_age(frame.copies.save_position, now);
+  const Duration allowance = std::max(previous_allowance, std::min(typical_hold_time_, age));
+  if (get_hold_limit(allowance) > get_hold_limit(processing_time)) {
+    stall_allowances_[key] = allowance;
+  }
+  return age > get_hold_limit(std::max(processing_time, allowance));
 }
 
 }  // namespace tfb

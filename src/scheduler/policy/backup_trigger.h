@@ -21,13 +21,16 @@ class BackupTrigger {
 
   void update_finished_age(const std::vector<HeldFrame>& previous_frames, TimePoint now);
   Duration get_age(LogPosition position, TimePoint now) const;
-  void update_typical_hold_time(TimePoint now);
-  bool is_held_too_long(const FrameRecord& frame, TimePoint now) const;
+  void update_typical_hold_time(Duration elapsed, TimePoint now);
+  bool is_held_too_long(FrameKey key, const FrameRecord& frame, Duration previous_allowance,
+                        TimePoint now);
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
   // Since when no running receiver is known to have the frame in a slot.
   std::map<FrameKey, TimePoint> exposure_times_;
+  // The part of a stall of the farm that each frame has waited through, less the time since then.
+  std::map<FrameKey, Duration> stall_allowances_;
   // Both as of the latest update.
   std::vector<HeldFrame> held_frames_;
   std::uint64_t reconstructed_count_ = UINT64_MAX;

@@ -55,6 +55,7 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   health.is_disconnected = false;
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
+  health.missing_piece_position = status.missing_piece_position;
 }
 
 void FarmMonitor::update_link_classes(const ReceiverReport& previous,

@@ -27,6 +27,7 @@ struct SenderHealth {
   double missing_count = 0;
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
+  LogPosition missing_piece_position = 0;  // As in SenderStatus.
   // Receivers that have reported a lost connection to it, in the burst that ended at
   // path_loss_time.
   std::size_t path_loss_count = 0;

@@ -2,12 +2,16 @@
 
 #include <tuple>
 
+#include "scheduler/policy/copy_inventory.h"
+
 namespace tfb {
 
 namespace {
 
 // A holder builds backups in memory beside its slots: one at a time, or several up to this size.
 constexpr std::uint64_t kMaxOpenBytes = 64 << 20;
+// It writes them in turn, so a frame's first backup waits for at most this many others.
+constexpr std::size_t kMaxOpenCount = 8;
 
 }  // namespace
 
@@ -34,37 +38,79 @@ void HolderSelector::record_failure(ReceiverId holder_id, TimePoint now) {
   holders_[to_integer(holder_id)].failure_time = now;
 }
 
+void HolderSelector::record_success(ReceiverId holder_id) {
+  holders_.resize(state_.receivers.size());
+  holders_[to_integer(holder_id)].failure_time = kLongAgo;
+}
+
+bool HolderSelector::has_failed(ReceiverId holder_id) const {
+  return holders_[to_integer(holder_id)].failure_time != kLongAgo;
+}
+
+bool HolderSelector::has_remote_candidate(const FrameRecord& frame) const {
+  return std::ranges::any_of(candidates_,
+                             [&](ReceiverId id) { return !is_on_owner_host(id, frame); });
+}
+
+bool HolderSelector::has_eligible_candidate(FrameKey key, bool allows_owner_host) const {
+  return std::ranges::any_of(
+      candidates_, [&](ReceiverId id) { return is_eligible(id, key, allows_owner_host); });
+}
+
 // Of equals, the receiver whose next turn is latest has an idle link for longest.
-std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key, TimePoint now) const {
+std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key, bool allows_owner_host,
+                                                        TimePoint now) const {
   const FrameRecord& frame = state_.frames.at(key);
-  const auto move = state_.moves.find(key);
-  std::optional<std::tuple<TimePoint, bool, std::size_t, bool, VirtualTime, ReceiverId>> best;
+  std::optional<std::tuple<TimePoint, int, bool, std::size_t, bool, VirtualTime, ReceiverId>> best;
   for (const ReceiverId id : candidates_) {
-    if (id == frame.receiver_id || frame.copies.find_backup(id) != nullptr ||
-        (move != state_.moves.end() && move->second.receiver_id == id) ||
-        !has_capacity(id, frame.frame_bytes)) {
-      continue;
-    }
+    if (!is_eligible(id, key, allows_owner_host) || !has_capacity(id, frame.frame_bytes)) continue;
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const bool is_link_busy =
         state_.has_unsaved_frame(id) || host_links_.get_wait_time(id, now) > 0ns;
-    const std::tuple rank(holders_[to_integer(id)].failure_time, is_near_other_holder(id, frame),
-                          receiver.backups.size(), is_link_busy, UINT64_MAX - receiver.next_turn,
-                          id);
+    const std::tuple rank(holders_[to_integer(id)].failure_time, count_host_copies(id, frame),
+                          is_near_other_holder(id, frame), receiver.backups.size(), is_link_busy,
+                          UINT64_MAX - receiver.next_turn, id);
     if (!best || rank < *best) best = rank;
   }
   return best ? std::optional(std::get<ReceiverId>(*best)) : std::nullopt;
 }
 
+bool HolderSelector::is_eligible(ReceiverId holder_id, FrameKey key, bool allows_owner_host) const {
+  const FrameRecord& frame = state_.frames.at(key);
+  const auto move = state_.moves.find(key);
+  return holder_id != frame.receiver_id && frame.copies.find_backup(holder_id) == nullptr &&
+         (move == state_.moves.end() || move->second.receiver_id != holder_id) &&
+         (allows_owner_host || !is_on_owner_host(holder_id, frame));
+}
+
+bool HolderSelector::is_on_owner_host(ReceiverId holder_id, const FrameRecord& frame) const {
+  return frame.receiver_id && are_on_one_host(state_, holder_id, *frame.receiver_id);
+}
+
+// A backup counts twice, because the owner may be dead.
+int HolderSelector::count_host_copies(ReceiverId holder_id, const FrameRecord& frame) const {
+  int count = is_on_owner_host(holder_id, frame) ? 1 : 0;
+  for (const BackupRecord& backup : frame.copies.backups) {
+    count += are_on_one_host(state_, holder_id, backup.holder_id) ? 2 : 0;
+  }
+  return count;
+}
+
+// A link serves its attempts in order, so the backups in transfer delay the holder's next frame.
 bool HolderSelector::has_capacity(ReceiverId holder_id, std::uint64_t frame_bytes) const {
   const std::vector<FrameKey>& keys = state_.get_receiver(holder_id).backups;
-  std::uint64_t open_bytes = 0;
+  std::size_t open_count = 0;
+  std::uint64_t open_bytes = frame_bytes;
   for (const FrameKey key : keys) {
     const FrameRecord& frame = state_.frames.at(key);
-    if (!frame.copies.find_backup(holder_id)->is_saved) open_bytes += frame.frame_bytes;
+    if (frame.copies.find_backup(holder_id)->is_saved) continue;
+    ++open_count;
+    open_bytes += frame.frame_bytes;
   }
+  const Duration max_delay = scale_duration(farm_.get_timing().get_drop_age(), kSlackShare);
   return keys.size() < kMaxBackupCount &&
-         (open_bytes == 0 || open_bytes + frame_bytes <= kMaxOpenBytes);
+         (open_count == 0 || (open_count < kMaxOpenCount && open_bytes <= kMaxOpenBytes &&
+                              farm_.get_wire_time(holder_id, open_bytes) <= max_delay));
 }
 
 // Receivers with adjacent names are likely to share a host or a rack.

@@ -14,7 +14,16 @@ class HolderSelector {
   void update_candidates(TimePoint now);
   // The receiver is chosen only after those whose latest failure is older.
   void record_failure(ReceiverId holder_id, TimePoint now);
-  std::optional<ReceiverId> choose_holder(FrameKey key, TimePoint now) const;
+  void record_success(ReceiverId holder_id);
+  // The receiver is not chosen until the next update_candidates.
+  void remove_candidate(ReceiverId holder_id) { std::erase(candidates_, holder_id); }
+  bool has_failed(ReceiverId holder_id) const;
+  // True if a receiver on another host than the frame's owner is in service.
+  bool has_remote_candidate(const FrameRecord& frame) const;
+  // Whether or not it has capacity now.
+  bool has_eligible_candidate(FrameKey key, bool allows_owner_host) const;
+  std::optional<ReceiverId> choose_holder(FrameKey key, bool allows_owner_host,
+                                          TimePoint now) const;
 
  private:
   struct Holder {
@@ -23,6 +32,9 @@ class HolderSelector {
     std::ptrdiff_t name_index = 0;  // In the order of the names.
   };
 
+  bool is_eligible(ReceiverId holder_id, FrameKey key, bool allows_owner_host) const;
+  bool is_on_owner_host(ReceiverId holder_id, const FrameRecord& frame) const;
+  int count_host_copies(ReceiverId holder_id, const FrameRecord& frame) const;
   bool has_capacity(ReceiverId holder_id, std::uint64_t frame_bytes) const;
   bool is_near_other_holder(ReceiverId holder_id, const FrameRecord& frame) const;
 

@@ -2,21 +2,14 @@
 
 #include <algorithm>
 
+#include "scheduler/policy/copy_inventory.h"
+
 namespace tfb {
 
 namespace {
 
 // Covers one lost report. A longer gap may be a pause or a partition of the leader itself.
 constexpr Duration kMaxCountedGap = kHandoverReportPeriod * 5 / 2;
-
-bool has_owner_copy(FrameKey key, const FrameRecord& frame, const ClusterState& state,
-                    const FarmMonitor& farm) {
-  if (!frame.receiver_id || frame.attempt != AttemptId{}) return false;
-  const ReceiverReport* report = farm.find_report(state, *frame.receiver_id);
-  return report != nullptr && std::ranges::none_of(report->slots, [&](const SlotReport& slot) {
-           return slot.key == key && slot.status == SlotStatus::kMissing;
-         });
-}
 
 }  // namespace
 
@@ -62,6 +55,10 @@ void LossMonitor::record_event(const LedgerEvent& event) {
   const auto* assignment = std::get_if<FrameAssigned>(&event);
   const bool is_moved = assignment != nullptr && assignment->is_saved && assignment->number != 0;
   if (is_moved) frames_.try_emplace(assignment->key, Frame{kNever, kHandoverTimeout});
+  const auto* revocation = std::get_if<AttemptRevoked>(&event);
+  if (revocation != nullptr && revocation->cause == RevocationCause::kMoveCancelled) {
+    frames_.erase(revocation->key);
+  }
   if (const auto* save = std::get_if<FrameSaved>(&event)) frames_.erase(save->key);
   if (const auto* release = std::get_if<FrameReleased>(&event)) frames_.erase(release->key);
 }
@@ -72,14 +69,25 @@ bool LossMonitor::is_piece_missing(FrameKey key) const {
 }
 
 HandoverReply create_handover_reply(const HandoverReport& report, const ClusterState& state,
-                                    const FarmMonitor& farm, const LossMonitor* losses) {
+                                    const FarmMonitor& farm, const LossMonitor* losses,
+                                    TimePoint now) {
+  const CopyInventory inventory(state, farm, now);
   HandoverReply reply{state.position};
   for (const SlotReport& slot : report.slots) {
     const FrameRecord* frame = state.find_frame(slot.key);
-    if (frame == nullptr || !frame->is_saved || has_owner_copy(slot.key, *frame, state, farm)) {
+    if (frame == nullptr || !frame->is_saved || inventory.is_in_owner_slot(slot.key, *frame)) {
       continue;
     }
     reply.frames.push_back({slot.key, losses != nullptr && losses->is_piece_missing(slot.key)});
+  }
+  for (const auto& [key, attempt] : report.backups) {
+    const FrameRecord* frame = state.find_frame(key);
+    if (frame == nullptr || !frame->is_saved) continue;
+    for (const BackupCopy& backup : inventory.list_copies(key).backups) {
+      if (backup.attempt == attempt && backup.state != BackupState::kAvailable) {
+        reply.backups.push_back(attempt);
+      }
+    }
   }
   return reply;
 }

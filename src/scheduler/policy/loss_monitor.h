@@ -35,6 +35,7 @@ class LossMonitor {
 
 // `state` is committed. `losses` is null on a follower.
 HandoverReply create_handover_reply(const HandoverReport& report, const ClusterState& state,
-                                    const FarmMonitor& farm, const LossMonitor* losses);
+                                    const FarmMonitor& farm, const LossMonitor* losses,
+                                    TimePoint now);
 
 }  // namespace tfb

@@ -30,6 +30,13 @@ struct DiscardBackup {
   BackupDiscardCause cause{};
 };
 
+// Sets BackupRecord::handover_address.
+struct RelocateBackup {
+  FrameKey key;
+  AttemptId attempt{};
+  std::string handover_address;
+};
+
 // The senders release the frame's pieces. From then on, receivers are the only sources.
 struct ReleasePieces {
   FrameKey key;

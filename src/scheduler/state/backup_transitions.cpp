@@ -61,6 +61,16 @@ bool Transition::operator()(const DiscardBackup& command) {
   return true;
 }
 
+bool Transition::operator()(const RelocateBackup& command) {
+  FrameRecord* frame = find_saved_frame(command.key);
+  if (frame == nullptr || command.handover_address.size() > kMaxAddressBytes) return false;
+  auto& backups = frame->copies.backups;
+  const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
+  return backup != backups.end() && backup->is_saved &&
+         std::exchange(backup->handover_address, command.handover_address) !=
+             command.handover_address;
+}
+
 bool Transition::operator()(const ReleasePieces& command) {
   FrameRecord* frame = find_saved_frame(command.key);
   if (frame == nullptr || std::exchange(frame->copies.are_pieces_released, true)) return false;

@@ -24,6 +24,7 @@ struct SenderRecord {
 
 struct ReceiverRecord {
   static constexpr std::size_t kVersion1FieldCount = 13;
+  static constexpr std::size_t kVersion2FieldCount = 17;
   VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
   bool is_in_service() const { return !is_draining && !is_shutting_down && !is_retired; }
   bool is_presumed_up() const {
@@ -50,6 +51,8 @@ struct ReceiverRecord {
   WorkerFault worker_fault{};
   // Frames that failed here and were reconstructed elsewhere, since its last reconstruction.
   std::uint32_t failed_healthy_count = 0;
+  std::string host;              // As in RegisterReceiver.
+  std::uint64_t copy_token = 0;  // See CopySource.
 };
 
 // A frame from its first assignment to its release or drop.
@@ -81,8 +84,14 @@ struct ClusterState {
     const auto entry = frames.find(key);
     return entry == frames.end() ? nullptr : &entry->second;
   }
-  CopySource get_copy_source(ReceiverId id) const {
-    return {get_receiver(id).profile.name, get_receiver(id).copy_address};
+  CopySource get_copy_source(FrameKey key, ReceiverId id) const {
+    const ReceiverRecord& receiver = get_receiver(id);
+    const FrameRecord& frame = frames.at(key);
+    const BackupRecord* backup = frame.copies.find_backup(id);
+    const bool has_slot = frame.receiver_id == id && frame.attempt == AttemptId{};
+    const bool is_relocated = !has_slot && backup != nullptr && !backup->handover_address.empty();
+    return {receiver.profile.name, is_relocated ? backup->handover_address : receiver.copy_address,
+            receiver.copy_token};
   }
   // False if the log has not reached `known_position`, or has skipped it.
   bool has_position(LogPosition known_position) const {

@@ -105,13 +105,15 @@ struct SetRunStart {
   std::optional<FrameId> first_frame_id;
 };
 
-using Command = std::variant<
-    BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame, RevokeAttempt,
-    SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver, ProbeReceiver, RunChanged,
-    ReceiverChanged, OperatorCommandLogged, ConditionObserved, MoveReplica, CompleteFrame,
-    ListSenders, ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces,
-    ChangeSource, AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
-    DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner>;
+using Command =
+    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
+                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
+                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
+                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
+                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
+                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
+                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
+                 RestoreOwner, RelocateBackup>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

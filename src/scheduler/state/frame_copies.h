@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/ids.h"
@@ -10,10 +11,13 @@
 namespace tfb {
 
 struct BackupRecord {
+  static constexpr std::size_t kVersion2FieldCount = 4;
+
   ReceiverId holder_id{};
   AttemptId attempt{};  // It identifies the backup, also once that is saved.
   bool is_saved = false;
   std::optional<ReceiverId> source_id;  // Empty: the senders.
+  std::string handover_address;         // Of a superseded process of the holder that has the file.
 };
 
 struct FrameCopies {

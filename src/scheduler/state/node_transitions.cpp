@@ -47,7 +47,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
   const ReceiverProfile& profile = command.profile;
   if (!is_valid_profile(profile) || !is_valid_capacity(profile.capacity_hz) ||
       profile.slot_count == 0 || profile.slot_count > kMaxSlotCount ||
-      command.copy_address.size() > kMaxAddressBytes) {
+      std::max(command.copy_address.size(), command.host.size()) > kMaxAddressBytes) {
     return false;
   }
   if (!state_.receiver_ids.contains(profile.name)) {
@@ -67,6 +67,8 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.incarnation = Incarnation{position_};
   receiver.process_token = command.process_token;
   receiver.copy_address = command.copy_address;
+  receiver.host = command.host;
+  if (receiver.copy_token == 0) receiver.copy_token = command.copy_token;
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
   receiver.is_shutting_down = receiver.is_retired = false;
   receiver.assignment_count = receiver.failed_healthy_count = 0;

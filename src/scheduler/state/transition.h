@@ -37,6 +37,7 @@ class Transition {
   bool operator()(const SaveBackup& command);
   bool operator()(const RestoreBackup& command);
   bool operator()(const DiscardBackup& command);
+  bool operator()(const RelocateBackup& command);
   bool operator()(const ReleasePieces& command);
   bool operator()(const ChangeSource& command);
   bool operator()(const AbandonFrame& command);

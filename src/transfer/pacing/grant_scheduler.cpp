@@ -68,7 +68,7 @@ std::vector<Grant> GrantScheduler::issue_grants(TimePoint now) {
           piece.granted_bytes >= std::min(progress.size_bytes.value_or(UINT64_MAX),
                                           progress.received_bytes + share_bytes / kQueueMargin);
       const SenderId sender_id = description.senders[index];
-      if (progress.is_complete || is_sufficient || is_behind_earlier_piece(frame, sender_id)) {
+      if (progress.is_complete || is_sufficient || is_behind_earlier_piece(frame, sender_id, now)) {
         continue;
       }
       const std::uint64_t earlier_bytes = get_outstanding_bytes(frame, index);
@@ -193,10 +193,16 @@ std::uint64_t GrantScheduler::count_bytes_in_flight(TimePoint now) const {
   return byte_count;
 }
 
-// A grant for this piece would release the whole earlier one.
-bool GrantScheduler::is_behind_earlier_piece(const Frame& frame, SenderId sender_id) const {
-  return std::any_of(frames_.data(), &frame,
-                     [&](const Frame& earlier) { return earlier.assembly->is_missing(sender_id); });
+// A grant for this piece would release the whole earlier one. A sender that does not begin its
+// piece of a saved frame may lack it, and the attempt then stays open for seconds.
+bool GrantScheduler::is_behind_earlier_piece(const Frame& frame, SenderId sender_id,
+                                             TimePoint now) const {
+  return std::any_of(frames_.data(), &frame, [&](const Frame& earlier) {
+    const FrameAssembly& assembly = *earlier.assembly;
+    return assembly.is_missing(sender_id) &&
+           !(assembly.get_assembly().is_saved && assembly.get_received_bytes(sender_id) == 0 &&
+             is_overdue(assembly.get_assembly().attempt, sender_id, now));
+  });
 }
 
 void GrantScheduler::update_estimator(TimePoint now) {

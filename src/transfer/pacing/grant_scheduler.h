@@ -65,7 +65,7 @@ class GrantScheduler {
   TimePoint get_overdue_time(const Frame& frame, std::size_t index) const;
   static std::uint64_t get_outstanding_bytes(const Frame& frame, std::size_t index);
   std::uint64_t count_bytes_in_flight(TimePoint now) const;
-  bool is_behind_earlier_piece(const Frame& frame, SenderId sender_id) const;
+  bool is_behind_earlier_piece(const Frame& frame, SenderId sender_id, TimePoint now) const;
   void update_estimator(TimePoint now);
 
   const ReceiverLink link_;

@@ -38,6 +38,8 @@ struct RecordedOutput : ReceiverOutput {
   void clear_slot(SlotIndex /*slot_index*/) override {}
   void quarantine_slot(SlotIndex slot_index) override { quarantined_slots.push_back(slot_index); }
   void begin_backup(const Assembly& /*assembly*/) override {}
+  void list_backups(std::uint64_t /*copy_token*/) override {}
+  void find_backup(const AttemptKey& /*backup*/) override {}
   void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 

@@ -28,7 +28,7 @@ class LossMonitorTest : public testing::Test {
   static HandoverReport make_report(SlotStatus status) { return {{{kKey, {}, status}}}; }
 
   std::vector<RequiredFrame> list_required_frames() const {
-    return create_handover_reply(make_report(SlotStatus::kComplete), state_, farm_, &losses_)
+    return create_handover_reply(make_report(SlotStatus::kComplete), state_, farm_, &losses_, now_)
         .frames;
   }
 

@@ -1,0 +1,131 @@
+// What a receiver does with the copies of saved frames.
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "receiver/receiver.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr FrameKey kKey{1, 5};
+constexpr AttemptId kAttempt{11};
+constexpr std::uint64_t kToken = 9;
+
+struct CopyOutput : ReceiverOutput {
+  void send_to_replica(ReplicaIndex /*replica*/, ByteView message) override {
+    const auto node_report = std::get<NodeReport>(decode<NodeMessage>(message).value());
+    if (const auto* own = std::get_if<ReceiverReport>(&node_report)) report = *own;
+  }
+  void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation /*incarnation*/) override {}
+  void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly); }
+  void set_log_position(LogPosition /*position*/) override {}
+  AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
+  void resume_assembly(AttemptId /*attempt*/) override {}
+  void cancel_assembly(AttemptId /*attempt*/) override {}
+  void offer_slot(SlotIndex /*slot_index*/, bool /*is_possible_redelivery*/) override {}
+  bool withdraw_slot(SlotIndex /*slot_index*/) override { return true; }
+  void clear_slot(SlotIndex /*slot_index*/) override {}
+  void quarantine_slot(SlotIndex /*slot_index*/) override { ++quarantine_count; }
+  void list_backups(std::uint64_t /*copy_token*/) override {}
+  void find_backup(const AttemptKey& /*backup*/) override {}
+  void begin_backup(const Assembly& assembly) override { assemblies.push_back(assembly); }
+  void delete_backup(const AttemptKey& /*backup*/) override {}
+  void reach_fault_point(FaultPoint /*point*/) override {}
+
+  ReceiverReport report;
+  std::vector<Assembly> assemblies;
+  int quarantine_count = 0;
+};
+
+// The receiver has one slot, and its cluster file lists the senders c, b and a.
+class ReceiverCopiesTest : public testing::Test {
+ protected:
+  void start_receiver(std::vector<StoredSlot> stored_slots = {}) {
+    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = 1, .capacity_hz = 1},
+                                      .sender_count = 3,
+                                      .process_token = kToken,
+                                      .stored_slots = std::move(stored_slots),
+                                      .sender_names = {"c", "b", "a"}},
+                      output_);
+  }
+
+  void receive_message(const ReceiverMessage& message) {
+    ASSERT_TRUE(receiver_->receive_message(encode(message), now_));
+    receiver_->advance_time(now_);
+  }
+
+  void receive_view(std::vector<ListedFrame> frames, std::vector<ListedFrame> backups = {}) {
+    view_.frames = std::move(frames);
+    view_.backups = std::move(backups);
+    ++view_.position;
+    receive_message(view_);
+  }
+
+  TimePoint now_{1h};
+  ReceiverView view_{.incarnation = Incarnation{1}, .process_token = kToken};
+  CopyOutput output_;
+  std::optional<Receiver> receiver_;
+};
+
+TEST_F(ReceiverCopiesTest, PiecesKeepTheirIdsIfTheClusterFileHasAnotherOrderThanTheLog) {
+  start_receiver();
+  ListedFrame frame{.key = kKey,
+                    .attempt = kAttempt,
+                    .is_saved = true,
+                    .senders = {SenderId{0}, SenderId{1}},
+                    .sender_names = {"a", "b"}};
+  ListedFrame backup = frame;
+  backup.is_saved = false;
+  receive_view({frame}, {backup});
+  ASSERT_EQ(output_.assemblies.size(), 2);
+  for (const Assembly& assembly : output_.assemblies) {
+    EXPECT_THAT(assembly.senders, ElementsAre(SenderId{1}, SenderId{2}));
+    EXPECT_THAT(assembly.piece_ids, ElementsAre(SenderId{1}, SenderId{0}));
+    EXPECT_TRUE(assembly.is_saved);
+  }
+}
+
+TEST_F(ReceiverCopiesTest, SenderThatTheClusterFileLacksIsNotMistakenForAnother) {
+  start_receiver();
+  receive_view({{.key = kKey,
+                 .attempt = kAttempt,
+                 .is_saved = true,
+                 .senders = {SenderId{0}},
+                 .sender_names = {"d"}}});
+  EXPECT_THAT(output_.assemblies, IsEmpty());
+}
+
+TEST_F(ReceiverCopiesTest, ReportsTheFramesForWhichItHasNoSlot) {
+  start_receiver();
+  receive_view({{kKey, {}, true}, {{1, 6}, {}, true}});
+  EXPECT_THAT(output_.report.unplaced_frames, ElementsAre(FrameKey{1, 6}));
+}
+
+TEST_F(ReceiverCopiesTest, SupersededHolderStaysWhileItsBackupIsRequired) {
+  start_receiver();
+  receive_view({}, {{kKey, kAttempt, true}});
+  EXPECT_EQ(output_.report.backups.at(0).status, SlotStatus::kUnreadable);
+  receiver_->set_backup_status(kAttempt, SlotStatus::kComplete);
+  view_.incarnation = Incarnation{2};
+  view_.process_token = kToken + 1;
+  receive_view({}, {{kKey, kAttempt, true}});
+  receive_message(HandoverReply{view_.position, {}, {kAttempt}});
+  EXPECT_FALSE(receiver_->is_handed_over());
+  receive_message(HandoverReply{view_.position});
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
+TEST_F(ReceiverCopiesTest, CorruptFrameIsFetchedAgainInsteadOfFailing) {
+  start_receiver({{0, kKey, StoredSlotState::kSealed, 3, 3}});
+  receive_view({{.key = kKey, .is_saved = true, .is_quarantine_allowed = true}});
+  ASSERT_EQ(output_.quarantine_count, 1);
+  receiver_->discard_corrupt_slot(0);
+  receiver_->advance_time(now_);
+  EXPECT_EQ(output_.report.slots.at(0).status, SlotStatus::kMissing);
+}
+
+}  // namespace
+}  // namespace tfb

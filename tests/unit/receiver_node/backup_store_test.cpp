@@ -1,0 +1,166 @@
+#include "node/receiver/backup_store.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include "base/checksum.h"
+#include "faulty_disk.h"
+#include "support/loop_utilities.h"
+#include "support/temporary_directory.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr AttemptKey kBackup{{1, 5}, AttemptId{11}};
+constexpr std::uint64_t kCopyToken = 7;
+constexpr std::uint64_t kFrameBytes = 1 << 20;
+constexpr std::uint64_t kSectorOffset = kFrameBytes / 2;
+
+// A new thread's stack may reuse the addresses, but leaves nearly all of its pages untouched.
+bool is_resident(std::span<std::uint8_t> memory) {
+  std::vector<std::uint8_t> page_flags(memory.size() / getpagesize());
+  return mincore(memory.data(), memory.size(), page_flags.data()) == 0 &&
+         std::ranges::all_of(page_flags, [](std::uint8_t flags) { return (flags & 1) != 0; });
+}
+
+class BackupStoreTest : public testing::Test {
+ protected:
+  BackupStoreTest() { start_store(); }
+
+  // Each process has its own loop, which does not run after the store's destruction.
+  void start_store(std::uint64_t copy_token = kCopyToken, Duration read_timeout = 1min) {
+    store_.reset();
+    loop_.emplace();
+    statuses_.clear();
+    stored_attempts_.clear();
+    store_.emplace(
+        *loop_, directory_,
+        BackupStore::Callbacks{
+            [this](AttemptId attempt, SlotStatus status) { statuses_[attempt] = status; },
+            [this](const AttemptKey& backup) { stored_attempts_.push_back(backup.attempt); }},
+        BackupTiming{2ms, read_timeout});
+    store_->list_backups(copy_token);
+  }
+
+  std::span<std::uint8_t> begin_write(const AttemptKey& backup) {
+    const auto memory =
+        store_->allocate_memory({.attempt = backup.attempt, .frame_bytes = kFrameBytes});
+    std::ranges::fill(memory, 0xAB);
+    store_->write_backup(backup, {{SenderId{0}, 0, kFrameBytes, compute_checksum(memory)}});
+    return memory;
+  }
+
+  void write_backup() {
+    begin_write(kBackup);
+    wait_for_status(SlotStatus::kComplete);
+  }
+
+  void wait_for_status(SlotStatus status) {
+    wait_until(*loop_, [&] {
+      return statuses_.contains(kBackup.attempt) && statuses_.at(kBackup.attempt) == status;
+    });
+  }
+
+  void expect_lasting_status(SlotStatus status) {
+    wait_for_status(status);
+    statuses_.clear();
+    run_loop_for(*loop_, 50ms);
+    EXPECT_THAT(statuses_, IsEmpty());
+  }
+
+  std::filesystem::path get_path() const {
+    return BackupFiles(directory_, kCopyToken).get_path(kBackup);
+  }
+
+  TemporaryDirectory root_;
+  const std::filesystem::path directory_ = root_.get_path() / "backups";
+  FaultyDisk disk_;
+  std::map<AttemptId, SlotStatus> statuses_;
+  std::vector<AttemptId> stored_attempts_;
+  std::optional<EventLoop> loop_;
+  std::optional<BackupStore> store_;
+};
+
+TEST_F(BackupStoreTest, FileOnAFailedDiskDoesNotCountUntilTheDiskWorksAgain) {
+  write_backup();
+  disk_.set_unreadable_range(0, UINT64_MAX);
+  expect_lasting_status(SlotStatus::kUnreadable);
+  EXPECT_EQ(store_->get_counters().unreadable_count, 1);
+  disk_.set_unreadable_range(0, 0);
+  wait_for_status(SlotStatus::kComplete);
+}
+
+TEST_F(BackupStoreTest, UnreadableSectorIsFoundAtTheStart) {
+  write_backup();
+  disk_.set_unreadable_range(kSectorOffset, kSectorOffset + 4096);
+  start_store();
+  store_->find_backup(kBackup);
+  expect_lasting_status(SlotStatus::kUnreadable);
+  disk_.set_unreadable_range(0, 0);
+  wait_for_status(SlotStatus::kComplete);
+}
+
+TEST_F(BackupStoreTest, FileOnABlockedDiskDoesNotCount) {
+  write_backup();
+  disk_.block_reads_from(0);
+  start_store(kCopyToken, 20ms);
+  store_->find_backup(kBackup);
+  wait_for_status(SlotStatus::kUnreadable);
+  disk_.block_reads_from(UINT64_MAX);
+  wait_for_status(SlotStatus::kComplete);
+}
+
+TEST_F(BackupStoreTest, DestructorDoesNotWaitForAScrub) {
+  write_backup();
+  disk_.block_reads_from(kSectorOffset);
+  start_store();
+  wait_until(*loop_, [&] { return disk_.count_blocked_calls() > 0; });
+  store_.reset();
+  EXPECT_EQ(disk_.count_blocked_calls(), 1);
+}
+
+TEST_F(BackupStoreTest, OnlyTheDirectoryThatHadAFileShowsThatItIsDeleted) {
+  write_backup();
+  rename(directory_, root_.get_path() / "unmounted");
+  create_directory(directory_);
+  expect_lasting_status(SlotStatus::kNotFound);
+  start_store();
+  store_->find_backup(kBackup);
+  expect_lasting_status(SlotStatus::kNotFound);
+  rename(root_.get_path() / "unmounted", directory_);
+  expect_lasting_status(SlotStatus::kComplete);
+  remove(get_path());
+  wait_for_status(SlotStatus::kMissing);
+}
+
+TEST_F(BackupStoreTest, FilesOfAnotherClusterAreNeitherListedNorUsedNorDeleted) {
+  write_backup();
+  start_store(kCopyToken + 1);
+  store_->find_backup(kBackup);
+  expect_lasting_status(SlotStatus::kNotFound);
+  EXPECT_THAT(stored_attempts_, IsEmpty());
+  EXPECT_FALSE(store_->find_readable_backup(kBackup.key));
+  store_->delete_backup(kBackup);
+  start_store();
+  wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
+  EXPECT_THAT(stored_attempts_, ElementsAre(kBackup.attempt));
+}
+
+TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
+  disk_.set_syncs_blocked(true);
+  begin_write(kBackup);
+  const AttemptKey queued{{1, 6}, AttemptId{12}};
+  const auto memory = begin_write(queued);
+  ASSERT_TRUE(is_resident(memory));
+  store_->delete_backup(queued);
+  wait_until(*loop_, [&] { return !is_resident(memory); });
+  disk_.set_syncs_blocked(false);
+  wait_for_status(SlotStatus::kComplete);
+  EXPECT_EQ(store_->get_counters().written_count, 1);
+}
+
+}  // namespace
+}  // namespace tfb
