@@ -95,6 +95,7 @@ class Manifest:
     core_count: int = 0
     start_monotonic_ns: int = 0  # CLOCK_MONOTONIC at time 0.
     start_unix_ns: int = 0  # CLOCK_REALTIME at time 0.
+    max_clock_step_s: float = 0.0  # The largest later difference between those two clocks.
     startup_s: float = 0.0  # From the launch to time 0.
     # After the load, the launcher undoes all faults that are still in force and speeds up
     # reconstruction, so that every saved frame can be delivered. None if it never got that far.

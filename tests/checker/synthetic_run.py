@@ -124,6 +124,7 @@ class SyntheticRun:
         for frame in self.frames:
             frame.save_frame(frame.frame_id % RECEIVER_COUNT)
         self.faults = []
+        self.clock_step_s = 0.0
         self.external_faults = []
         self.registrations = [(-1.0, index) for index in range(RECEIVER_COUNT)]
         self.readout_error_count = 0
@@ -210,6 +211,7 @@ class SyntheticRun:
         manifest = Manifest(
             host_index, host_count, faults=self.faults, start_unix_ns=START_UNIX_S * 10**9
         )
+        manifest.max_clock_step_s = self.clock_step_s
         manifest.cleanup_s = self.duration_s + 2.0
         for role, count, pack_record in (
             (Role.READOUT, SENDER_COUNT, self._pack_readout),

@@ -1,7 +1,7 @@
 """P2, P4 and P7."""
 
 import pytest
-from synthetic_run import SLOT_COUNT, Acquisition, get_failures
+from synthetic_run import SLOT_COUNT, START_UNIX_S, Acquisition, get_failures
 
 from tfb_cluster.checker.records import Outcome, PieceKind
 
@@ -163,6 +163,23 @@ def test_senders_may_not_release_before_the_backup(run, release_s, expected):
     frame.add_record(5.6, "pieces_released")
     frame.pieces[1].release_s = release_s
     assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(("release_s", "expected"), [(5.6, {}), (5.4, {"durability": 1})])
+def test_log_order_decides_an_early_release_after_a_clock_step(run, release_s, expected):
+    run.clock_step_s = 45
+    frame = run.frames[FRAME_ID]
+    frame.save_frame(2, done_s=5.7)
+    frame.add_record(5.6, "backup_saved", receiver="receiver-1")
+    frame.add_record(5.6, "pieces_released", unix_time_us=round((START_UNIX_S + 50.6) * 1e6))
+    frame.pieces[1].release_s = release_s
+    assert get_failures(run.check_promises()) == expected
+
+
+def test_report_lists_every_violation(run):
+    for frame in run.frames[:30]:
+        frame.acquisitions[0].invalid_piece_count = 1
+    assert len(run.check_promises()["first_violations"]) == 30
 
 
 @pytest.mark.parametrize(

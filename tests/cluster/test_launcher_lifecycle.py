@@ -90,6 +90,7 @@ def test_unreached_trigger_fails_the_run(tmp_path):
     result = run_launcher("run", scenario_file, "--output-directory", tmp_path / "out")
     assert result.returncode == 1
     assert 'no targeted receiver reached trigger = "building"' in result.stdout
+    assert (tmp_path / "out" / "records" / "readout-0.record").exists()
 
 
 def test_failed_startup_names_the_cause(tmp_path):

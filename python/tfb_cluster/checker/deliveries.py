@@ -151,6 +151,19 @@ def _is_unbacked_copy_released(history: History, row: int) -> bool:
     return not _is_sender_copy_lost(history, row, release_s)
 
 
+def _find_earliest_piece_release_s(history: History, row: int, unix_time_us: int) -> float:
+    """A record follows the publication of every frame that the log saves before it.
+
+    That needs no wall clock. The wall clock also bounds it while no frames flow, less its steps.
+    """
+    tolerance_s = CLOCK_TOLERANCE_S + history.manifests[0].max_clock_step_s
+    earliest_s = _convert_ledger_time(history, unix_time_us) - tolerance_s
+    saved_row = history.ledger.frames[row].saved_row_before_piece_release
+    if saved_row is None:
+        return earliest_s
+    return max(earliest_s, history.due_times_s[saved_row] - 0.001)
+
+
 def _find_durability_defect(history: History, row: int) -> str | None:
     frame = history.ledger.frames[row]
     deliveries = history.deliveries[row]
@@ -173,9 +186,9 @@ def _find_durability_defect(history: History, row: int) -> str | None:
     min_release_s = done_times_s[0] - 0.001
     expected = f"reconstruction was done at {done_times_s[0]:.3f} s"
     if frame.piece_release_unix_us is not None:
-        decision_s = _convert_ledger_time(history, frame.piece_release_unix_us)
-        min_release_s = min(min_release_s, decision_s - CLOCK_TOLERANCE_S)
-        expected += f", and before pieces_released at {decision_s:.3f} s by the wall clock"
+        decision_s = _find_earliest_piece_release_s(history, row, frame.piece_release_unix_us)
+        min_release_s = min(min_release_s, decision_s)
+        expected += f", and before pieces_released, which was not before {decision_s:.3f} s"
     if history.release_times_s and history.release_times_s[row] < min_release_s:
         return (
             f"a sender released its copy at {history.release_times_s[row]:.3f} s, before {expected}"

@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from enum import StrEnum
 
-MAX_DETAIL_COUNT = 20  # Per promise.
+MAX_DETAIL_COUNT = 20  # Of avoidable drops, and of each promise in the HTML report.
 
 
 class Promise(StrEnum):
@@ -50,5 +50,4 @@ class Findings:
                 return
             self._counted_frames.add((promise, row))
         self.counts[promise] += 1
-        if self.counts[promise] <= MAX_DETAIL_COUNT:
-            self.details.append(Violation(promise, message, row, node, time_s))
+        self.details.append(Violation(promise, message, row, node, time_s))

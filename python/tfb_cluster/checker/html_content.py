@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 from tfb_cluster.checker.analysis import Analysis
+from tfb_cluster.checker.findings import MAX_DETAIL_COUNT, Promise
 from tfb_cluster.checker.records import DROP_REASONS
 from tfb_cluster.checker.verdict import Report, format_counts, format_frame
 from tfb_cluster.report.content import Content, Marker, Table, get_bin
@@ -42,7 +43,10 @@ def _list_tables(report: Report) -> list[Table]:
             entry["node"] or "",
             entry["message"],
         ]
-        for entry in report["first_violations"]
+        for promise in Promise
+        for entry in [e for e in report["first_violations"] if e["promise"] == promise][
+            :MAX_DETAIL_COUNT
+        ]
     ]
     return [
         Table("Errors", ["Message"], [[error] for error in report["errors"]]),

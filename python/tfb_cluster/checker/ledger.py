@@ -37,6 +37,7 @@ class LedgerFrame:
     is_returned: bool = False  # Its owner has given it back.
     backup_holders: set[int] = field(default_factory=set)  # Every receiver that saved a backup.
     piece_release_unix_us: int | None = None  # Of the first pieces_released record.
+    saved_row_before_piece_release: int | None = None  # The latest, in log order.
     had_backup_at_piece_release: bool = False  # On another receiver than its owner.
 
 
@@ -66,6 +67,7 @@ class Ledger:
         self.series = RunSeries(index)
         self.drop_records: list[tuple[int, int]] = []  # The index and the unix_time_us of each.
         self.frame_returns: list[FrameReturn] = []
+        self._latest_saved_row: int | None = None
         self._scenario = scenario
         self._index = index
         self._findings = findings
@@ -212,6 +214,8 @@ class Ledger:
             message = f"saved by attempt={record['attempt']}, which is not current"
             self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
         frame.outcome = Outcome.SAVED
+        if record["frame_id"] not in self._stray_frame_ids:
+            self._latest_saved_row = row
         frame.owners.append(receiver_index)
 
     def _apply_drop(self, record: Record) -> None:
@@ -261,3 +265,4 @@ class Ledger:
         if frame.piece_release_unix_us is None:
             frame.had_backup_at_piece_release = bool(frame.backup_holders - set(frame.owners[-1:]))
             frame.piece_release_unix_us = record["unix_time_us"]
+            frame.saved_row_before_piece_release = self._latest_saved_row

@@ -45,7 +45,7 @@ def add_output_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--keep-records",
         action="store_true",
-        help="keep the emulators' raw records (23 bytes per piece) instead of their summary",
+        help="keep the emulators' raw records (23 bytes per piece) also if the run passes",
     )
 
 
@@ -58,7 +58,7 @@ def run_scenario(source: ScenarioSource, arguments: argparse.Namespace) -> int:
 
     def check_records(layout: Layout, _: Manifest) -> int:
         exit_code = checker.check_run([layout.output.path], [])
-        if not arguments.keep_records:
+        if exit_code == 0 and not arguments.keep_records:
             checker.compact_records(layout.output.path)
         return exit_code
 
@@ -92,9 +92,10 @@ def launch_cluster(
                     secrets.token_bytes(),
                 )
             exit_code = check_records(layout, manifest)
-            if arguments.keep_records:
+            keeps_records = arguments.keep_records or exit_code != 0
+            if keeps_records:
                 shutil.copytree(output.record_directory, disk_directory / "records")
-        if arguments.keep_records:
+        if keeps_records:
             shutil.move(disk_directory / "records", output.record_directory)
         return exit_code
 

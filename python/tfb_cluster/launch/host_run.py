@@ -162,6 +162,7 @@ class HostRun:
                 f"frames were still without an outcome or a release at {deadline_s:g} s"
             )
         if self._control is not None:
+            self._timeline.record_clock_step()
             await self._try_step(self._control.save_reports())
         if self._schedule is not None:
             await self._timeline.sleep_until(duration_s + self._schedule.settle_s)
@@ -182,6 +183,7 @@ class HostRun:
     async def _save_manifest_periodically(self) -> None:
         """The manifest must survive a failure of this host."""
         while True:
+            self._timeline.record_clock_step()
             self._cluster.layout.output.save_manifest(self._manifest)
             await asyncio.sleep(_MANIFEST_PERIOD_S)
 

@@ -20,6 +20,14 @@ class Timeline:
         self.manifest.start_monotonic_ns = time.monotonic_ns() + round(delay_s * 1e9)
         self.manifest.start_unix_ns = time.time_ns() + round(delay_s * 1e9)
 
+    def record_clock_step(self) -> None:
+        """A delay of this process between the readings does not count as a step."""
+        earliest_s, unix_ns, latest_s = self.get_time(), time.time_ns(), self.get_time()
+        time_s = (unix_ns - self.manifest.start_unix_ns) / 1e9
+        steps_s = (self.manifest.max_clock_step_s, time_s - latest_s, earliest_s - time_s)
+        if self.manifest.start_monotonic_ns != 0:
+            self.manifest.max_clock_step_s = max(steps_s)
+
     def convert_time(self, monotonic_ns: int) -> float:
         return (monotonic_ns - self.manifest.start_monotonic_ns) / 1e9
 
