@@ -1,6 +1,7 @@
 """The steps of docs/upgrade.md and docs/key-rotation.md."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -134,6 +135,16 @@ def test_upgrade_rollback_and_second_upgrade(cluster, monkeypatch):
     (cluster.directory / "copy").rename(cluster.directory / "data")
     assert run_release(PREVIOUS_CHECKOUT, 3) == [1, 3]
     assert run_release(PROJECT_DIRECTORY, 4) == [1, 3, 4]
+
+
+def test_documented_copy_replaces_that_of_an_earlier_upgrade(tmp_path):
+    manual = (PROJECT_DIRECTORY / "docs/upgrade.md").read_text()
+    command = re.search(r"`(cp .*)`", manual)[1].replace("/var/lib/tfb/", "")
+    (tmp_path / "sched-1").mkdir()
+    for content in ("first", "second"):
+        (tmp_path / "sched-1/consensus.log").write_text(content)
+        subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    assert (tmp_path / "sched-1.previous/consensus.log").read_text() == "second"
 
 
 def test_cluster_key_changes_between_runs(cluster):
