@@ -7,6 +7,8 @@ from itertools import accumulate
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
 from tfb_cluster.checker.intervals import Interval, IntervalSet, find_saturation
+from tfb_cluster.checker.limits import HEALTH_MARGIN_S, MIN_WORKER_TIMEOUT_S, WORKER_TIMEOUT_FACTOR
+from tfb_cluster.checker.records import Delivery
 from tfb_cluster.scenario import ProcessId, Role
 
 
@@ -18,9 +20,12 @@ class Occupancy:
         # possibly in use from the former and certainly from the latter.
         self.possible_uses: list[list[Interval]] = [[] for _ in receivers]
         self._certain_uses: list[list[Interval]] = [[] for _ in receivers]
+        self._hung_times: list[list[Interval]] = [[] for _ in receivers]
         for row in range(len(history.index)):
             self._add_frame(row)
-        # By receiver: full, draining, under a fault, or without a record.
+            for delivery in history.deliveries[row]:
+                self._add_delivery(delivery)
+        # By receiver: full, draining, under a fault, with a hung worker, or without a record.
         self.unhealthy_times = [
             self._find_unhealthy_times(index) for index in range(len(receivers))
         ]
@@ -56,11 +61,21 @@ class Occupancy:
             )
             self._certain_uses[frame.owners[0]].append((start_s, done_times_s[0]))
 
+    def _add_delivery(self, delivery: Delivery) -> None:
+        """Finds a hung worker by its own record, not by what the scheduler says of it."""
+        group = self._history.scenario.receivers[delivery.receiver_index]
+        timeout_s = max(MIN_WORKER_TIMEOUT_S, WORKER_TIMEOUT_FACTOR * group.processing_time_s)
+        hung_s = delivery.acquire_s + timeout_s
+        if delivery.done_s is not None and delivery.done_s > hung_s:
+            interval = (hung_s, delivery.done_s + HEALTH_MARGIN_S)
+            self._hung_times[delivery.receiver_index].append(interval)
+
     def _find_unhealthy_times(self, receiver_index: int) -> IntervalSet:
         timeline = self._history.timeline
         slot_count = self._history.scenario.receivers[receiver_index].slot_count
         times = find_saturation(self.possible_uses[receiver_index], slot_count)
         times |= timeline.get_unhealthy_times(receiver_index)
+        times |= IntervalSet(self._hung_times[receiver_index])
         loss_s = timeline.get_record_loss_s(ProcessId(Role.RECONSTRUCTION, receiver_index))
         return times if loss_s == -math.inf else times | IntervalSet([(-math.inf, loss_s)])
 
