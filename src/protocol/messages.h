@@ -126,7 +126,9 @@ struct ReceiverReport {
   // Backups that wait for a decision: kMissing is a lost file, and kFailed a write error.
   std::vector<SlotReport> backups;
   WorkerReport workers;
-  std::uint64_t peak_bytes_per_s = 0;     // The highest at which pieces have arrived, or 0.
+  std::uint64_t peak_bytes_per_s = 0;  // The highest at which pieces have arrived, or 0.
+  // The largest frame that this rate is known to hold for. That of a small frame is mostly latency.
+  std::uint64_t measured_frame_bytes = kMaxPieceBytes;
   std::vector<FrameKey> unplaced_frames;  // The view lists them, and they have no slot yet.
 };
 
@@ -220,8 +222,12 @@ struct SenderSnapshot {
 // The process that has this name is alive, so the one that asked for it must exit.
 struct RegistrationRefused {};
 
-using SenderMessage = std::variant<DecisionBatch, SenderSnapshot, PositionRequest,
-                                   RegistrationRefused, OutcomeReply, JournalRequest>;
+// The round trip of batch and status through this replica exceeds Timing::get_sender_timeout.
+struct StatusOverdue {};
+
+using SenderMessage =
+    std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused, OutcomeReply,
+                 JournalRequest, StatusOverdue>;
 
 struct ListedFrame {
   FrameKey key;
@@ -257,6 +263,7 @@ struct ReceiverView {
   // If the subscription's position is of lost decisions: the end of their positions. Otherwise 0.
   LogPosition gap_end_position = 0;
   std::uint64_t copy_token = 0;  // See CopySource.
+  double capacity_hz = 0;  // As the log has it: an operator may have changed the declared one.
 };
 
 struct RequiredFrame {

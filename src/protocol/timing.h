@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 
@@ -34,6 +35,18 @@ struct Timing {
   // How long an expected message may be overdue.
   Duration get_lag_timeout() const {
     return std::max(stall_timeout - progress_period, progress_period);
+  }
+  // After this long without a status, a sender is down.
+  Duration get_sender_timeout() const {
+    return kMissedPeriodCount * kIdlePeriodFactor * batch_period + replica_timeout;
+  }
+  // A sender without news answers the first batch that comes this long after its last status.
+  Duration get_status_period() const {
+    return std::min(get_lag_timeout(), get_sender_timeout()) / (kMissedPeriodCount + 1);
+  }
+  // After this long without a status during a run, a sender is late.
+  Duration get_status_timeout() const {
+    return std::max(get_lag_timeout(), get_status_period() + kMissedPeriodCount * batch_period);
   }
   // How long one piece may be overdue while others arrive. With the lag timeout, it outlasts one of
   // TCP's retransmission timeouts.

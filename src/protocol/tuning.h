@@ -21,6 +21,9 @@ inline constexpr Duration kToleratedOutage = 1200ms;  // Of a sender: it must co
 inline constexpr double kSlackShare = 0.25;
 // Moving averages span this many samples, which reduces a spread of 100% to 12%.
 inline constexpr int kAverageSampleCount = 32;
+// A link's measured rate predicts frames of up to this multiple of the measured size. Even if the
+// measurement was all latency, of up to stall_timeout, the error is then within the allowance.
+inline constexpr std::uint64_t kMaxExtrapolationFactor = 4;
 // One attempt uses the bottleneck while the next is being assigned.
 inline constexpr std::size_t kMinWindowCount = 2;
 

@@ -11,9 +11,18 @@ std::uint64_t ProgressForecaster::RateSample::get_bytes_per_s(TimePoint now) con
   return static_cast<std::uint64_t>(std::min(rate, static_cast<double>(INT64_MAX)));
 }
 
+void ProgressForecaster::PeakRate::record_rate(std::uint64_t sample_bytes_per_s,
+                                               std::uint64_t sample_frame_bytes) {
+  if (sample_bytes_per_s <= bytes_per_s) return;
+  bytes_per_s = sample_bytes_per_s;
+  frame_bytes = std::max(frame_bytes, sample_frame_bytes);
+}
+
 void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, TimePoint now) {
   std::erase_if(attempts_, [&](const auto& entry) {
-    return std::ranges::find(frames, entry.first, &ListedFrame::attempt) == frames.end();
+    if (std::ranges::find(frames, entry.first, &ListedFrame::attempt) != frames.end()) return false;
+    record_attempt_end(entry.second);
+    return true;
   });
   for (const ListedFrame& frame : frames) {
     if (frame.attempt == AttemptId{} || frame.is_incomplete || attempts_.contains(frame.attempt))
@@ -30,9 +39,27 @@ void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, Time
                                 .check_time = now + timing_.progress_period,
                                 .milestone_time = milestone_time,
                                 .end_time = milestone_time,
-                                .overdue_time = now};
+                                .overdue_time = now,
+                                .is_copy = frame.source.has_value()};
   }
   has_incomplete_frame_ = std::ranges::any_of(frames, &ListedFrame::is_incomplete);
+}
+
+// The leader revokes an attempt that is much slower than the peak rate. If that rate is too high,
+// as after bytes that had waited in the sockets, no attempt would ever be completed again.
+void ProgressForecaster::record_attempt_end(const Attempt& attempt) {
+  constexpr int kMaxSlowAttemptCount = 2;  // One may have met a passing fault.
+  if (attempt.is_copy) return;
+  if (attempt.received_bytes == attempt.frame_bytes) {
+    peak_.frame_bytes = std::max(peak_.frame_bytes, attempt.frame_bytes);
+  } else if (attempt.is_stalled || recent_peak_.bytes_per_s == 0 ||
+             ++slow_attempt_count_ < kMaxSlowAttemptCount) {
+    return;
+  } else {
+    peak_ = recent_peak_;
+  }
+  recent_peak_ = {};
+  slow_attempt_count_ = 0;
 }
 
 bool ProgressForecaster::check_progress(const std::vector<SlotReport>& slots, TimePoint now) {
@@ -52,9 +79,10 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
     if (slot == slots.end() || slot->status != SlotStatus::kBuilding) attempt.check_time = kNever;
     if (slot == slots.end()) continue;
     const std::size_t missing_count = slot->missing_senders.size();
-    const std::uint64_t received_bytes = missing_count == 0
-                                             ? attempt.frame_bytes
-                                             : std::min(slot->received_bytes, attempt.frame_bytes);
+    const bool is_complete =
+        attempt.is_copy ? slot->status != SlotStatus::kBuilding : missing_count == 0;
+    const std::uint64_t received_bytes =
+        is_complete ? attempt.frame_bytes : std::min(slot->received_bytes, attempt.frame_bytes);
     // A piece begins anew after a reconnection.
     new_bytes += received_bytes - std::min(received_bytes, attempt.received_bytes);
     pending_bytes += attempt.frame_bytes - received_bytes;
@@ -70,18 +98,28 @@ void ProgressForecaster::record_progress(const std::vector<SlotReport>& slots, T
     attempt.since_start.byte_count += new_bytes;
     attempt.since_milestone.byte_count += new_bytes;
   }
-  if (link_sample_) {
+  sample_link_rate(slots, new_bytes, now);
+}
+
+void ProgressForecaster::sample_link_rate(const std::vector<SlotReport>& slots,
+                                          std::uint64_t new_bytes, TimePoint now) {
+  // A copy takes another path than the pieces, possibly within this host.
+  if (std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.is_copy; }))
+    return link_sample_.reset();
+  if (link_sample_ && !attempts_.empty()) {
+    const Attempt& newest = attempts_.rbegin()->second;
     link_sample_->byte_count += new_bytes;
     // A shorter sample could be one read of a socket's buffer.
-    const bool has_whole_frame = pending_bytes == 0 && !attempts_.empty() &&
-                                 link_sample_->byte_count >= attempts_.rbegin()->second.frame_bytes;
+    const bool has_whole_frame =
+        newest.pending_bytes == 0 && link_sample_->byte_count >= newest.frame_bytes;
     if (now - link_sample_->start_time < timing_.stall_timeout && !has_whole_frame) return;
     std::uint64_t bytes_per_s = link_sample_->get_bytes_per_s(now);
     // Bytes that waited in the sockets can exceed the link's rate in one sample.
     if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::exceeds_declared_rate)) {
       bytes_per_s = std::min(bytes_per_s, link_bytes_per_s_);
     }
-    peak_bytes_per_s_ = std::max(peak_bytes_per_s_, bytes_per_s);
+    peak_.record_rate(bytes_per_s, newest.frame_bytes);
+    recent_peak_.record_rate(bytes_per_s, newest.frame_bytes);
   }
   link_sample_ = RateSample{now};
 }

@@ -20,7 +20,8 @@ class ProgressForecaster {
   bool check_progress(const std::vector<SlotReport>& slots, TimePoint now);
   void add_forecasts(std::vector<SlotReport>& slots, TimePoint now);
   TimePoint get_next_deadline() const;
-  std::uint64_t get_peak_bytes_per_s() const { return peak_bytes_per_s_; }
+  std::uint64_t get_peak_bytes_per_s() const { return peak_.bytes_per_s; }
+  std::uint64_t get_measured_frame_bytes() const { return peak_.frame_bytes; }
 
  private:
   struct RateSample {
@@ -28,6 +29,13 @@ class ProgressForecaster {
 
     TimePoint start_time;
     std::uint64_t byte_count = 0;
+  };
+
+  struct PeakRate {
+    void record_rate(std::uint64_t sample_bytes_per_s, std::uint64_t sample_frame_bytes);
+
+    std::uint64_t bytes_per_s = 0;
+    std::uint64_t frame_bytes = 0;  // The largest frame that has raised the rate or been completed.
   };
 
   struct Attempt {
@@ -50,9 +58,13 @@ class ProgressForecaster {
     std::size_t reported_overdue_count = 0;
     bool has_progress = false;  // Since the last check.
     bool is_stalled = false;
+    bool is_copy = false;  // It comes from another receiver, and lacks no sender.
   };
 
   void record_progress(const std::vector<SlotReport>& slots, TimePoint now);
+  void sample_link_rate(const std::vector<SlotReport>& slots, std::uint64_t new_bytes,
+                        TimePoint now);
+  void record_attempt_end(const Attempt& attempt);
   static void record_overdue_senders(Attempt& attempt, const std::vector<SenderId>& senders,
                                      TimePoint now);
   bool check_attempt(Attempt& attempt, TimePoint now) const;
@@ -64,7 +76,11 @@ class ProgressForecaster {
   // Empty if pieces may have arrived before their attempt was timed.
   std::optional<RateSample> link_sample_;
   bool has_incomplete_frame_ = false;  // In the latest view.
-  std::uint64_t peak_bytes_per_s_ = 0;
+  PeakRate peak_;
+  // Since the last complete attempt: the peak, and the attempts that were ended while they
+  // advanced.
+  PeakRate recent_peak_;
+  int slow_attempt_count_ = 0;
 };
 
 }  // namespace tfb

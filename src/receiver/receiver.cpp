@@ -64,12 +64,15 @@ class Receiver::Implementation {
     }
     journal_.record_view(view_, std::move(orphaned_frames));
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
+    if (view_.capacity_hz > 0) watchdog_.set_capacity(view_.capacity_hz);
     table_.apply_view(view_.frames);
+    // No slot changes if one view has both the assignment of a frame and its revocation.
+    if (get_credit_limit() > reported_credit_limit_) report_time_ = kLongAgo;
     backups_.apply_view(view_);
     output_.set_log_position(view_.position);
     forecaster_.apply_view(view_.frames, now);
     if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
-      report_time_ = now + kReceiverHeartbeatPeriod;
+      report_time_ = send_time_ + kReceiverHeartbeatPeriod;
     }
   }
 
@@ -155,16 +158,22 @@ class Receiver::Implementation {
  private:
   friend class Receiver;
 
+  std::uint64_t get_credit_limit() const {
+    return view_.assignment_count + table_.get_counters().free_slot_count;
+  }
+
   void send_report(TimePoint now) {
     std::vector<SlotReport> slots = table_.create_reports();
     forecaster_.add_forecasts(slots, now);
+    send_time_ = now;
     report_time_ = now + get_repeat_period(slots, now);
     const ReceiverCounters counters = table_.get_counters();
+    reported_credit_limit_ = get_credit_limit();
     send_to_replicas(ReceiverReport{
         .receiver_id = view_.receiver_id,
         .incarnation = view_.incarnation,
         .sequence = ++sequence_,
-        .credit_limit = view_.assignment_count + counters.free_slot_count,
+        .credit_limit = reported_credit_limit_,
         .is_shutting_down = is_shutting_down_,
         .worker_lost_count = counters.worker_lost_count,
         .slots = std::move(slots),
@@ -176,6 +185,7 @@ class Receiver::Implementation {
         .backups = backups_.create_reports(),
         .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now),
         .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
+        .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
         .unplaced_frames = table_.list_unplaced_frames()});
     lost_senders_.clear();
     is_repeat_ = true;
@@ -207,7 +217,9 @@ class Receiver::Implementation {
   bool is_shutting_down_ = false;
   bool is_repeat_ = false;  // The next report only repeats the last.
   std::uint64_t sequence_ = 0;
+  std::uint64_t reported_credit_limit_ = 0;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
+  TimePoint send_time_ = kLongAgo;    // Of the latest report.
   TimePoint change_time_ = kLongAgo;
   ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
   WorkerWatchdog watchdog_{options_.profile.capacity_hz};

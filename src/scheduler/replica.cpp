@@ -307,6 +307,7 @@ void Replica::serve_nodes() {
   // A leader that lasts less does not end an outage: the nodes have not reconnected yet.
   if (now_ - service_start_time_ >= kReconnectTime + kRegistrationRetryPeriod) service_time_ = now_;
   if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
+  committed_.get_stream().set_forwarding_delay(link_.get_round_trip_time(now_));
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
   farm_.set_estimates(term_->get_leader().get_estimates(now_));
   const ReplicaMessage round{

@@ -1,10 +1,18 @@
 #include "sender/replica_selector.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
 
 namespace tfb {
+
+namespace {
+
+// Each return to a slow path delays a few frames. Staying away only spreads the senders unevenly.
+constexpr Duration kMaxAvoidanceDuration = 1min;
+
+}  // namespace
 
 ReplicaSelector::ReplicaSelector(SenderId sender_id, std::uint32_t replica_count,
                                  SenderOutput& output)
@@ -24,13 +32,27 @@ bool ReplicaSelector::record_batch(ReplicaIndex replica, TimePoint now) {
   batch_time_ = now;
   if (!is_change) return false;
   current_ = replica;
-  return_time_ = now + kReceiverHeartbeatPeriod;  // The preferred replica may be unreliable.
+  is_path_slow_ = false;
+  // The preferred replica may be unreliable.
+  return_time_ = std::max(now + kReceiverHeartbeatPeriod, avoidance_time_ + avoidance_duration_);
   for (ReplicaIndex other = 0; other < links_.size(); ++other) {
     if (other != replica && std::exchange(links_[other].is_subscribed, false)) {
       output_.send_to_replica(other, encode(NodeMessage{UnsubscribeSender{}}));
     }
   }
   return true;
+}
+
+void ReplicaSelector::record_slow_path(ReplicaIndex replica, TimePoint now) {
+  // Every path may be slow, and each change of the replica repeats the sender's reports.
+  if (replica != current_ || now - search_time_ < kReceiverHeartbeatPeriod) return;
+  search_time_ = now;
+  is_path_slow_ = true;
+  if (replica != preferred_) return;
+  if (now - avoidance_time_ > 2 * kMaxAvoidanceDuration) avoidance_duration_ = {};
+  avoidance_time_ = now;
+  avoidance_duration_ = std::clamp<Duration>(2 * avoidance_duration_, kReceiverHeartbeatPeriod,
+                                             kMaxAvoidanceDuration);
 }
 
 void ReplicaSelector::renew_subscriptions() {
@@ -42,8 +64,8 @@ void ReplicaSelector::advance_time(TimePoint now, LogPosition position,
   if (now >= get_next_deadline(timeout)) current_.reset();
   for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
     Link& link = links_[replica];
-    const bool is_needed =
-        !current_ || replica == current_ || (replica == preferred_ && now >= return_time_);
+    const bool is_needed = !current_ || is_path_slow_ || replica == current_ ||
+                           (replica == preferred_ && now >= return_time_);
     if (is_needed && link.is_connected && !std::exchange(link.is_subscribed, true)) {
       output_.send_to_replica(
           replica, encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge}}));

@@ -9,8 +9,9 @@
 namespace tfb {
 
 // Chooses the replica whose decision stream a sender follows. When that replica is silent, the
-// sender subscribes to all and keeps the first that answers. It returns to its preferred replica
-// when it can, which spreads the senders evenly.
+// sender subscribes to all and keeps the first that answers. It does the same with the others when
+// that replica's path is slow. It returns to its preferred replica when it can, which spreads the
+// senders evenly.
 class ReplicaSelector {
  public:
   ReplicaSelector(SenderId sender_id, std::uint32_t replica_count, SenderOutput& output);
@@ -18,6 +19,8 @@ class ReplicaSelector {
   void set_connected(ReplicaIndex replica, bool is_connected);
   // `replica` sent a usable batch. Returns true if that made it the current replica.
   bool record_batch(ReplicaIndex replica, TimePoint now);
+  // Looks for another replica if `replica` is the current one, which it follows meanwhile.
+  void record_slow_path(ReplicaIndex replica, TimePoint now);
   // Subscribes again at the next advance_time, with the position that is passed there.
   void renew_subscriptions();
   void advance_time(TimePoint now, LogPosition position, const NodeKnowledge& knowledge,
@@ -38,7 +41,12 @@ class ReplicaSelector {
   std::vector<Link> links_;
   std::optional<ReplicaIndex> current_;
   TimePoint batch_time_;
-  TimePoint return_time_;  // When to subscribe to the preferred replica again.
+  TimePoint return_time_;             // When to subscribe to the preferred replica again.
+  bool is_path_slow_ = false;         // That of the current replica.
+  TimePoint search_time_ = kLongAgo;  // When a slow path last began a search.
+  // The preferred replica is avoided for avoidance_duration_ from when its path was last slow.
+  TimePoint avoidance_time_ = kLongAgo;
+  Duration avoidance_duration_{};
 };
 
 }  // namespace tfb

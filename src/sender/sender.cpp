@@ -72,6 +72,12 @@ class Sender::Implementation {
     }
   }
 
+  // The path is not at fault if this sender has itself sent no status, as in a pause.
+  void receive_overdue_notice(ReplicaIndex replica, TimePoint now) {
+    if (!has_status_gap(now) && now - status_gap_time_ > options_.timing.get_sender_timeout())
+      selector_.record_slow_path(replica, now);
+  }
+
   void advance_time(TimePoint now) {
     // After a start or a pause, the log gets time to supply outcomes before pieces expire.
     if (now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare))
@@ -119,6 +125,10 @@ class Sender::Implementation {
     if (is_registered() && !is_superseded_) table_.apply_event(event, now);
   }
 
+  bool has_status_gap(TimePoint now) const {
+    return now - status_time_ > options_.timing.get_sender_timeout() / 2;
+  }
+
   void send_status(ReplicaIndex replica, TimePoint now) {
     const auto scope = std::exchange(is_full_status_due_, false) ? PieceTable::ReportScope::kAll
                                                                  : PieceTable::ReportScope::kNew;
@@ -133,9 +143,8 @@ class Sender::Implementation {
     table_.fill_status(status, scope, now);
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
-    if (is_empty &&
-        now - status_time_ < options_.timing.get_lag_timeout() / (kMissedPeriodCount + 1))
-      return;
+    if (is_empty && now - status_time_ < options_.timing.get_status_period()) return;
+    if (has_status_gap(now)) status_gap_time_ = now;
     status_time_ = now;
     status.queue_delay = to_microseconds(output_.get_queue_delay());
     send_report(replica, std::move(status));
@@ -204,6 +213,7 @@ class Sender::Implementation {
   TimePoint registration_time_ = kLongAgo;
   TimePoint first_request_time_ = kNever;  // For the registration.
   TimePoint status_time_ = kLongAgo;
+  TimePoint status_gap_time_ = kLongAgo;  // Of the latest status that ended a gap.
   TimePoint outcome_request_time_ = kLongAgo;
   PieceTable table_;
   ReplicaSelector selector_;
@@ -247,6 +257,10 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
   }
   if (std::holds_alternative<RegistrationRefused>(*decoded)) {
     implementation_->is_superseded_ = !is_registered();
+    return true;
+  }
+  if (std::holds_alternative<StatusOverdue>(*decoded)) {
+    implementation_->receive_overdue_notice(replica, now);
     return true;
   }
   if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {

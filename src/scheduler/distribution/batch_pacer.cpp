@@ -19,10 +19,13 @@ std::uint16_t BatchPacer::create_timestamp(TimePoint now) {
   return static_cast<std::uint16_t>(now.time_since_epoch() / kTimestampUnit);
 }
 
+Duration BatchPacer::get_timestamp_age(std::uint16_t timestamp, TimePoint now) {
+  return static_cast<std::uint16_t>(create_timestamp(now) - timestamp) * kTimestampUnit;
+}
+
 void BatchPacer::record_echo(std::uint16_t timestamp, TimePoint now) {
-  const auto unit_count = static_cast<std::uint16_t>(create_timestamp(now) - timestamp);
   // The limit keeps a few distant or paused senders from slowing the others.
-  const Duration sample = std::min(unit_count * kTimestampUnit, 2 * batch_period_);
+  const Duration sample = std::min(get_timestamp_age(timestamp, now), 2 * batch_period_);
   round_trip_time_ += (sample - round_trip_time_) / kEchoSampleCount;
 }
 

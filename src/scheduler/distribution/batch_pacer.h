@@ -15,6 +15,7 @@ class BatchPacer {
   explicit BatchPacer(Duration batch_period) : batch_period_(batch_period) {}
 
   static std::uint16_t create_timestamp(TimePoint now);
+  static Duration get_timestamp_age(std::uint16_t timestamp, TimePoint now);
   // `timestamp` is from create_timestamp, and a sender has just echoed it.
   void record_echo(std::uint16_t timestamp, TimePoint now);
   // Call for each assignment, with the frame's time on its receiver's declared link, or 0.

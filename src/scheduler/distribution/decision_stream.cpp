@@ -99,9 +99,29 @@ bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
     if (subscriber.is_new) catch_up_bytes += batch.size();
     output_.send_to_node(connection, batch);
     subscriber.position = state_.position;
-    subscriber.is_new = false;
+    if (std::exchange(subscriber.is_new, false)) subscriber.notice_time = now;
+    check_round_trip(connection, subscriber, now);
   }
   return is_round_due;
+}
+
+void DecisionStream::record_status(const SenderStatus& status, TimePoint now) {
+  pacer_.record_echo(status.batch_timestamp, now - status.answer_delay_us * 1us);
+  echo_times_.at(to_integer(status.sender_id)) =
+      now - BatchPacer::get_timestamp_age(status.batch_timestamp, now);
+}
+
+// A queue on the path leaves no gap between the batches, so the sender cannot see it.
+void DecisionStream::check_round_trip(ConnectionId connection, Subscriber& subscriber,
+                                      TimePoint now) {
+  const Duration timeout = timing_.get_sender_timeout();
+  const std::size_t index = to_integer(subscriber.sender_id);
+  if (index >= echo_times_.size() || now - subscriber.notice_time <= timeout ||
+      now - echo_times_[index] + forwarding_delay_ <= timeout) {
+    return;
+  }
+  subscriber.notice_time = now;
+  output_.send_to_node(connection, encode(SenderMessage{StatusOverdue{}}));
 }
 
 TimePoint DecisionStream::get_next_deadline() const {

@@ -26,9 +26,9 @@ class DecisionStream {
   // entries.
   void record_leader_round(TimePoint now) { leader_round_time_ = now; }
   // Call for each status that a sender has sent to this replica.
-  void record_status(const SenderStatus& status, TimePoint now) {
-    pacer_.record_echo(status.batch_timestamp, now - status.answer_delay_us * 1us);
-  }
+  void record_status(const SenderStatus& status, TimePoint now);
+  // On a follower: what its own round trip to the leader adds to that of each sender.
+  void set_forwarding_delay(Duration delay) { forwarding_delay_ = delay; }
   void record_wire_time(Duration wire_time) { pacer_.record_wire_time(wire_time); }
 
   // See DecisionBatch::report_gap_count.
@@ -55,8 +55,10 @@ class DecisionStream {
     LogPosition position = 0;
     LogPosition known_position = 0;  // The sender is served once the log has it.
     bool is_new = true;
+    TimePoint notice_time = kLongAgo;  // Of its first batch or its latest StatusOverdue.
   };
 
+  void check_round_trip(ConnectionId connection, Subscriber& subscriber, TimePoint now);
   Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
   Bytes encode_snapshot(SenderId sender_id) const;
   TimePoint get_batch_time() const;
@@ -67,6 +69,9 @@ class DecisionStream {
   ReplicaOutput& output_;
   BatchPacer pacer_;
   std::map<ConnectionId, Subscriber> subscribers_;
+  // By SenderId: when the batch was sent that its latest status answers.
+  std::vector<TimePoint> echo_times_ = std::vector(kMaxSenderCount, kLongAgo);
+  Duration forwarding_delay_{};
   std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
   LogPosition backlog_position_ = 0;
   std::uint64_t loss_command_count_ = 0;

@@ -18,6 +18,8 @@ void LeaderLink::forward_report(NodeReport report) {
 void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,
                                  TimePoint now) {
   gap_count_ = receipt.gap_count;
+  while (!requests_.empty() && requests_.front().sequence <= receipt.sequence)
+    requests_.pop_front();
   if (applied_position < std::min(required_position_, receipt.position)) return;
   required_position_ = receipt.position;
   receipt_time_ = now;
@@ -27,11 +29,14 @@ ForwardReceipt LeaderLink::create_receipt(ReplicaIndex follower, std::uint64_t s
                                           LogPosition applied_position) {
   Follower& known = followers_[follower];
   known.gap_count += std::exchange(known.sequence, sequence) + 1 != sequence;
-  return {applied_position, known.gap_count};
+  return {applied_position, known.gap_count, sequence};
 }
 
 void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now) {
-  if (std::exchange(leader_, leader) != leader) request_time_ = receipt_time_ = kLongAgo;
+  if (std::exchange(leader_, leader) != leader) {
+    request_time_ = receipt_time_ = kLongAgo;
+    requests_.clear();
+  }
   // Until the first receipt, the leader may still be committing its first entry.
   const Duration period =
       is_working(now) ? timing_.replica_timeout / (kMissedPeriodCount + 1) : kMinBatchPeriod;
@@ -40,6 +45,8 @@ void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now)
   ForwardedReports message{std::exchange(reports_, {}), needs_receipt, ++sequence_};
   if (!leader_) return;
   if (needs_receipt) request_time_ = now;
+  if (needs_receipt && get_round_trip_time(now) <= timing_.get_sender_timeout())
+    requests_.push_back({sequence_, now});
   output_.send_to_replica(*leader_, encode(ReplicaMessage{std::move(message)}));
 }
 

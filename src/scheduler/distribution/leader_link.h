@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/messages.h"
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/distribution/survey_messages.h"
@@ -20,6 +22,7 @@ struct ForwardedReports {
 struct ForwardReceipt {
   LogPosition position = 0;     // What the leader has applied.
   std::uint64_t gap_count = 0;  // In the sequence of that follower's ForwardedReports.
+  std::uint64_t sequence = 0;   // Of the ForwardedReports that it answers.
 };
 
 // The leader has just sent a round of batches to its senders.
@@ -48,6 +51,10 @@ class LeaderLink {
   std::uint64_t get_gap_count() const { return gap_count_; }
   void advance_time(std::optional<ReplicaIndex> leader, TimePoint now);
   TimePoint get_next_deadline() const;
+  // The age of the oldest request that has no receipt yet, or 0.
+  Duration get_round_trip_time(TimePoint now) const {
+    return requests_.empty() ? 0ns : now - requests_.front().time;
+  }
   bool is_working(TimePoint now) const { return now - receipt_time_ < timing_.replica_timeout; }
 
  private:
@@ -56,11 +63,17 @@ class LeaderLink {
     std::uint64_t gap_count = 0;
   };
 
+  struct Request {
+    std::uint64_t sequence = 0;
+    TimePoint time;
+  };
+
   Timing timing_;
   ReplicaOutput& output_;
   std::optional<ReplicaIndex> leader_;
   std::vector<NodeReport> reports_;
   std::map<ReplicaIndex, Follower> followers_;
+  std::deque<Request> requests_;  // Without a receipt, within one sender timeout of the first.
   std::uint64_t sequence_ = 0;
   std::uint64_t gap_count_ = 0;
   bool has_urgent_report_ = false;

@@ -148,6 +148,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
     view.backups.push_back({key, backup.attempt, backup.is_saved, frame.frame_bytes});
     if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
   }
+  view.capacity_hz = receiver.capacity_hz;
   view.loss_position = state_.decision_loss.command_position;
   view.copy_token = receiver.copy_token;
   describe_moves(state_, view);

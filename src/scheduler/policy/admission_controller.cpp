@@ -108,6 +108,11 @@ Duration AdmissionController::get_queue_delay() const {
   return convert_seconds(std::min(estimate_.duration_s - get_base_duration_s(), get_allowance_s()));
 }
 
+double AdmissionController::get_queue_share() const {
+  const double base_s = get_base_duration_s();
+  return estimate_.duration_s > base_s ? 1 - base_s / estimate_.duration_s : 0;
+}
+
 Duration AdmissionController::get_overhead(std::uint64_t frame_bytes) const {
   if (estimate_.sample_count == 0) return {};
   // Part of the overhead is constant, so a frame that is far above the mean would be misjudged.

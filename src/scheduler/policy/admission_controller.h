@@ -56,6 +56,8 @@ class AdmissionController {
   bool is_overloaded() const { return get_rate_hz() < offered_rate_hz_; }
   // The mean time that attempts spend in queues.
   Duration get_queue_delay() const;
+  // The part of the mean duration that is beyond the base duration.
+  double get_queue_share() const;
   // Of an attempt that the window admits.
   Duration predict_duration() const;
   // When an attempt that starts behind `open_count` others has passed the bottleneck.

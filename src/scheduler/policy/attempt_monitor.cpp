@@ -14,7 +14,7 @@ AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController
       recent_lag_time_(context.term_start_time),
       probe_interval_(context.timing.stall_timeout),
       progress_time_(context.term_start_time),
-      save_time_(context.term_start_time),
+      save_time_(context.term_start_time - context.farm.get_estimates().time_since_save),
       check_time_(context.term_start_time) {}
 
 void AttemptMonitor::add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id,
@@ -77,6 +77,8 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
       attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);
   reported_due_time_ = std::max(reported_due_time_, met_due_time);
   attempt.report_time = report_time;
+  report_time_ = std::max(report_time_, report_time);
+  silent_receiver_.reset();
   attempt.missing_senders =
       report.overdue_senders.empty() ? report.missing_senders : report.overdue_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
@@ -119,15 +121,16 @@ void AttemptMonitor::record_sample(const Attempt& attempt, TimePoint now) {
   admission_.record_sample(sample);
 }
 
-void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
+Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
-  if (entry == attempts_.end()) return;
+  if (entry == attempts_.end()) return {};
   Attempt& attempt = entry->second;
-  progress_time_ = now;
+  progress_time_ = report_time_ = now;
+  silent_receiver_.reset();
   attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
   retry_budget_ = std::min(retry_budget_ + kRetriesPerSave, kRetryBurstCount);
-  if (attempt.due_time == kNever) return;
+  if (attempt.due_time == kNever) return {};
   update_wire_time(attempt);
   attempt.sample.duration = now - attempt.admission_time;
   attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
@@ -138,12 +141,17 @@ void AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   recent_lag_ = std::max(get_recent_lag(now), std::min(lag, admission_.get_allowance()));
   recent_lag_time_ = now;
   if (const auto own = own_timeouts_.find(attempt.receiver_id); own != own_timeouts_.end()) {
-    own->second = std::min(own->second, scale_duration(lag, kLagMargin));
+    // A host that keeps stalling is quick in between. Each revocation costs it turns, so it may
+    // have only a few in one balance window.
+    OwnTimeout& timeout = own->second;
+    if (now - timeout.recurrence_time > kBalanceWindow)
+      timeout.duration = std::min(timeout.duration, scale_duration(lag, kLagMargin));
   }
   if (std::min(attempt.due_time, now) >= saved_due_time_) {
     saved_due_time_ = std::min(attempt.due_time, now);
     saved_lateness_ = now - saved_due_time_;
   }
+  return lag;
 }
 
 // The attempt would have taken longer than predicted. A stall does not discard the sample, because
@@ -203,7 +211,7 @@ Duration AttemptMonitor::get_recent_lag(TimePoint now) const {
 Duration AttemptMonitor::get_own_timeout(ReceiverId receiver_id) const {
   const auto own = own_timeouts_.find(receiver_id);
   return std::max(context_.timing.get_lag_timeout(),
-                  own == own_timeouts_.end() ? 0ns : own->second);
+                  own == own_timeouts_.end() ? 0ns : own->second.duration);
 }
 
 Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) const {
@@ -268,16 +276,21 @@ double AttemptMonitor::estimate_retry_speed(AttemptId id) const {
   return std::min(speed.value_or(1), 1.0);
 }
 
-void AttemptMonitor::record_timeout(const Attempt& attempt, TimePoint now) {
+void AttemptMonitor::record_timeout(const Attempt& attempt, RevocationCause cause, TimePoint now) {
   --retry_budget_;
   latest_start_time_ = now;
   const Timing& timing = context_.timing;
   if (!has_later_success(attempt, now))
     probe_interval_ = std::min(2 * probe_interval_, timing.get_drop_age() / 2);
   // A receiver that is alive but slow would otherwise lose every attempt to the same timeout.
-  own_timeouts_[attempt.receiver_id] =
-      std::min(2 * get_own_timeout(attempt.receiver_id),
-               timing.get_lag_timeout() * (1 << kMaxTimeoutDoublingCount));
+  OwnTimeout& own = own_timeouts_[attempt.receiver_id];
+  if (cause == RevocationCause::kReceiverSilent) {
+    const Duration interval = now - std::exchange(own.silence_time, now);
+    if (interval <= kBalanceWindow && own.duration <= timing.get_lag_timeout())
+      own.recurrence_time = now;
+  }
+  own.duration = std::min(2 * get_own_timeout(attempt.receiver_id),
+                          timing.get_lag_timeout() * (1 << kMaxTimeoutDoublingCount));
 }
 
 std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_count,
@@ -292,9 +305,12 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   check_time_ = now;
   if (admission_.is_overloaded()) overload_time_ = now;
   // A window that has just become too small hides the bottleneck for which it sheds frames.
+  senders_.set_queue_share(admission_.get_queue_share());
   senders_.hold_slowest_senders(admission_.is_overloaded() && !admission_.has_queue());
   std::vector<RevokeAttempt> revocations;
   for (auto& [id, attempt] : attempts_) {
+    if (is_silent(attempt, now) && attempt.report_due_time > report_time_)
+      silent_receiver_ = attempt.receiver_id;
     const auto cause = find_failure(attempt, now);
     if (!cause || revocations.size() == max_count) continue;
     // An attempt that advances yields only to a retry that is clearly quicker.
@@ -313,17 +329,28 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
                                 scale_duration(duration, estimate_retry_speed(id)));
     }
     if (!can_retry(attempt.key, attempt.receiver_id, end_time, is_advancing)) continue;
-    if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, now);
+    if (cause != RevocationCause::kReceiverDisconnected) record_timeout(attempt, *cause, now);
     revocations.push_back({attempt.key, id, *cause, attempt.missing_senders});
   }
   return revocations;
 }
 
+bool AttemptMonitor::is_silent(const Attempt& attempt, TimePoint now) const {
+  return std::max(attempt.report_due_time, context_.farm.get_restart_time()) <
+         now - context_.timing.get_lag_timeout();
+}
+
+std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) const {
+  return find_silent_receiver(now) ? senders_.list_down_senders(now)
+                                   : senders_.list_bottleneck_senders(now);
+}
+
 std::vector<SenderId> AttemptMonitor::list_responsible_senders(AttemptId id) const {
   const auto entry = attempts_.find(id);
-  std::vector<SenderId> senders = senders_.list_bottleneck_senders(check_time_);
+  std::vector<SenderId> senders = list_bottleneck_senders(check_time_);
   if (entry == attempts_.end()) return senders;
   const Attempt& attempt = entry->second;
+  if (is_silent(attempt, check_time_)) return senders_.list_down_senders(check_time_);
   if (attempt.report_time == kLongAgo && stall_time_ == check_time_) return senders;
   // An attempt that advances also lacks the pieces that are on time.
   std::erase_if(senders, [&](SenderId sender_id) {

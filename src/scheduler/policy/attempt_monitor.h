@@ -27,8 +27,9 @@ class AttemptMonitor {
   // Starts the timers of the attempts up to `position`: nobody acts on them before their commit.
   void record_commit(LogPosition position, TimePoint now);
   void record_progress(const SlotReport& report, TimePoint report_time);
-  // Call one of these before the removal of an attempt that ends in that way.
-  void record_save(AttemptId id, TimePoint now);
+  // Call one of these before the removal of an attempt that ends in that way. The first returns
+  // by how much the attempt lagged its contemporaries.
+  Duration record_save(AttemptId id, TimePoint now);
   void record_expiry(AttemptId id, TimePoint now);
   void remove_attempt(AttemptId id);
 
@@ -43,13 +44,20 @@ class AttemptMonitor {
   Duration get_outage_duration() const { return outage_duration_; }
   // True if nothing has been saved for longer than an overload explains.
   bool is_stalled(TimePoint now) const {
-    return now - save_time_ > context_.timing.get_drop_age() / 2;
+    return get_time_since_save(now) > context_.timing.get_drop_age() / 2;
   }
+  Duration get_time_since_save(TimePoint now) const { return now - save_time_; }
   // When the farm last carried less than the offered rate.
   TimePoint get_overload_time() const { return overload_time_; }
   Duration get_recent_lag(TimePoint now) const;
-  // Those that the attempt lacks, or those that hold up the farm if it has no report.
+  // Those that the attempt lacks, or those that hold up the farm if no report was due yet.
   std::vector<SenderId> list_responsible_senders(AttemptId id) const;
+  // Those that hold up the farm. Silent receivers are no evidence against a sender that is up.
+  std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
+  // A receiver whose report is overdue, if the farm is stalled and no attempt was reported since.
+  std::optional<ReceiverId> find_silent_receiver(TimePoint now) const {
+    return is_stalled(now) ? silent_receiver_ : std::nullopt;
+  }
   const SenderMonitor& get_senders() const { return senders_; }
 
  private:
@@ -74,13 +82,22 @@ class AttemptMonitor {
     bool is_in_window = false;
   };
 
+  struct OwnTimeout {
+    Duration duration{};
+    // When an attempt was last revoked because the receiver was silent, and when that happened for
+    // the second time in a balance window, with a timely save in between.
+    TimePoint silence_time = kLongAgo;
+    TimePoint recurrence_time = kLongAgo;
+  };
+
+  bool is_silent(const Attempt& attempt, TimePoint now) const;
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
   void record_sample(const Attempt& attempt, TimePoint now);
   std::optional<RevocationCause> find_failure(Attempt& attempt, TimePoint now);
   bool has_reliable_forecast(const Attempt& attempt) const;
   double estimate_retry_speed(AttemptId id) const;
-  void record_timeout(const Attempt& attempt, TimePoint now);
+  void record_timeout(const Attempt& attempt, RevocationCause cause, TimePoint now);
   bool has_later_success(const Attempt& attempt, TimePoint now) const;
   TimePoint get_outage_end_time() const;
   TimePoint get_resume_time(const Attempt& attempt) const;
@@ -97,7 +114,7 @@ class AttemptMonitor {
   double open_time_s_ = 0;  // The integral of open_count_ up to check_time_.
   double retry_budget_ = kRetryBurstCount;
   // The timeouts of the receivers whose attempts have been revoked.
-  std::map<ReceiverId, Duration> own_timeouts_;
+  std::map<ReceiverId, OwnTimeout> own_timeouts_;
   // Of the saved attempts, the one that was due last: when it was due, and how late it was.
   TimePoint saved_due_time_ = kLongAgo;
   Duration saved_lateness_{};
@@ -108,9 +125,11 @@ class AttemptMonitor {
   Duration recent_lag_;
   TimePoint recent_lag_time_;
   TimePoint latest_start_time_ = kLongAgo;
-  Duration probe_interval_;  // It doubles with each probe, until a frame is saved.
-  TimePoint progress_time_;  // When an attempt last advanced, or none was open.
-  TimePoint save_time_;
+  Duration probe_interval_;           // It doubles with each probe, until a frame is saved.
+  TimePoint progress_time_;           // When an attempt last advanced, or none was open.
+  TimePoint save_time_;               // The time without a leader does not count.
+  TimePoint report_time_ = kLongAgo;  // Of the latest progress or save of any attempt.
+  std::optional<ReceiverId> silent_receiver_;
   TimePoint check_time_;
   Duration outage_duration_{};
   TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.

@@ -39,7 +39,8 @@ bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, Ti
   update_link_classes(previous, report);
   health.report = report;
   health.report_time = now;
-  health.probe_time = kNever;
+  if (const TimePoint probe_time = std::exchange(health.probe_time, kNever); probe_time != kNever)
+    health.late_answer_time = now - probe_time > timing_.get_lag_timeout() ? now : kLongAgo;
   health.is_disconnected = false;
   return true;
 }
@@ -64,10 +65,12 @@ void FarmMonitor::update_link_classes(const ReceiverReport& previous,
     LinkClass& link_class = link_classes_[report.link_bytes_per_s];
     ++link_class.receiver_count;
     link_class.total_bytes_per_s += report.peak_bytes_per_s;
+    link_class.total_frame_bytes += report.measured_frame_bytes;
   }
   if (previous.peak_bytes_per_s > 0) {
     LinkClass& link_class = link_classes_.at(previous.link_bytes_per_s);
     link_class.total_bytes_per_s -= previous.peak_bytes_per_s;
+    link_class.total_frame_bytes -= previous.measured_frame_bytes;
     if (--link_class.receiver_count == 0) link_classes_.erase(previous.link_bytes_per_s);
   }
 }
@@ -154,18 +157,20 @@ Duration FarmMonitor::get_wire_time(ReceiverId receiver_id, std::uint64_t frame_
   const ReceiverReport& report = get_receiver(receiver_id).report;
   const Duration declared_time = get_declared_wire_time(receiver_id, frame_bytes);
   std::uint64_t bytes_per_s = report.peak_bytes_per_s;
+  std::uint64_t measured_bytes = report.measured_frame_bytes;
   if (bytes_per_s == 0) {
     const auto entry = link_classes_.find(report.link_bytes_per_s);
     if (entry == link_classes_.end()) return declared_time;
     bytes_per_s = entry->second.total_bytes_per_s / entry->second.receiver_count;
+    measured_bytes = entry->second.total_frame_bytes / entry->second.receiver_count;
   }
+  const Duration measured_time =
+      frame_bytes / kMaxExtrapolationFactor < measured_bytes
+          ? compute_wire_time(frame_bytes, bytes_per_s)
+          : std::max(compute_wire_time(kMaxExtrapolationFactor * measured_bytes, bytes_per_s),
+                     std::min(declared_time, compute_wire_time(frame_bytes, bytes_per_s)));
   // A rate that was measured during a fault must leave the receiver frames that correct it.
-  return std::min(compute_wire_time(frame_bytes, bytes_per_s),
-                  std::max(declared_time, timing_.get_drop_age() / 2));
-}
-
-Duration FarmMonitor::get_sender_timeout() const {
-  return kMissedPeriodCount * kIdlePeriodFactor * timing_.batch_period + timing_.replica_timeout;
+  return std::min(measured_time, std::max(declared_time, timing_.get_drop_age() / 2));
 }
 
 bool FarmMonitor::is_sender_up(SenderId sender_id, TimePoint now) const {

@@ -15,6 +15,7 @@ struct ReceiverHealth {
   TimePoint direct_report_time = kLongAgo;  // Without a follower in between.
   TimePoint disconnect_time = kLongAgo;     // When report.disconnected_senders last gained one.
   TimePoint probe_time = kNever;            // Of the oldest unanswered probe.
+  TimePoint late_answer_time = kLongAgo;    // Of the latest probe, if that answer was overdue.
   bool is_disconnected = false;             // The connection closed after the latest report.
 };
 
@@ -40,6 +41,7 @@ struct LeaderEstimates {
   double frame_rate_hz = 0;
   Duration recent_lag{};
   bool is_shedding = false;
+  Duration time_since_save{};
 };
 
 // What one replica has heard from the nodes. Followers keep it too, so that a new leader knows
@@ -72,8 +74,7 @@ class FarmMonitor {
   const LeaderEstimates& get_estimates() const { return estimates_; }
 
   const Timing& get_timing() const { return timing_; }
-  // After this long without a status, a sender is down.
-  Duration get_sender_timeout() const;
+  Duration get_sender_timeout() const { return timing_.get_sender_timeout(); }
   // On the receiver's declared link, or 0 without one.
   Duration get_declared_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
     return compute_wire_time(frame_bytes, get_receiver(receiver_id).report.link_bytes_per_s);
@@ -102,6 +103,7 @@ class FarmMonitor {
   struct LinkClass {
     std::size_t receiver_count = 0;
     std::uint64_t total_bytes_per_s = 0;
+    std::uint64_t total_frame_bytes = 0;  // Of ReceiverReport::measured_frame_bytes.
   };
 
   void update_link_classes(const ReceiverReport& previous, const ReceiverReport& report);

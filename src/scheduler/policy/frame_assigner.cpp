@@ -116,6 +116,8 @@ void FrameAssigner::admit_frames(TimePoint now) {
   for (auto next = new_frames_.begin(); next != new_frames_.end();) {
     const auto [key, wait] = *next++;
     const FrameRecord* record = state_.find_frame(key);
+    // FrameExpiry knows what took its time.
+    if (now >= context_.get_drop_time(key)) continue;
     const bool has_early_attempt = record != nullptr && record->receiver_id;
     if (!has_early_attempt && !has_credit()) {
       assign_or_refuse(key, wait, now);
@@ -221,14 +223,16 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
                         scale_duration(context_.timing.get_drop_age(), kSlackShare);
     // At a high rate, a search of all receivers for each frame of a backlog stalls the leader.
     const bool is_search_bounded = parts_.load.get_frame_rate_hz() >= kMinGroupingRateHz;
+    const bool allows_link_test = record == nullptr && (parts_.attempts.get_open_count() == 0 ||
+                                                        !parts_.admission.has_queue());
     choice = parts_.turns.choose_receiver(
         frame_bytes,
         {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
          scale_duration(available_time, 1 - kSlackShare) - parts_.admission.get_queue_delay(),
-         overhead, is_search_bounded},
+         overhead, is_search_bounded, allows_link_test},
         now);
     if (choice) parts_.prober.record_turn();
-    if (choice && record == nullptr)
+    if (choice && record == nullptr && !choice->is_link_test)
       extender_.begin_turn(choice->receiver_id, parts_.admission.get_max_turn_length());
   }
   if (!choice && is_wait_over) choice = parts_.turns.choose_suspect(frame_bytes, now);
@@ -237,7 +241,9 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
                                             kReceiverRedialPeriod * 5 / 3);
   // The receiver's other transfers may end sooner than predicted, so they cause no drop.
   const Duration duration =
-      choice ? parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead) : 0ns;
+      choice && !choice->is_link_test
+          ? parts_.turns.predict_idle_duration(choice->receiver_id, frame_bytes, overhead)
+          : 0ns;
   // A declared rate that excludes every such frame may be wrong. One attempt at a time measures it.
   const bool is_probe = choice && duration > context_.timing.get_drop_age() &&
                         !context_.farm.is_wire_time_measured(choice->receiver_id);
@@ -253,7 +259,8 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     propose_assignment(key, *choice, frame_bytes,
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);
     if (record == nullptr) extender_.record_frame();
-  } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay) {
+  } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay &&
+             !awaits_revoked_slot(key, wait, now)) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
     propose_command_(DropFrames{key.run_id, {key.frame_id, key.frame_id}, reason}, now);
@@ -267,6 +274,14 @@ bool FrameAssigner::has_credit() const {
 // The time for which the window holds a frame is no wait for credit.
 bool FrameAssigner::is_credit_wait_over(const Wait& wait, TimePoint now) const {
   return now - std::max(wait.start_time, window_full_time_) >= context_.timing.credit_wait;
+}
+
+// That slot is free, so the frame waits for its credit: for a second credit_wait, if it has the
+// time.
+bool FrameAssigner::awaits_revoked_slot(FrameKey key, const Wait& wait, TimePoint now) const {
+  const Duration credit_wait = context_.timing.credit_wait;
+  return !is_credit_wait_over(wait, now - credit_wait) &&
+         now + credit_wait < context_.get_drop_time(key) && parts_.turns.is_credit_in_transit(now);
 }
 
 bool FrameAssigner::fits_any_receiver(std::uint64_t frame_bytes) const {

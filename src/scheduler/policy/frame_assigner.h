@@ -59,6 +59,7 @@ class FrameAssigner {
 
   bool has_credit() const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
+  bool awaits_revoked_slot(FrameKey key, const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
                             TimePoint now) const;
   Duration get_overhead(std::uint64_t frame_bytes) const;

@@ -1,19 +1,41 @@
 #include "scheduler/policy/frame_expiry.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 namespace tfb {
+
+namespace {
+
+bool is_continuation(const DropFrames& drop, const DropFrames& next) {
+  return drop.range.last + 1 == next.range.first &&
+         std::tie(drop.run_id, drop.reason, drop.senders, drop.receiver_id) ==
+             std::tie(next.run_id, next.reason, next.senders, next.receiver_id);
+}
+
+}  // namespace
 
 std::vector<DropFrames> FrameExpiry::find_drops(TimePoint now) const {
   const bool is_term_new = now - context_.term_start_time < context_.timing.stall_timeout;
   std::vector<DropFrames> drops;
+  bool is_extendable = false;  // The last drop is of frames that were never assigned.
   for (const auto& [frame_id, frame] : context_.tracker.get_frames()) {
     if (now - frame.first_piece_time < context_.timing.get_drop_age()) continue;
     DropFrames drop = create_drop(frame_id, now);
     const bool is_premature =
         is_term_new && drop.reason == Outcome::kMissingPiece &&
         std::ranges::all_of(drop.senders, [&](SenderId id) { return is_unreported(id, now); });
-    if (!is_premature) drops.push_back(std::move(drop));
+    if (is_premature) continue;
+    // A command for each frame of a long backlog would stall the leader beyond the election
+    // timeout.
+    const bool is_unassigned = context_.state.find_frame({drop.run_id, frame_id}) == nullptr;
+    if (std::exchange(is_extendable, is_unassigned) && is_unassigned &&
+        is_continuation(drops.back(), drop)) {
+      drops.back().range.last = frame_id;
+    } else {
+      drops.push_back(std::move(drop));
+    }
   }
   return drops;
 }
@@ -34,6 +56,15 @@ bool FrameExpiry::is_before_run(TimePoint first_piece_time, TimePoint now) const
 bool FrameExpiry::is_unreported(SenderId sender_id, TimePoint now) const {
   return !context_.farm.is_sender_heard(sender_id, now - context_.term_start_time, now) &&
          context_.farm.is_sender_up(sender_id, now);
+}
+
+std::vector<SenderId> FrameExpiry::list_returned_senders(const FrameTracker::Frame& frame) const {
+  std::vector<SenderId> senders = context_.state.get_run(frame.frame_id).senders;
+  std::erase_if(senders, [&](SenderId id) {
+    return context_.farm.get_sender(id).up_time <=
+           frame.first_piece_time + context_.timing.get_drop_age() / 2;
+  });
+  return senders;
 }
 
 DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
@@ -67,11 +98,20 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
              frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
                  half_age) {
     drop.senders = {frame.last_sender};
+  } else if (record == nullptr && !has_other_cause &&
+             frame.first_piece_time < context_.term_start_time &&
+             (!list_returned_senders(frame).empty() ||
+              context_.get_drop_time({run.run_id, frame_id}) < context_.outage_start_time)) {
+    // The reports to a new leader do not show when the previous one had the last piece. It would
+    // have dropped the frame if it had known of it at the drop age.
+    drop.senders = list_returned_senders(frame);
+    if (drop.senders.empty()) drop.senders = {frame.last_sender};
   } else if (record == nullptr || was_overloaded) {
     return create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;
     drop.senders = awaited_senders;
+    drop.receiver_id = attempts_.find_silent_receiver(now);
   }
   return drop;
 }
@@ -107,7 +147,8 @@ DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const
   return {key.run_id,
           {key.frame_id, key.frame_id},
           attempts_.is_stalled(now) ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,
-          attempts_.get_senders().list_bottleneck_senders(now)};
+          attempts_.list_bottleneck_senders(now),
+          attempts_.find_silent_receiver(now)};
 }
 
 }  // namespace tfb

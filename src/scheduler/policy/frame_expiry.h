@@ -10,7 +10,8 @@ class FrameExpiry {
   FrameExpiry(const PolicyContext& context, const AttemptMonitor& attempts)
       : context_(context), attempts_(attempts) {}
 
-  // Returns one drop per expired frame, by ascending frame id.
+  // Returns the drops by ascending frame id. One covers consecutive frames that were never
+  // assigned.
   std::vector<DropFrames> find_drops(TimePoint now) const;
   // Names the cause that took most of the frame's time.
   DropFrames create_drop(FrameId frame_id, TimePoint now) const;
@@ -24,6 +25,8 @@ class FrameExpiry {
   Duration get_outage_time(const FrameTracker::Frame& frame) const;
   // True if the frame has waited for the start of its run for over half of its age.
   bool is_before_run(TimePoint first_piece_time, TimePoint now) const;
+  // Those that were down or silent for over half of the frame's time, as far as this replica saw.
+  std::vector<SenderId> list_returned_senders(const FrameTracker::Frame& frame) const;
   // The sender may have a piece, and not yet have told this new leader.
   bool is_unreported(SenderId sender_id, TimePoint now) const;
 

@@ -102,15 +102,16 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   };
   const auto handle_revocation = [&](const AttemptRevoked& revocation) {
     attempts_.remove_attempt(revocation.attempt);
+    turns_.record_revocation(revocation.receiver_id);
     const FrameRecord* frame = state_.find_frame(revocation.key);
     if (frame != nullptr && !frame->receiver_id) assigner_.queue_revoked_frame(revocation.key, now);
   };
   const auto handle_save = [&](const FrameSaved& save) {
     if (save.is_copy) return;
-    attempts_.record_save(save.attempt, now);
+    const Duration lag = attempts_.record_save(save.attempt, now);
     attempts_.remove_attempt(save.attempt);
     tracker_.remove_frames({save.key.frame_id, save.key.frame_id});
-    turns_.end_backoff(save.receiver_id);
+    turns_.record_save(save.receiver_id, lag > timing_.get_lag_timeout(), now);
   };
   const auto handle_drop = [&](const FramesDropped& drop) {
     tracker_.remove_frames(drop.range);
@@ -267,7 +268,7 @@ TimePoint Leader::get_next_deadline() const { return std::min(check_time_, probe
 
 LeaderEstimates Leader::get_estimates(TimePoint now) const {
   return {admission_.get_estimate(), load_.get_frame_rate_hz(), attempts_.get_recent_lag(now),
-          assigner_.is_shedding(now)};
+          assigner_.is_shedding(now), attempts_.get_time_since_save(now)};
 }
 
 void Leader::drop_expired_frames(TimePoint now) {

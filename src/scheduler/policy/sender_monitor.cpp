@@ -7,7 +7,8 @@ namespace tfb {
 void SenderMonitor::update_silences(TimePoint now) {
   bool is_any_slow = false;
   for (const SenderId sender_id : context_.state.run.senders) {
-    if (context_.farm.is_sender_heard(sender_id, context_.timing.get_lag_timeout(), now)) continue;
+    if (context_.farm.is_sender_heard(sender_id, context_.timing.get_status_timeout(), now))
+      continue;
     const Duration duration = now - std::max(context_.farm.get_sender(sender_id).status_time,
                                              context_.farm.get_restart_time());
     silences_.resize(context_.state.senders.size());
@@ -31,13 +32,14 @@ void SenderMonitor::hold_slowest_senders(bool is_held) {
     held_senders_ = list_slowest_senders();
 }
 
-std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) const {
+std::vector<SenderId> SenderMonitor::list_down_senders(TimePoint now) const {
   std::vector<SenderId> senders = context_.state.run.senders;
-  const auto is_up = [&](SenderId sender_id) { return context_.farm.is_sender_up(sender_id, now); };
-  if (!std::ranges::all_of(senders, is_up)) {
-    std::erase_if(senders, is_up);
-    return senders;
-  }
+  std::erase_if(senders, [&](SenderId id) { return context_.farm.is_sender_up(id, now); });
+  return senders;
+}
+
+std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) const {
+  if (auto senders = list_down_senders(now); !senders.empty()) return senders;
   return held_senders_.empty() ? list_slowest_senders() : held_senders_;
 }
 
@@ -46,6 +48,10 @@ std::vector<SenderId> SenderMonitor::list_slowest_senders() const {
   const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
   std::vector<SenderId> senders = context_.state.run.senders;
   const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
+  // For the time in its queue, only the pieces of a bottleneck are missing. If the attempts lack
+  // every sender for most of that time, the queue is at the receivers or on a shared path.
+  if (get_count(slowest) - get_count(fastest) < get_count(slowest) * queue_share_ / 2)
+    return senders;
   // A difference within the averages' noise tells no sender from another.
   const double threshold =
       get_count(slowest) - std::max(kSlackShare * (get_count(slowest) - get_count(fastest)),

@@ -10,6 +10,8 @@ class SenderMonitor {
   explicit SenderMonitor(const PolicyContext& context) : context_(context) {}
 
   void update_silences(TimePoint now);
+  // See AdmissionController::get_queue_share.
+  void set_queue_share(double share) { queue_share_ = share; }
   // While `is_held`, the slowest senders stay those at its start.
   void hold_slowest_senders(bool is_held);
 
@@ -27,7 +29,8 @@ class SenderMonitor {
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
-  // Those that are down, or else the slowest.
+  std::vector<SenderId> list_down_senders(TimePoint now) const;
+  // Those that are down, or else the slowest. All senders stand for a limit that they share.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
 
  private:
@@ -38,6 +41,7 @@ class SenderMonitor {
   std::vector<Silence> silences_;  // Indexed by SenderId.
   std::vector<SenderId> held_senders_;
   TimePoint outage_time_ = kLongAgo;
+  double queue_share_ = 0;
 };
 
 }  // namespace tfb

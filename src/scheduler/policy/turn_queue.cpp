@@ -26,6 +26,11 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
     entry.deficit = 0;
   }
   const ReceiverReport& report = monitor_.get_receiver(receiver_id).report;
+  if (report.credit_limit + receiver.frames.size() >=
+      receiver.assignment_count + receiver.profile.slot_count) {
+    unreported_revocations_.erase(receiver_id);
+  }
+  if (entry.skip_time != kNever && state_.has_unsaved_frame(receiver_id)) entry.skip_time = kNever;
   max_link_bytes_per_s_ = std::max(max_link_bytes_per_s_, report.peak_bytes_per_s);
   if (!has_credit(receiver_id)) return;
   const std::uint64_t bytes_per_s = report.link_bytes_per_s;
@@ -69,11 +74,25 @@ void TurnQueue::begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoi
 
 void TurnQueue::end_backoff(ReceiverId receiver_id) { get_entry(receiver_id).failure_count = 0; }
 
+void TurnQueue::record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now) {
+  end_backoff(receiver_id);
+  Entry& entry = get_entry(receiver_id);
+  entry.has_lagged = has_lagged;
+  if (!has_lagged) entry.timely_save_time = now;
+}
+
+bool TurnQueue::is_credit_in_transit(TimePoint now) const {
+  return std::ranges::any_of(unreported_revocations_, [&](ReceiverId id) {
+    return state_.get_receiver(id).accepts_frames() && monitor_.is_receiver_up(state_, id, now);
+  });
+}
+
 std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_bytes,
                                                             const Preference& preference,
                                                             TimePoint now) {
-  std::size_t lookahead_count = preference.lookahead_count;
+  std::size_t passed_count = 0;
   std::optional<Choice> earliest;
+  std::optional<Choice> reliable;  // The earliest that a retry need not avoid.
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
   std::optional<Choice> on_busy_host;
@@ -93,6 +112,11 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
         preference.is_search_bounded ? 0ns : host_links_.get_wait_time(receiver_id, now);
     if (const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
         duration > preference.max_duration) {
+      if (is_link_test_due(receiver_id, frame_bytes, preference, now)) {
+        tested_receiver_ = receiver_id;
+        return take_turn({receiver_id, turn, earliest ? earliest->turn : turn, true}, frame_bytes,
+                         now);
+      }
       if (duration + host_wait < min_duration) {
         fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
         min_duration = duration + host_wait;
@@ -110,8 +134,15 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     const Choice choice{receiver_id, turn, earliest->turn};
     if (host_wait == 0ns && is_preferred(choice, preference))
       return take_turn(choice, frame_bytes, now);
-    if (lookahead_count-- == 0) break;
+    if (preference.is_retry() && !reliable && host_wait == 0ns && is_turn_near(choice) &&
+        !is_avoided(receiver_id, preference)) {
+      reliable = choice;
+    }
+    // Revoked turns collect at the head of the queue, where they can fill the whole lookahead.
+    if (passed_count++ >= preference.lookahead_count && (reliable || !preference.is_retry())) break;
   }
+  if (reliable && is_avoided(earliest->receiver_id, preference))
+    return take_turn(*reliable, frame_bytes, now);
   if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns)) {
     earliest = on_busy_host;
   }
@@ -132,16 +163,44 @@ TurnQueue::Choice TurnQueue::choose_on_busy_host(const std::optional<Choice>& ea
              : *earlier;
 }
 
+// Only an attempt corrects the prediction that denies a receiver its attempts. A backlog denies
+// them for less than frame_deadline. One test at a time bounds the waste if the predictions are
+// right.
+bool TurnQueue::is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                                 const Preference& preference, TimePoint now) {
+  if (!preference.allows_link_test || state_.has_unsaved_frame(receiver_id)) return false;
+  Entry& entry = get_entry(receiver_id);
+  entry.skip_time = std::min(entry.skip_time, now);
+  const Timing& timing = monitor_.get_timing();
+  if (now - entry.skip_time < timing.frame_deadline ||
+      (tested_receiver_ && state_.has_unsaved_frame(*tested_receiver_))) {
+    return false;
+  }
+  const bool is_declared_too_slow =
+      monitor_.get_receiver(receiver_id).report.peak_bytes_per_s > 0 &&
+      monitor_.get_declared_wire_time(receiver_id, frame_bytes) > preference.max_duration;
+  // The frame must have time for a retry, unless no receiver is predicted to be fast enough.
+  return !is_declared_too_slow &&
+         (preference.max_duration >= scale_duration(timing.get_drop_age(), kSlackShare) ||
+          !has_fast_receiver(frame_bytes, preference, receiver_id));
+}
+
+bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference) {
+  const Entry& entry = get_entry(receiver_id);
+  if (!preference.is_retry())
+    return preference.avoids_repeated_failures && entry.failure_count >= 2;
+  return entry.failure_count >= 1 || entry.has_lagged ||
+         monitor_.get_receiver(receiver_id).late_answer_time > entry.timely_save_time;
+}
+
+// A receiver takes at most one turn early, or it would get every frame of a failed group.
+bool TurnQueue::is_turn_near(const Choice& choice) const {
+  return choice.turn <= choice.virtual_time + state_.get_receiver(choice.receiver_id).get_stride();
+}
+
 bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference) {
-  const ReceiverId receiver_id = choice.receiver_id;
-  // A receiver takes at most one turn early, or it would get every frame of a failed group.
-  const bool is_turn_near =
-      choice.turn <= choice.virtual_time + state_.get_receiver(receiver_id).get_stride();
-  const std::size_t failure_count = get_entry(receiver_id).failure_count;
-  const bool is_avoided = (preference.avoids_repeated_failures && failure_count >= 2) ||
-                          (preference.report_time != kLongAgo && failure_count >= 1);
-  return is_turn_near && !is_avoided &&
-         monitor_.get_receiver(receiver_id).report_time >= preference.report_time;
+  return is_turn_near(choice) && !is_avoided(choice.receiver_id, preference) &&
+         monitor_.get_receiver(choice.receiver_id).report_time >= preference.report_time;
 }
 
 TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,

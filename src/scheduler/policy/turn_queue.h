@@ -16,16 +16,21 @@ class TurnQueue {
     ReceiverId receiver_id{};
     VirtualTime turn = 0;
     VirtualTime virtual_time = 0;
+    bool is_link_test = false;  // The receiver is predicted to be too slow, which may be wrong.
   };
 
   struct Preference {
-    // For a retry: the receiver has reported since then, and its last attempt did not fail.
+    // For a retry: the receiver has reported since then, and its last attempt neither failed nor
+    // lagged.
     TimePoint report_time = kLongAgo;
     bool avoids_repeated_failures = false;    // Its last two attempts did not both fail.
     std::size_t lookahead_count = 0;          // How many receivers may be passed over.
     Duration max_duration = Duration::max();  // If none is that fast, the fastest are preferred.
     Duration overhead{};
     bool is_search_bounded = false;  // Only the next few receivers are compared by duration.
+    bool allows_link_test = false;   // The farm has bandwidth for an attempt that may be wasted.
+
+    bool is_retry() const { return report_time != kLongAgo; }
   };
 
   TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
@@ -36,6 +41,10 @@ class TurnQueue {
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
   void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
   void end_backoff(ReceiverId receiver_id);
+  void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
+  void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
+  // True if a revocation has freed a slot whose credit has yet to arrive.
+  bool is_credit_in_transit(TimePoint now) const;
 
   // Returns the trusted receiver with the earliest turn, or a near one that meets `preference`.
   // The caller must assign it a frame.
@@ -66,9 +75,16 @@ class TurnQueue {
     VirtualTime deficit = 0;  // Of forfeited turns that are still to be made up.
     bool is_suspect = false;
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
+    TimePoint timely_save_time = kLongAgo;
+    bool has_lagged = false;       // In its latest saved attempt.
+    TimePoint skip_time = kNever;  // When it was first predicted too slow since its last attempt.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
+  bool is_avoided(ReceiverId receiver_id, const Preference& preference);
+  bool is_turn_near(const Choice& choice) const;
+  bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                        const Preference& preference, TimePoint now);
   bool is_preferred(const Choice& choice, const Preference& preference);
   Choice choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
                              const Preference& preference, TimePoint now);
@@ -89,6 +105,8 @@ class TurnQueue {
   std::vector<Entry> entries_;
   std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
   std::set<ReceiverId> suspects_;
+  std::set<ReceiverId> unreported_revocations_;
+  std::optional<ReceiverId> tested_receiver_;  // Of the latest link test.
   // Of any receiver so far. An undeclared link is unlimited.
   std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;

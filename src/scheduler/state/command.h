@@ -57,10 +57,12 @@ struct SaveFrame {
 
 // Drops the frames in `range` that have no outcome.
 struct DropFrames {
+  static constexpr std::size_t kVersion2FieldCount = 4;
   RunId run_id = 0;
   FrameRange range;
   Outcome reason{};
   std::vector<SenderId> senders;
+  std::optional<ReceiverId> receiver_id;  // Named unless the frame has a receiver of its own.
 };
 
 struct ReleaseFrame {

@@ -85,6 +85,7 @@ bool Transition::operator()(const SaveFrame& command) {
 // The range may span a series of runs. A run needs no piece of a sender that it excludes.
 bool Transition::operator()(const DropFrames& command) {
   if (!is_drop_reason(command.reason)) return false;
+  if (command.receiver_id && !has_receiver(*command.receiver_id)) return false;
   bool has_effect = false;
   for (const auto& [run_id, range] :
        state_.run_catalog.resolve_range(command.run_id, command.range)) {
@@ -103,7 +104,7 @@ bool Transition::operator()(const DropFrames& command) {
           may_have_lost_outcomes({run_id, hole})) {
         settle_range({run_id, hole}, Outcome::kUnknown);
       } else {
-        drop_range({run_id, hole}, command.reason, senders);
+        drop_range({run_id, hole}, command.reason, senders, command.receiver_id);
       }
       has_effect = true;
     }
@@ -148,13 +149,13 @@ void Transition::record_outcome(RunFrames frames, Outcome outcome) {
 }
 
 // None of `frames` has an outcome.
-void Transition::drop_range(RunFrames frames, Outcome reason,
-                            const std::vector<SenderId>& senders) {
+void Transition::drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders,
+                            std::optional<ReceiverId> receiver_id) {
   const auto [run_id, range] = frames;
-  std::optional<ReceiverId> receiver_id;
   auto entry = state_.frames.lower_bound({run_id, range.first});
   while (entry != state_.frames.end() && entry->first <= FrameKey{run_id, range.last}) {
-    if (reason == Outcome::kTransferTimeout) receiver_id = entry->second.receiver_id;
+    if (reason == Outcome::kTransferTimeout && entry->second.receiver_id)
+      receiver_id = entry->second.receiver_id;
     end_attempt(entry->first, RevocationCause::kFrameDropped, senders);
     entry = state_.frames.erase(entry);
   }

@@ -60,9 +60,8 @@ bool Transition::operator()(const RegisterReceiver& command) {
   end_attempts(receiver_id, RevocationCause::kReceiverRestarted);
   discard_backups(receiver_id, BackupDiscardCause::kHolderRestarted);
   ReceiverRecord& receiver = change_receiver(receiver_id);
-  if (receiver.profile.capacity_hz != profile.capacity_hz) {
-    receiver.capacity_hz = profile.capacity_hz;
-  }
+  if (receiver.profile.capacity_hz != profile.capacity_hz)
+    set_capacity(receiver, profile.capacity_hz);
   receiver.profile = profile;
   receiver.incarnation = Incarnation{position_};
   receiver.process_token = command.process_token;
@@ -97,8 +96,7 @@ bool Transition::operator()(const ReceiverChanged& command) {
   if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz)) return false;
   ReceiverRecord& receiver = change_receiver(command.receiver_id);
   receiver.is_draining = command.is_draining;
-  receiver.capacity_hz = command.capacity_hz;
-  receiver.next_turn = std::min(receiver.next_turn, state_.virtual_time + receiver.get_stride());
+  set_capacity(receiver, command.capacity_hz);
   if (command.is_retired) {
     receiver.is_retired = true;
     end_attempts(command.receiver_id, RevocationCause::kReceiverRetired);
@@ -124,6 +122,12 @@ bool Transition::operator()(const ConditionObserved& command) {
     state_.receivers[command.node_index].condition = command.condition;
   }
   return emit_event(command);
+}
+
+// The next turn may be a whole stride of the previous capacity ahead.
+void Transition::set_capacity(ReceiverRecord& receiver, double capacity_hz) const {
+  receiver.capacity_hz = capacity_hz;
+  receiver.next_turn = std::min(receiver.next_turn, state_.virtual_time + receiver.get_stride());
 }
 
 // Multiples of the golden ratio spread the first turns evenly, however many receivers follow.

@@ -74,10 +74,12 @@ class Transition {
   static std::optional<ReceiverId> choose_source(const FrameRecord& frame);
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void add_receiver(const ReceiverProfile& profile);
+  void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;
   void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
   void end_attempts(ReceiverId receiver_id, RevocationCause cause);
   void record_outcome(RunFrames frames, Outcome outcome);
-  void drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders);
+  void drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders,
+                  std::optional<ReceiverId> receiver_id = {});
   RunInfo* find_active_run(RunId run_id);
   bool start_run(const RunInfo& run);
   bool stop_run(RunInfo run, FrameId end_frame_id);
