@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <iostream>
+#include <random>
 #include <thread>
 
 using namespace std::chrono_literals;
@@ -14,12 +15,13 @@ int main(int argument_count, char** arguments) try {
   tfb::RunAnnouncement run;
   while (!(run = producer.get_run()).is_active) producer.wait_for_events(1s);
 
+  // The tag tells this program's pieces from those that it inherits from an earlier one.
+  const std::uint64_t tag = std::mt19937_64(std::random_device()())();
   std::uint64_t pending_count = 0;
   std::uint64_t saved_count = 0;
   const auto poll_events = [&] {
     while (const auto event = producer.poll_event()) {
-      if (event->kind != tfb::PieceEvent::Kind::kOutcome || event->id.run_id != run.run_id)
-        continue;
+      if (event->kind != tfb::PieceEvent::Kind::kOutcome || event->id.tag != tag) continue;
       --pending_count;
       if (event->outcome == tfb::Outcome::kSaved) ++saved_count;
     }
@@ -29,7 +31,7 @@ int main(int argument_count, char** arguments) try {
   for (std::uint64_t index = 0; index < frame_count; ++index) {
     std::this_thread::sleep_until(start_time + index * 2800us);
     poll_events();
-    const tfb::PieceId id{run.run_id, run.first_frame_id + index};
+    const tfb::PieceId id{run.run_id, run.first_frame_id + index, tag};
     auto loan = producer.loan_buffer(4096);
     if (loan) std::ranges::fill(loan->get_payload(), id.frame_id % 256);
     const auto result =
