@@ -11,7 +11,7 @@ readonly BUILD_PACKAGES=(
 )
 readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy python3-numpy)
 readonly TEST_PACKAGES=(
-  python3-pytest python3-pytest-xdist python3-pip python3-setuptools python3-wheel spin
+  python3-pytest python3-pytest-xdist python3-pip python3-setuptools python3-wheel spin strace
 )
 readonly SWEEP_PACKAGES=(python3-matplotlib)
 readonly FUZZ_PACKAGES=(clang libclang-rt-dev)

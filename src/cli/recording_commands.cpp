@@ -5,6 +5,7 @@
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
 #include "net/socket.h"
+#include "operator/errors.h"
 #include "operator/selectors.h"
 #include "recording/replay/replay.h"
 #include "tfb/frame_monitor.h"
@@ -51,6 +52,16 @@ std::string format_fields(const Json& report) {
   return text;
 }
 
+// Gives a timeout the exit status that it has in the other commands.
+ExitStatus run_with_timeout_status(const std::function<ExitStatus()>& run_command) {
+  try {
+    return run_command();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::timed_out) throw;
+    throw OperatorError(OperatorError::Kind::kUnavailable, error.what());
+  }
+}
+
 ExitStatus record_frames(const RecordArguments& arguments) {
   const double fraction = check_range("--fraction", arguments.fraction, 1e-9, 1);
   const double duration_s = check_range("--duration-s", arguments.duration_s, 0, kMaxSeconds);
@@ -60,12 +71,17 @@ ExitStatus record_frames(const RecordArguments& arguments) {
   RecordingWriter writer(arguments.file);
   const TimePoint end_time = std::chrono::steady_clock::now() + convert_seconds(duration_s);
   std::uint64_t frame_count = 0;
-  while (is_interrupted == 0 && frame_count != arguments.frame_count &&
-         std::chrono::steady_clock::now() < end_time) {
-    if (const auto frame = monitor.sample_frame(100ms)) {
-      writer.write_frame(*frame);
-      ++frame_count;
+  try {
+    while (is_interrupted == 0 && frame_count != arguments.frame_count &&
+           std::chrono::steady_clock::now() < end_time) {
+      if (const auto frame = monitor.sample_frame(100ms)) {
+        writer.write_frame(*frame);
+        ++frame_count;
+      }
     }
+  } catch (const std::exception&) {
+    writer.sync_file();  // The frames before the error are a valid recording.
+    throw;
   }
   writer.sync_file();
   arguments.output.print_report(
@@ -149,7 +165,8 @@ void add_record_command(CLI::App& app) {
       app, "record", "Write a sample of a local receiver's saved frames to a new file",
       "tfb record sample.tfb --data-directory /dev/shm/tfb/proc-0001 --fraction 0.1 "
       "--duration-s 600",
-      arguments->output, [arguments] { return record_frames(*arguments); });
+      arguments->output,
+      [arguments] { return run_with_timeout_status([&] { return record_frames(*arguments); }); });
   command.add_option("file", arguments->file, "The recording to create")->required();
   command
       .add_option("--data-directory", arguments->data_directory, "The receiver's data_directory")
@@ -170,7 +187,8 @@ void add_replay_command(CLI::App& app) {
       app, "replay", "Replay recordings to local consumers, or through local senders",
       "tfb replay sample.tfb --data-directory /dev/shm/replay\n"
       "  tfb replay sample.tfb --senders 'readout-*' --rate-hz 100 --frame-count 6000",
-      arguments->output, [arguments] { return replay_frames(*arguments); });
+      arguments->output,
+      [arguments] { return run_with_timeout_status([&] { return replay_frames(*arguments); }); });
   command.add_option("files", arguments->files, "The recordings, in the order of their replay")
       ->required()
       ->check(CLI::ExistingFile);

@@ -35,6 +35,10 @@ FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConf
   const std::filesystem::path path = node.data_directory / "identity";
   const std::string expected = fmt::format("{}{} {} of cluster {}\n", kMagic,
                                            get_role_name(node.role), node.name, cluster_id);
+  // Its buffer has recorded frames, whose ids a real frame can have too.
+  if (!exists(path) && exists(node.data_directory / "replay.lock")) {
+    throw std::runtime_error(subject + " is from `tfb replay`: delete it, or choose another");
+  }
   const std::string stored = read_small_file(path);
   // A power loss can leave the file empty or zero-filled.
   if (stored.find_first_not_of('\0') == std::string::npos) {

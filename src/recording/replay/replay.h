@@ -1,4 +1,5 @@
-// Replays a recording; see docs/recordings.md. Every function throws std::runtime_error.
+// Replays a recording; see docs/recordings.md. Every function throws std::runtime_error, which is
+// a std::system_error with std::errc::timed_out if a node or a run did not appear in time.
 #pragma once
 
 #include <array>

@@ -33,8 +33,10 @@ class ReplayReadout {
       const RunAnnouncement run = producer_.get_run();
       if (run.is_active && !run.end_frame_id) return run;
       if (!wait_for_events(deadline)) {
-        throw std::runtime_error(fmt::format(
-            "sender_id={} is in no active run: start one with `tfb run start`", sender_.sender_id));
+        throw std::system_error(
+            std::make_error_code(std::errc::timed_out),
+            fmt::format("sender_id={} is in no active run: start one with `tfb run start`",
+                        sender_.sender_id));
       }
     }
   }
@@ -96,7 +98,8 @@ RunAnnouncement wait_for_common_run(std::vector<ReplayReadout>& readouts, TimePo
     };
     if (std::ranges::all_of(readouts, agrees)) return run;
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw std::runtime_error(fmt::format("not every sender announces run_id={}", run.run_id));
+      throw std::system_error(std::make_error_code(std::errc::timed_out),
+                              fmt::format("not every sender announces run_id={}", run.run_id));
     }
   }
 }
