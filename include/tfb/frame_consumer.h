@@ -15,7 +15,8 @@ namespace tfb {
 
 class SlotHolder;
 
-// One frame that only this worker holds. It stays valid while the receiver restarts. Destroying it
+// One frame, whose slot only this worker holds; after a fault, another receiver may deliver the
+// frame too, as a possible redelivery. It stays valid while the receiver restarts. Destroying it
 // without FrameConsumer::release_frame counts as a failed delivery, as the worker's exit does: the
 // frame is delivered again. It must not outlive its consumer.
 class AcquiredFrame {
@@ -41,7 +42,8 @@ class AcquiredFrame {
 
 // One reconstruction worker. Not thread-safe: each thread or process creates its own, after any
 // fork. A worker may hold several frames and release them in any order. It keeps them until it
-// releases them or exits, however long it is paused.
+// releases them or exits, however long it is paused. In a forked child, acquire_frame and
+// release_frame throw std::logic_error, and destruction leaves the parent's frames as they are.
 class FrameConsumer {
  public:
   // Waits up to `timeout` for the receiver to create its buffer in `data_directory`. Throws
@@ -53,6 +55,7 @@ class FrameConsumer {
   ~FrameConsumer();
 
   // Contains every payload. Read-only, page-aligned, and at one address for the consumer's life.
+  // During a resize, it waits for the new buffer and throws as the constructor does.
   std::span<const std::uint8_t> get_region() const;
   // Maps every page now, so that no read takes a page fault.
   void prefault_region();
@@ -64,7 +67,8 @@ class FrameConsumer {
   // Says that reconstruction is done with the frame. The system then discards both of its copies.
   void release_frame(AcquiredFrame frame);
 
-  // For an event loop: after acquire_frame has returned nullopt, readable at the next offer.
+  // For an event loop: after acquire_frame has returned nullopt, readable at the next offer, and
+  // when the buffer is deleted or replaced. The first call starts a thread that checks for that.
   int get_event_descriptor() const;
 
  private:

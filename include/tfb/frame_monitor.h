@@ -23,8 +23,8 @@ class FrameMonitor {
   ~FrameMonitor();
 
   // Returns a verified copy of the oldest saved frame that is in the buffer and was not sampled, or
-  // nullopt after `timeout`. The copy is valid until the next call. Throws std::runtime_error if
-  // the buffer was deleted or replaced.
+  // nullopt after `timeout`. The copy is valid until the next call. It follows a resize, and
+  // throws std::runtime_error if the buffer was deleted.
   std::optional<FrameView> sample_frame(std::chrono::nanoseconds timeout);
 
  private:

@@ -16,7 +16,7 @@ enum class Outcome : std::uint8_t {
   kFrameTooLarge,
   kTransferTimeout,
   kSchedulerUnavailable,
-  // The piece is rejected; this says nothing about its frame.
+  // The piece is rejected, whatever becomes of its frame. The ledger may drop that as kOutsideRun.
   kDuplicatePiece,  // The sender already had a piece, or a skip, for this frame.
   kOutsideRun,      // The run, the frame id or the sender is not part of an active run.
   // The part of the ledger that had the frame's outcome was archived or lost.

@@ -86,8 +86,11 @@ class PieceLoan {
 // event still arrives once. A restarted producer inherits the pieces that are not released, and
 // receives both events of each.
 //
-// If the buffer is deleted or resized, publishing and waiting throw std::runtime_error as soon as
-// a sender has noticed. Destroy the producer then, and create a new one.
+// If the buffer is deleted or resized, publishing and waiting throw std::runtime_error, and the
+// event descriptor becomes readable; a thread of the producer checks for that every 0.1 s. Destroy
+// the producer then, and create a new one, which gets the events that were not polled.
+//
+// In a forked child, loaning, publishing, polling and waiting throw std::logic_error.
 //
 // A program either manages the region itself (publish_piece) or uses loans (loan_buffer,
 // publish_loan). Using one while memory of the other is held throws std::logic_error.

@@ -19,7 +19,7 @@ typedef enum tfb_status {
   TFB_OVERFLOW = 2     /* The piece was not queued, and its frame is dropped. */
 } tfb_status;
 
-/* Describes this thread's last negative status. Valid until the next one. */
+/* Describes this thread's last negative status, or absent buffer. Valid until the next one. */
 const char* tfb_get_last_error(void);
 /* `outcome` is a value of tfb::Outcome. Returns NULL for any other value. */
 const char* tfb_get_outcome_name(uint32_t outcome);
@@ -57,6 +57,12 @@ typedef struct tfb_run {
 typedef void (*tfb_held_piece_visitor)(void* context, const tfb_piece_id* id,
                                        const tfb_segment* segments, size_t segment_count);
 
+typedef struct tfb_held_piece {
+  tfb_piece_id id;
+  const tfb_segment* segments;
+  size_t segment_count;
+} tfb_held_piece;
+
 tfb_status tfb_open_producer(const char* data_directory, int64_t timeout_ns,
                              tfb_producer** producer);
 /* Also cancels the unpublished loans. */
@@ -65,6 +71,9 @@ uint8_t* tfb_get_producer_region(const tfb_producer* producer, size_t* size_byte
 tfb_status tfb_prefault_producer_region(tfb_producer* producer);
 tfb_status tfb_visit_held_pieces(const tfb_producer* producer, tfb_held_piece_visitor visit,
                                  void* context);
+/* The same without a callback. *pieces is valid until the next call of this function. */
+tfb_status tfb_get_held_pieces(tfb_producer* producer, const tfb_held_piece** pieces,
+                               size_t* piece_count);
 /* `segments` may be NULL if segment_count is 0. */
 tfb_status tfb_publish_piece(tfb_producer* producer, const tfb_piece_id* id,
                              const tfb_segment* segments, size_t segment_count);
@@ -107,6 +116,11 @@ tfb_status tfb_open_consumer(const char* data_directory, int64_t timeout_ns,
                              tfb_consumer** consumer);
 /* Also abandons the held frames. */
 void tfb_close_consumer(tfb_consumer* consumer);
+/* Returns TFB_UNAVAILABLE if the new buffer of a resize does not appear within the timeout of
+ * tfb_open_consumer. */
+tfb_status tfb_map_consumer_region(const tfb_consumer* consumer, const uint8_t** region,
+                                   size_t* size_bytes);
+/* The same, but returns NULL and a size of 0 for any status other than TFB_OK. */
 const uint8_t* tfb_get_consumer_region(const tfb_consumer* consumer, size_t* size_bytes);
 tfb_status tfb_prefault_consumer_region(tfb_consumer* consumer);
 /* *frame is valid until it is released or abandoned. */
@@ -114,6 +128,7 @@ tfb_status tfb_acquire_frame(tfb_consumer* consumer, int64_t timeout_ns, const t
 tfb_status tfb_release_frame(tfb_consumer* consumer, const tfb_frame* frame);
 /* Counts as a failed delivery: the frame is delivered again. */
 tfb_status tfb_abandon_frame(tfb_consumer* consumer, const tfb_frame* frame);
+/* Returns -1 on an error; see tfb_get_last_error. */
 int tfb_get_consumer_descriptor(const tfb_consumer* consumer);
 
 /* Monitoring and recordings. *frame is valid until the next call with the same handle. */

@@ -1,6 +1,12 @@
-"""The declarations of include/tfb/tfb.h, and the ownership of native memory."""
+"""The declarations of include/tfb/tfb.h, and the ownership of native memory.
+
+A signal handler can raise at the start of any Python function, and after any call. So the owner of
+a native object exists before the call that takes it, and that call writes straight into the owner.
+"""
 
 import ctypes
+import functools
+import itertools
 import math
 import operator
 import os
@@ -63,7 +69,9 @@ class Frame(ctypes.Structure):
     )
 
 
-HeldPieceVisitor = ctypes.CFUNCTYPE(None, c_void_p, POINTER(PieceId), POINTER(c_uint64), c_size_t)
+class HeldPiece(ctypes.Structure):
+    _fields_ = (("id", PieceId), ("segments", POINTER(c_uint64)), ("segment_count", c_size_t))
+
 
 # Return type and argument types. c_int is a tfb_status or a descriptor.
 _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
@@ -73,7 +81,7 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "close_producer": (None, [c_void_p]),
     "get_producer_region": (c_void_p, [c_void_p, c_void_p]),
     "prefault_producer_region": (c_int, [c_void_p]),
-    "visit_held_pieces": (c_int, [c_void_p, HeldPieceVisitor, c_void_p]),
+    "get_held_pieces": (c_int, [c_void_p, c_void_p, c_void_p]),
     "publish_piece": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t]),
     "loan_buffer": (c_int, [c_void_p, c_size_t, c_void_p]),
     "publish_loan": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t]),
@@ -88,7 +96,7 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "get_run": (None, [c_void_p, c_void_p]),
     "open_consumer": (c_int, [c_char_p, c_int64, c_void_p]),
     "close_consumer": (None, [c_void_p]),
-    "get_consumer_region": (c_void_p, [c_void_p, c_void_p]),
+    "map_consumer_region": (c_int, [c_void_p, c_void_p, c_void_p]),
     "prefault_consumer_region": (c_int, [c_void_p]),
     "acquire_frame": (c_int, [c_void_p, c_int64, c_void_p]),
     "release_frame": (c_int, [c_void_p, c_void_p]),
@@ -142,19 +150,39 @@ def wait_for_success(call: Callable[[int], Any], timeout_s: float | None) -> boo
         remaining_s = max(deadline_s - time.monotonic(), 0)
         if check_status(call(int(min(remaining_s, _MAX_NATIVE_WAIT_S) * 1e9))):
             return True
-        if remaining_s <= _MAX_NATIVE_WAIT_S:
+        if time.monotonic() >= deadline_s:
             return False
 
 
-class Handle:
+class _Owner:
+    """Calls end_function(*parent_pointers, pointer) when the last reference ends.
+
+    The call is left out if a pointer is NULL, as after the garbage collector has ended the parent.
+    """
+
+    # Finalization runs no Python code, which a signal handler's exception could interrupt.
+    __del__ = property(operator.attrgetter("_finalize"))
+    _finalize: Callable[[], object] = int  # For an interrupted __init__.
+
+    def __init__(self, end_function: Callable[..., object], *parent_pointers: c_void_p) -> None:
+        self.pointer = c_void_p()
+        arguments = [filter(None, [pointer]) for pointer in (*parent_pointers, self.pointer)]
+        lazy_calls = itertools.chain(
+            map(end_function, *arguments), map(setattr, [self.pointer], ["value"], [None])
+        )
+        self._finalize = functools.partial(list, lazy_calls)
+
+
+class Handle(_Owner):
     """Closes a native object when the last reference ends, so that no array outlives its memory."""
 
-    def __init__(self, close_function: Callable[[c_void_p], None]) -> None:
-        self.pointer = c_void_p()
-        self._close_function = close_function
 
-    def __del__(self) -> None:
-        self._close_function(self.pointer)
+class Lease(_Owner):
+    """Abandons a frame, or cancels a loan, when no array refers to it."""
+
+    def __init__(self, handle: Handle, end_function: Callable[..., object]) -> None:
+        self.handle = handle
+        super().__init__(end_function, handle.pointer)
 
 
 class _Memory:
@@ -184,17 +212,24 @@ class BufferClient:
     def __init__(
         self, kind: str, data_directory: PathArgument, timeout_s: float | None, *arguments: float
     ) -> None:
+        self._data_directory, self._timeout_s = data_directory, timeout_s
         handle = Handle(getattr(library, f"tfb_close_{kind}"))
         open_client = getattr(library, f"tfb_open_{kind}")
         path, output = os.fsencode(data_directory), ctypes.byref(handle.pointer)
-        if not wait_for_success(
-            lambda timeout_ns: open_client(path, *arguments, timeout_ns, output), timeout_s
-        ):
-            raise TimeoutError(
-                f"no node created its buffer in data_directory={data_directory} "
-                f"within timeout_s={timeout_s}"
+        try:
+            self._wait_for_buffer(
+                lambda timeout_ns: open_client(path, *arguments, timeout_ns, output)
             )
-        self._open_handle: Handle | None = handle
+            self._open_handle: Handle | None = handle
+        finally:
+            del handle  # A traceback must not keep the buffer open.
+
+    def _wait_for_buffer(self, call: Callable[[int], Any]) -> None:
+        if not wait_for_success(call, self._timeout_s):
+            raise TimeoutError(
+                f"no node created its buffer in data_directory={self._data_directory} "
+                f"within timeout_s={self._timeout_s}"
+            )
 
     @property
     def _handle(self) -> Handle:

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import select
 import struct
 from collections.abc import Callable, Iterator
 
@@ -11,6 +12,14 @@ from tfb import _native
 from tfb._native import ByteArray, PathArgument, check_status, library
 
 _PIECE_FORMAT = struct.Struct("=4Q")  # tfb_piece
+_PIECE_ALIGNMENT_BYTES = 64
+
+
+def _copy_aligned(memory: ByteArray) -> ByteArray:
+    storage = np.empty(memory.size + _PIECE_ALIGNMENT_BYTES, np.uint8)
+    copy = storage[-storage.ctypes.data % _PIECE_ALIGNMENT_BYTES :][: memory.size]
+    copy[:] = memory
+    return copy
 
 
 class Frame:
@@ -27,7 +36,7 @@ class Frame:
         size_bytes = max((entry[1] + entry[2] for entry in entries), default=0) - start
         memory = _native.make_array(start, size_bytes, owner) if start else np.empty(0, np.uint8)
         if owner is None:
-            memory = memory.copy()
+            memory = _copy_aligned(memory)
         memory.flags.writeable = False
         self.pieces: dict[int, ByteArray] = {
             sender_id: memory[payload - start : payload - start + size]
@@ -35,44 +44,36 @@ class Frame:
         }
 
 
-class _Lease:
-    """Abandons an unreleased frame when no array refers to it."""
-
-    def __init__(self, handle: _native.Handle, address: int) -> None:
-        self._handle = handle
-        self.address: int | None = address
-
-    def end_with(self, function: Callable[[ctypes.c_void_p, int], int]) -> None:
-        if self.address is not None:
-            address, self.address = self.address, None
-            check_status(function(self._handle.pointer, address))
-
-    def __del__(self) -> None:
-        self.end_with(library.tfb_abandon_frame)
-
-
 class AcquiredFrame(Frame):
-    """A frame that only this worker holds.
+    """A frame whose slot only this worker holds.
 
     Its arrays are views of the slot, which other frames reuse after release_frame or abandon_frame:
     copy what must outlive that. A with block releases the frame, or abandons it on an exception.
     """
 
-    def __init__(self, handle: _native.Handle, address: int) -> None:
-        self._lease = _Lease(handle, address)
-        super().__init__(address, self._lease)
+    def __init__(self, lease: _native.Lease) -> None:
+        self._lease = lease
+        address = lease.pointer.value or 0
+        super().__init__(address, lease)
         is_marked = _native.Frame.from_address(address).is_possible_redelivery
         self.is_possible_redelivery = bool(is_marked)
 
     def release_frame(self) -> None:
         """Says that reconstruction is done. It does nothing if the frame is no longer held."""
-        self.pieces.clear()
-        self._lease.end_with(library.tfb_release_frame)
+        self._end_lease(library.tfb_release_frame)
 
     def abandon_frame(self) -> None:
         """Counts as a failed delivery: the frame is delivered again."""
-        self.pieces.clear()
-        self._lease.end_with(library.tfb_abandon_frame)
+        self._end_lease(library.tfb_abandon_frame)
+
+    def _end_lease(self, function: Callable[[ctypes.c_void_p, int], int]) -> None:
+        lease = self._lease
+        address, lease.pointer.value = lease.pointer.value, None
+        try:
+            if address and lease.handle.pointer:
+                check_status(function(lease.handle.pointer, address))
+        finally:
+            self.pieces.clear()
 
     def __enter__(self) -> "AcquiredFrame":
         return self
@@ -84,37 +85,59 @@ class AcquiredFrame(Frame):
             self.abandon_frame()
 
 
-def _wait_for_frame(
-    function: Callable[..., int], handle: _native.Handle, timeout_s: float | None
-) -> int:
-    """Returns the address of a tfb_frame, or 0 after timeout_s."""
-    address = ctypes.c_size_t()
-    _native.wait_for_success(
-        lambda timeout_ns: function(handle.pointer, timeout_ns, ctypes.byref(address)), timeout_s
-    )
-    return address.value
-
-
 class FrameConsumer(_native.BufferClient):
     """One reconstruction worker. Iterating over it acquires frames without end."""
 
     def __init__(self, data_directory: PathArgument, timeout_s: float | None = 60) -> None:
         super().__init__("consumer", data_directory, timeout_s)
+        # It keeps the frame of an interrupted acquire_frame for the next call.
+        self._next_lease: _native.Lease | None = None
+
+    def close(self) -> None:
+        self._next_lease = None
+        super().close()
 
     def get_region(self) -> ByteArray:
-        size = ctypes.c_size_t()
-        address = library.tfb_get_consumer_region(self._handle.pointer, ctypes.byref(size))
-        return _native.make_array(address, size.value, self._handle)
+        address, size = ctypes.c_size_t(), ctypes.c_size_t()
+        outputs = ctypes.byref(address), ctypes.byref(size)
+        self._wait_for_buffer(
+            lambda _: library.tfb_map_consumer_region(self._handle.pointer, *outputs)
+        )
+        return _native.make_array(address.value, size.value, self._handle)
 
     def prefault_region(self) -> None:
-        check_status(library.tfb_prefault_consumer_region(self._handle.pointer))
+        self._wait_for_buffer(lambda _: library.tfb_prefault_consumer_region(self._handle.pointer))
 
     def acquire_frame(self, timeout_s: float | None = None) -> AcquiredFrame | None:
-        address = _wait_for_frame(library.tfb_acquire_frame, self._handle, timeout_s)
-        return AcquiredFrame(self._handle, address) if address else None
+        """An exception from a signal handler loses no frame, and counts as no delivery."""
+        if self._next_lease is None:
+            self._next_lease = _native.Lease(self._handle, library.tfb_abandon_frame)
+        pointer = self._next_lease.pointer
+
+        def acquire_now() -> int:
+            return int(library.tfb_acquire_frame(self._handle.pointer, 0, ctypes.byref(pointer)))
+
+        # Python runs signal handlers during this wait, before any frame is taken.
+        def wait_and_acquire(timeout_ns: int) -> int:
+            poller = select.poll()
+            poller.register(self.get_event_descriptor(), select.POLLIN)
+            poller.poll(timeout_ns / 1e6)
+            return acquire_now()
+
+        if not (
+            pointer
+            or check_status(acquire_now())
+            or (timeout_s != 0 and _native.wait_for_success(wait_and_acquire, timeout_s))
+        ):
+            return None
+        frame = AcquiredFrame(self._next_lease)
+        self._next_lease = None
+        return frame
 
     def get_event_descriptor(self) -> int:
-        return int(library.tfb_get_consumer_descriptor(self._handle.pointer))
+        descriptor = int(library.tfb_get_consumer_descriptor(self._handle.pointer))
+        check_status(descriptor)
+        return descriptor
 
     def __iter__(self) -> Iterator[AcquiredFrame]:
         while frame := self.acquire_frame():
@@ -131,8 +154,13 @@ class FrameMonitor(_native.BufferClient):
 
     def sample_frame(self, timeout_s: float | None = None) -> Frame | None:
         """Returns a copy, which stays valid."""
-        address = _wait_for_frame(library.tfb_sample_frame, self._handle, timeout_s)
-        return Frame(address, None) if address else None
+        address = ctypes.c_size_t()
+        output = ctypes.byref(address)
+        _native.wait_for_success(
+            lambda timeout_ns: library.tfb_sample_frame(self._handle.pointer, timeout_ns, output),
+            timeout_s,
+        )
+        return Frame(address.value, None) if address else None
 
 
 def read_recording(path: PathArgument) -> Iterator[Frame]:

@@ -2,12 +2,13 @@
 
 import ctypes
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from tfb import _native
 from tfb._native import ByteArray, PathArgument, check_status, check_unsigned, library
 
 Segment = tuple[int, int]  # offset_bytes and size_bytes in the region.
+_NO_OUTCOME = 2**32 - 1  # Marks a native event that tfb_poll_event has not filled.
 
 
 class PieceEvent(NamedTuple):
@@ -32,24 +33,13 @@ class RunAnnouncement(NamedTuple):
     is_active: bool
 
 
-class _Lease:
-    """Cancels an unpublished loan when no array refers to it."""
-
-    def __init__(self, handle: _native.Handle, address: int) -> None:
-        self.handle = handle
-        self.address: int | None = address
-
-    def __del__(self) -> None:
-        if self.address is not None:
-            library.tfb_cancel_loan(self.handle.pointer, self.address)
-
-
 class PieceLoan:
     """Writable memory for one piece. No view of payload may be written after the publication."""
 
-    def __init__(self, handle: _native.Handle, address: int, size_bytes: int) -> None:
-        self._lease = _Lease(handle, address)
-        self.payload = _native.make_array(address, size_bytes, self._lease, is_writable=True)
+    def __init__(self, lease: _native.Lease, size_bytes: int) -> None:
+        self._lease = lease
+        address = lease.pointer.value or 0
+        self.payload = _native.make_array(address, size_bytes, lease, is_writable=True)
 
 
 def _make_id(run_id: int, frame_id: int, tag: int) -> object:
@@ -62,6 +52,18 @@ def _make_id(run_id: int, frame_id: int, tag: int) -> object:
     )
 
 
+def _convert_held_piece(piece: _native.HeldPiece) -> HeldPiece:
+    words = piece.segments
+    segments = [(words[2 * index], words[2 * index + 1]) for index in range(piece.segment_count)]
+    return HeldPiece(piece.id.run_id, piece.id.frame_id, piece.id.tag, segments)
+
+
+def _convert_event(event: _native.PieceEvent) -> PieceEvent:
+    piece_id, outcome = event.id, library.tfb_get_outcome_name(event.outcome).decode()
+    is_release = bool(event.is_release)
+    return PieceEvent(piece_id.run_id, piece_id.frame_id, piece_id.tag, is_release, outcome)
+
+
 class PieceProducer(_native.BufferClient):
     """Passes pieces to the local sender.
 
@@ -70,6 +72,8 @@ class PieceProducer(_native.BufferClient):
 
     def __init__(self, data_directory: PathArgument, timeout_s: float | None = 60) -> None:
         super().__init__("producer", data_directory, timeout_s)
+        # The events of an interrupted poll_events. The last one may be unfilled.
+        self._polled_events: list[_native.PieceEvent] = []
 
     def get_region(self) -> ByteArray:
         size = ctypes.c_size_t()
@@ -80,16 +84,10 @@ class PieceProducer(_native.BufferClient):
         check_status(library.tfb_prefault_producer_region(self._handle.pointer))
 
     def get_held_pieces(self) -> list[HeldPiece]:
-        pieces = []
-
-        def add_piece(_context: object, id_pointer: Any, words: Any, segment_count: int) -> None:
-            piece_id = id_pointer.contents
-            segments = [(words[2 * index], words[2 * index + 1]) for index in range(segment_count)]
-            pieces.append(HeldPiece(piece_id.run_id, piece_id.frame_id, piece_id.tag, segments))
-
-        visitor = _native.HeldPieceVisitor(add_piece)
-        check_status(library.tfb_visit_held_pieces(self._handle.pointer, visitor, None))
-        return pieces
+        pieces, count = ctypes.POINTER(_native.HeldPiece)(), ctypes.c_size_t()
+        outputs = ctypes.byref(pieces), ctypes.byref(count)
+        check_status(library.tfb_get_held_pieces(self._handle.pointer, *outputs))
+        return [_convert_held_piece(pieces[index]) for index in range(count.value)]
 
     def publish_piece(
         self, run_id: int, frame_id: int, segments: Sequence[Segment], tag: int = 0
@@ -106,9 +104,10 @@ class PieceProducer(_native.BufferClient):
     def loan_buffer(self, size_bytes: int) -> PieceLoan | None:
         """Returns None if the region has no free range of size_bytes."""
         size_bytes = check_unsigned("size_bytes", size_bytes)
-        address = ctypes.c_size_t()
-        status = library.tfb_loan_buffer(self._handle.pointer, size_bytes, ctypes.byref(address))
-        return PieceLoan(self._handle, address.value, size_bytes) if check_status(status) else None
+        lease = _native.Lease(self._handle, library.tfb_cancel_loan)
+        output = ctypes.byref(lease.pointer)
+        status = library.tfb_loan_buffer(lease.handle.pointer, size_bytes, output)
+        return PieceLoan(lease, size_bytes) if check_status(status) else None
 
     def publish_loan(
         self,
@@ -120,15 +119,15 @@ class PieceProducer(_native.BufferClient):
     ) -> bool:
         """Publishes the loan's payload, or its first size_bytes."""
         lease = loan._lease
-        if lease.address is None or lease.handle is not self._handle:
+        if not lease.pointer or lease.handle is not self._handle:
             raise ValueError("the loan is published already, or is from another producer")
         piece_id = _make_id(run_id, frame_id, tag)
         size = (
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
-        address, lease.address = lease.address, None
         loan.payload.flags.writeable = False
-        return check_status(library.tfb_publish_loan(self._handle.pointer, piece_id, address, size))
+        address, lease.pointer.value = lease.pointer.value, None
+        return check_status(library.tfb_publish_loan(lease.handle.pointer, piece_id, address, size))
 
     def skip_frame(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
         piece_id = _make_id(run_id, frame_id, tag)
@@ -139,26 +138,31 @@ class PieceProducer(_native.BufferClient):
         return check_status(library.tfb_report_overflow(self._handle.pointer, piece_id))
 
     def poll_events(self) -> list[PieceEvent]:
-        """Returns all pending events."""
-        events = []
-        event = _native.PieceEvent()
-        piece_id = event.id
-        while check_status(library.tfb_poll_event(self._handle.pointer, ctypes.byref(event))):
-            outcome = library.tfb_get_outcome_name(event.outcome).decode()
-            is_release = bool(event.is_release)
-            events.append(
-                PieceEvent(piece_id.run_id, piece_id.frame_id, piece_id.tag, is_release, outcome)
-            )
+        """Returns all pending events. An exception from a signal handler loses none."""
+        polled = self._polled_events
+        while True:
+            if not polled or polled[-1].outcome != _NO_OUTCOME:
+                polled.append(_native.PieceEvent(outcome=_NO_OUTCOME))
+            output = ctypes.byref(polled[-1])
+            if not check_status(library.tfb_poll_event(self._handle.pointer, output)):
+                break
+        events = list(map(_convert_event, polled[:-1]))
+        del polled[:-1]
         return events
 
+    def _has_polled_events(self) -> bool:
+        return bool(self._polled_events) and self._polled_events[0].outcome != _NO_OUTCOME
+
     def wait_for_events(self, timeout_s: float | None = None) -> bool:
-        return _native.wait_for_success(
+        return self._has_polled_events() or _native.wait_for_success(
             lambda timeout_ns: library.tfb_wait_for_events(self._handle.pointer, timeout_ns),
             timeout_s,
         )
 
     def prepare_to_wait(self) -> bool:
-        return check_status(library.tfb_prepare_to_wait(self._handle.pointer))
+        return not self._has_polled_events() and check_status(
+            library.tfb_prepare_to_wait(self._handle.pointer)
+        )
 
     def get_event_descriptor(self) -> int:
         return int(library.tfb_get_producer_descriptor(self._handle.pointer))

@@ -25,6 +25,12 @@ struct stat get_status(int descriptor) {
   return status;
 }
 
+bool has_lost_name(dev_t device, ino_t inode, const std::filesystem::path& path) {
+  struct stat named {};
+  if (stat(path.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
+  return named.st_ino != inode || named.st_dev != device;
+}
+
 // The kernel maps a huge page with one entry only at an address that is aligned like its offset.
 void* map_aligned(int descriptor, std::size_t size_bytes, int protection) {
   const std::size_t mapped_bytes = round_up(size_bytes, static_cast<std::size_t>(getpagesize()));
@@ -58,6 +64,11 @@ void process_in_parallel(ByteView range, const std::function<void(ByteView)>& pr
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags) {
   const std::string operation = "cannot open " + path.string();
+  // A client may run with a closed standard stream, whose output must never reach this file.
+  std::vector<FileDescriptor> placeholders;
+  for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard) {
+    if (fcntl(standard, F_GETFD) < 0) placeholders.emplace_back(open("/", O_PATH | O_CLOEXEC));
+  }
   return FileDescriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0660), operation));
 }
 
@@ -92,11 +103,16 @@ void sync_file_and_directory(int descriptor, const std::filesystem::path& path) 
 
 bool is_file_deleted(int descriptor, const std::filesystem::path& path) {
   const struct stat opened = get_status(descriptor);
-  if (opened.st_nlink == 0) return true;
-  struct stat named {};
-  if (stat(path.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
-  return named.st_ino != opened.st_ino || named.st_dev != opened.st_dev;
+  return opened.st_nlink == 0 || has_lost_name(opened.st_dev, opened.st_ino, path);
 }
+
+FileIdentity::FileIdentity(int descriptor, std::filesystem::path path) : path_(std::move(path)) {
+  const struct stat opened = get_status(descriptor);
+  device_ = opened.st_dev;
+  inode_ = opened.st_ino;
+}
+
+bool FileIdentity::is_deleted() const { return has_lost_name(device_, inode_, path_); }
 
 MappedFile::MappedFile(const std::filesystem::path& path, int flags, int protection)
     : path_(absolute(path)), descriptor_(open_file(path_, flags)) {
@@ -155,6 +171,13 @@ void MappedFile::sync_range(ByteView range) const {
   const std::string operation = "cannot sync " + path_.string();
   check_system_call(msync(const_cast<std::uint8_t*>(range.data()), range.size(), MS_SYNC),
                     operation);
+}
+
+void MappedFile::close_file() {
+  const void* address =
+      mmap(bytes_.data(), bytes_.size(), PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot unmap " + path_.string());
+  descriptor_ = {};
 }
 
 bool MappedFile::try_lock(std::int64_t offset, bool is_shared) const {

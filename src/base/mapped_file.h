@@ -38,6 +38,18 @@ void sync_file_and_directory(int descriptor, const std::filesystem::path& path);
 // True if `path` no longer names the open file: it was deleted, renamed or replaced.
 bool is_file_deleted(int descriptor, const std::filesystem::path& path);
 
+// The same test as is_file_deleted, for a thread that does not own the descriptor.
+class FileIdentity {
+ public:
+  FileIdentity(int descriptor, std::filesystem::path path);
+  bool is_deleted() const;
+
+ private:
+  std::filesystem::path path_;
+  std::uint64_t device_ = 0;
+  std::uint64_t inode_ = 0;
+};
+
 // A shared mapping of a whole file. Every method throws std::system_error.
 class MappedFile {
  public:
@@ -65,6 +77,9 @@ class MappedFile {
   void sync_range(ByteView range) const;
   // For an empty file on tmpfs. Ranges for which the kernel has no huge page stay as they are.
   void allocate_huge_pages() const;
+
+  // Closes the file, which frees its space if it is deleted. get_bytes stays readable, as zeros.
+  void close_file();
 
   // Locks belong to this object, and name a byte offset that may be beyond the end of the file. The
   // kernel drops them when the object is destroyed or its process exits. None blocks.

@@ -40,8 +40,14 @@ void DescriptorTable::inherit_descriptors() {
     const std::uint64_t sequence = descriptor.sequence.load();
     // A restored or damaged publish_count must not repeat a sequence number that has a result.
     publish_count_ = std::max(publish_count_, layout_.records[index].get_verified_sequence());
-    if (sequence == 0) free_descriptors_.push_back(index);
-    if (sequence == 0 || !descriptor.has_intact_id()) continue;
+    if (sequence == 0) {
+      free_descriptors_.push_back(index);
+      continue;
+    }
+    if (!descriptor.has_intact_id()) {
+      clear_segments(index);
+      continue;
+    }
     // The last producer may have ended right after the commit point of this publication.
     if (sequence > layout_.producer->publish_count.load()) {
       layout_.publish_ring[(sequence - 1) % layout_.publish_ring.size()].store(index);

@@ -21,7 +21,8 @@ class DescriptorTable {
     std::optional<std::uint64_t> freed_offset_bytes;
   };
 
-  // A descriptor with a damaged id stays unused. One with damaged segments loses its payload.
+  // A damaged descriptor loses its payload, and is marked so that a sender which holds the piece
+  // does not send that memory. One with a damaged id stays unused.
   explicit DescriptorTable(const PieceLayout& layout);
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,

@@ -20,6 +20,8 @@ bool FrameBufferMapping::try_open(TimePoint deadline) {
 bool FrameBufferMapping::close_if_resized(bool may_close) {
   if (!file_->is_deleted()) return false;
   if (!may_close || layout_->is_resized->load() == 0) check_buffer_is_current(*file_);
+  file_->close_file();
+  closed_files_.push_back(std::move(*file_));
   file_.reset();
   return true;
 }

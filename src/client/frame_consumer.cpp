@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
-#include "shm/notifier.h"
 
 namespace tfb {
 
@@ -20,6 +20,13 @@ class SlotHolder {
     receiver_notifier_.send_signal();
   }
 
+  SlotHolder(const SlotHolder&) = delete;
+  SlotHolder& operator=(const SlotHolder&) = delete;
+  // A forked child would keep the lock.
+  ~SlotHolder() {
+    if (owner_.is_current() && buffer_.is_open()) buffer_.get_file().unlock(kClientLockOffset);
+  }
+
   // The caller of get_region relies on its address, so the mapping must then stay.
   ByteView open_region(bool is_address_kept) {
     buffer_.open_buffer(open_timeout_);
@@ -27,15 +34,25 @@ class SlotHolder {
     return buffer_.get_layout().region;
   }
 
-  int get_event_descriptor() const { return worker_notifier_.get_descriptor(); }
+  int get_event_descriptor() {
+    if (!watcher_ && owner_.is_current()) start_watcher();
+    return worker_notifier_.get_descriptor();
+  }
 
   std::optional<AcquiredFrame> acquire_frame(Duration timeout) {
-    constexpr Duration kBufferCheckPeriod = 5s;
+    constexpr Duration kBufferCheckPeriod = 1s;
+    owner_.check_is_current("acquire_frame");
     const TimePoint deadline = get_deadline_after(timeout);
-    while (buffer_.try_open(deadline)) {
+    while (true) {
       worker_notifier_.clear_signal();
+      // While the new buffer is absent, the outdated watcher keeps waking an event loop.
+      if (!buffer_.try_open(deadline)) break;
+      if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
       if (auto frame = try_acquire_oldest_frame()) return frame;
-      if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) continue;
+      if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) {
+        is_watcher_outdated_ = true;
+        continue;
+      }
       if (worker_notifier_.is_deleted() || receiver_notifier_.is_deleted()) {
         throw std::runtime_error(
             fmt::format("a named pipe beside {} was deleted or replaced: open the buffer again",
@@ -49,21 +66,34 @@ class SlotHolder {
   }
 
   void release_frame(AcquiredFrame frame) {
+    owner_.check_is_current("release_frame");
     if (frame.holder_.get() != this) {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
-    write_field(buffer_.get_layout().slots[frame.holder_.get_deleter().slot_index],
-                SlotField::kIsReleased, 1);
+    write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
+    if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
+  // An event loop does not return to acquire_frame by itself, as a blocked call does.
+  void start_watcher() {
+    std::vector<DeletionWatcher::OpenFile> files;
+    for (const Notifier* notifier : {&worker_notifier_, &receiver_notifier_}) {
+      files.push_back({notifier->get_path(), notifier->get_descriptor()});
+    }
+    if (buffer_.is_open()) {
+      files.push_back({buffer_.get_file().get_path(), buffer_.get_file().get_descriptor()});
+    }
+    watcher_.emplace(files, worker_notifier_);
+  }
+
   std::optional<AcquiredFrame> try_acquire_oldest_frame() {
     std::vector<std::pair<std::uint64_t, SlotIndex>> offers;
     for (SlotIndex index = 0; index < buffer_.get_layout().slots.size(); ++index) {
@@ -99,10 +129,11 @@ class SlotHolder {
     held_slot_mask_ |= std::uint64_t{1} << index;
     // From here on, the receiver cannot withdraw the offer without seeing the lock.
     if (!has_live_offer(slot)) return std::nullopt;
-    write_integer(slot.worker_process_id, process_id_);
-    write_field(slot, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
-
     const FrameHeader header = slot.load_frame_header();
+    table_checksums_[index] = header.checksum;
+    write_integer(slot.worker_process_id, process_id_);
+    write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
+
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
       throw std::runtime_error(fmt::format("{}: slot {} has a corrupt piece table",
@@ -122,16 +153,22 @@ class SlotHolder {
                     get_object_bytes(value));
   }
 
-  void write_field(const SlotHeader& slot, SlotField field, std::uint8_t value) const {
-    write_integer(slot.fields[to_integer(field)], slot.encode_field(field, value));
+  // The field is valid only for the frame that this worker has acquired in the slot.
+  void write_field(SlotIndex index, SlotField field, std::uint8_t value) const {
+    write_integer(buffer_.get_layout().slots[index].fields[to_integer(field)],
+                  SlotHeader::encode_field(table_checksums_[index], field, value));
   }
 
+  OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;
   Notifier receiver_notifier_;
+  std::optional<DeletionWatcher> watcher_;
+  bool is_watcher_outdated_ = false;  // It is from before a resize.
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
+  std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
   std::uint32_t process_id_ = static_cast<std::uint32_t>(getpid());
 };
 

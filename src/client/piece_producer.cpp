@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "client/deletion_watcher.h"
 #include "client/descriptor_table.h"
 #include "client/loan_allocator.h"
 #include "protocol/ids.h"
@@ -16,7 +17,8 @@ namespace {
 // none.
 bool is_buffer_usable(const MappedFile& file) {
   try {
-    return file.is_locked_elsewhere(kSenderLockOffset) || has_valid_payloads(file);
+    return (file.is_locked_elsewhere(kSenderLockOffset) || has_valid_payloads(file)) &&
+           !PieceLayout(file).sender->is_being_replaced();
   } catch (const std::system_error&) {
     return false;
   }
@@ -46,6 +48,19 @@ void check_segments(const PieceLayout& layout, std::span<const Segment> segments
   }
 }
 
+// While it exists, a sender that replaces the buffer waits before it reads the descriptors. So a
+// change is either carried over to the new buffer, or follows is_being_replaced and is not made.
+class UpdateGuard {
+ public:
+  explicit UpdateGuard(ProducerState& state) : state_(state) { state_.is_updating.exchange(1); }
+  UpdateGuard(const UpdateGuard&) = delete;
+  UpdateGuard& operator=(const UpdateGuard&) = delete;
+  ~UpdateGuard() { state_.is_updating.store(0); }
+
+ private:
+  ProducerState& state_;
+};
+
 }  // namespace
 
 class PieceProducer::Implementation {
@@ -55,7 +70,11 @@ class PieceProducer::Implementation {
         layout(file),
         notifier(Notifier::open_pipe(data_directory / kProducerNotifierName, timeout)),
         table(layout),
-        allocator(layout.region.size()) {
+        allocator(layout.region.size()),
+        watcher({{file.get_path(), file.get_descriptor()},
+                 {notifier.get_path(), notifier.get_descriptor()}},
+                notifier) {
+    layout.producer->is_updating.store(0);
     for (const auto& [piece, kind, index] : table.get_entries()) {
       if (kind == DescriptorKind::kSegments && !piece.segments.empty()) ++segmented_piece_count;
       if (kind != DescriptorKind::kLoan) continue;
@@ -69,18 +88,32 @@ class PieceProducer::Implementation {
     }
   }
 
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  // A forked child would keep the locks.
+  ~Implementation() {
+    if (!owner.is_current()) return;
+    for (const auto offset : {kProducerLockOffset, kClientLockOffset}) file.unlock(offset);
+  }
+
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
                                    std::span<const Segment> segments) {
     if (id.frame_id > kMaxFrameId) {
       throw std::invalid_argument(
           fmt::format("frame_id={} is out of range: expected 0 to {}", id.frame_id, kMaxFrameId));
     }
+    owner.check_is_current("publish");
+    const UpdateGuard guard(*layout.producer);
     check_files_if_asked();
     return table.publish_descriptor(id, kind, segments);
   }
 
   void check_files() const {
     check_buffer_is_current(file);
+    if (layout.sender->is_being_replaced()) {
+      throw std::runtime_error(
+          fmt::format("{} is being deleted or replaced: open it again", file.get_path().string()));
+    }
     if (!notifier.is_deleted()) return;
     throw std::runtime_error(fmt::format("{} was deleted or replaced: open {} again",
                                          kProducerNotifierName, file.get_path().string()));
@@ -88,16 +121,21 @@ class PieceProducer::Implementation {
 
   void check_files_if_asked() {
     const std::uint64_t generation = layout.sender->file_generation.load();
-    if (generation == checked_file_generation && generation % 2 == 0) return;
+    if (generation == checked_file_generation && generation % 2 == 0 &&
+        !watcher.has_found_deletion()) {
+      return;
+    }
     check_files();
     checked_file_generation = generation;
   }
 
+  OwnerProcess owner;
   MappedFile file;
   PieceLayout layout;
   Notifier notifier;
   DescriptorTable table;
   LoanAllocator allocator;
+  DeletionWatcher watcher;
   std::uint64_t segmented_piece_count = 0;  // Held pieces whose memory the caller manages.
   std::uint64_t noticed_run_version = 0;
   std::uint64_t checked_file_generation = 0;
@@ -147,6 +185,7 @@ PublishResult PieceProducer::publish_piece(PieceId id, std::span<const Segment> 
 
 std::optional<PieceLoan> PieceProducer::loan_buffer(std::size_t size_bytes) {
   Implementation& state = *implementation_;
+  state.owner.check_is_current("loan_buffer");
   if (state.segmented_piece_count > 0) {
     throw std::logic_error("loan_buffer: segments are held, and the loan could overlap them");
   }
@@ -178,6 +217,11 @@ PublishResult PieceProducer::report_overflow(PieceId id) {
 
 std::optional<PieceEvent> PieceProducer::poll_event() {
   Implementation& state = *implementation_;
+  state.owner.check_is_current("poll_event");
+  if (!state.table.has_pending_event()) return std::nullopt;
+  const UpdateGuard guard(*state.layout.producer);
+  // The next producer gets the remaining events.
+  if (state.layout.sender->is_being_replaced()) return std::nullopt;
   const auto polled = state.table.poll_event();
   if (!polled) return std::nullopt;
   if (polled->freed_offset_bytes) {
@@ -192,7 +236,9 @@ std::optional<PieceEvent> PieceProducer::poll_event() {
 
 bool PieceProducer::prepare_to_wait() {
   Implementation& state = *implementation_;
+  state.owner.check_is_current("prepare_to_wait");
   state.notifier.clear_signal();
+  if (state.layout.sender->is_being_replaced()) state.check_files();
   state.layout.producer->is_waiting.exchange(1);
   const std::uint64_t run_version = state.layout.sender->run_version.load();
   const bool is_run_new = std::exchange(state.noticed_run_version, run_version) != run_version;

@@ -24,6 +24,38 @@ void request_huge_pages(int descriptor, const std::filesystem::path& path,
   if (file.is_on_tmpfs()) file.allocate_huge_pages();
 }
 
+std::filesystem::path get_previous_path(const std::filesystem::path& path) {
+  return path.string() + ".previous";
+}
+
+// Writes a temporary file, and renames it to `path` when it is durable.
+void create_file_atomically(
+    const std::filesystem::path& path,
+    const std::function<void(int, const std::filesystem::path&)>& write_file) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  const auto descriptor = open_file(temporary_path, O_RDWR | O_CREAT | O_TRUNC);
+  try {
+    write_file(descriptor.get(), temporary_path);
+    check_system_call(fdatasync(descriptor.get()), "fdatasync");
+  } catch (...) {
+    remove(temporary_path);
+    throw;
+  }
+  rename(temporary_path, path);
+  sync_file_and_directory(descriptor.get(), path);
+}
+
+// A removed buffer occupies its space until its clients have noticed, and have closed it.
+void wait_for_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
+  constexpr Duration kClientCloseTimeout = 3s;
+  const TimePoint deadline = get_deadline_after(kClientCloseTimeout);
+  while (std::chrono::steady_clock::now() < deadline) {
+    const auto sizes = space(directory);
+    if (sizes.available >= size_bytes || sizes.capacity < size_bytes) return;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 }  // namespace
 
 void check_buffer_format(const MappedFile& file, const BufferFormat& expected) {
@@ -64,21 +96,26 @@ void reserve_space(int descriptor, const std::filesystem::path& path, std::uint6
 }
 
 void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
-                   const std::function<void(int)>& write_content) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  const auto descriptor = open_file(temporary_path, O_RDWR | O_CREAT | O_TRUNC);
-  try {
-    request_huge_pages(descriptor.get(), temporary_path, header.file_bytes);
-    reserve_space(descriptor.get(), temporary_path, header.file_bytes);
-    write_at_offset(descriptor.get(), 0, get_object_bytes(header));
-    if (write_content) write_content(descriptor.get());
-    check_system_call(fdatasync(descriptor.get()), "fdatasync");
-  } catch (...) {
-    remove(temporary_path);
-    throw;
+                   const std::function<void(const MappedFile&)>& write_content) {
+  create_file_atomically(path, [&](int descriptor, const std::filesystem::path& temporary_path) {
+    request_huge_pages(descriptor, temporary_path, header.file_bytes);
+    reserve_space(descriptor, temporary_path, header.file_bytes);
+    write_at_offset(descriptor, 0, get_object_bytes(header));
+    if (write_content) write_content(MappedFile(temporary_path, O_RDWR, PROT_READ | PROT_WRITE));
+  });
+}
+
+void copy_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, int destination) {
+  for (const ByteView range : ranges) {
+    write_at_offset(destination, file.get_offset(range.data()), range);
   }
-  rename(temporary_path, path);
-  sync_file_and_directory(descriptor.get(), path);
+}
+
+void save_previous_buffer(const MappedFile& file, std::span<const ByteView> ranges) {
+  create_file_atomically(get_previous_path(file.get_path()), [&](int descriptor, const auto& path) {
+    resize_file(path, file.get_bytes().size());
+    copy_file_ranges(file, ranges, descriptor);
+  });
 }
 
 BootId read_boot_id() {
@@ -99,9 +136,14 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
       fmt::format("{}={} is out of range: expected {} to {}", name, value, minimum, maximum));
 }
 
-MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
-                                 const std::function<bool(const MappedFile&)>& can_keep) {
-  if (exists(path)) {
+MappedFile open_or_create_buffer(
+    const std::filesystem::path& path, BufferHeader header,
+    const std::function<bool(const MappedFile&)>& can_keep,
+    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over) {
+  const std::filesystem::path previous_path = get_previous_path(path);
+  const bool has_existing_file = exists(path);
+  if (has_existing_file) {
+    remove(previous_path);  // Its replacement has either ended, or not begun.
     const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
     check_buffer_format(file, header.format);
     if (can_keep(file)) {
@@ -111,8 +153,15 @@ MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader
     }
     remove(path);
   }
+  if (has_existing_file) wait_for_space(absolute(path).parent_path(), header.file_bytes);
   header.boot_id = read_boot_id();
-  create_buffer(path, header);
+  create_buffer(path, header, [&](const MappedFile& next) {
+    if (!carry_over || !exists(previous_path)) return;
+    const MappedFile previous(previous_path, O_RDONLY, PROT_READ);
+    check_buffer_format(previous, header.format);
+    carry_over(previous, next);
+  });
+  remove(previous_path);
   return {path, O_RDWR, PROT_READ | PROT_WRITE};
 }
 
@@ -144,9 +193,10 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
       return false;
     }
     check_buffer_format(*file, format);
+    const std::int64_t lock_offset = flags == O_RDONLY ? kMonitorLockOffset : kClientLockOffset;
     return get_buffer_header(*file).format.version == format.version &&
            (is_usable == nullptr || is_usable(*file)) &&
-           file->try_lock(kClientLockOffset, /*is_shared=*/true) && !file->is_deleted();
+           file->try_lock(lock_offset, /*is_shared=*/true) && !file->is_deleted();
   });
   return std::move(file).value();
 }

@@ -41,8 +41,9 @@ struct BufferHeader {
   BootId boot_id{};                           // Of the machine, when the file was created.
 };
 
-// Every attached client holds this lock.
+// Every attached producer and consumer shares the first lock, and every monitor the second.
 inline constexpr std::int64_t kClientLockOffset = 0;
+inline constexpr std::int64_t kMonitorLockOffset = 1;
 
 const BufferHeader& get_buffer_header(const MappedFile& file);
 
@@ -57,22 +58,33 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 // if `can_keep` says so, and is replaced otherwise, also under its clients; `can_keep` may throw
 // instead. It is also given a file of an earlier version, which it may upgrade in place. A new file
 // appears atomically, and is zero after `header`. A file of another format is an error.
-MappedFile open_or_create_buffer(const std::filesystem::path& path, BufferHeader header,
-                                 const std::function<bool(const MappedFile&)>& can_keep);
+// After save_previous_buffer, `carry_over` writes the saved content to the new file before that
+// appears. If it throws, or the process ends, the next call tries again.
+MappedFile open_or_create_buffer(
+    const std::filesystem::path& path, BufferHeader header,
+    const std::function<bool(const MappedFile&)>& can_keep,
+    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over = {});
+
+// For `can_keep`, before it returns false: saves the `ranges` of `file` in a sparse copy, because
+// the file system may have no space for the old and the new buffer at once.
+void save_previous_buffer(const MappedFile& file, std::span<const ByteView> ranges);
 
 // Without the reservation, a full file system would end the process with SIGBUS during a run.
 void reserve_space(int descriptor, const std::filesystem::path& path, std::uint64_t size_bytes);
 
-// Creates or replaces the file atomically. `write_content` gets its descriptor before it appears.
+// Creates or replaces the file atomically. `write_content` gets it before it appears.
 void create_buffer(const std::filesystem::path& path, const BufferHeader& header,
-                   const std::function<void(int)>& write_content = {});
+                   const std::function<void(const MappedFile&)>& write_content = {});
+
+// Writes the `ranges` of `file` at the same offsets of the descriptor `destination`.
+void copy_file_ranges(const MappedFile& file, std::span<const ByteView> ranges, int destination);
 
 // For a client: polls `is_ready`. Throws std::system_error that names `path` after `timeout`.
 void wait_for_node_file(const std::filesystem::path& path, Duration timeout,
                         const std::function<bool()>& is_ready);
 
 // For a client: waits until the file exists, has no earlier version and `is_usable`, and maps it
-// read-only. `flags` are for open.
+// read-only. `flags` are for open. With O_RDONLY, the client is a monitor.
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
                            Duration timeout, bool (*is_usable)(const MappedFile&) = nullptr);
 

@@ -25,15 +25,28 @@ std::uint64_t get_slot_stride(FrameDimensions dimensions) {
 
 }  // namespace
 
-std::uint64_t SlotHeader::encode_field(SlotField field, std::uint8_t value) const {
-  const std::array<std::uint64_t, 3> covered{table_checksum.load(), to_integer(field), value};
+std::uint64_t SlotHeader::encode_field(std::uint64_t frame_checksum, SlotField field,
+                                       std::uint8_t value) {
+  const std::array<std::uint64_t, 3> covered{frame_checksum, to_integer(field), value};
   return compute_checksum(get_object_bytes(covered)) << 8 | value;
 }
 
 std::optional<std::uint8_t> SlotHeader::decode_field(SlotField field) const {
   const std::uint64_t word = fields[to_integer(field)].load();
   const auto value = static_cast<std::uint8_t>(word);
-  return word == encode_field(field, value) ? std::optional(value) : std::nullopt;
+  if (word != encode_field(table_checksum.load(), field, value)) return std::nullopt;
+  return value;
+}
+
+void SlotHeader::seal_frame(const FrameHeader& header) {
+  run_id.store(header.run_id);
+  frame_id.store(header.frame_id);
+  piece_count.store(header.piece_count);
+  table_checksum.store(header.checksum);
+  store_field(SlotField::kDeliveryCount, 0);
+  store_field(SlotField::kIsReleased, 0);
+  store_field(SlotField::kLostWorkerCount, 0);
+  store_field(SlotField::kIsSealed, 1);
 }
 
 BufferHeader make_frame_buffer_header(FrameDimensions dimensions) {

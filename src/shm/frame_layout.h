@@ -48,20 +48,28 @@ struct alignas(128) SlotHeader {
   Shared<std::uint8_t> offered_delivery_count;
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
-  std::uint64_t encode_field(SlotField field, std::uint8_t value) const;
+  static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,
+                                    std::uint8_t value);
   // Returns nullopt if the field is damaged, or while a worker writes it.
   std::optional<std::uint8_t> decode_field(SlotField field) const;
   std::uint8_t load_field(SlotField field) const { return decode_field(field).value_or(0); }
   void store_field(SlotField field, std::uint8_t value) {
-    fields[to_integer(field)].store(encode_field(field, value));
+    fields[to_integer(field)].store(encode_field(table_checksum.load(), field, value));
   }
 
+  // Stores the header and resets the fields. The sealed flag comes last.
+  void seal_frame(const FrameHeader& header);
   FrameHeader load_frame_header() const {
     return {run_id.load(), frame_id.load(), piece_count.load(), table_checksum.load()};
   }
   FrameKey load_key() const { return {run_id.load(), frame_id.load()}; }
   std::uint8_t load_delivery_count() const { return load_field(SlotField::kDeliveryCount); }
   bool is_sealed() const { return load_field(SlotField::kIsSealed) != 0; }
+  // Also true if the sealed flag is damaged.
+  bool may_be_sealed() const {
+    return (table_checksum.load() != 0 || run_id.load() != 0) &&
+           decode_field(SlotField::kIsSealed) != 0;
+  }
   bool is_released() const { return load_field(SlotField::kIsReleased) != 0; }
   bool has_open_offer() const {
     return offer_token.load() != 0 && load_delivery_count() < offered_delivery_count.load();

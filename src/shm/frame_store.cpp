@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/check.h"
-#include "shm/frame_layout.h"
+#include "shm/frame_file.h"
 #include "shm/notifier.h"
 #include "tfb/recording.h"
 
@@ -18,33 +18,6 @@ namespace {
 
 // Smaller slots take their page faults at first use; see journal/buffer-page-faults.md.
 constexpr std::uint64_t kMinPrefaultSlotBytes = 8 << 20;
-
-MappedFile open_frame_buffer(const FrameStoreOptions& options) {
-  const auto header = make_frame_buffer_header(
-      {options.slot_count, options.slot_bytes, options.sender_count + options.spare_piece_count});
-  const auto can_keep = [&](const MappedFile& file) {
-    if (get_buffer_header(file).format.version == 1) upgrade_frame_buffer(file);
-    const auto stored = get_buffer_header(file).dimensions;
-    if (stored == header.dimensions) return true;
-    const FrameLayout layout(file);
-    const auto count = std::ranges::count_if(layout.slots, [](const SlotHeader& slot) {
-      return slot.is_sealed() && !slot.is_released();
-    });
-    if (count == 0) {
-      layout.is_resized->store(1);
-      return false;
-    }
-    if (stored[0] == options.slot_count && stored[1] == options.slot_bytes &&
-        stored[2] >= options.sender_count) {
-      return true;
-    }
-    throw std::runtime_error(fmt::format(
-        "{} holds {} frames with slot_count={}, slot_bytes={} and sender_count={}: keep these "
-        "sizes until the receiver is drained",
-        file.get_path().string(), count, stored[0], stored[1], stored[2]));
-  };
-  return open_or_create_buffer(options.data_directory / kFrameBufferName, header, can_keep);
-}
 
 std::int64_t generate_process_token() {
   std::random_device device;
@@ -63,12 +36,16 @@ bool have_equal_content(const std::filesystem::path& first, const std::filesyste
 class FrameStore::Implementation {
  public:
   explicit Implementation(const FrameStoreOptions& options)
-      : file(open_frame_buffer(options)),
+      : file(open_frame_buffer(options.data_directory / kFrameBufferName,
+                               {options.slot_count, options.slot_bytes,
+                                options.sender_count + options.spare_piece_count},
+                               options.sender_count)),
         layout(file),
         is_sync_required(!file.is_on_tmpfs()),
         receiver_notifier(Notifier::create_pipe(options.data_directory / kReceiverNotifierName)),
         worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)),
-        awaited_deliveries_(options.slot_count) {
+        awaited_deliveries_(options.slot_count),
+        is_worker_shared_(options.slot_count) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
     if ((options.slot_bytes >= kMinPrefaultSlotBytes || options.prefaults_small_slots) &&
         !is_sync_required) {
@@ -95,15 +72,7 @@ class FrameStore::Implementation {
                         piece.checksum};
     });
     std::ranges::sort(table, {}, &PieceEntry::sender_id);
-    const FrameHeader header = make_frame_header(key.run_id, key.frame_id, table);
-    slot.run_id.store(header.run_id);
-    slot.frame_id.store(header.frame_id);
-    slot.piece_count.store(header.piece_count);
-    slot.table_checksum.store(header.checksum);
-    slot.store_field(SlotField::kDeliveryCount, 0);
-    slot.store_field(SlotField::kIsReleased, 0);
-    slot.store_field(SlotField::kLostWorkerCount, 0);
-    slot.store_field(SlotField::kIsSealed, 1);
+    slot.seal_frame(make_frame_header(key.run_id, key.frame_id, table));
   }
 
   void sync_slot(SlotIndex index) const {
@@ -119,6 +88,7 @@ class FrameStore::Implementation {
     slot.store_field(SlotField::kDeliveryCount, delivery_count);
     slot.offered_delivery_count.store(delivery_count + 1);
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
+    is_worker_shared_[index] = false;
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
     awaited_deliveries_[index] = delivery_count + 1;
@@ -141,6 +111,7 @@ class FrameStore::Implementation {
     SlotHeader& slot = get_slot(index);
     check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
     slot.store_field(SlotField::kIsSealed, 0);
+    is_worker_shared_[index] = false;
   }
 
   std::filesystem::path quarantine_slot(SlotIndex index,
@@ -175,11 +146,13 @@ class FrameStore::Implementation {
       awaited_deliveries_[index].reset();
       const bool is_released = slot.is_released();
       const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
-      if (!is_released && lost_count < slot.load_delivery_count()) {
+      if (!is_released) mark_slots_of_same_worker(index);
+      const bool is_shared = !is_released && is_worker_shared_[index];
+      if (!is_released && !is_shared && lost_count < slot.load_delivery_count()) {
         slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
       }
-      events.push_back(
-          {is_released ? SlotEvent::Kind::kReleased : SlotEvent::Kind::kWorkerLost, index});
+      events.push_back({is_released ? SlotEvent::Kind::kReleased : SlotEvent::Kind::kWorkerLost,
+                        index, is_shared});
     }
     // A worker may have exited after it cleared the signal and before it acquired the slot.
     if (std::ranges::any_of(layout.slots, &SlotHeader::has_open_offer)) {
@@ -198,7 +171,8 @@ class FrameStore::Implementation {
       } else if (awaited_deliveries_[index]) {
         status.held_slots.push_back({index, slot.worker_process_id.load()});
       } else if (slot.is_sealed() && !slot.is_released()) {
-        has_lost_worker |= slot.load_field(SlotField::kLostWorkerCount) > 0;
+        has_lost_worker |=
+            is_worker_shared_[index] || slot.load_field(SlotField::kLostWorkerCount) > 0;
       }
     }
     status.is_absent =
@@ -251,17 +225,13 @@ class FrameStore::Implementation {
   std::optional<StoredSlot> recover_slot(SlotIndex index) {
     const bool is_locked = close_offer(index);
     SlotHeader& slot = get_slot(index);
-    const bool is_unused = slot.table_checksum.load() == 0 && slot.run_id.load() == 0;
-    if (!is_locked && (is_unused || slot.decode_field(SlotField::kIsSealed) == 0)) {
-      return std::nullopt;
-    }
+    if (!is_locked && !slot.may_be_sealed()) return std::nullopt;
     const auto pieces = layout.read_pieces(index, slot.load_frame_header());
     const bool has_damaged_field = repair_fields(slot);
-    const bool is_intact =
-        pieces && (is_locked || slot.is_released() || find_corrupt_piece(*pieces) == nullptr);
+    const bool is_intact = pieces && (slot.is_released() || find_corrupt_piece(*pieces) == nullptr);
     if (has_damaged_field || !is_intact) damaged_slots.push_back(index);
-    // A worker keeps its slot even if the key is lost: no view lists the key of run 0.
-    StoredSlot stored{index, pieces ? slot.load_key() : FrameKey{}, StoredSlotState::kSealed,
+    // A worker keeps its slot even if the frame is damaged: no view lists the key of run 0.
+    StoredSlot stored{index, is_intact ? slot.load_key() : FrameKey{}, StoredSlotState::kSealed,
                       slot.load_delivery_count(), slot.load_field(SlotField::kLostWorkerCount)};
     if (is_intact && slot.is_released()) {
       stored.state = StoredSlotState::kReleased;
@@ -270,6 +240,19 @@ class FrameStore::Implementation {
       awaited_deliveries_[index] = 0;
     }
     return is_intact || is_locked ? std::optional(stored) : std::nullopt;
+  }
+
+  // The frames of one worker may end in separate polls, so the first one marks them all.
+  void mark_slots_of_same_worker(SlotIndex lost_index) {
+    const std::uint32_t process_id = get_slot(lost_index).worker_process_id.load();
+    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+      const SlotHeader& slot = get_slot(index);
+      const auto awaited = awaited_deliveries_[index];
+      if (awaited && slot.load_delivery_count() >= *awaited && !slot.is_released() &&
+          slot.worker_process_id.load() == process_id) {
+        is_worker_shared_[index] = is_worker_shared_[lost_index] = true;
+      }
+    }
   }
 
   bool has_delivery_ended(SlotIndex index) const {
@@ -283,6 +266,7 @@ class FrameStore::Implementation {
   const std::int64_t process_token_ = generate_process_token();
   // For a slot that is offered or held: the delivery_count from which it counts as acquired.
   std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
+  std::vector<bool> is_worker_shared_;  // For SlotEvent, until the slot's next offer.
   std::uint64_t offer_sequence_ = 0;
 };
 
@@ -323,7 +307,8 @@ std::optional<std::vector<PieceView>> FrameStore::find_frame(FrameKey key) const
   const FrameLayout& layout = implementation_->layout;
   for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
     const SlotHeader& slot = layout.slots[index];
-    if (slot.load_key() == key && slot.is_sealed()) {
+    // A release that was carried over from a replaced buffer has no pieces.
+    if (slot.load_key() == key && slot.is_sealed() && slot.piece_count.load() > 0) {
       return layout.read_pieces(index, slot.load_frame_header());
     }
   }

@@ -30,6 +30,8 @@ struct SlotEvent {
   };
   Kind kind{};
   SlotIndex slot_index = 0;
+  // For kWorkerLost: the worker's process held another frame too, which may be the cause.
+  bool is_worker_shared = false;
   bool operator==(const SlotEvent&) const = default;
 };
 

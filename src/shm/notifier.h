@@ -18,6 +18,7 @@ class Notifier {
   static Notifier open_pipe(const std::filesystem::path& path, Duration timeout);
 
   bool is_deleted() const;
+  const std::filesystem::path& get_path() const { return path_; }
   int get_descriptor() const { return descriptor_.get(); }
   void send_signal() const noexcept;
   void clear_signal() const noexcept;

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/log.h"
 
@@ -48,39 +49,152 @@ void upgrade_piece_buffer(const MappedFile& old_file, BufferHeader header) {
   write_at_offset(file.get_descriptor(), 0, get_object_bytes(header));
 }
 
+// The file is from a sender that had an orderly exit, on another machine or before a reboot. It
+// was never synced, so any of its pages may be old: only a payload with a checksum can be used.
+void adopt_buffer_of_other_boot(const MappedFile& file) {
+  const PieceLayout layout(file);
+  std::size_t discarded_count = 0;
+  for (const auto [sequence, index] : find_unreleased_pieces(layout)) {
+    PieceRecord& record = layout.records[index];
+    if (record.get_verified_sequence() != sequence || !layout.read_result(index, sequence)) {
+      layout.descriptors[index].sequence.store(0);
+      ++discarded_count;
+      continue;
+    }
+    if (record.payload_checksum.load() == PieceRecord::kNoChecksum) {
+      record.payload_checksum.store(PieceRecord::kCorruptPayload);
+      ++discarded_count;
+    }
+    record.publish_time_ns.store(0);  // It is a time of another clock.
+    record.id_checksum.store(record.get_expected_id_checksum());
+  }
+  if (discarded_count > 0) {
+    log_warning("buffer_discarded",
+                {{"path", file.get_path().string()},
+                 {"piece_count", discarded_count},
+                 {"cause", "these pieces are from another boot, and were never sent"}});
+  }
+  layout.clock->offset_ns.store(0);
+  layout.sender->event_count.store(0);  // As in a new buffer: sender.state may be old too.
+  const BootId boot_id = read_boot_id();
+  write_at_offset(file.get_descriptor(), offsetof(BufferHeader, boot_id),
+                  get_object_bytes(boot_id));
+}
+
+// Returns the descriptors of released pieces whose release the producer has not polled.
+std::vector<Publication> find_unpolled_releases(const PieceLayout& layout) {
+  std::vector<Publication> publications;
+  for (std::uint32_t index = 0; index < layout.descriptors.size(); ++index) {
+    const PieceDescriptor& descriptor = layout.descriptors[index];
+    const std::uint64_t sequence = descriptor.sequence.load();
+    if (sequence == 0 || !(layout.records.empty() || descriptor.has_intact_id())) continue;
+    const auto result = layout.read_result(index, sequence);
+    if (result && result->is_released) publications.push_back({sequence, index});
+  }
+  return publications;
+}
+
+// Everything but the region.
+std::vector<ByteView> list_table_ranges(const MappedFile& file, const PieceLayout& layout) {
+  const std::uint64_t region_offset = file.get_offset(layout.region.data());
+  return {file.get_bytes().first(region_offset),
+          file.get_bytes().subspan(region_offset + layout.region.size())};
+}
+
+void check_content_fits(const MappedFile& file, const BufferHeader& next) {
+  const BufferHeader& stored = get_buffer_header(file);
+  const PieceLayout layout(file);
+  const std::size_t count = find_unreleased_pieces(layout).size();
+  const std::string path = file.get_path().string();
+  if (count > 0 && stored.dimensions != next.dimensions) {
+    throw std::runtime_error(fmt::format(
+        "{} holds {} pieces with region_bytes={} and descriptor_count={}: keep these sizes until "
+        "the pieces are released",
+        path, count, stored.dimensions[0], stored.dimensions[1]));
+  }
+  if (count > 0) {
+    throw std::runtime_error(fmt::format(
+        "{} holds {} pieces, and a readout has it open with format version {}: restart the readout "
+        "with the client library of this release",
+        path, count, stored.format.version));
+  }
+  if (const auto event_count = find_unpolled_releases(layout).size();
+      event_count > next.dimensions[1]) {
+    throw std::runtime_error(fmt::format(
+        "{} has the events of {} pieces, more than descriptor_count={}: keep descriptor_count={} "
+        "until the readout has polled them",
+        path, event_count, next.dimensions[1], stored.dimensions[1]));
+  }
+}
+
+// The first check leaves the producer undisturbed by a refusal, and the second one is final.
+void prepare_replacement(const MappedFile& file, const BufferHeader& next) {
+  const PieceLayout layout(file);
+  check_content_fits(file, next);
+  try {
+    if (!announce_replacement(file)) {
+      throw std::runtime_error(fmt::format(
+          "cannot replace {} while its readout is paused in a call: continue or stop the readout",
+          file.get_path().string()));
+    }
+    check_content_fits(file, next);
+    if (!find_unpolled_releases(layout).empty()) {
+      save_previous_buffer(file, list_table_ranges(file, layout));
+    }
+  } catch (...) {
+    layout.sender->begin_generation();
+    throw;
+  }
+}
+
 // Returns false if the file is to be replaced.
 bool prepare_existing_buffer(const MappedFile& file, const BufferHeader& header) {
   const BufferHeader& stored = get_buffer_header(file);
-  const bool is_valid = has_valid_payloads(file);
-  const bool is_resized = stored.dimensions != header.dimensions;
-  if (is_valid && !is_resized) {
+  const PieceLayout layout(file);
+  if (stored.format.version > 1 && stored.boot_id != read_boot_id() &&
+      layout.sender->file_id.load() == 0) {
+    adopt_buffer_of_other_boot(file);
+  }
+  if (!has_valid_payloads(file)) {
+    if (const std::size_t count = find_unreleased_pieces(layout).size(); count > 0) {
+      log_warning("buffer_discarded",
+                  {{"path", file.get_path().string()},
+                   {"piece_count", count},
+                   {"cause", "it is from before a reboot, or a copy of a running sender's file"}});
+    }
+    announce_replacement(file);
+    return false;
+  }
+  if (stored.dimensions == header.dimensions) {
     if (stored.format.version == header.format.version) return true;
     if (file.try_lock(kClientLockOffset)) {
       upgrade_piece_buffer(file, header);
       return true;
     }
   }
-  const PieceLayout layout(file);
-  const std::size_t count = find_unreleased_pieces(layout).size();
-  const std::string path = file.get_path().string();
-  if (count > 0 && !is_valid) {
-    log_warning("buffer_discarded",
-                {{"path", path},
-                 {"piece_count", count},
-                 {"cause", "it is from before a reboot, or a copy of a running sender's file"}});
-  } else if (count > 0 && is_resized) {
-    throw std::runtime_error(fmt::format(
-        "{} holds {} pieces with region_bytes={} and descriptor_count={}: keep these sizes until "
-        "the pieces are released",
-        path, count, stored.dimensions[0], stored.dimensions[1]));
-  } else if (count > 0) {
-    throw std::runtime_error(fmt::format(
-        "{} holds {} pieces, and a readout has it open with format version {}: restart the readout "
-        "with the client library of this release",
-        path, count, stored.format.version));
-  }
-  announce_file_deletion(layout);
+  prepare_replacement(file, header);
   return false;
+}
+
+// Each piece becomes an empty one with the same ids and result.
+void carry_over_events(const MappedFile& previous_file, const MappedFile& next_file) {
+  check_content_fits(previous_file, get_buffer_header(next_file));
+  const PieceLayout previous(previous_file);
+  const PieceLayout next(next_file);
+  std::uint32_t count = 0;
+  for (const auto [previous_sequence, index] : find_unpolled_releases(previous)) {
+    const PieceDescriptor& source = previous.descriptors[index];
+    PieceDescriptor& descriptor = next.descriptors[count];
+    const std::uint64_t sequence = count + 1;
+    descriptor.run_id.store(source.run_id.load());
+    descriptor.frame_id.store(source.frame_id.load());
+    descriptor.tag.store(source.tag.load());
+    descriptor.id_checksum.store(descriptor.get_expected_id_checksum(sequence));
+    descriptor.segments_checksum.store(next.compute_segments_checksum(descriptor).value());
+    descriptor.sequence.store(sequence);
+    next.write_result(count++, sequence, previous.read_result(index, previous_sequence).value());
+  }
+  next.producer->publish_count.store(count);
 }
 
 }  // namespace
@@ -100,30 +214,38 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions) {
   const BufferHeader header = make_piece_buffer_header(dimensions);
   return open_or_create_buffer(
-      path, header, [&](const MappedFile& file) { return prepare_existing_buffer(file, header); });
+      path, header, [&](const MappedFile& file) { return prepare_existing_buffer(file, header); },
+      carry_over_events);
 }
 
-void announce_file_deletion(const PieceLayout& layout) {
-  layout.sender->file_generation.store(layout.sender->file_generation.load() | 1);
+bool announce_replacement(const MappedFile& file) {
+  constexpr Duration kProducerCallTimeout = 1s;
+  const PieceLayout layout(file);
+  SharedWord& generation = layout.sender->file_generation;
+  generation.exchange(generation.load() | SenderState::kReplacementMark);
+  const TimePoint deadline = get_deadline_after(kProducerCallTimeout);
+  while (layout.producer->is_updating.load() != 0 &&
+         file.is_locked_elsewhere(kProducerLockOffset)) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
 }
 
 void restore_piece_buffer(const MappedFile& deleted_file) {
   const PieceLayout layout(deleted_file);
-  const ByteView bytes = deleted_file.get_bytes();
   layout.sender->file_id.store(0);  // No piece is released during this copy.
-  create_buffer(deleted_file.get_path(), get_buffer_header(deleted_file), [&](int descriptor) {
-    const auto copy_range = [&](ByteView range) {
-      write_at_offset(descriptor, deleted_file.get_offset(range.data()), range);
-    };
-    copy_range(bytes.first(deleted_file.get_offset(layout.region.data())));
-    for (const Publication& publication : find_unreleased_pieces(layout)) {
-      const PieceDescriptor& piece = layout.descriptors[publication.index];
-      layout.read_segments(piece, piece.kind.load(), [&](auto, auto offset_bytes, auto size_bytes) {
-        copy_range(layout.region.subspan(offset_bytes, size_bytes));
-      });
-    }
-    copy_range(bytes.subspan(deleted_file.get_offset(layout.overflow_checksums.data())));
-  });
+  std::vector<ByteView> ranges = list_table_ranges(deleted_file, layout);
+  for (const Publication& publication : find_unreleased_pieces(layout)) {
+    const PieceDescriptor& piece = layout.descriptors[publication.index];
+    layout.read_segments(piece, piece.kind.load(), [&](auto, auto offset_bytes, auto size_bytes) {
+      ranges.push_back(layout.region.subspan(offset_bytes, size_bytes));
+    });
+  }
+  create_buffer(deleted_file.get_path(), get_buffer_header(deleted_file),
+                [&](const MappedFile& file) {
+                  copy_file_ranges(deleted_file, ranges, file.get_descriptor());
+                });
 }
 
 }  // namespace tfb

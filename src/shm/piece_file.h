@@ -16,11 +16,12 @@ struct Publication {
 std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout);
 
 // Opens the buffer, after creating, upgrading or replacing it if necessary. Throws
-// std::runtime_error if that would lose a piece.
+// std::runtime_error if that would lose a piece, or an event that the producer has not polled.
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions);
 
-// Makes the producer check its files at every call, until a sender opens this buffer again.
-void announce_file_deletion(const PieceLayout& layout);
+// Makes the producer fail instead of publishing or polling, until a sender opens this buffer again.
+// Returns false if the producer is paused inside such a call, which may still change a descriptor.
+bool announce_replacement(const MappedFile& file);
 
 // Creates a deleted buffer again, with its unreleased pieces.
 void restore_piece_buffer(const MappedFile& deleted_file);

@@ -53,6 +53,16 @@ struct SenderState {
   std::array<SharedWord, 2> run_checksums;
   // After a change, and while it is odd, the producer checks whether its files were deleted.
   SharedWord file_generation;
+
+  // While file_generation has these bits, a sender is replacing the file, and no producer may
+  // change a descriptor. There are many, so that damage does not set them.
+  static constexpr std::uint64_t kReplacementMark = 0xFFFF'FFFF'0000'0001;
+  bool is_being_replaced() const {
+    return (file_generation.load() & kReplacementMark) == kReplacementMark;
+  }
+  void begin_generation() {
+    file_generation.store(((file_generation.load() & 0xFFFF'FFFF) | 1) + 1);
+  }
 };
 
 struct SharedOverflowRange {
@@ -67,6 +77,8 @@ struct ProducerState {
   // Entries ever written to publish_ring.
   SharedWord publish_count;
   SharedWord overflow_count;
+  // Set from before the producer checks is_being_replaced until after it has changed a descriptor.
+  SharedIndex is_updating;
   alignas(64) SharedIndex is_waiting;  // Set by the producer, and cleared by the sender.
   alignas(64) std::array<SharedOverflowRange, kOverflowRingSize> overflow_ranges;
 };
@@ -202,8 +214,9 @@ struct PieceLayout {
   std::span<SharedWord> overflow_checksums;  // Of each entry of overflow_ranges.
 };
 
-// False after a reboot, since payloads are not synced. Also false for a copy that was taken while a
-// sender ran: a piece that was released during the copy can have the payload of a later one.
+// False for a file of another boot, until a sender has adopted it. Also false for a copy that was
+// taken while a sender ran: a piece that was released during the copy can have the payload of a
+// later one.
 bool has_valid_payloads(const MappedFile& file);
 
 }  // namespace tfb

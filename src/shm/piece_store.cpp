@@ -23,10 +23,23 @@ static_assert(kMaxSenderStateBytes <= StateFile::kMaxStateBytes);
 struct Piece final : ChecksumRecord {
   using Segments = boost::container::small_vector<ByteView, 2>;
 
-  Piece(PieceRecord& piece_record, std::atomic<bool>& shared_mismatch_flag)
-      : record(piece_record), has_any_mismatch(shared_mismatch_flag) {}
+  Piece(const PieceDescriptor& shared_descriptor, PieceRecord& piece_record,
+        std::atomic<bool>& shared_mismatch_flag)
+      : descriptor(shared_descriptor),
+        record(piece_record),
+        has_any_mismatch(shared_mismatch_flag) {}
+
+  // A restarted producer reuses the memory of a damaged descriptor, after it has marked that.
+  bool may_be_reused() const {
+    return descriptor.kind.load() >= DescriptorKind::kDamaged ||
+           descriptor.sequence.load() != sequence;
+  }
 
   std::uint64_t record_checksum(std::uint64_t computed_checksum) override {
+    if (checksum == PieceRecord::kNoChecksum && may_be_reused()) {
+      checksum = PieceRecord::kCorruptPayload;
+      record.payload_checksum.store(PieceRecord::kCorruptPayload);
+    }
     std::uint64_t first_checksum = PieceRecord::kNoChecksum;
     if (checksum.compare_exchange_strong(first_checksum, computed_checksum) ||
         first_checksum == computed_checksum) {
@@ -38,6 +51,7 @@ struct Piece final : ChecksumRecord {
     return first_checksum;
   }
 
+  const PieceDescriptor& descriptor;
   PieceRecord& record;
   std::atomic<bool>& has_any_mismatch;
   PieceHandle handle{};  // A serial number above the descriptor index; 0 if not held.
@@ -46,6 +60,7 @@ struct Piece final : ChecksumRecord {
   std::atomic<std::uint64_t> checksum;
   std::atomic<bool> has_mismatch;
   bool may_be_mapped = false;
+  std::uint64_t next_sequence = 0;  // Of a publication that reused the descriptor meanwhile.
   std::optional<Outcome> outcome;
   Segments segments;
 };
@@ -71,7 +86,7 @@ class PieceStore::Implementation {
     may_have_lost_state = is_buffer_new || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(std::chrono::steady_clock::now());
     layout_.sender->file_id.store(file_.get_file_id());
-    layout_.sender->file_generation.store((layout_.sender->file_generation.load() | 1) + 1);
+    layout_.sender->begin_generation();
     scan_descriptors(layout_.producer->publish_count.load());
     // The last process may have ended between a result and its event: make the producer scan.
     event_count_ += layout_.event_ring.size();
@@ -138,6 +153,13 @@ class PieceStore::Implementation {
   const MappedFile& get_file() const { return file_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
 
+  void record_run_id(PieceHandle handle, RunId run_id) {
+    Piece& piece = pieces_[get_index(handle)];
+    if (std::exchange(piece.key.run_id, run_id) == run_id) return;
+    piece.record.run_id.store(run_id);
+    piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
+  }
+
   std::vector<FrameKey> take_corrupt_pieces() {
     std::vector<FrameKey> keys;
     if (!has_any_mismatch_.exchange(false)) return keys;
@@ -167,6 +189,10 @@ class PieceStore::Implementation {
     piece.handle = {};
     piece.segments.clear();
     if (piece.segments.capacity() > kSegmentsPerDescriptor) piece.segments.shrink_to_fit();
+    const std::uint64_t next_sequence = std::exchange(piece.next_sequence, 0);
+    if (next_sequence != 0 && next_sequence == piece.descriptor.sequence.load()) {
+      scanned_pieces_.push_back({next_sequence, index});
+    }
   }
 
   void announce_run(const RunInfo& run, SenderId sender_id) {
@@ -194,7 +220,7 @@ class PieceStore::Implementation {
 
   // A file that has taken the name of a deleted one may belong to another process.
   void restore_deleted_files() {
-    announce_file_deletion(layout_);
+    if (file_.is_deleted()) announce_replacement(file_);
     notifier_.send_signal();
     const std::filesystem::path directory = file_.get_path().parent_path();
     create_synced_directories(directory);
@@ -234,7 +260,10 @@ class PieceStore::Implementation {
   // Returns nullopt if the piece is held already, or needs no decision.
   std::optional<PublishedPiece> read_piece(Publication publication, bool is_recovered) {
     const auto [sequence, index] = publication;
-    if (is_held(index)) return std::nullopt;
+    if (is_held(index)) {
+      if (sequence > pieces_[index].sequence) pieces_[index].next_sequence = sequence;
+      return std::nullopt;
+    }
     const auto result = layout_.read_result(index, sequence);
     if (result &&
         (result->is_released || result->outcome.value_or(Outcome::kSaved) != Outcome::kSaved)) {
@@ -243,7 +272,8 @@ class PieceStore::Implementation {
       return std::nullopt;
     }
     while (index >= pieces_.size()) {
-      pieces_.emplace_back(layout_.records[pieces_.size()], has_any_mismatch_);
+      pieces_.emplace_back(layout_.descriptors[pieces_.size()], layout_.records[pieces_.size()],
+                           has_any_mismatch_);
     }
     Piece& piece = pieces_[index];
     piece.handle = PieceHandle{++serial_number_ << kIndexBits | index};
@@ -368,6 +398,9 @@ const MappedFile& PieceStore::get_file() const { return implementation_->get_fil
 
 ChecksumRecord& PieceStore::get_checksum_record(PieceHandle piece) {
   return implementation_->get_checksum_record(piece);
+}
+void PieceStore::record_run_id(PieceHandle piece, RunId run_id) {
+  implementation_->record_run_id(piece, run_id);
 }
 std::vector<FrameKey> PieceStore::take_corrupt_pieces() {
   return implementation_->take_corrupt_pieces();

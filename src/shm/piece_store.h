@@ -31,8 +31,8 @@ struct OverflowRange {
 // the methods for deleted files block.
 class PieceStore {
  public:
-  // Opens the buffer, or creates it and reserves its space. A buffer from before a reboot is
-  // replaced, because its payload was never synced. Throws std::runtime_error with the cause.
+  // Opens the buffer, or creates it and reserves its space. A buffer of another boot is
+  // replaced unless its sender had an orderly exit. Throws std::runtime_error with the cause.
   explicit PieceStore(const PieceStoreOptions& options);
   ~PieceStore();
 
@@ -50,6 +50,9 @@ class PieceStore {
   const MappedFile& get_file() const;
   // Valid until release_piece. The checksum is stored in the buffer.
   ChecksumRecord& get_checksum_record(PieceHandle piece);
+  // Call it before each transfer, with the run of the piece's frame. A later process then gets
+  // that id instead of the stamped one, which the run catalog may have forgotten by then.
+  void record_run_id(PieceHandle piece, RunId run_id);
   // For Sender::mark_piece_corrupt: the pieces whose bytes have changed since their first read.
   std::vector<FrameKey> take_corrupt_pieces();
 

@@ -26,7 +26,7 @@ tfb_status convert_current_exception() noexcept {
   } catch (const std::logic_error& error) {
     return store_error(error, TFB_INVALID_ARGUMENT);
   } catch (const std::system_error& error) {
-    return error.code() == std::errc::timed_out ? TFB_UNAVAILABLE : store_error(error, TFB_ERROR);
+    return store_error(error, error.code() == std::errc::timed_out ? TFB_UNAVAILABLE : TFB_ERROR);
   } catch (const std::exception& error) {
     return store_error(error, TFB_ERROR);
   }

@@ -79,9 +79,21 @@ tfb_status tfb_open_consumer(const char* data_directory, int64_t timeout_ns,
 
 void tfb_close_consumer(tfb_consumer* consumer) { delete consumer; }
 
+tfb_status tfb_map_consumer_region(const tfb_consumer* consumer, const uint8_t** region,
+                                   size_t* size_bytes) {
+  return call_with_status([&] {
+    const auto bytes = consumer->consumer.get_region();
+    *region = bytes.data();
+    *size_bytes = bytes.size();
+    return TFB_OK;
+  });
+}
+
 const uint8_t* tfb_get_consumer_region(const tfb_consumer* consumer, size_t* size_bytes) {
-  *size_bytes = consumer->consumer.get_region().size();
-  return consumer->consumer.get_region().data();
+  const uint8_t* region = nullptr;
+  *size_bytes = 0;
+  tfb_map_consumer_region(consumer, &region, size_bytes);
+  return region;
 }
 
 tfb_status tfb_prefault_consumer_region(tfb_consumer* consumer) {
@@ -117,7 +129,12 @@ tfb_status tfb_abandon_frame(tfb_consumer* consumer, const tfb_frame* frame) {
 }
 
 int tfb_get_consumer_descriptor(const tfb_consumer* consumer) {
-  return consumer->consumer.get_event_descriptor();
+  int descriptor = -1;
+  call_with_status([&] {
+    descriptor = consumer->consumer.get_event_descriptor();
+    return TFB_OK;
+  });
+  return descriptor;
 }
 
 tfb_status tfb_open_monitor(const char* data_directory, double fraction, int64_t timeout_ns,

@@ -8,10 +8,31 @@
 using tfb::call_with_status;
 using tfb::convert_availability;
 
+namespace tfb {
+
+// Owns a list of tfb_held_piece and their segments.
+struct ConvertedPieces {
+  explicit ConvertedPieces(const std::vector<HeldPiece>& held_pieces) {
+    for (const auto& [id, held_segments] : held_pieces) {
+      std::vector<tfb_segment>& segments = segment_lists.emplace_back();
+      for (const auto& [offset_bytes, size_bytes] : held_segments) {
+        segments.push_back({offset_bytes, size_bytes});
+      }
+      pieces.push_back({{id.run_id, id.frame_id, id.tag}, segments.data(), segments.size()});
+    }
+  }
+
+  std::vector<std::vector<tfb_segment>> segment_lists;
+  std::vector<tfb_held_piece> pieces;
+};
+
+}  // namespace tfb
+
 struct tfb_producer {
   tfb::PieceProducer producer;
   std::unordered_map<const uint8_t*, tfb::PieceLoan> loans;
   std::vector<tfb::Segment> segments;  // Reused, so that publishing does not allocate.
+  std::optional<tfb::ConvertedPieces> held_pieces;
 
   tfb::PieceLoan take_loan(const uint8_t* payload) {
     const auto loan = loans.extract(payload);
@@ -56,14 +77,20 @@ tfb_status tfb_prefault_producer_region(tfb_producer* producer) {
 tfb_status tfb_visit_held_pieces(const tfb_producer* producer, tfb_held_piece_visitor visit,
                                  void* context) {
   return call_with_status([&] {
-    for (const tfb::HeldPiece& piece : producer->producer.get_held_pieces()) {
-      std::vector<tfb_segment> segments;
-      for (const auto& [offset_bytes, size_bytes] : piece.segments) {
-        segments.push_back({offset_bytes, size_bytes});
-      }
-      const tfb_piece_id id = convert_id(piece.id);
-      visit(context, &id, segments.data(), segments.size());
+    const tfb::ConvertedPieces converted(producer->producer.get_held_pieces());
+    for (const tfb_held_piece& piece : converted.pieces) {
+      visit(context, &piece.id, piece.segments, piece.segment_count);
     }
+    return TFB_OK;
+  });
+}
+
+tfb_status tfb_get_held_pieces(tfb_producer* producer, const tfb_held_piece** pieces,
+                               size_t* piece_count) {
+  return call_with_status([&] {
+    const auto& converted = producer->held_pieces.emplace(producer->producer.get_held_pieces());
+    *pieces = converted.pieces.data();
+    *piece_count = converted.pieces.size();
     return TFB_OK;
   });
 }

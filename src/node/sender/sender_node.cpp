@@ -110,6 +110,7 @@ class SenderNode final : SenderOutput {
     links_.send_message(replica, message);
   }
   void start_transfer(const Transfer& transfer) override {
+    store_.record_run_id(transfer.piece, transfer.key.run_id);
     transport_.start_transfer(transfer, store_.get_segments(transfer.piece),
                               &store_.get_checksum_record(transfer.piece));
   }

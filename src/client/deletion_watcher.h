@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/owner_process.h"
+#include "shm/notifier.h"
+
+namespace tfb {
+
+// A thread that checks whether a client's files are still in the data directory. No node can tell
+// the client of a deletion that took place while it was down, and inotify allows a user only 128
+// instances.
+class DeletionWatcher {
+ public:
+  static constexpr Duration kCheckPeriod = 100ms;
+
+  struct OpenFile {
+    std::filesystem::path path;
+    int descriptor = -1;  // It may be closed after the constructor.
+  };
+
+  // Signals `notifier`, which outlives this object, at each check that finds a file deleted.
+  DeletionWatcher(const std::vector<OpenFile>& files, const Notifier& notifier);
+  ~DeletionWatcher();
+
+  // The result of the latest check. It makes no system call.
+  bool has_found_deletion() const;
+
+ private:
+  class Implementation;
+  OwnerProcess owner_;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tfb

@@ -1,0 +1,229 @@
+"""Python clients that fork, get signals or outlive their buffer, and replays that meet them."""
+
+import fcntl
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import tfb
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+TFB = PROJECT_DIRECTORY / "build" / "bin" / "tfb"
+SAMPLE = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
+TIMEOUT_S = 60
+
+
+class SignalError(Exception):
+    pass
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "buffer"
+
+
+@pytest.fixture
+def start_process():
+    processes = []
+
+    def start_command(*command):
+        environment = os.environ | {"PYTHONPATH": str(PROJECT_DIRECTORY / "python")}
+        options = {"stdout": subprocess.PIPE, "text": True, "env": environment}
+        processes.append(subprocess.Popen(list(map(str, command)), **options))
+        return processes[-1]
+
+    yield start_command
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+@pytest.fixture
+def start_replay(start_process, directory):
+    return lambda *options: start_process(
+        TFB, "replay", SAMPLE, "--data-directory", directory, "--json", *options
+    )
+
+
+@pytest.fixture
+def producer(start_process):
+    """The producer of a stub sender that saves and releases each piece at once."""
+    stub_directory = Path(f"/dev/shm/tfb-test-{os.getpid()}")
+    stub_directory.mkdir()
+    start_process(TFB.with_name("tfb-client-bench-node"), stub_directory, 4096)
+    yield tfb.PieceProducer(stub_directory)
+    shutil.rmtree(stub_directory)
+
+
+def finish_command(process):
+    output, _ = process.communicate(timeout=TIMEOUT_S)
+    return process.returncode, json.loads(output)
+
+
+def call_with_interruption(function, point_index):
+    """Raises SignalError where a signal handler can: at a function's start, or after a C call.
+
+    Returns (True, result) if the call has fewer such points, and otherwise (False, the exception).
+    """
+    indexes = itertools.count()
+
+    def raise_at_point(frame, event, _argument):
+        is_in_library = frame.f_globals["__name__"].startswith("tfb")
+        if is_in_library and event in ("call", "c_return") and next(indexes) == point_index:
+            raise SignalError
+
+    sys.setprofile(raise_at_point)
+    try:
+        return True, function()
+    except SignalError as error:
+        return False, error
+    finally:
+        sys.setprofile(None)
+
+
+def test_child_that_exits_normally_leaves_the_frame_to_its_parent(
+    directory, start_replay, start_process
+):
+    script = """
+import os, sys, tfb
+consumer = tfb.FrameConsumer(sys.argv[1])
+with consumer.acquire_frame() as frame:
+    if os.fork() == 0:
+        sys.exit(0)
+    assert os.wait()[1] == 0
+    assert tfb.FrameConsumer(sys.argv[1]).acquire_frame(0.5) is None
+"""
+    replay = start_replay("--frame-count", 1)
+    assert start_process(sys.executable, "-c", script, directory).wait(TIMEOUT_S) == 0
+    assert finish_command(replay)[0] == 0
+
+
+def test_child_cannot_use_the_producer_of_its_parent(producer):
+    if (process_id := os.fork()) == 0:
+        try:
+            producer.skip_frame(1, 0)
+        except ValueError:
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
+    assert producer.get_held_pieces() == []
+
+
+def test_worker_that_is_interrupted_while_it_waits_takes_no_frame(directory, start_replay):
+    def raise_error(*_arguments):
+        raise SignalError
+
+    start_replay("--frame-count", 4, "--rate-hz", 5)
+    consumer, other = tfb.FrameConsumer(directory), tfb.FrameConsumer(directory)
+    previous_handler = signal.signal(signal.SIGALRM, raise_error)
+    try:
+        released_count = 0
+        while released_count < 4:
+            frame = None
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.05)
+                frame = consumer.acquire_frame()
+                signal.setitimer(signal.ITIMER_REAL, 0)
+            except SignalError:
+                frame = frame or other.acquire_frame(1) or consumer.acquire_frame(0)
+            frame.release_frame()
+            released_count += 1
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
+
+
+def test_no_interruption_of_acquire_frame_loses_or_repeats_a_frame(directory, start_replay):
+    start_replay("--frame-count", 1000)
+    consumer = tfb.FrameConsumer(directory)
+    errors = []  # Their tracebacks keep the local variables of the interrupted calls.
+    for point_index in range(1000):
+        time.sleep(0.01)  # A frame is usually offered by then, so that the call does not wait.
+        is_complete, result = call_with_interruption(consumer.acquire_frame, point_index)
+        errors.append(result)
+        with result if is_complete else consumer.acquire_frame(5) as frame:
+            assert (frame.frame_id, frame.is_possible_redelivery) == (100 + point_index % 2, False)
+        if is_complete:
+            break
+    assert len(errors) > 5
+
+
+def test_no_interruption_of_a_producer_loses_an_event_a_loan_or_a_held_piece(producer):
+    region_bytes = producer.get_region().size
+    for point_index in range(40):
+        call_with_interruption(lambda: producer.loan_buffer(region_bytes), point_index)
+        assert producer.publish_loan(1, point_index, producer.loan_buffer(region_bytes))
+        is_complete, pieces = call_with_interruption(producer.get_held_pieces, point_index)
+        assert not is_complete or [piece.frame_id for piece in pieces] == [point_index]
+        assert producer.wait_for_events(TIMEOUT_S)
+        is_complete, result = call_with_interruption(producer.poll_events, point_index)
+        events = result if is_complete else []
+        del result
+        while len(events) < 2:
+            assert producer.wait_for_events(5)
+            events += producer.poll_events()
+        assert [event.is_release for event in events] == [False, True]
+
+
+def test_samples_of_a_monitor_are_aligned(directory, start_replay):
+    start_replay()
+    samples = [tfb.FrameMonitor(directory).sample_frame(TIMEOUT_S) for _ in range(20)]
+    assert {sample.pieces[0].ctypes.data % 64 for sample in samples} == {0}
+
+
+def test_replay_leaves_the_slot_that_a_worker_holds_from_an_earlier_one(directory, start_replay):
+    first_replay = start_replay()
+    consumer = tfb.FrameConsumer(directory)
+    held_frame = consumer.acquire_frame(TIMEOUT_S)
+    first_replay.kill()
+    first_replay.wait()
+
+    second_replay = start_replay("--frame-count", 12)
+    for _ in range(12):
+        consumer.acquire_frame(20).release_frame()
+        assert bytes(held_frame.pieces[0]) == b"alpha"
+    status, report = finish_command(second_replay)
+    assert (status, report["released_frame_count"]) == (0, 12)
+
+
+def test_replay_refuses_a_directory_that_a_node_has_taken_over(directory, start_replay):
+    assert finish_command(start_replay("--timeout", 0))[0] == 3
+    content = (directory / "frames.buffer").read_bytes()
+    lock = os.open(directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    status, report = finish_command(start_replay("--timeout", 0))
+    assert (status, "a node or another replay uses" in report["error"]) == (1, True)
+    os.close(lock)
+    (directory / "identity").touch()
+    status, report = finish_command(start_replay("--timeout", 0))
+    assert (status, "belongs to a node" in report["error"]) == (1, True)
+    assert (directory / "frames.buffer").read_bytes() == content
+
+
+def test_record_without_a_receiver_times_out_with_status_3(tmp_path, start_process):
+    options = ("--data-directory", tmp_path, "--timeout", 0, "--json")
+    status, report = finish_command(start_process(TFB, "record", tmp_path / "a.tfb", *options))
+    assert (status, "no node created" in report["error"]) == (3, True)
+
+
+def test_record_syncs_its_frames_after_an_error(tmp_path, directory, start_replay, start_process):
+    start_replay()
+    path, trace = tmp_path / "copy.tfb", tmp_path / "trace"
+    tracer = ("strace", "-y", "-e", "trace=fsync,fdatasync", "-o", trace)
+    recorder = start_process(*tracer, TFB, "record", path, "--data-directory", directory, "--json")
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while not path.exists() or path.stat().st_size < SAMPLE.stat().st_size:
+        assert time.monotonic() < deadline_s
+        time.sleep(0.01)
+    (directory / "frames.buffer").unlink()
+    assert finish_command(recorder)[0] == 1
+    assert f"<{path}>" in trace.read_text()
