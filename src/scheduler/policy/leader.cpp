@@ -117,10 +117,13 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
     tracker_.remove_frames(drop.range);
     assigner_.remove_frames(drop.run_id, drop.range);
   };
+  // After lost decisions, the state turns some drops into this.
+  const auto handle_record_loss = [&](const FrameRecordsLost& loss) {
+    handle_drop(FramesDropped{loss.run_id, loss.range});
+  };
   const auto handle_release = [&](const FrameReleased& release) {
     const FrameKey key = release.key;
-    if (release.result == ReleaseResult::kLost)
-      assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
+    assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
   };
   const auto handle_run_change = [&](const RunChanged& change) {
     tracker_.record_run_change(change.run, now);
@@ -131,9 +134,10 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   const auto handle_retirement = [&](const ReceiverChanged& change) {
     if (change.is_retired) assigner_.queue_unassigned_frames(now);
   };
-  std::visit(Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop,
-                        handle_release, handle_run_change, handle_retirement, [](const auto&) {}},
-             event);
+  std::visit(
+      Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop, handle_record_loss,
+                 handle_release, handle_run_change, handle_retirement, [](const auto&) {}},
+      event);
 }
 
 void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {

@@ -1,0 +1,33 @@
+// After lost decisions, the state turns some commands into other records. The leader must follow.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+using RecoveredLeaderTest = LeaderTest;
+
+TEST_F(RecoveredLeaderTest, AFrameThatIsAbandonedAsUnknownLeavesTheQueue) {
+  start_leader({1});
+  is_reconstruction_stalled_ = true;
+  publish_frames(1, 20ms);
+  ASSERT_TRUE(leader_->propose_command(RecordLoss{.is_uncertain = true}, now_));
+  ASSERT_TRUE(leader_->propose_command(ReceiverChanged{ReceiverId{0}, false, true, 1}, now_));
+  ASSERT_TRUE(leader_->propose_command(AbandonFrame{{kRunId, 0}, ReceiverId{0}}, now_));
+  EXPECT_EQ(leader_->get_state().counters.release_counts[to_integer(ReleaseResult::kUnknown)], 1);
+  EXPECT_NO_THROW(advance_by(100ms));
+}
+
+TEST_F(RecoveredLeaderTest, AFrameThatIsSettledAsUnknownLeavesEveryTable) {
+  start_leader({1});
+  ASSERT_TRUE(leader_->propose_command(RecordLoss{.is_uncertain = true}, now_));
+  publish_frame(0);
+  ASSERT_TRUE(leader_->propose_command(
+      DropFrames{kRunId, {0, 0}, Outcome::kMissingPiece, leader_->get_state().run.senders}, now_));
+  ASSERT_EQ(count_outcomes(Outcome::kUnknown), 1);
+  ASSERT_TRUE(leader_->get_tracker().get_frames().empty());
+  advance_by(100ms);
+  EXPECT_EQ(count_assignments(0), 0);
+}
+
+}  // namespace
+}  // namespace tfb
