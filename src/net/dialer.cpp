@@ -65,16 +65,18 @@ class Dialer::Implementation {
     }
   }
 
-  void set_endpoint(const Endpoint& endpoint) {
-    if (endpoint == options_.endpoint) return;
+  bool set_endpoint(const Endpoint& endpoint) {
+    if (endpoint == options_.endpoint) return false;
     options_.endpoint = endpoint;
     route_ = parse_numeric_route(endpoint, options_.source_address);
     needs_lookup_ = !route_;
     lookup_callback_.reset();
     cancel_lookup_timer();
     has_begun_lookup_ = false;
+    return true;
   }
 
+  bool is_dialing() const { return is_dialing_; }
   const std::string& get_last_error() const { return last_error_; }
 
  private:
@@ -148,7 +150,8 @@ class Dialer::Implementation {
     if (is_dialing_) connected_address_.reset();
     if (needs_lookup_ && !has_begun_lookup_) begin_lookup(false);
     if (needs_lookup_ && is_dialing_) schedule_lookup();
-    if (!route_ || is_handshake_in_progress()) return timer_.set_timeout(take_backoff());
+    if (is_handshake_in_progress()) return timer_.set_timeout(take_backoff());
+    if (!route_) return schedule_retry(/*is_timeout=*/true);
     try {
       attempt_ = std::make_unique<DialAttempt>(
           loop_, credentials_, options_,
@@ -188,6 +191,10 @@ class Dialer::Implementation {
   void retry_after_error(const std::string& error, bool is_timeout = false) {
     ++get_network_counters().failed_dial_count;
     record_error(error);
+    schedule_retry(is_timeout);
+  }
+
+  void schedule_retry(bool is_timeout) {
     if (!is_dialing_) return stop_dialing();  // The attempt was that of check_address.
     attempt_.reset();
     if (options_.on_failure) options_.on_failure(is_timeout);
@@ -234,8 +241,11 @@ void Dialer::start_dialing() { implementation_->start_dialing(); }
 void Dialer::restart_dialing() { implementation_->restart_dialing(); }
 void Dialer::reschedule_dialing() { implementation_->reschedule_dialing(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
+bool Dialer::is_dialing() const { return implementation_->is_dialing(); }
 void Dialer::check_address() { implementation_->check_address(); }
-void Dialer::set_endpoint(const Endpoint& endpoint) { implementation_->set_endpoint(endpoint); }
+bool Dialer::set_endpoint(const Endpoint& endpoint) {
+  return implementation_->set_endpoint(endpoint);
+}
 const std::string& Dialer::get_last_error() const { return implementation_->get_last_error(); }
 
 }  // namespace tfb

@@ -26,6 +26,7 @@ struct DialOptions {
   // The least delay before the next attempt, also jittered. Only restart_dialing ignores it.
   std::function<Duration()> get_min_delay = [] { return Duration(); };
   // Called when an attempt has failed, before the next one is scheduled. It may stop the dialer.
+  // An attempt that is due while the host has no address counts as timed out: one may yet follow.
   std::function<void(bool is_timeout)> on_failure{};
   // For repeated lookups while the dialer fails. Dialers of one event loop may share it.
   std::shared_ptr<LookupBudget> lookup_budget = std::make_shared<LookupBudget>();
@@ -49,11 +50,12 @@ class Dialer {
   // Dials after the current backoff, whatever was planned, unless an attempt is in progress.
   void reschedule_dialing();
   void stop_dialing();
+  bool is_dialing() const;
   // For a connection that seems dead: looks up a host name, if the budget allows. If its address
   // has changed, one attempt follows, whose success calls on_connected.
   void check_address();
-  // Takes effect with the next attempt.
-  void set_endpoint(const Endpoint& endpoint);
+  // Takes effect with the next attempt. Returns true if `endpoint` is another one.
+  bool set_endpoint(const Endpoint& endpoint);
   // Why the latest attempt failed; empty if none has since the last success.
   const std::string& get_last_error() const;
 

@@ -1,5 +1,7 @@
 #include "node/replica_directory.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/log.h"
 #include "node/data_directory.h"
@@ -7,13 +9,27 @@
 namespace tfb {
 namespace {
 
-constexpr std::string_view kMagic = "tfb-replicas 1\n";
+constexpr std::string_view kVersion1Magic = "tfb-replicas 1\n";
+constexpr std::string_view kMagic = "tfb-replicas 2\n";
+constexpr std::size_t kMaxFormerAddressCount = 64;  // For each replica.
 
 struct StoredAddresses {
+  static constexpr std::size_t kVersion1FieldCount = 3;
+
   std::string magic;
   std::vector<std::string> configured_addresses;  // The cluster file's, when this was stored.
   ReplicaAddresses addresses;
+  std::map<ReplicaIndex, std::vector<std::string>> former_addresses;
 };
+
+std::optional<StoredAddresses> load_addresses(const std::filesystem::path& path) {
+  const std::string content = read_small_file(path);
+  const Bytes bytes(content.begin(), content.end());
+  if (auto stored = decode<StoredAddresses>(bytes); stored && stored->magic == kMagic)
+    return stored;
+  auto stored = decode<StoredAddresses>(bytes, 1);
+  return stored && stored->magic == kVersion1Magic ? stored : std::nullopt;
+}
 
 }  // namespace
 
@@ -24,18 +40,21 @@ ReplicaDirectory::ReplicaDirectory(const ClusterConfig& config,
     configured_addresses_.push_back(format_endpoint(replica.endpoint));
   }
   // A damaged file is ignored: any replica sends the addresses again.
-  const std::string content = read_small_file(path_);
-  const auto stored = decode<StoredAddresses>(Bytes(content.begin(), content.end()));
-  if (!stored || stored->magic != kMagic ||
-      stored->configured_addresses.size() != configured_addresses_.size()) {
-    return;
-  }
+  const auto stored = load_addresses(path_);
+  if (!stored) return;
+  former_addresses_ = stored->former_addresses;
   for (const auto& [index, moved] : stored->addresses) {
-    if (!is_valid(index, moved)) continue;
+    if (!is_valid(index, moved) || index >= stored->configured_addresses.size()) continue;
+    const std::string& configured = configured_addresses_[index];
+    const std::string& previous = stored->configured_addresses[index];
+    // A cluster file that lacked the latest move may since have received only an earlier one.
+    const bool is_outdated =
+        previous != moved.address && std::ranges::count(former_addresses_[index], configured) > 0;
     // An edited address keeps the position, so that the command in the log does not undo the edit.
-    const bool is_edited = configured_addresses_[index] != stored->configured_addresses[index];
-    addresses_[index] = {moved.position, is_edited ? configured_addresses_[index] : moved.address};
+    const bool is_edited = configured != previous && !is_outdated;
+    addresses_[index] = {moved.position, is_edited ? configured : moved.address};
   }
+  if (configured_addresses_ != stored->configured_addresses) store_addresses();
 }
 
 Endpoint ReplicaDirectory::get_endpoint(ReplicaIndex replica) const {
@@ -61,6 +80,11 @@ void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses) {
     const bool is_newer = known == addresses_.end() || moved.position > known->second.position;
     if (!is_newer || !is_valid(index, moved)) continue;
     log_info("replica_moved", {{"replica_index", index}, {"address", moved.address}});
+    if (known != addresses_.end()) {
+      std::vector<std::string>& former = former_addresses_[index];
+      if (former.size() >= kMaxFormerAddressCount) former.erase(former.begin());
+      former.push_back(known->second.address);
+    }
     const std::lock_guard lock(mutex_);
     addresses_[index] = moved;
     has_changed = true;
@@ -71,8 +95,8 @@ void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses) {
 }
 
 void ReplicaDirectory::store_addresses() const {
-  const Bytes content =
-      encode(StoredAddresses{std::string(kMagic), configured_addresses_, addresses_});
+  const Bytes content = encode(
+      StoredAddresses{std::string(kMagic), configured_addresses_, addresses_, former_addresses_});
   try {
     replace_small_file(path_, std::string(content.begin(), content.end()));
   } catch (const std::system_error& error) {

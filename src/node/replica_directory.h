@@ -14,7 +14,8 @@ namespace tfb {
 class ReplicaDirectory {
  public:
   // Loads the remembered addresses. An address that has been edited in the cluster file since
-  // then takes precedence, so that a stopped cluster can be moved by editing the file.
+  // then takes precedence, so that a stopped cluster can be moved by editing the file. The
+  // address of an earlier move is no such edit.
   ReplicaDirectory(const ClusterConfig& config, const std::filesystem::path& data_directory);
 
   Endpoint get_endpoint(ReplicaIndex replica) const;
@@ -37,6 +38,7 @@ class ReplicaDirectory {
   std::vector<std::string> configured_addresses_;
   mutable std::mutex mutex_;  // Held to write addresses_, and to read it from another thread.
   ReplicaAddresses addresses_;
+  std::map<ReplicaIndex, std::vector<std::string>> former_addresses_;  // Of earlier moves.
   std::function<void()> on_change_;
 };
 

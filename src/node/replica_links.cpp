@@ -11,6 +11,8 @@ namespace {
 
 // The largest message to a sender is a snapshot of every unreleased frame.
 constexpr MessageLimits kLimits{.max_input_bytes = 64 << 20};
+// For how long a receiver without any link leaves a replica undialed while it waits for another.
+constexpr Duration kDialTurnTimeout = 5 * kReceiverRedialPeriod;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ ReplicaLinks::ReplicaLinks(NodeContext& context, Callbacks callbacks)
     : context_(context),
       callbacks_(std::move(callbacks)),
       is_dial_rate_limited_(context.node.role == NodeRole::kReceiver),
-      links_(count_nodes(context.config, NodeRole::kScheduler)) {
+      links_(count_nodes(context.config, NodeRole::kScheduler)),
+      turn_timer_(context.loop, std::bind_front(&ReplicaLinks::end_turn, this)) {
   for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
     Link& link = links_[replica];
     DialOptions options = make_replica_dial_options(context, replica);
@@ -33,7 +36,12 @@ ReplicaLinks::ReplicaLinks(NodeContext& context, Callbacks callbacks)
   }
   context.replica_directory.set_change_callback([this] {
     for (ReplicaIndex replica = 0; replica < links_.size(); ++replica) {
-      links_[replica].dialer->set_endpoint(context_.replica_directory.get_endpoint(replica));
+      Link& link = links_[replica];
+      // A paused process at the old address keeps its connection open.
+      if (link.dialer->set_endpoint(context_.replica_directory.get_endpoint(replica)) &&
+          link.connection) {
+        link.dialer->start_dialing();
+      }
     }
   });
 }
@@ -65,8 +73,21 @@ Duration ReplicaLinks::get_min_dial_delay() const {
 void ReplicaLinks::handle_dial_failure(ReplicaIndex replica, bool is_timeout) {
   if (count_connections() > 0) return;
   // The answer to the overdue attempt may still come.
-  if (!is_timeout) links_[replica].dialer->stop_dialing();
-  links_[(replica + 1) % links_.size()].dialer->reschedule_dialing();
+  if (!is_timeout) {
+    links_[replica].dialer->stop_dialing();
+    turn_timer_.set_timeout(kDialTurnTimeout);
+  }
+  Dialer& next = *links_[(replica + 1) % links_.size()].dialer;
+  // For a dialer that is active, another delay would only postpone the attempt.
+  if (!next.is_dialing()) next.reschedule_dialing();
+}
+
+// A paused replica accepts a connection, and fails it only after the handshake timeout.
+void ReplicaLinks::end_turn() {
+  if (count_connections() > 0) return;
+  for (Link& link : links_) {
+    if (!link.dialer->is_dialing()) link.dialer->reschedule_dialing();
+  }
 }
 
 // The delay depends on the number of links, which has changed.
@@ -78,6 +99,7 @@ void ReplicaLinks::reschedule_dialers(const Link* excluded_link) {
 }
 
 void ReplicaLinks::adopt_socket(ReplicaIndex replica, FileDescriptor socket) {
+  if (links_[replica].connection) callbacks_.on_connected(replica, false);
   local_host_ = get_local_address(socket.get()).get_endpoint().host;
   // One link keeps its long timeout, so that it survives a path that has become longer than the
   // short one.

@@ -34,6 +34,7 @@ class ReplicaLinks {
   std::size_t count_connections() const;
   Duration get_min_dial_delay() const;
   void handle_dial_failure(ReplicaIndex replica, bool is_timeout);
+  void end_turn();
   void reschedule_dialers(const Link* excluded_link = nullptr);
   void adopt_socket(ReplicaIndex replica, FileDescriptor socket);
   void handle_close(ReplicaIndex replica, const std::string& cause);
@@ -45,6 +46,7 @@ class ReplicaLinks {
   const bool is_dial_rate_limited_;
   std::string local_host_;
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
+  Timer turn_timer_;
 };
 
 }  // namespace tfb

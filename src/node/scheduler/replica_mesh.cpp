@@ -55,7 +55,9 @@ void ReplicaMesh::flush_messages() {
 void ReplicaMesh::update_addresses() {
   for (ReplicaIndex peer = 0; peer < links_.size(); ++peer) {
     Link& link = links_[peer];
-    if (link.dialer) link.dialer->set_endpoint(context_.replica_directory.get_endpoint(peer));
+    if (link.dialer && link.dialer->set_endpoint(context_.replica_directory.get_endpoint(peer))) {
+      link.dialer->start_dialing();  // A paused process at the old address keeps its connection.
+    }
     if (link.dialed) context_.replica_directory.send_addresses(*link.dialed);
     if (link.accepted) context_.replica_directory.send_addresses(*link.accepted);
   }

@@ -9,6 +9,7 @@
 #include "node/scheduler/node_connections.h"
 #include "node/scheduler/outcome_service.h"
 #include "node/scheduler/process_tuning.h"
+#include "node/scheduler/replica_index_file.h"
 #include "node/scheduler/replica_mesh.h"
 #include "node/scheduler/restart_record_store.h"
 #include "node/scheduler/scheduler_metrics.h"
@@ -80,7 +81,7 @@ class SchedulerNode final : ReplicaOutput {
         mesh_(context, make_mesh_callbacks()),
         nodes_(node_loop_.get_loop(), context.replica_directory, make_node_callbacks()),
         replica_(make_replica_options(context, ledger, restart_store_.load_record()),
-                 store_.take_loaded_state(), *this, std::chrono::steady_clock::now()),
+                 take_stored_state(), *this, std::chrono::steady_clock::now()),
         operator_service_(context.loop, replica_, ledger_),
         listener_(node_loop_.get_loop(), context.credentials, {context.node.listen_endpoint},
                   std::bind_front(&SchedulerNode::adopt_socket, this)),
@@ -95,7 +96,8 @@ class SchedulerNode final : ReplicaOutput {
       nodes_.send_addresses();
       check_own_address();
     });
-    check_own_address();
+    // The stored address may be outdated by a move back, which only a peer can tell.
+    if (count_nodes(context.config, NodeRole::kScheduler) == 1) check_own_address();
   }
 
   ~SchedulerNode() override { context_.replica_directory.set_change_callback({}); }
@@ -111,6 +113,13 @@ class SchedulerNode final : ReplicaOutput {
   }
 
  private:
+  StoredConsensusState take_stored_state() {
+    StoredConsensusState state = store_.take_loaded_state();
+    check_replica_index(context_.node,
+                        state.get_last_entry() > make_bootstrap_state().get_last_entry());
+    return state;
+  }
+
   TimePoint get_time() const { return context_.loop.get_time(); }
 
   // Messages carry ages, so the time of the wake-up would backdate those read late in a long step.
@@ -185,6 +194,8 @@ class SchedulerNode final : ReplicaOutput {
 
   ReplicaMesh::Callbacks make_mesh_callbacks() {
     return {[this](ReplicaIndex peer, ByteView message) {
+              // A peer sends its addresses before any other message.
+              if (!std::exchange(has_heard_peer_, true)) check_own_address();
               return replica_.receive_replica_message(peer, message, update_time());
             },
             [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); }};
@@ -242,6 +253,7 @@ class SchedulerNode final : ReplicaOutput {
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
   RecoveryWaitReason logged_wait_reason_{};
+  bool has_heard_peer_ = false;
   bool is_moved_ = false;
 };
 

@@ -38,6 +38,25 @@ TEST_F(ReplicaDirectoryTest, RemembersAnAddressUntilTheClusterFileIsEdited) {
   EXPECT_EQ(load_host(), "127.0.1.2");
 }
 
+TEST_F(ReplicaDirectoryTest, AClusterFileWithAnEarlierMoveIsNoEdit) {
+  ReplicaDirectory running = load_directory();
+  running.merge_addresses({{1, {20, "127.0.0.5:7400"}}});
+  running.merge_addresses({{1, {30, "127.0.0.8:7400"}}});
+  file_.replace_text("127.0.0.[1-3]", "127.0.0.[4-6]");
+  EXPECT_EQ(load_host(), "127.0.0.8");
+  file_.replace_text("127.0.0.[4-6]", "127.0.0.[7-9]");
+  EXPECT_EQ(load_host(), "127.0.0.8");
+  file_.replace_text("127.0.0.[7-9]", "127.0.0.[4-6]");
+  EXPECT_EQ(load_host(), "127.0.0.5");
+}
+
+TEST_F(ReplicaDirectoryTest, KeepsAnEditWhenReplicasAreAdded) {
+  load_directory().merge_addresses({{1, {20, "new:1"}}});
+  file_.replace_text("127.0.0.[1-3]", "127.0.1.[1-5]").replace_text("sched-[0-2]", "sched-[0-4]");
+  load_directory().merge_addresses({{1, {20, "new:1"}}});
+  EXPECT_EQ(load_host(), "127.0.1.2");
+}
+
 TEST_F(ReplicaDirectoryTest, ReadsVersion1OfTheFile) {
   std::filesystem::copy(TFB_SAMPLE_DIRECTORY "/node-v1/replica_addresses", file_.get_directory());
   EXPECT_EQ(load_host(), "new");

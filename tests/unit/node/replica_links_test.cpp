@@ -7,6 +7,7 @@
 #include <set>
 
 #include "net/acceptor.h"
+#include "net/counters.h"
 #include "net/listener.h"
 #include "protocol/messages.h"
 #include "support/cluster_file.h"
@@ -139,6 +140,42 @@ TEST_F(ReplicaLinksTest, ReceiverWithoutLinksRedialsAReplicaOnlyAfterThePrevious
   start_replica(0);
   replicas_[2].socket = {};
   wait_for_links(1);
+}
+
+TEST_F(ReplicaLinksTest, AReplicaWithoutARouteDoesNotKeepTheOthersFromBeingDialed) {
+  connect_node(NodeRole::kReceiver, "proc-1");
+  // The resolver rejects an empty label without a query.
+  context_->replica_directory.merge_addresses({{2, {2, "no..address:1"}}});
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) fail_replica(index);
+  wait_until(context_->loop, [&] { return rejected_dial_count_ >= 10; });
+  start_replica(0);
+  wait_for_links(1);
+}
+
+TEST_F(ReplicaLinksTest, APausedReplicaDoesNotKeepTheOthersFromBeingDialed) {
+  connect_node(NodeRole::kReceiver, "proc-1");
+  fail_replica(0);
+  stall_replica(1);
+  stall_replica(2);
+  const std::uint64_t failed_dial_count = get_network_counters().failed_dial_count;
+  wait_until(context_->loop, [&] { return rejected_dial_count_ > 0; });
+  run_loop_for(context_->loop, kReceiverRedialPeriod);
+  start_replica(0);
+  wait_for_links(1);
+  // No handshake has timed out.
+  EXPECT_EQ(get_network_counters().failed_dial_count - failed_dial_count, rejected_dial_count_);
+}
+
+TEST_F(ReplicaLinksTest, AMovedReplicaIsDialedWhileItsOldConnectionIsOpen) {
+  connect_node(NodeRole::kSender, "readout-08");
+  const FileDescriptor old_socket = std::exchange(replicas_[1].socket, {});
+  stall_replica(1);
+  const FileDescriptor old_listener = std::exchange(replicas_[1].socket, {});
+  replicas_[1].endpoint.port = 0;
+  start_replica(1);
+  context_->replica_directory.merge_addresses({{1, {2, format_endpoint(replicas_[1].endpoint)}}});
+  wait_until(context_->loop, [&] { return replicas_[1].socket.is_open(); });
+  wait_for_links(kReplicaCount);
 }
 
 TEST_F(ReplicaLinksTest, ReceiverDelaysItsOtherDialsAfterTheFirstLinkAndRestoresAllLinks) {
