@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <bit>
+#include <charconv>
 #include <cstring>
 
 #include "base/checksum.h"
@@ -44,6 +46,25 @@ std::filesystem::path get_ledger_file_path(const std::filesystem::path& director
                                  type == LedgerFileType::kSegment ? "segment" : "index");
 }
 
+std::filesystem::path get_number_pair_path(const std::filesystem::path& directory,
+                                           NumberPair numbers, std::string_view extension) {
+  return directory / fmt::format("{:020}-{:020}.{}", numbers.first, numbers.second, extension);
+}
+
+std::set<NumberPair> list_number_pairs(const std::filesystem::path& directory,
+                                       std::string_view extension) {
+  std::set<NumberPair> pairs;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    const char* const end = name.data() + name.size();
+    NumberPair numbers;
+    const char* const separator = std::from_chars(name.data(), end, numbers.first).ptr;
+    if (separator != end) std::from_chars(separator + 1, end, numbers.second);
+    if (entry.path() == get_number_pair_path(directory, numbers, extension)) pairs.insert(numbers);
+  }
+  return pairs;
+}
+
 void append_file_header(LedgerFileType type, Bytes& output) {
   append_header(FileHeader{get_magic(type), kLedgerFormatVersion, ~kLedgerFormatVersion}, output);
 }
@@ -58,21 +79,18 @@ void append_block(std::uint64_t first_index, std::uint32_t record_count, ByteVie
   std::memcpy(&output[offset], &checksum, sizeof checksum);
 }
 
-Bytes read_file_tail(const std::filesystem::path& path, std::uint64_t offset) {
-  std::error_code error;
-  const std::uint64_t file_bytes = file_size(path, error);
-  if (error || file_bytes <= offset) return {};
-  Bytes contents(file_bytes - offset);
-  const ssize_t size = pread(open_file(path, O_RDONLY).get(), contents.data(), contents.size(),
-                             static_cast<off_t>(offset));
-  contents.resize(std::max<ssize_t>(size, 0));
-  return contents;
+// After a power loss, a file can end in zeros.
+bool is_torn_tail(ByteView tail) {
+  BlockHeader header;
+  if (tail.size() <= sizeof header) return true;
+  std::memcpy(&header, tail.data(), sizeof header);
+  return header.payload_bytes > tail.size() - sizeof header ||
+         std::ranges::count(tail.last(sizeof header), 0) == sizeof header;
 }
 
-void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
+void search_blocks(ByteView bytes,
                    const std::function<void(const BlockHeader&, ByteView payload)>& visit) {
-  const Bytes contents = read_file_tail(path, offset);
-  ByteView rest = contents;
+  ByteView rest = bytes;
   for (BlockHeader header; rest.size() > sizeof header;) {
     std::memcpy(&header, rest.data(), sizeof header);
     const std::size_t block_bytes = sizeof header + header.payload_bytes;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
@@ -26,14 +27,21 @@ struct BlockHeader {
 std::filesystem::path get_ledger_file_path(const std::filesystem::path& directory,
                                            std::uint64_t first_index, LedgerFileType type);
 
+// For the files that are named FIRST-SECOND.EXTENSION.
+using NumberPair = std::pair<std::uint64_t, std::uint64_t>;
+std::filesystem::path get_number_pair_path(const std::filesystem::path& directory,
+                                           NumberPair numbers, std::string_view extension);
+std::set<NumberPair> list_number_pairs(const std::filesystem::path& directory,
+                                       std::string_view extension);
+
 void append_file_header(LedgerFileType type, Bytes& output);
 void append_block(std::uint64_t first_index, std::uint32_t record_count, ByteView payload,
                   Bytes& output);
 
-// The file's bytes from `offset` on, as far as they are readable.
-Bytes read_file_tail(const std::filesystem::path& path, std::uint64_t offset);
-// Finds the intact blocks from `offset` on, also those after a damaged part of the file.
-void search_blocks(const std::filesystem::path& path, std::uint64_t offset,
+// True if `tail`, which follows a file's intact blocks, can be the remains of an interrupted write.
+bool is_torn_tail(ByteView tail);
+// Finds the intact blocks in any part of a file, also those after damage.
+void search_blocks(ByteView bytes,
                    const std::function<void(const BlockHeader&, ByteView payload)>& visit);
 
 // Reads blocks in order, and stops at the first one that is torn, damaged or unreadable.

@@ -5,7 +5,10 @@
 #include <deque>
 #include <thread>
 
+#include "base/check.h"
+#include "base/codec.h"
 #include "base/log.h"
+#include "ledger/lost_ranges.h"
 #include "ledger/store.h"
 
 namespace tfb {
@@ -15,6 +18,26 @@ using Clock = std::chrono::steady_clock;
 
 // How long a query waits for records that are still on their way to the file.
 constexpr Duration kQueryWait = 500ms;
+
+constexpr std::size_t kMaxBatchBytes = 512 << 10;
+// Each read of a bad sector can stall the disk, and with it the consensus log.
+constexpr Duration kMaxSalvagePeriod = 1h;
+
+// Encoded, the records take about as much memory as their log entries. Without records, it marks
+// the end of a gap, as after a snapshot.
+struct QueuedBatch {
+  RecordRange range;
+  Bytes payload;
+};
+
+std::vector<LedgerRecord> decode_batch(const QueuedBatch& batch) {
+  std::vector<LedgerRecord> records(batch.range.end - batch.range.first);
+  Decoder decoder(batch.payload);
+  for (LedgerRecord& record : records) {
+    check_invariant(decoder.read_value(record), "a queued record can be decoded");
+  }
+  return records;
+}
 
 // Runs `step`, and logs its error: a disk that is full now may have space at the next period.
 void run_logged(const std::function<void()>& step) {
@@ -40,18 +63,12 @@ class Ledger::Implementation {
 
   void append_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
     const std::lock_guard lock(mutex_);
-    if (queue_.empty() || queue_.back().get_end_index() != first_index) {
-      queue_.push_back({first_index});
+    if (queue_.empty() || queue_.back().range.end != first_index ||
+        queue_.back().payload.size() >= kMaxBatchBytes) {
+      queue_.push_back({{first_index, first_index}});
     }
-    if (queued_record_count_ + records.size() <= options_.max_queued_record_count) {
-      queue_.back().records.insert(queue_.back().records.end(), records.begin(), records.end());
-      queued_record_count_ += records.size();
-    } else {
-      // An empty batch marks the end of the gap, as after a snapshot.
-      if (!queue_.back().records.empty()) queue_.emplace_back();
-      queue_.back().first_index = first_index + records.size();
-      log_error("ledger_queue_full", {{"record_count", queued_record_count_}});
-    }
+    for (const LedgerRecord& record : records) append_encoded(record, queue_.back().payload);
+    queue_.back().range.end += records.size();
   }
 
   std::uint64_t get_durable_record_count() const { return durable_count_; }
@@ -120,6 +137,7 @@ class Ledger::Implementation {
       is_last = stop.stop_requested();
       const std::lock_guard lock(store_mutex_);
       run_logged([this] { write_queue(); });
+      run_logged([this] { repeat_salvage(); });
       condition_.notify_all();
       if (is_last || is_sync_requested_ || Clock::now() >= next_sync_time_) {
         run_logged([this] { sync_store(); });
@@ -131,23 +149,41 @@ class Ledger::Implementation {
     std::set<std::uint64_t> damaged_segments;
     {
       const std::lock_guard lock(mutex_);
-      if (unwritten_batches_.empty()) unwritten_batches_.swap(queue_);
+      std::ranges::move(std::exchange(queue_, {}), std::back_inserter(unsynced_batches_));
       damaged_segments.swap(damaged_segments_);
     }
-    for (const std::uint64_t first_index : damaged_segments) store_.repair_segment(first_index);
-    for (; !unwritten_batches_.empty(); unwritten_batches_.pop_front()) {
-      const RecordBatch& batch = unwritten_batches_.front();
-      store_.write_records(batch.first_index, batch.records);
-      const std::lock_guard lock(mutex_);
-      queued_record_count_ -= batch.records.size();
-      written_end_ = std::max(written_end_.load(), batch.get_end_index());
+    for (const std::uint64_t first_index : damaged_segments) {
+      run_logged([&] { store_.repair_segment(first_index); });
     }
+    for (; written_batch_count_ < unsynced_batches_.size(); ++written_batch_count_) {
+      const QueuedBatch& batch = unsynced_batches_[written_batch_count_];
+      store_.append_records(batch.range.first, decode_batch(batch));
+      const std::lock_guard lock(mutex_);
+      written_end_ = std::max(written_end_.load(), batch.range.end);
+    }
+  }
+
+  void repeat_salvage() {
+    if (!store_.has_salvage_files() || find_gaps().empty()) salvage_period_ = options_.sync_period;
+    if (Clock::now() < salvage_time_ + salvage_period_) return;
+    salvage_time_ = Clock::now();
+    if (find_gaps().empty()) return;
+    salvage_period_ = std::min(2 * salvage_period_, kMaxSalvagePeriod);
+    store_.read_salvage_files();
   }
 
   void sync_store() {
     is_sync_requested_ = false;
-    store_.sync_segments();
+    const bool is_durable = store_.sync_segments();
+    const auto written_count = static_cast<std::ptrdiff_t>(std::exchange(written_batch_count_, 0));
+    if (!is_durable) {
+      next_sync_time_ = Clock::now() + options_.sync_period;
+      return;
+    }
+    unsynced_batches_.erase(unsynced_batches_.begin(), unsynced_batches_.begin() + written_count);
+    // The log still has the records that wait for a write, so no timeout makes them a gap.
     std::uint64_t count = written_end_;
+    if (!unsynced_batches_.empty()) count = std::min(count, unsynced_batches_.front().range.first);
     for (const RecordRange& gap : find_gaps()) {
       if (gap.end > abandoned_end_) count = std::min(count, gap.first);
     }
@@ -187,6 +223,9 @@ class Ledger::Implementation {
                   {{"first_index", gaps.front().first}, {"end_index", gaps.back().end}});
         abandoned_end_ = gaps.back().end;
       }
+      if (!gaps.empty() && gaps.back().end <= abandoned_end_ && !has_unreachable_peer) {
+        run_logged([&] { mark_ranges_lost(get_ledger_directory(options_.data_directory), gaps); });
+      }
       std::unique_lock lock(copier_mutex_);
       copier_condition_.wait_for(lock, stop,
                                  is_abandoned ? options_.absent_gap_timeout : options_.write_period,
@@ -202,14 +241,32 @@ class Ledger::Implementation {
     log_info("ledger_start_adopted", {{"start_index", peer_start_index_}});
   }
 
-  // Returns true if the peer had records of `gap`. The query includes the record before the gap,
-  // so that the store notices a tail from an abandoned history.
+  // Returns an index below `end_index` at which no stored record differs from the peer's.
+  std::uint64_t find_common_index(const LedgerPeer& peer, std::uint64_t end_index) {
+    for (std::uint64_t distance = 1; distance < end_index; distance *= 4) {
+      const LedgerQuery query{{end_index - distance, end_index - distance + 1}};
+      const LedgerPage own = read_stored_page(query);
+      const std::optional<LedgerPage> page = own.records.empty() ? std::nullopt : peer(query);
+      if (!page || page->records.empty() || encode(page->records) == encode(own.records)) {
+        return query.range.first;
+      }
+    }
+    return 0;
+  }
+
+  // Returns true if the peer had records of `gap`. The query begins before the gap, so that the
+  // store notices a tail from an abandoned history.
   bool copy_page(const LedgerPeer& peer, RecordRange gap, bool& has_unreachable_peer) {
+    bool is_start_checked = false;
     for (RecordRange range{gap.first == 0 ? 0 : gap.first - 1, gap.end}; range.first < range.end;) {
       std::optional<LedgerPage> page = peer({range});
       has_unreachable_peer |= !page;
       if (!page || page->next_index <= range.first) break;
       peer_start_index_ = std::max(peer_start_index_, page->start_index);
+      if (!std::exchange(is_start_checked, true) && gap.first > 1) {
+        const std::uint64_t common_index = find_common_index(peer, gap.first);
+        if (std::exchange(range.first, common_index) != common_index) continue;
+      }
       RecordBatch batch{page->records.empty() ? 0 : page->records.front().index};
       for (IndexedRecord& entry : page->records) {
         if (entry.index != batch.get_end_index() || entry.index >= gap.end) break;
@@ -229,15 +286,18 @@ class Ledger::Implementation {
   // Held during disk writes, so the replica's thread never takes it.
   std::mutex store_mutex_;
   LedgerStore store_;
-  std::deque<RecordBatch> unwritten_batches_;
+  std::deque<QueuedBatch> unsynced_batches_;
+  std::size_t written_batch_count_ = 0;  // The first ones of unsynced_batches_.
+  TimePoint salvage_time_ = Clock::now();
+  Duration salvage_period_{};
   TimePoint next_sync_time_;
   bool is_sync_requested_ = false;
 
   // Shared with the replica's thread, so it is held only briefly.
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  std::deque<RecordBatch> queue_;
-  std::size_t queued_record_count_ = 0;  // Includes unwritten_batches_.
+  // The log bounds it and unsynced_batches_: no entry is compacted before its records are durable.
+  std::deque<QueuedBatch> queue_;
   std::set<std::uint64_t> damaged_segments_;
   bool is_write_requested_ = false;
 

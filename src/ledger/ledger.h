@@ -20,8 +20,6 @@ struct LedgerOptions {
   std::filesystem::path data_directory;  // The files are in its subdirectory `ledger`.
   std::vector<LedgerPeer> peers;
   std::uint64_t segment_record_count = 1 << 19;
-  // Records that exceed the queue are copied from a peer when the disk has caught up.
-  std::size_t max_queued_record_count = 1 << 18;
   Duration write_period = 50ms;
   Duration sync_period = 500ms;
   // A gap stops holding back the durable count after this long without progress. The shorter

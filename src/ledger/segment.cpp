@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/file_content.h"
 #include "base/mapped_file.h"
 #include "ledger/block_file.h"
 
@@ -150,23 +151,21 @@ std::uint64_t find_end_index(const fs::path& directory) {
   const std::set<std::uint64_t> first_indexes = list_segments(directory);
   if (first_indexes.empty()) return 0;
   std::uint64_t end_index = *first_indexes.rbegin();
-  search_blocks(get_ledger_file_path(directory, end_index, LedgerFileType::kSegment), 0,
-                [&](const BlockHeader& header, ByteView) {
-                  end_index = header.first_index + header.record_count;
-                });
+  const fs::path path = get_ledger_file_path(directory, end_index, LedgerFileType::kSegment);
+  search_blocks(read_file_content(path).bytes, [&](const BlockHeader& header, ByteView) {
+    end_index = header.first_index + header.record_count;
+  });
   return end_index;
 }
 
-std::vector<RecordBatch> salvage_records(const fs::path& directory, const SegmentSummary& summary) {
+std::vector<RecordBatch> salvage_records(ByteView bytes) {
   std::vector<RecordBatch> batches;
   std::vector<IndexedRecord> records;
-  search_blocks(get_ledger_file_path(directory, summary.range.first, LedgerFileType::kSegment),
-                summary.file_bytes, [&](const BlockHeader& header, ByteView payload) {
-                  if (!decode_records(header, payload, records)) return;
-                  RecordBatch& batch = batches.emplace_back(RecordBatch{header.first_index});
-                  for (IndexedRecord& entry : records)
-                    batch.records.push_back(std::move(entry.record));
-                });
+  search_blocks(bytes, [&](const BlockHeader& header, ByteView payload) {
+    if (!decode_records(header, payload, records)) return;
+    RecordBatch& batch = batches.emplace_back(RecordBatch{header.first_index});
+    for (IndexedRecord& entry : records) batch.records.push_back(std::move(entry.record));
+  });
   return batches;
 }
 
@@ -198,7 +197,8 @@ bool write_segment_index(const fs::path& directory, SegmentSummary summary) {
 std::optional<SegmentIndex> read_segment_index(const fs::path& directory,
                                                std::uint64_t first_index) {
   BlockReader reader = open_reader(directory, first_index, LedgerFileType::kIndex);
-  return reader.read_next_header() ? read_next_value<SegmentIndex>(reader) : std::nullopt;
+  return read_next_value<SegmentSummary>(reader) ? read_next_value<SegmentIndex>(reader)
+                                                 : std::nullopt;
 }
 
 }  // namespace tfb

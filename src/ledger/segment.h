@@ -51,9 +51,8 @@ SegmentSummary summarize_segment(const std::filesystem::path& directory, std::ui
 std::vector<SegmentSummary> load_segment_summaries(const std::filesystem::path& directory);
 // The index after the last intact block of the last segment, even if damage precedes that block.
 std::uint64_t find_end_index(const std::filesystem::path& directory);
-// The intact blocks that follow the part which `summary` describes.
-std::vector<RecordBatch> salvage_records(const std::filesystem::path& directory,
-                                         const SegmentSummary& summary);
+// The intact blocks in any part of a segment file.
+std::vector<RecordBatch> salvage_records(ByteView bytes);
 
 // Returns false if the segment is damaged.
 bool write_segment_index(const std::filesystem::path& directory, SegmentSummary summary);

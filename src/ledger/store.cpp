@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/file_content.h"
 #include "base/log.h"
 #include "base/mapped_file.h"
 #include "ledger/archive.h"
@@ -24,13 +25,13 @@ const fs::path& create_directory_path(const fs::path& directory) {
   return directory;
 }
 
-// Appends the file's bytes from `offset` on to PATH.removed, for manual recovery. Durable.
-void preserve_tail(const fs::path& path, std::uint64_t offset) {
+// Appends `tail` to PATH.removed, for manual recovery. Durable.
+void preserve_tail(const fs::path& path, ByteView tail) {
   const fs::path copy_path = path.string() + ".removed";
   const FileDescriptor copy = open_file(copy_path, O_WRONLY | O_CREAT);
   const std::uint64_t copy_bytes = fs::file_size(copy_path);
   try {
-    write_at_offset(copy.get(), copy_bytes, read_file_tail(path, offset));
+    write_at_offset(copy.get(), copy_bytes, tail);
     check_system_call(fdatasync(copy.get()), "cannot sync " + copy_path.string());
     sync_directory(path.parent_path());
   } catch (const std::system_error&) {
@@ -44,15 +45,33 @@ void preserve_tail(const fs::path& path, std::uint64_t offset) {
 LedgerStore::LedgerStore(const fs::path& directory, std::uint64_t segment_record_count)
     : directory_(directory),
       segment_record_count_(segment_record_count),
-      reader_(create_directory_path(directory)) {
+      reader_(create_directory_path(directory)),
+      salvage_files_(directory) {
   sync_directory(directory_ / "..");
   for (const SegmentSummary& summary : reader_.list_segments()) {
-    if (!summary.is_sealed) remove_damage(summary);
+    if (summary.is_sealed) continue;
+    // A power loss can leave an index file empty.
+    const fs::path index_path =
+        get_ledger_file_path(directory_, summary.range.first, LedgerFileType::kIndex);
+    const bool was_sealed = fs::exists(index_path) && !fs::is_empty(index_path);
+    if (rewrite_tail(summary) || was_sealed) record_damage(summary.range.first);
   }
+  read_salvage_files();
+}
+
+void LedgerStore::append_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
+  if (const auto index = find_difference(first_index, records)) {
+    // From the end, so that the difference is found again after a crash.
+    while (reader_.find_segment(UINT64_MAX).value().range.first > *index) {
+      cut_abandoned_records(reader_.find_segment(UINT64_MAX).value().range.first);
+    }
+    cut_abandoned_records(*index);
+  }
+  store_missing_records(first_index, records);
 }
 
 void LedgerStore::write_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
-  cut_differing_records(first_index, records);
+  while (const auto index = find_difference(first_index, records)) cut_abandoned_records(*index);
   store_missing_records(first_index, records);
 }
 
@@ -66,20 +85,29 @@ void LedgerStore::store_missing_records(std::uint64_t first_index,
   }
 }
 
-void LedgerStore::cut_differing_records(std::uint64_t first_index,
-                                        std::span<const LedgerRecord> records) {
+std::optional<std::uint64_t> LedgerStore::find_difference(std::uint64_t first_index,
+                                                          std::span<const LedgerRecord> records) {
   LedgerQuery query{.range = {first_index, first_index + records.size()}};
   while (query.range.first < query.range.end) {
-    const LedgerPage page =
-        reader_.read_page(query, [this](std::uint64_t segment) { repair_segment(segment); });
+    const auto repair = [this](std::uint64_t segment) { repair_segment(segment); };
+    LedgerPage page = reader_.read_page(query, repair);
+    // A repair stores the blocks after the damage again, and those may differ too.
+    if (!page.missing.empty()) page = reader_.read_page(query, repair);
     query.range.first = page.next_index;
     for (const IndexedRecord& stored : page.records) {
       if (encode(stored.record) == encode(records[stored.index - first_index])) continue;
       log_warning("ledger_history_differs", {{"record_index", stored.index}});
-      cut_segment(reader_.find_segment(stored.index).value().range.first, stored.index);
-      break;
+      return stored.index;
     }
   }
+  return std::nullopt;
+}
+
+void LedgerStore::cut_abandoned_records(std::uint64_t index) {
+  salvage_files_.limit_files(index);
+  const std::uint64_t first_index = reader_.find_segment(index).value().range.first;
+  rewrite_tail(summarize_segment(directory_, first_index, index), index);
+  read_salvage_files();
 }
 
 std::size_t LedgerStore::append_to_segment(std::uint64_t first_index,
@@ -110,7 +138,7 @@ std::size_t LedgerStore::append_to_segment(std::uint64_t first_index,
   return count;
 }
 
-void LedgerStore::sync_segments() {
+bool LedgerStore::sync_segments() {
   for (auto next = unsynced_files_.begin(); next != unsynced_files_.end();) {
     auto& [key, file] = *next++;
     const std::uint64_t first_index = key;
@@ -119,13 +147,20 @@ void LedgerStore::sync_segments() {
       file.has_failed = true;
     }
     if (file.has_failed) {
-      cut_segment(first_index, file.synced_end_index);
+      has_lost_writes_ = true;
+      rewrite_tail(summarize_segment(directory_, first_index, file.synced_end_index));
     } else {
       unsynced_files_.erase(first_index);
     }
   }
   if (!is_directory_synced_) sync_directory(directory_);
   is_directory_synced_ = true;
+  if (has_lost_writes_) {
+    read_salvage_files();
+  } else {
+    salvage_files_.remove_stored_files();
+  }
+  return !std::exchange(has_lost_writes_, false);
 }
 
 void LedgerStore::seal_segments() {
@@ -158,32 +193,54 @@ void LedgerStore::repair_segment(std::uint64_t first_index) {
       (!segment->is_sealed || read_segment_index(directory_, first_index))) {
     return;
   }
+  rewrite_tail(intact_part);
+  record_damage(first_index);
+  read_salvage_files();
+}
+
+void LedgerStore::record_damage(std::uint64_t first_index) {
   log_warning("ledger_segment_damaged", {{"first_index", first_index}});
-  remove_damage(intact_part);
   ++damaged_segment_count_;
 }
 
-void LedgerStore::remove_damage(const SegmentSummary& intact_part) {
-  const std::vector<RecordBatch> batches = salvage_records(directory_, intact_part);
-  truncate_file(intact_part);
-  for (const RecordBatch& batch : batches) store_missing_records(batch.first_index, batch.records);
+void LedgerStore::read_salvage_files() {
+  salvage_files_.read_files([this](const RecordBatch& batch) {
+    store_missing_records(batch.first_index, batch.records);
+  });
 }
 
-void LedgerStore::cut_segment(std::uint64_t first_index, std::uint64_t end_index) {
-  truncate_file(summarize_segment(directory_, first_index, end_index));
+bool LedgerStore::rewrite_tail(const SegmentSummary& kept_part, std::uint64_t end_index) {
+  const std::uint64_t first_index = kept_part.range.first;
+  const fs::path path = get_ledger_file_path(directory_, first_index, LedgerFileType::kSegment);
+  salvage_files_.mark_unstored();
+  const FileContent tail =
+      fs::exists(path) ? read_file_content(path, kept_part.file_bytes) : FileContent();
+  if (tail.unreadable_bytes > 0) {
+    // No copy would be complete, and the error may pass.
+    salvage_files_.move_file(path, end_index);
+    truncate_file({.range = {first_index, first_index}}, {});
+    return true;
+  }
+  const std::vector<RecordBatch> batches = salvage_records(tail.bytes);
+  if (!batches.empty() && batches.front().first_index < end_index) {
+    salvage_files_.create_file(tail.bytes, end_index);
+  }
+  truncate_file(kept_part, tail.bytes);
+  const std::size_t header_bytes = kept_part.file_bytes == 0 ? kFileHeaderBytes : 0;
+  return !batches.empty() ||
+         !is_torn_tail(ByteView(tail.bytes).subspan(std::min(header_bytes, tail.bytes.size())));
 }
 
-void LedgerStore::truncate_file(const SegmentSummary& summary) {
+void LedgerStore::truncate_file(const SegmentSummary& summary, ByteView tail) {
   const std::uint64_t first_index = summary.range.first;
   const fs::path path = get_ledger_file_path(directory_, first_index, LedgerFileType::kSegment);
-  const bool has_tail = fs::exists(path) && fs::file_size(path) > summary.file_bytes;
-  if (has_tail) preserve_tail(path, summary.file_bytes);
+  if (!tail.empty()) preserve_tail(path, tail);
   reader_.update_segment(summary);
   unsealed_segments_.erase(first_index);
   unsynced_files_.erase(first_index);
   is_directory_synced_ = false;
   fs::remove(get_ledger_file_path(directory_, first_index, LedgerFileType::kIndex));
-  if (has_tail) {
+  if (!tail.empty()) {
     log_warning("ledger_segment_cut", {{"file", path.string()}, {"end_index", summary.range.end}});
     fs::resize_file(path, summary.file_bytes);
   }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/file_content.h"
 #include "shm/buffer_file.h"
 
 namespace tfb {
@@ -11,6 +12,14 @@ namespace tfb {
 namespace {
 
 constexpr BufferFormat kStateFormat{{'T', 'F', 'B', 'S', 'T', 'A', 'T', 'E'}, 1};
+
+MappedFile open_state_file(const std::filesystem::path& path) {
+  const BufferHeader header{kStateFormat, StateFile::kFileBytes};
+  replace_unreadable_file(path, get_object_bytes(header));
+  return open_or_create_buffer(path, header, [](const MappedFile& file) {
+    return file.get_bytes().size() == StateFile::kFileBytes;
+  });
+}
 
 }  // namespace
 
@@ -28,10 +37,7 @@ struct StateFile::Copy {
 };
 
 StateFile::StateFile(const std::filesystem::path& path)
-    : file_(open_or_create_buffer(
-          path, {kStateFormat, kFileBytes},
-          [](const MappedFile& file) { return file.get_bytes().size() == kFileBytes; })),
-      copies_(file_.get_array<Copy>(kBlockBytes, 2)) {
+    : file_(open_state_file(path)), copies_(file_.get_array<Copy>(kBlockBytes, 2)) {
   if (const Copy* newest = find_newest_copy()) version_ = newest->version;
 }
 

@@ -4,14 +4,23 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/codec.h"
+#include "base/time.h"
 #include "ledger/block_file.h"
 #include "ledger/store.h"
 #include "support/temporary_directory.h"
 #include "support/test_utilities.h"
 
 namespace tfb {
+
+inline bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 20s;
+  while (!condition() && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(1ms);
+  return condition();
+}
 
 // Records of two runs, with releases out of order. Different seeds differ in every record.
 inline std::vector<LedgerRecord> make_records(std::size_t count, std::uint64_t seed = 1) {

@@ -1,7 +1,6 @@
 #include "ledger/ledger.h"
 
 #include <atomic>
-#include <thread>
 
 #include "ledger_fixture.h"
 
@@ -10,13 +9,6 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-bool wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + 20s;
-  while (!condition() && std::chrono::steady_clock::now() < deadline)
-    std::this_thread::sleep_for(1ms);
-  return condition();
-}
 
 class LedgerTest : public testing::Test {
  public:
@@ -123,15 +115,18 @@ TEST_F(LedgerTest, FillsAnAbandonedGapWhenAPeerReturns) {
   EXPECT_THAT(verify_records(ledger, records), IsEmpty());
 }
 
-TEST_F(LedgerTest, CopiesWhatOverflowedItsQueue) {
-  options.max_queued_record_count = 50;
-  Ledger ledger(options);
-  ledger.append_records(0, get_part(records, {0, 40}));
-  ledger.append_records(40, get_part(records, {40, 495}));
-  ledger.append_records(495, get_part(records, {495, 500}));
-  ASSERT_TRUE(wait_until_complete(ledger));
-  EXPECT_GT(query_count, 0);
-  EXPECT_THAT(verify_records(ledger, records), IsEmpty());
+TEST_F(LedgerTest, NeedsNoPeerForAReplayOfAnyLength) {
+  options.peers.clear();
+  options.write_period = 1h;
+  options.segment_record_count = LedgerOptions().segment_record_count;
+  constexpr std::uint64_t kRecordCount = 400'000;
+  {
+    Ledger ledger(options);
+    for (std::uint64_t index = 0; index < kRecordCount; index += records.size()) {
+      ledger.append_records(index, records);
+    }
+  }
+  EXPECT_THAT(LedgerReader(directory).find_missing_ranges({0, kRecordCount}), IsEmpty());
 }
 
 TEST_F(LedgerTest, RepairsASegmentThatAQueryFoundDamaged) {

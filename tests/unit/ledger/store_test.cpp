@@ -1,21 +1,5 @@
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <atomic>
-
 #include "ledger_fixture.h"
-
-namespace {
-std::atomic<int> sync_failure_count = 0;
-}
-
-// Replaces the C library's function in this program: the next `sync_failure_count` calls fail.
-extern "C" int fdatasync(int descriptor) {
-  if (sync_failure_count == 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
-  --sync_failure_count;
-  errno = EIO;
-  return -1;
-}
+#include "support/disk_faults.h"
 
 namespace tfb {
 namespace {
@@ -53,20 +37,21 @@ TEST_F(LedgerStoreTest, ReportsAndFillsAGap) {
   EXPECT_THAT(verify_records(reopened, records), IsEmpty());
 }
 
-TEST_F(LedgerStoreTest, FailedSyncIsRememberedUntilItsRecordsAreCut) {
+TEST_F(LedgerStoreTest, FailedSyncIsRememberedUntilItsRecordsAreRewritten) {
   LedgerStore store(directory, 100);
   store.write_records(0, get_part(records, {0, 50}));
   store.sync_segments();
   store.write_records(50, get_part(records, {50, 150}));
   const fs::path copy_path = get_segment_path(0).string() + ".removed";
   fs::create_directory(copy_path);
-  sync_failure_count = 1;
+  disk_faults.sync_failure_count = 1;
   EXPECT_THROW(store.sync_segments(), std::system_error);
   EXPECT_THROW(store.sync_segments(), std::system_error);
   fs::remove(copy_path);
-  store.sync_segments();
-  EXPECT_THAT(verify_records(store.get_reader(), records),
-              ElementsAre(RecordRange{50, 100}, RecordRange{150, 250}));
+  EXPECT_FALSE(store.sync_segments());
+  EXPECT_GT(fs::file_size(copy_path), 0);
+  EXPECT_TRUE(store.sync_segments());
+  EXPECT_THAT(verify_records(store.get_reader(), records), ElementsAre(RecordRange{150, 250}));
 }
 
 TEST_F(LedgerStoreTest, SegmentIsCutOnlyAfterItsTailIsCopiedDurably) {
@@ -75,10 +60,10 @@ TEST_F(LedgerStoreTest, SegmentIsCutOnlyAfterItsTailIsCopiedDurably) {
   const fs::path path = get_segment_path(0);
   const std::uintmax_t file_bytes = fs::file_size(path) - 1;
   fs::resize_file(path, file_bytes);
-  sync_failure_count = 1;
+  disk_faults.sync_failure_count = 1;
   EXPECT_THROW(LedgerStore(directory, 100), std::system_error);
   EXPECT_EQ(fs::file_size(path), file_bytes);
-  sync_failure_count = 0;
+  disk_faults.sync_failure_count = 0;
   const LedgerStore store(directory, 100);
   EXPECT_EQ(fs::file_size(path) + fs::file_size(path.string() + ".removed"), file_bytes);
 }
