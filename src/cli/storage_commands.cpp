@@ -1,10 +1,17 @@
 // The commands that change the data_directory of a stopped scheduler.
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+
 #include "cli/operator_options.h"
 #include "consensus/disk_store.h"
 #include "consensus/log_file.h"
 #include "ledger/archive.h"
+#include "ledger/reader.h"
 #include "node/data_directory.h"
 #include "operator/json_text.h"
+#include "scheduler/committed_prefix.h"
 
 namespace tfb {
 namespace {
@@ -16,11 +23,40 @@ struct StorageArguments : OperatorOptions {
   std::string output_directory;
 };
 
+// Root gives the files that a command has created to the owner of the data directory, or of its
+// closest existing parent, because the scheduler runs as that user.
+class OwnershipGuard {
+ public:
+  explicit OwnershipGuard(const std::filesystem::path& data_directory)
+      : paths_{data_directory / "identity", data_directory / "consensus.log",
+               data_directory / "consensus.log.new"} {
+    for (auto path = absolute(data_directory); stat(path.c_str(), &owner_) != 0 && errno == ENOENT;
+         path = path.parent_path()) {
+      paths_.push_back(path);
+    }
+  }
+  OwnershipGuard(const OwnershipGuard&) = delete;
+  OwnershipGuard& operator=(const OwnershipGuard&) = delete;
+
+  ~OwnershipGuard() {
+    if (geteuid() != 0 || owner_.st_uid == 0) return;
+    for (const std::filesystem::path& path : paths_) {
+      if (lchown(path.c_str(), owner_.st_uid, owner_.st_gid) == 0 || errno == ENOENT) continue;
+      std::perror(("tfb: warning: cannot change the owner of " + path.string()).c_str());
+    }
+  }
+
+ private:
+  std::vector<std::filesystem::path> paths_;
+  struct stat owner_ {};
+};
+
 // `update_store` returns what it did, as an identifier.
 template <typename Function>
 ExitStatus run_storage_command(const StorageArguments& arguments, Function update_store) {
   const ClusterConfig config = load_cluster_config(arguments.node.config_path);
   const NodeConfig node = find_node(config, NodeRole::kScheduler, arguments.node.name);
+  const OwnershipGuard ownership(node.data_directory);
   const FileDescriptor lock = lock_data_directory(config.cluster_id, node);
   const std::string_view result = update_store(node.data_directory);
   const EntryId last_entry = load_log_file(node.data_directory).state.get_last_entry();
@@ -43,15 +79,24 @@ std::string_view bootstrap_store(const std::filesystem::path& directory) {
 }
 
 std::string_view recover_store(const std::filesystem::path& directory, bool is_forced) {
-  if (load_log_file(directory).state.metadata.is_forced_recovery_pending) return "prepared";
+  const LoadedLog log = load_log_file(directory);
+  if (!log.warning.empty()) fmt::print(stderr, "tfb: warning: {}\n", log.warning);
+  if (log.state.metadata.is_forced_recovery_pending) return "prepared";
   if (!is_forced) return "unchanged";
-  force_disk_store_recovery(directory);
+  const std::filesystem::path ledger_directory = get_ledger_directory(directory);
+  const std::uint64_t record_count =
+      exists(ledger_directory) ? find_end_index(ledger_directory) : 0;
+  force_disk_store_recovery(directory,
+                            {.unix_time = std::chrono::duration_cast<std::chrono::microseconds>(
+                                 std::chrono::system_clock::now().time_since_epoch()),
+                             .committed_index = find_committed_index(log.state, record_count)});
   return "prepared";
 }
 
 ExitStatus archive_runs(const StorageArguments& arguments) {
   const ClusterConfig config = load_cluster_config(arguments.node.config_path);
   const NodeConfig node = find_node(config, NodeRole::kScheduler, arguments.node.name);
+  const OwnershipGuard ownership(node.data_directory);
   const FileDescriptor lock = lock_data_directory(config.cluster_id, node);
   const RecordRange range =
       archive_ledger(node.data_directory, *arguments.run_id, arguments.output_directory);

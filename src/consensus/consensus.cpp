@@ -49,7 +49,11 @@ class Consensus::Implementation : public RaftTransport {
     peers_.record_message(peer, *message);
     election_timer_.record_message(message->header, get_term());
     if (const auto* status = std::get_if<PeerStatus>(&message->body)) {
-      if (adopt_forced_recovery(log_, status->forced_recovery) && !is_idle_) is_id_obsolete_ = true;
+      // The survivor of the previous recovery may have added even an idle id to its membership.
+      const bool may_be_member = !is_idle_ || get_forced_recovery_term() != 0;
+      if (adopt_forced_recovery(log_, *status, applier_.get_applied_entry().index)) {
+        is_id_obsolete_ |= may_be_member;
+      }
     } else if (message->header.destination == id_ && !is_id_obsolete_) {
       receive_body(message->header, message->body);
     }
@@ -157,7 +161,7 @@ class Consensus::Implementation : public RaftTransport {
       metadata.is_forced_recovery_pending = false;
       log_.set_metadata(metadata);
       start_membership({{id_, true}});
-    } else if (can_resume_id(log_, restart_record_)) {
+    } else if (can_resume_id(log_, restart_record_, options_.replica_index)) {
       id_ = restart_record_.id;
       is_idle_ = false;
       // The library makes an only voter the leader without an election, hence in the same term.
@@ -321,14 +325,16 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void send_status() {
-    const PeerStatus status{.last_entry = log_.get_last_entry(),
-                            .forced_recovery = log_.get_metadata().forced_recovery,
-                            .accepted_proposal = accepted_proposal_,
-                            .is_idle = is_idle_,
-                            .is_electable = is_electable(),
-                            .is_caught_up = is_caught_up(),
-                            .has_pending_writes = log_.has_pending_writes(),
-                            .acknowledgement_bound = restart_record_.acknowledgement_bound};
+    const PeerStatus status{
+        .last_entry = log_.get_last_entry(),
+        .forced_recovery = log_.get_metadata().forced_recovery,
+        .accepted_proposal = accepted_proposal_,
+        .is_idle = is_idle_,
+        .is_electable = is_electable(),
+        .is_caught_up = is_caught_up(),
+        .has_pending_writes = log_.has_pending_writes(),
+        .acknowledgement_bound = restart_record_.acknowledgement_bound,
+        .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries};
     for (const PeerReplica& peer : peers_.get_peers()) send_to_peer(peer, RaftId{}, status);
   }
 

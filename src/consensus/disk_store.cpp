@@ -24,21 +24,22 @@ void bootstrap_disk_store(const std::filesystem::path& data_directory) {
                                            entry.path().string()));
     }
   }
-  const LogFile file(data_directory, make_bootstrap_state());
+  const LogFile file(data_directory, {make_bootstrap_state()});
 }
 
-EntryId force_disk_store_recovery(const std::filesystem::path& data_directory) {
-  StoredConsensusState state = load_log_file(data_directory).state;
-  prepare_forced_recovery(state);
-  const LogFile file(data_directory, state);
-  return state.get_last_entry();
+EntryId force_disk_store_recovery(const std::filesystem::path& data_directory,
+                                  const ForcedRecoveryOptions& options) {
+  LoadedLog log = load_log_file(data_directory);
+  prepare_forced_recovery(log.state, options);
+  const LogFile file(data_directory, log);
+  return log.state.get_last_entry();
 }
 
 class DiskStore::Implementation {
  public:
   explicit Implementation(const std::filesystem::path& data_directory)
       : loaded_log_(load_log_file(data_directory)),
-        file_(data_directory, loaded_log_.state),
+        file_(data_directory, loaded_log_),
         completion_event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
         writer_([this](const std::stop_token& stop_token) { run_writer(stop_token); }) {}
 

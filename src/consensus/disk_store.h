@@ -17,7 +17,8 @@ namespace tfb {
 void bootstrap_disk_store(const std::filesystem::path& data_directory);
 
 // Applies prepare_forced_recovery to the store of a stopped replica. Returns its last entry.
-EntryId force_disk_store_recovery(const std::filesystem::path& data_directory);
+EntryId force_disk_store_recovery(const std::filesystem::path& data_directory,
+                                  const ForcedRecoveryOptions& options = {});
 
 // Makes writes durable in order on its own thread, with one fdatasync for all that are waiting.
 // Its methods belong to one thread, and only the constructor and the destructor wait for the disk.

@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 
+#include "base/file_content.h"
 #include "base/mapped_file.h"
 #include "consensus/log_format.h"
 
@@ -38,27 +38,27 @@ void write_and_sync(const FileDescriptor& file, ByteView bytes, std::size_t offs
 LoadedLog load_log_file(const fs::path& data_directory) {
   const fs::path path = data_directory / kLogName;
   if (!fs::exists(path)) return {};
-  const MappedFile file(path, O_RDONLY, PROT_READ);
+  const FileContent content = read_file_content(path);
+  check_readability(path, content);
+  const std::size_t readable_bytes = content.first_unreadable_offset.value_or(content.bytes.size());
   DecodedLog log;
   try {
-    log = decode_log(file.get_bytes());
+    log = decode_log(ByteView(content.bytes).first(readable_bytes));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path.string(), error.what()));
   }
-  if (!log.damage_offset) return {std::move(log.state)};
-  const fs::path copy_path = data_directory / kDamagedName;
-  fs::copy_file(path, copy_path, fs::copy_options::overwrite_existing);
-  sync_file_and_directory(open_file(copy_path, O_RDONLY).get(), copy_path);
+  if (!log.damage_offset && content.unreadable_bytes == 0) return {std::move(log.state)};
   std::string warning = fmt::format(
-      "{} is torn or corrupt at offset={}: continuing from entry index={}; the file is kept as {}",
-      path.string(), *log.damage_offset, log.state.get_last_entry().index, copy_path.string());
+      "{} is {} at offset={}: continuing from entry index={}; a start keeps the file as {}",
+      path.string(), content.unreadable_bytes > 0 ? "unreadable" : "torn or corrupt",
+      log.damage_offset.value_or(readable_bytes), log.state.get_last_entry().index, kDamagedName);
   return {std::move(log.state), std::move(warning)};
 }
 
-LogFile::LogFile(fs::path data_directory, StoredConsensusState state)
-    : data_directory_(std::move(data_directory)), state_(std::move(state)) {
+LogFile::LogFile(fs::path data_directory, const LoadedLog& log)
+    : data_directory_(std::move(data_directory)), state_(log.state) {
   start_checkpoint();
-  finish_checkpoint();
+  finish_checkpoint(!log.warning.empty());
 }
 
 void LogFile::store_writes(std::vector<StorageWrite> writes) {
@@ -111,12 +111,14 @@ void LogFile::start_checkpoint() {
                           capacity_bytes);
 }
 
-void LogFile::finish_checkpoint() {
+void LogFile::finish_checkpoint(bool is_previous_damaged) {
   OpenFile file = next_file_.get();
   const fs::path temporary_path = data_directory_ / kTemporaryName;
   file.record_bytes = next_file_records_.size();
   write_and_sync(file.descriptor, std::exchange(next_file_records_, {}), file.checkpoint_bytes,
                  temporary_path);
+  // A copy would lack the unreadable sectors.
+  if (is_previous_damaged) fs::rename(data_directory_ / kLogName, data_directory_ / kDamagedName);
   fs::rename(temporary_path, data_directory_ / kLogName);
   sync_file_and_directory(file.descriptor.get(), data_directory_ / kLogName);
   std::swap(file_, file);

@@ -11,17 +11,19 @@ namespace tfb {
 
 struct LoadedLog {
   StoredConsensusState state;
-  std::string warning;
+  std::string warning;  // Empty unless the file is damaged.
 };
 
-// A missing file gives an empty state. A damaged one is also kept as consensus.log.damaged.
+// Changes no file. A missing one gives an empty state, and a damaged one the state before the
+// damage.
 LoadedLog load_log_file(const std::filesystem::path& data_directory);
 
 // Every method waits for the disk, but not for a checkpoint. After an exception, only destroy it.
 class LogFile {
  public:
-  // Atomically replaces the file by one that holds `state`.
-  LogFile(std::filesystem::path data_directory, StoredConsensusState state);
+  // Replaces the file by one that holds `log.state`. A damaged one is kept as
+  // consensus.log.damaged.
+  LogFile(std::filesystem::path data_directory, const LoadedLog& log);
 
   // Returns when `writes` are durable. A CompactionWrite only starts a new checkpoint.
   void store_writes(std::vector<StorageWrite> writes);
@@ -37,7 +39,7 @@ class LogFile {
   static OpenFile create_file(const std::filesystem::path& path, const StoredConsensusState& state,
                               std::size_t record_capacity_bytes);
   void start_checkpoint();
-  void finish_checkpoint();
+  void finish_checkpoint(bool is_previous_damaged = false);
 
   std::filesystem::path data_directory_;
   StoredConsensusState state_;

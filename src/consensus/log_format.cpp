@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct FileHeader {
   std::array<char, 8> magic = {'T', 'F', 'B', 'R', 'A', 'F', 'T', '\n'};
-  std::uint64_t version = 1;
+  std::uint64_t version = 2;
 };
 
 struct RecordHeader {
@@ -46,13 +46,13 @@ std::optional<Header> read_header(ByteView& input) {
 }
 
 template <typename T>
-std::optional<T> read_record(ByteView& input) {
+std::optional<T> read_record(ByteView& input, std::uint64_t version) {
   const auto header = read_header<RecordHeader>(input);
   if (!header || header->payload_bytes > input.size()) return std::nullopt;
   const ByteView payload = input.first(header->payload_bytes);
   if (compute_checksum(payload) != header->checksum) return std::nullopt;
   input = input.subspan(payload.size());
-  return decode<T>(payload);
+  return decode<T>(payload, static_cast<std::uint32_t>(version));
 }
 
 }  // namespace
@@ -71,15 +71,15 @@ DecodedLog decode_log(ByteView file) {
   ByteView input = file;
   const auto header = read_header<FileHeader>(input);
   if (!header || header->magic != expected.magic) return {.damage_offset = 0};
-  if (header->version != expected.version) {
-    throw std::runtime_error(fmt::format("format version={} is not supported: expected {}",
+  if (header->version == 0 || header->version > expected.version) {
+    throw std::runtime_error(fmt::format("format version={} is not supported: expected 1 to {}",
                                          header->version, expected.version));
   }
-  auto state = read_record<StoredConsensusState>(input);
+  auto state = read_record<StoredConsensusState>(input, header->version);
   if (!state) return {.damage_offset = sizeof(FileHeader)};
   while (std::ranges::any_of(input, [](std::uint8_t byte) { return byte != 0; })) {
     const std::size_t offset = file.size() - input.size();
-    auto write = read_record<StorageWrite>(input);
+    auto write = read_record<StorageWrite>(input, header->version);
     if (!write || !can_apply_storage_write(*state, *write)) return {std::move(*state), offset};
     apply_storage_write(*state, std::move(*write));
   }

@@ -17,7 +17,7 @@ struct DecodedLog {
   std::optional<std::size_t> damage_offset;
 };
 
-// Throws std::runtime_error if the file has another format version.
+// Throws std::runtime_error if the file has an unknown format version.
 DecodedLog decode_log(ByteView file);
 
 }  // namespace tfb

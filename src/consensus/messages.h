@@ -31,6 +31,7 @@ struct PeerStatus {
   bool is_caught_up = false;
   bool has_pending_writes = false;
   std::optional<EntryId> acknowledgement_bound;  // See RestartRecord.
+  std::vector<ForcedRecovery> earlier_forced_recoveries;
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

@@ -240,6 +240,11 @@ void RaftInstance::compact_log(Snapshot snapshot, std::uint64_t trailing_count) 
 
 // The library's own reply to a stale term has an uninitialized last index.
 bool RaftInstance::reject_stale_leader(const MessageHeader& header) {
+  if (header.term == raft_.current_term && is_leader()) {
+    throw std::runtime_error(
+        fmt::format("the replica with index={} also leads term={}: a recovery was forced on both",
+                    get_replica_index(header.source), header.term));
+  }
   if (header.term >= raft_.current_term) return false;
   transport_.send_body(header.source, AppendResult{});
   return true;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <stdexcept>
+#include <tuple>
 #include <utility>
 
 namespace tfb {
@@ -12,6 +13,32 @@ namespace {
 constexpr std::uint64_t kRecoveryTermMargin = 16;
 // Election timeouts without a leader after which an electable replica is presumed unable to win.
 constexpr int kFailedElectionCount = 60;
+
+// The terms do not order two recoveries from different survivors, and may even be equal.
+bool is_newer(const ForcedRecovery& left, const ForcedRecovery& right) {
+  return std::tie(left.unix_time, left.term, left.last_kept_entry) >
+         std::tie(right.unix_time, right.term, right.last_kept_entry);
+}
+
+void check_continuation(const RaftLog& log, const ForcedRecovery& recovery,
+                        std::uint64_t applied_index) {
+  const EntryId last_entry = log.get_last_entry();
+  const std::uint64_t discarded_index = recovery.first_discarded_index.value_or(UINT64_MAX);
+  const EntryId kept_entry = recovery.last_kept_entry;
+  if (last_entry > kept_entry || log.get_snapshot().last_entry.index >= discarded_index) {
+    throw std::runtime_error(fmt::format(
+        "the consensus log ends at term={} index={}, but a forced recovery continued from term={} "
+        "index={}: move this replica's data directory away and start it again",
+        last_entry.term, last_entry.index, kept_entry.term,
+        std::min(kept_entry.index, discarded_index - 1)));
+  }
+  if (applied_index >= discarded_index) {
+    throw std::runtime_error(
+        fmt::format("this process has applied the entry with index={}, which a forced recovery has "
+                    "discarded: start it again",
+                    discarded_index));
+  }
+}
 
 }  // namespace
 
@@ -120,27 +147,29 @@ bool RecoveryTrigger::check_recovery_needed(bool is_electable, bool is_leader) {
          now - leader_time_ >= kFailedElectionCount * election_timeout_;
 }
 
-bool can_resume_id(const RaftLog& log, const RestartRecord& record) {
+bool can_resume_id(const RaftLog& log, const RestartRecord& record, ReplicaIndex replica_index) {
   const EntryId entry = record.durable_entry;
   const bool has_entry =
       entry.index < log.get_snapshot().last_entry.index || log.get_entry_id(entry.index) == entry;
   // A higher term on the disk is from a forced recovery, or from a process without this record.
   return has_entry && log.get_metadata().term <= record.term &&
+         get_replica_index(record.id) == replica_index &&
          find_member(log.find_latest_membership(), record.id) != nullptr;
 }
 
-bool adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery) {
+bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t applied_index) {
+  if (!is_newer(status.forced_recovery, log.get_metadata().forced_recovery)) return false;
   ConsensusMetadata metadata = log.get_metadata();
-  if (forced_recovery.term <= metadata.forced_recovery.term) return false;
-  const EntryId last_entry = log.get_last_entry();
-  const EntryId last_kept_entry = forced_recovery.last_kept_entry;
-  if (last_entry > last_kept_entry) {
-    throw std::runtime_error(fmt::format(
-        "the consensus log ends at term={} index={}, but a forced recovery continued from term={} "
-        "index={}: move this replica's data directory away and start it again",
-        last_entry.term, last_entry.index, last_kept_entry.term, last_kept_entry.index));
+  check_continuation(log, status.forced_recovery, applied_index);
+  const std::vector<ForcedRecovery>& earlier = status.earlier_forced_recoveries;
+  for (auto recovery = earlier.rbegin();
+       recovery != earlier.rend() && *recovery != metadata.forced_recovery &&
+       std::ranges::count(metadata.earlier_forced_recoveries, *recovery) == 0;
+       ++recovery) {
+    check_continuation(log, *recovery, applied_index);
   }
-  metadata.forced_recovery = forced_recovery;
+  metadata.forced_recovery = status.forced_recovery;
+  metadata.earlier_forced_recoveries = status.earlier_forced_recoveries;
   log.set_metadata(metadata);
   return true;
 }

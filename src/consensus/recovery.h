@@ -69,12 +69,12 @@ class RecoveryTrigger {
 };
 
 // True if `log` has all that `record.id` acknowledged, so that this process may continue that id.
-bool can_resume_id(const RaftLog& log, const RestartRecord& record);
+bool can_resume_id(const RaftLog& log, const RestartRecord& record, ReplicaIndex replica_index);
 
-// Stores `forced_recovery` and returns true if it is newer than the known one. Throws
-// std::runtime_error if `log` has entries that it discarded, because the ledger beside this log may
-// have their records.
-bool adopt_forced_recovery(RaftLog& log, const ForcedRecovery& forced_recovery);
+// Stores the peer's forced recoveries and returns true if its latest is newer than the known one.
+// Throws std::runtime_error if `log` has entries that one of them lacked, because the ledger beside
+// this log may have their records, or if one has discarded an entry up to `applied_index`.
+bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t applied_index);
 
 // Throws std::runtime_error if the latest membership of `log` has more replicas, because a recovery
 // would then not hear from all that may have committed entries.

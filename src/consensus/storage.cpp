@@ -74,7 +74,7 @@ StoredConsensusState make_bootstrap_state() {
   return {.metadata = {.term = 1}, .entries = {{.term = 1, .type = EntryType::kBarrier}}};
 }
 
-void prepare_forced_recovery(StoredConsensusState& state) {
+void prepare_forced_recovery(StoredConsensusState& state, const ForcedRecoveryOptions& options) {
   const EntryId last_entry = state.get_last_entry();
   if (last_entry.index == 0) {
     throw std::runtime_error("cannot force recovery from an empty consensus log");
@@ -85,9 +85,19 @@ void prepare_forced_recovery(StoredConsensusState& state) {
         fmt::format("cannot force recovery: term={} is too close to the limit of {}",
                     state.metadata.term, kTermLimit));
   }
-  state.metadata = {.term = term,
-                    .forced_recovery = {.term = term, .last_kept_entry = last_entry},
-                    .is_forced_recovery_pending = true};
+  ConsensusMetadata& metadata = state.metadata;
+  const ForcedRecovery previous = metadata.forced_recovery;
+  if (previous.term != 0) metadata.earlier_forced_recoveries.push_back(previous);
+  metadata.term = term;
+  metadata.forced_recovery = {
+      .term = term,
+      .last_kept_entry = last_entry,
+      .unix_time = std::max(options.unix_time, previous.unix_time + std::chrono::microseconds(1))};
+  metadata.is_forced_recovery_pending = true;
+  if (options.committed_index < last_entry.index) {
+    metadata.forced_recovery.first_discarded_index = options.committed_index + 1;
+    apply_storage_write(state, AppendWrite{options.committed_index + 1});
+  }
 }
 
 }  // namespace tfb

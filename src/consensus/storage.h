@@ -2,6 +2,7 @@
 // a replica never reuses the id of an earlier process.
 #pragma once
 
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <deque>
@@ -42,18 +43,26 @@ struct Snapshot {
   bool operator==(const Snapshot&) const = default;
 };
 
-// The most recent forced recovery that a replica knows of.
 struct ForcedRecovery {
-  std::uint64_t term = 0;  // 0 means none.
-  EntryId last_kept_entry;
+  static constexpr std::size_t kVersion1FieldCount = 2;
+
+  std::uint64_t term = 0;   // 0 means none.
+  EntryId last_kept_entry;  // A log that ends after it has entries that the survivor lacked.
+  // The entries from it to last_kept_entry are discarded, because they may be uncommitted.
+  std::optional<std::uint64_t> first_discarded_index;
+  // Of the command, and above that of each earlier recovery of this log. Of two, the later holds.
+  std::chrono::microseconds unix_time{};
   bool operator==(const ForcedRecovery&) const = default;
 };
 
 struct ConsensusMetadata {
+  static constexpr std::size_t kVersion1FieldCount = 3;
+
   std::uint64_t term = 0;
-  ForcedRecovery forced_recovery;
+  ForcedRecovery forced_recovery;  // The most recent.
   // The next start continues this log alone. That start clears the flag before it commits.
   bool is_forced_recovery_pending = false;
+  std::vector<ForcedRecovery> earlier_forced_recoveries;  // Oldest first. kTermLimit bounds them.
   bool operator==(const ConsensusMetadata&) const = default;
 };
 
@@ -96,8 +105,14 @@ void apply_storage_write(StoredConsensusState& state, StorageWrite write);
 // when all its replicas are running and at least one has this state.
 StoredConsensusState make_bootstrap_state();
 
+struct ForcedRecoveryOptions {
+  std::chrono::microseconds unix_time{};
+  std::uint64_t committed_index = UINT64_MAX;  // The entries after it are discarded.
+};
+
 // Makes the next start from `state` serve alone, in a much higher term. Entries that only the other
 // replicas have are lost. Throws std::runtime_error if the log is empty or no terms are left.
-void prepare_forced_recovery(StoredConsensusState& state);
+void prepare_forced_recovery(StoredConsensusState& state,
+                             const ForcedRecoveryOptions& options = {});
 
 }  // namespace tfb

@@ -7,8 +7,6 @@ namespace tfb {
 
 namespace {
 
-// With more entries in flight, new commands wait and share one entry.
-constexpr std::uint64_t kMaxUncommittedEntryCount = 8;
 constexpr std::size_t kMaxCommandsPerEntry = 512;
 
 }  // namespace

@@ -9,6 +9,10 @@
 
 namespace tfb {
 
+// With more entries in flight, new commands wait and share one entry. find_committed_index relies
+// on this limit, also for the logs of earlier releases.
+inline constexpr std::uint64_t kMaxUncommittedEntryCount = 8;
+
 // What exists only while a replica leads: it submits the Leader's commands to the log, and answers
 // operator commands once they are committed.
 class LeaderTerm {

@@ -69,18 +69,26 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   if (!records.empty()) output_.append_to_ledger(first_record_index, records);
 }
 
-void apply_without_effects(ClusterState& state, std::span<const ByteView> entries) {
-  for (const ByteView bytes : entries) {
-    const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
-    Effects effects;
-    for (const Command& command : entry.commands) apply_command(state, command, effects);
+ClusterState decode_snapshot(ByteView snapshot) {
+  return decode_stored<ClusterState>(snapshot, "the snapshot");
+}
+
+Effects apply_to_copy(ClusterState& state, ByteView entry) {
+  Effects effects;
+  for (const Command& command : decode_stored<CommandBatch>(entry, "a log entry").commands) {
+    apply_command(state, command, effects);
   }
+  return effects;
+}
+
+void apply_without_effects(ClusterState& state, std::span<const ByteView> entries) {
+  for (const ByteView entry : entries) apply_to_copy(state, entry);
 }
 
 Bytes CommittedState::create_snapshot() const { return encode(state_); }
 
 void CommittedState::restore_snapshot(ByteView snapshot) {
-  state_ = decode_stored<ClusterState>(snapshot, "the snapshot");
+  state_ = decode_snapshot(snapshot);
   stream_.clear_backlog();
   views_.mark_all_changed();
   output_.append_to_ledger(state_.record_count, {});

@@ -43,7 +43,9 @@ class CommittedState {
   DropMeter drops_;
 };
 
+ClusterState decode_snapshot(ByteView snapshot);
 // Advances a copy of the state by log entries that may be uncommitted.
+Effects apply_to_copy(ClusterState& state, ByteView entry);
 void apply_without_effects(ClusterState& state, std::span<const ByteView> entries);
 
 }  // namespace tfb

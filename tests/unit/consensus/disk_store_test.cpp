@@ -150,10 +150,10 @@ TEST_F(DiskStoreTest, TornTailIsReportedKeptAndReplaced) {
 TEST_F(DiskStoreTest, OtherFormatVersionIsRefusedAndUnchanged) {
   bootstrap_disk_store(directory_);
   std::string bytes = read_log();
-  bytes[8] = 2;
+  bytes[8] = 3;
   std::ofstream(log_path_) << bytes;
   EXPECT_THAT([&] { reopen_store(); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("consensus.log: format version=2")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("consensus.log: format version=3")));
   EXPECT_EQ(read_log(), bytes);
 }
 

@@ -1,0 +1,49 @@
+#include "scheduler/committed_prefix.h"
+
+#include "base/overloaded.h"
+#include "scheduler/distribution/committed_state.h"
+#include "scheduler/leader_term.h"
+
+namespace tfb {
+namespace {
+
+// True if `event` sets the outcome of a frame, gives a frame up, or ends a run.
+bool is_irreversible(const LedgerEvent& event) {
+  return std::visit(
+      Overloaded{
+          [](const FramesDropped&) { return true; },
+          [](const FrameRecordsLost&) { return true; },
+          [](const FrameSaved& save) { return !save.is_copy; },
+          [](const FrameReleased& release) { return release.result == ReleaseResult::kLost || release.result == ReleaseResult::kUnknown; },
+          [](const RunChanged& change) { return change.run.state != RunState::kRunning; },
+          [](const auto&) { return false; },
+      },
+      event);
+}
+
+}  // namespace
+
+std::uint64_t find_committed_index(const StoredConsensusState& log,
+                                   std::uint64_t ledger_record_count) {
+  const std::uint64_t snapshot_index = log.snapshot.last_entry.index;
+  const auto last_command = std::ranges::find(log.entries.rbegin(), log.entries.rend(),
+                                              EntryType::kCommand, &LogEntry::type);
+  const std::uint64_t last_command_index =
+      snapshot_index + static_cast<std::uint64_t>(log.entries.rend() - last_command);
+  ClusterState state = snapshot_index == 0 ? ClusterState() : decode_snapshot(log.snapshot.data);
+  for (std::uint64_t index = snapshot_index + 1; index <= last_command_index; ++index) {
+    const LogEntry& entry = log.entries[index - snapshot_index - 1];
+    if (entry.type != EntryType::kCommand) continue;
+    const bool is_in_ledger = state.record_count < ledger_record_count;
+    const Effects effects = apply_to_copy(state, entry.data);
+    // A leader submits commands only after it has committed all entries of earlier terms.
+    const bool may_be_uncommitted =
+        entry.term == last_command->term && index + kMaxUncommittedEntryCount > last_command_index;
+    if (may_be_uncommitted && !is_in_ledger && std::ranges::any_of(effects.events, is_irreversible)) {
+      return index - 1;
+    }
+  }
+  return log.get_last_entry().index;
+}
+
+}  // namespace tfb

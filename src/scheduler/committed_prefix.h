@@ -1,0 +1,14 @@
+#pragma once
+
+#include "consensus/storage.h"
+
+namespace tfb {
+
+// Returns the index up to which a forced recovery may commit the stored `log`. The next entry
+// decides something that no restoration can undo, although a later leader may have replaced it, and
+// the nodes may have acted on the replacement.
+// `ledger_record_count` is the end of the ledger beside that log, which has only committed records.
+std::uint64_t find_committed_index(const StoredConsensusState& log,
+                                   std::uint64_t ledger_record_count);
+
+}  // namespace tfb

@@ -1,0 +1,102 @@
+"""Replicas that move back, change their position, or are recovered by another user."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+from cluster_harness import get_loopback_prefix, wait_until
+from operator_cluster import PROGRAM, SCHEDULERS, OperatorCluster
+
+MOVED = SCHEDULERS[2]
+SERVICE_USER_ID = 65534
+
+
+def wait_for_voters(cluster):
+    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+
+
+def test_replica_moves_back_to_a_machine_that_has_learned_of_its_replacement(operator_cluster):
+    cluster = operator_cluster
+    original_text = cluster.cluster_file.read_text()
+    original_file = cluster.directory / "original.toml"
+    original_file.write_text(original_text)
+    addresses = [f"{get_loopback_prefix()}.{number}" for number in (11, 12, 30)]
+    moved_text = original_text.replace(
+        f'"{get_loopback_prefix()}.[11-13]"\ndata_directory = "data/',
+        f'{addresses}\ndata_directory = "spare/',
+    )
+    for text in (moved_text, original_text):
+        cluster.kill_node(MOVED)
+        cluster.cluster_file.write_text(text)
+        cluster.run_json("replica", "replace", MOVED)
+        cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 0)
+        if text == moved_text:
+            for _ in range(2):
+                cluster.start_node(MOVED, original_file)
+                assert cluster.nodes[MOVED].wait(60) == 4
+        cluster.start_node(MOVED)
+        wait_for_voters(cluster)
+        assert cluster.nodes[MOVED].poll() is None
+
+
+def test_new_position_is_refused_and_the_former_order_still_starts(operator_cluster):
+    cluster = operator_cluster
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+    reordered_file = cluster.directory / "reordered.toml"
+    reordered_file.write_text(
+        cluster.cluster_file.read_text().replace('"scheduler-[0-2]"', str(SCHEDULERS[::-1]))
+    )
+    result = cluster.run_command("scheduler", "--name", SCHEDULERS[0], config=reordered_file)
+    assert result.returncode == 1
+    assert "is scheduler number 3 in the cluster file" in result.stderr
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    wait_for_voters(cluster)
+
+
+def test_forcing_every_replica_leaves_the_last_one_serving(operator_cluster):
+    cluster = operator_cluster
+    for name in SCHEDULERS:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+        cluster.run_json("replica", "recover", "--force", "--name", name)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    for name in SCHEDULERS[:-1]:
+        assert cluster.nodes[name].wait(60) == 1
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_node(name)
+    wait_for_voters(cluster)
+
+
+def test_recover_without_force_reports_damage_and_changes_no_file(operator_cluster):
+    cluster = operator_cluster
+    cluster.kill_node(MOVED)
+    directory = cluster.get_data_directory(MOVED)
+    with (directory / "consensus.log").open("r+b") as file:
+        file.seek(-100, os.SEEK_END)
+        file.write(b"damage")
+    paths = sorted(directory.iterdir())
+    result = cluster.run_command("replica", "recover", "--name", MOVED)
+    assert "consensus.log is torn or corrupt" in result.stderr
+    assert sorted(directory.iterdir()) == paths
+    cluster.start_node(MOVED)
+    wait_until((directory / "consensus.log.damaged").exists)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
+def test_storage_commands_of_root_leave_the_files_to_the_directorys_owner(tmp_path):
+    cluster = OperatorCluster(tmp_path)
+    for key_file in ("cluster.key", "operator.key"):
+        subprocess.run([PROGRAM, "key", "generate", tmp_path / key_file], check=True)
+    (tmp_path / "data").mkdir()
+    os.chown(tmp_path / "data", SERVICE_USER_ID, SERVICE_USER_ID)
+    for command in (["bootstrap"], ["replica", "recover", "--force"]):
+        cluster.run_json(*command, "--name", MOVED)
+        statuses = [path.stat() for path in (tmp_path / "data").rglob("*")]
+        assert len(statuses) == 3
+        assert {(status.st_uid, status.st_gid) for status in statuses} == {(SERVICE_USER_ID,) * 2}
