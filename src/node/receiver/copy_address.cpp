@@ -17,39 +17,42 @@ bool is_loopback_literal(const std::string& host) {
   return address ? address->is_loopback() : host == "localhost";
 }
 
-// Connecting a datagram socket selects the route, and sends nothing.
+// Returns nullopt for a peer on a loopback address. Connecting a datagram socket selects the route,
+// and sends nothing. Throws std::runtime_error without an address or a route.
 std::optional<std::string> find_source_host(const std::string& peer_host) {
-  try {
-    const SocketAddress peer = get_address_cache().find_address({peer_host, 1});
-    if (peer.is_loopback()) return std::nullopt;
-    const FileDescriptor probe(
-        check_system_call(socket(peer.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-    check_system_call(connect(probe.get(), peer.get_pointer(), peer.get_size()), "connect");
-    return get_local_address(probe.get()).get_endpoint().host;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
+  const SocketAddress peer = get_address_cache().find_address({peer_host, 1});
+  if (peer.is_loopback()) return std::nullopt;
+  const FileDescriptor probe(
+      check_system_call(socket(peer.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  check_system_call(connect(probe.get(), peer.get_pointer(), peer.get_size()), "connect");
+  return get_local_address(probe.get()).get_endpoint().host;
 }
 
 }  // namespace
 
-std::string choose_copy_host(const ClusterConfig& config, const NodeConfig& node,
-                             const std::string& link_host) {
-  if (!node.data_source_address.empty()) return node.data_source_address;
-  // Without a cluster key, every node listens on a loopback address.
-  if (!is_loopback_literal(link_host) || config.cluster_key_file.empty()) return link_host;
-  const auto is_local = [](const NodeConfig& replica) {
-    return is_loopback_literal(replica.endpoint.host);
-  };
-  if (std::ranges::all_of(list_nodes(config, NodeRole::kScheduler), is_local)) return link_host;
+CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
+                            const Endpoint& replica, const std::string& link_host) {
+  const std::string& host = node.data_source_address.empty() ? link_host : node.data_source_address;
+  // Without a cluster key, or with a replica on such an address, the cluster is on one machine.
+  if (!node.data_source_address.empty() || !is_loopback_literal(link_host) ||
+      config.cluster_key_file.empty() || is_loopback_literal(replica.host)) {
+    return {host, host};
+  }
   std::set<std::string> tried_hosts;
   for (const NodeRole role : kNodeRoles) {
     for (const NodeConfig& peer : list_nodes(config, role)) {
-      if (!tried_hosts.insert(peer.endpoint.host).second) continue;
-      if (const auto host = find_source_host(peer.endpoint.host)) return *host;
+      // A receiver's name is its default host, which need not resolve.
+      const bool has_host = role != NodeRole::kReceiver || peer.endpoint.host != peer.name;
+      if (!has_host || !tried_hosts.insert(peer.endpoint.host).second) continue;
+      try {
+        if (const auto source = find_source_host(peer.endpoint.host)) return {*source, *source};
+      } catch (const std::runtime_error&) {
+        // The network may not be up yet. Every node finds this machine by the replica's host name.
+        return {"0.0.0.0", replica.host};
+      }
     }
   }
-  return link_host;
+  return {host, host};
 }
 
 }  // namespace tfb

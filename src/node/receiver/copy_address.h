@@ -4,11 +4,16 @@
 
 namespace tfb {
 
-// Returns the address on which the receiver `node` serves copies: its data address, or else
-// `link_host`, from which it has reached a replica. If that is a loopback address only because this
-// machine resolves its own name to one, the result is the address from which it reaches another
-// machine; that case blocks on name lookups.
-std::string choose_copy_host(const ClusterConfig& config, const NodeConfig& node,
-                             const std::string& link_host);
+// Where a receiver serves the copies of saved frames.
+struct CopyHosts {
+  std::string listen_host;
+  std::string advertised_host;
+};
+
+// Uses the data address of `node`, or else `link_host`, from which it has reached `replica`. That is
+// a loopback address if this machine has the replica and resolves its own name to one, so the
+// address from which it reaches another machine is used instead; that case blocks on name lookups.
+CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
+                            const Endpoint& replica, const std::string& link_host);
 
 }  // namespace tfb

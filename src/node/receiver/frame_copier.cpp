@@ -1,5 +1,6 @@
 #include "node/receiver/frame_copier.h"
 
+#include "base/log.h"
 #include "node/receiver/copy_address.h"
 
 namespace tfb {
@@ -15,12 +16,15 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
 
-const std::string& FrameCopier::start_server(const std::string& link_host) {
+const std::string& FrameCopier::start_server(ReplicaIndex replica, const std::string& link_host) {
   if (server_) return server_address_;
-  const NodeConfig& node = context_.node;
-  const Endpoint endpoint{choose_copy_host(context_.config, node, link_host), node.endpoint.port};
+  const CopyHosts hosts = choose_copy_hosts(
+      context_.config, context_.node, context_.replica_directory.get_endpoint(replica), link_host);
+  const Endpoint endpoint{hosts.listen_host, context_.node.endpoint.port};
   server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_);
-  return server_address_ = format_endpoint({endpoint.host, server_->get_port()});
+  server_address_ = format_endpoint({hosts.advertised_host, server_->get_port()});
+  log_info("serving_copies", {{"address", server_address_}});
+  return server_address_;
 }
 
 void FrameCopier::begin_assembly(const Assembly& assembly) {

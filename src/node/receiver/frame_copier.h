@@ -20,9 +20,9 @@ class FrameCopier {
   FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
               std::filesystem::path backup_directory, Callbacks callbacks);
 
-  // Listens, from the first call on, on the address of choose_copy_host. Returns HOST:PORT. Throws
+  // Listens, from the first call on, on the address of choose_copy_hosts. Returns HOST:PORT. Throws
   // like Listener.
-  const std::string& start_server(const std::string& link_host);
+  const std::string& start_server(ReplicaIndex replica, const std::string& link_host);
 
   // As in ReceiverOutput.
   void begin_assembly(const Assembly& assembly);

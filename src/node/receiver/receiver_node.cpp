@@ -200,7 +200,7 @@ class ReceiverNode final : ReceiverOutput {
 
   ReplicaLinks::Callbacks make_link_callbacks() {
     return {[this](ReplicaIndex replica, bool is_connected) {
-              receiver_.set_copy_address(copier_.start_server(links_.get_local_host()));
+              receiver_.set_copy_address(copier_.start_server(replica, links_.get_local_host()));
               receiver_.set_replica_connected(replica, is_connected);
             },
             [this](ReplicaIndex, ByteView message) {

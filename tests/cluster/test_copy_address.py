@@ -1,0 +1,55 @@
+"""The address on which a receiver serves the copies of saved frames."""
+
+import subprocess
+
+import pytest
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from isolated_host import replace_system_file, run_on_isolated_host
+from manual_cluster import ManualCluster
+
+CLUSTER_FILE = """
+cluster_id = "copy-address-test"
+cluster_key_file = "cluster.key"
+operator_key_file = "operator.key"
+
+[[scheduler_group]]
+names = "scheduler-0"
+hosts = "this-host"
+data_directory = "data/{{name}}"
+
+[[sender_group]]
+names = "sender-0"
+hosts = "other-host"
+data_directory = "data/{{name}}"
+buffer_bytes = 2_000_000
+
+[[receiver_group]]
+names = "receiver-0"
+hosts = "this-host"
+data_directory = "data/{{name}}"
+slot_bytes = 4096
+slot_count = 1
+capacity_hz = 1
+"""
+
+
+@pytest.mark.parametrize("is_network_up", [True, False])
+@run_on_isolated_host
+def test_receiver_beside_a_scheduler_advertises_no_loopback_address(tmp_path, is_network_up):
+    replace_system_file(tmp_path, "/etc/hosts", "127.0.1.1 this-host\n192.0.2.2 other-host\n")
+    if is_network_up:
+        subprocess.run(["ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
+        subprocess.run(["ip", "route", "add", "192.0.2.0/24", "dev", "lo"], check=True)
+    cluster = ManualCluster(tmp_path, CLUSTER_FILE)
+    program = PROGRAM_DIRECTORY / "tfb"
+    for key_file in ("cluster.key", "operator.key"):
+        subprocess.run([program, "key", "generate", tmp_path / key_file], check=True)
+    cluster.run_operator("bootstrap", "--name", "scheduler-0")
+    cluster.start_node("scheduler-0")
+    log_file = tmp_path / "receiver.log"
+    with log_file.open("w") as log:
+        command = [program, "receiver", "--config", cluster.cluster_file, "--name", "receiver-0"]
+        subprocess.Popen(command, stderr=log)
+    wait_until(lambda: "event=registered" in log_file.read_text())
+    expected_host = "192.0.2.1" if is_network_up else "this-host"
+    assert f"event=serving_copies address={expected_host}:" in log_file.read_text()
