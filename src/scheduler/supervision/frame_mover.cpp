@@ -25,18 +25,39 @@ void FrameMover::advance_time(TimePoint now) {
   for (const auto& entry : state_.moves) {
     moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
   }
+  is_target_awaited_ = false;
+  std::map<FrameKey, ReturnCause> waiting_frames;  // The oldest gets the next free slot.
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto owner_id = static_cast<ReceiverId>(index);
     if (!farm_.is_receiver_up(state_, owner_id, now)) continue;
     const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
     for (const FrameKey key : workers.exhausted_frames) {
-      if (is_waiting(key, owner_id)) handle_exhausted_frame(key, owner_id, now);
+      if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kExhausted);
     }
     if (state_.receivers[index].worker_fault == WorkerFault::kNone) continue;
     for (const FrameKey key : workers.queued_frames) {
-      if (is_waiting(key, owner_id)) try_move(key, owner_id, ReturnCause::kQueued, now);
+      if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kQueued);
     }
   }
+  for (const auto& [key, cause] : waiting_frames) {
+    const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
+    if (cause == ReturnCause::kExhausted) {
+      handle_exhausted_frame(key, owner_id, now);
+    } else {
+      try_move(key, owner_id, cause, now);
+    }
+  }
+}
+
+bool FrameMover::has_awaited_credit() const {
+  return is_target_awaited_ &&
+         std::ranges::any_of(full_targets_, [&](ReceiverId id) { return has_credit(id); });
+}
+
+bool FrameMover::has_credit(ReceiverId receiver_id) const {
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  return farm_.get_receiver(receiver_id).report.credit_limit > receiver.assignment_count &&
+         receiver.frames.size() < receiver.profile.slot_count;
 }
 
 void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) {
@@ -52,6 +73,10 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
         farm_.is_receiver_up(state_, move.receiver_id, now) &&
         propose_command_(FinishMove{key, move.attempt}, now)) {
       exhaustion_times_.erase(key);
+      // The owner's other frames have only waited for their turn.
+      for (auto& [other_key, time] : exhaustion_times_) {
+        if (is_waiting(other_key, owner_id)) time = now;
+      }
       return;
     }
     if (is_reported && slot->received_bytes > progress.received_bytes) {
@@ -92,7 +117,9 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
            state_.frames.at(key).frame_bytes <=
                state_.get_receiver(target.receiver_id).profile.slot_bytes;
   });
-  if (best == targets_->end() || best->is_busy) return;
+  if (best == targets_->end()) return;
+  is_target_awaited_ = is_target_awaited_ || best->is_busy;
+  if (best->is_busy) return;
   const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
   if (!propose_command_(
           BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause}, now)) {
@@ -120,6 +147,7 @@ void FrameMover::list_targets(TimePoint now) {
   if (targets_) return;
   targets_.emplace();
   possible_targets_.clear();
+  full_targets_.clear();
   has_usable_slot_ = false;
   std::set<ReceiverId> busy_receivers;
   for (const auto& entry : state_.moves) busy_receivers.insert(entry.second.receiver_id);
@@ -140,11 +168,10 @@ void FrameMover::list_targets(TimePoint now) {
         report.workers.stall_duration > report.workers.timeout / 2) {
       continue;
     }
+    if (!has_credit(id) && !busy_receivers.contains(id)) full_targets_.push_back(id);
     const auto cancellation = cancellation_times_.find(id);
     targets_->insert({.has_last_delivery_failed = report.workers.has_last_delivery_failed,
-                      .is_busy = busy_receivers.contains(id) ||
-                                 report.credit_limit <= receiver.assignment_count ||
-                                 receiver.frames.size() >= receiver.profile.slot_count,
+                      .is_busy = busy_receivers.contains(id) || !has_credit(id),
                       .cancellation_time = cancellation == cancellation_times_.end()
                                                ? kLongAgo
                                                : cancellation->second,

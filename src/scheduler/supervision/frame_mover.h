@@ -22,6 +22,9 @@ class FrameMover {
              ProposeCommand propose_command);
 
   void advance_time(TimePoint now);
+  // True if a frame waits for a target, and one has got credit since advance_time. Call that again
+  // before the leader assigns new frames, which would take every credit in a full farm.
+  bool has_awaited_credit() const;
 
  private:
   struct Progress {
@@ -44,6 +47,7 @@ class FrameMover {
   void check_move(FrameKey key, const FrameMove& move, TimePoint now);
   void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
   void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
+  bool has_credit(ReceiverId receiver_id) const;
   bool is_waiting(FrameKey key, ReceiverId owner_id) const;
   const FrameFailures& get_failures(FrameKey key) const;
   void list_targets(TimePoint now);
@@ -56,7 +60,9 @@ class FrameMover {
   std::map<FrameKey, TimePoint> exhaustion_times_;
   std::map<ReceiverId, TimePoint> cancellation_times_;
 
-  // These are valid within one advance_time.
+  // These are as of the latest advance_time.
+  bool is_target_awaited_ = false;
+  std::vector<ReceiverId> full_targets_;
   std::set<ReceiverId> moving_owners_;
   std::optional<std::set<Target>> targets_;
   std::vector<ReceiverId> possible_targets_;  // Those of the run, also if they are down.

@@ -42,7 +42,10 @@ void Supervisor::handle_handover(const HandoverReport& report, TimePoint now) {
 }
 
 void Supervisor::advance_time(double frame_rate_hz, TimePoint now) {
-  if (now < check_time_) return;
+  if (now < check_time_) {
+    if (mover_.has_awaited_credit()) mover_.advance_time(now);
+    return;
+  }
   check_time_ = now + kCheckPeriod;
   for (const SetWorkerFault& change : workers_.find_changes(frame_rate_hz, now)) {
     leader_.propose_command(change, now);
