@@ -17,7 +17,8 @@ class MovePriorityTest : public LeaderTest {
       leader_->propose_command(AssignFrame{key, id, get_state().get_receiver(id).incarnation,
                                            frame_id % kSlotCount + 1, kSlotCount, 64, 64},
                                now_);
-      ASSERT_TRUE(leader_->propose_command(SaveFrame{key, get_state().frames.at(key).attempt}, now_));
+      ASSERT_TRUE(
+          leader_->propose_command(SaveFrame{key, get_state().frames.at(key).attempt}, now_));
     }
     for (std::uint32_t index = 0; index < 2; ++index) {
       reports_.push_back(
