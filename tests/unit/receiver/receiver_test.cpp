@@ -415,6 +415,37 @@ TEST_F(ReceiverTest, IdleWorkerIsBlockedUntilItAsksForAFrame) {
   EXPECT_FALSE(output_.report.workers.is_blocked);
 }
 
+TEST_F(ReceiverTest, TheWorkerTimeoutFollowsTheCapacityInTheLog) {
+  build_frame();
+  ASSERT_EQ(output_.report.workers.timeout, 6s);
+  view_.capacity_hz = 0.125;
+  receive_view(1, {{kKey, {}, true}});
+  receiver_->set_worker_status({.held_slots = {{0, 1}}});
+  receiver_->advance_time(now_);
+  receiver_->advance_time(now_ += 47s);
+  EXPECT_THAT(output_.report.workers.hung_workers, IsEmpty());
+  receiver_->advance_time(now_ += 1s);
+  EXPECT_EQ(output_.report.workers.hung_workers.size(), 1);
+}
+
+TEST_F(ReceiverTest, ReportsTheCreditOfAnAssignmentThatTheSameViewRevokes) {
+  start_receiver();
+  receive_view(0, {});
+  receive_view(1, {});
+  EXPECT_EQ(output_.report.credit_limit, kSlotCount + 1);
+}
+
+TEST_F(ReceiverTest, ViewsDoNotPostponeTheHeartbeat) {
+  start_receiver();
+  receive_view(0, {});
+  const std::uint64_t first_sequence = output_.report.sequence;
+  for (int count = 0; count < 12; ++count) {
+    now_ += kReceiverHeartbeatPeriod / 4;
+    receive_view(0, {});
+  }
+  EXPECT_EQ(output_.report.sequence, first_sequence + 3);
+}
+
 TEST_F(ReceiverTest, StopsActingWhenAnotherProcessRegisters) {
   build_frame();
   view_.incarnation = Incarnation{2};

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <set>
 
 #include "cluster_fixture.h"
@@ -78,6 +79,7 @@ class LeaderTest : public testing::Test {
   std::map<ReceiverId, std::uint64_t> link_rates_;
   // If set, no attempt completes, and a receiver with one has measured this wire time.
   std::optional<Duration> measured_wire_time_;
+  std::function<void(ReceiverReport&)> edit_report_;  // If set, it changes each report.
   bool is_reconstruction_stalled_ = false;
   FrameId next_frame_id_ = 0;
   std::size_t up_sender_count_ = kSenderCount;
@@ -120,6 +122,7 @@ class LeaderTest : public testing::Test {
       }
     }
     report.link_bytes_per_s = link_rates_[receiver_id];
+    if (edit_report_) edit_report_(report);
     farm_.record_report(report, true, now_);
     leader_->handle_receiver_change(receiver_id, now_);
   }

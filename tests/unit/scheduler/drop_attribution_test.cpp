@@ -1,0 +1,108 @@
+// A drop has the reason that took the frame's time, and names a node only on evidence against it.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class DropAttributionTest : public LeaderTest {
+ protected:
+  void replace_leader() {
+    farm_.set_estimates(leader_->get_estimates(now_));
+    farm_.restart_timers(now_, now_);
+    leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+  }
+
+  void publish_backlog(FrameId frame_count, std::chrono::milliseconds age) {
+    std::vector<PieceReport> pieces;
+    for (FrameId frame_id = 0; frame_id < frame_count; ++frame_id)
+      pieces.push_back({frame_id, 100, age});
+    for (std::size_t index = 0; index < kSenderCount; ++index) send_status(index, pieces);
+  }
+
+  // The farm builds 50 of 100 frames per second. Sender 0 is missing in all progress reports, and
+  // the others in four of five.
+  void run_with_shared_bottleneck(Duration duration) {
+    edit_report_ = [this](ReceiverReport& report) {
+      for (SlotReport& slot : report.slots) {
+        if (slot.status != SlotStatus::kBuilding) continue;
+        slot.missing_senders = {SenderId{0}, SenderId{1}, SenderId{2}};
+        if (now_.time_since_epoch() % 5ms == 0ms) slot.missing_senders.resize(1);
+      }
+    };
+    for (Duration time{}; time < duration; time += 1ms) {
+      if (time % 10ms == 0ms) publish_frame(next_frame_id_++);
+      for (const auto& entry : leader_->get_state().receiver_ids)
+        receivers_missing_a_piece_.insert(entry.second);
+      const auto& frames = leader_->get_state().frames;
+      const auto oldest = std::ranges::find_if(
+          frames, [](const auto& entry) { return entry.second.attempt != AttemptId{}; });
+      if (time % 20ms == 0ms && oldest != frames.end())
+        receivers_missing_a_piece_.erase(*oldest->second.receiver_id);
+      advance_by(1ms);
+    }
+  }
+};
+
+TEST_F(DropAttributionTest, SilentReceiversAreNamedInsteadOfSenders) {
+  start_leader(std::vector<double>(200, 1));
+  publish_frames(50, 10ms);
+  for (const auto& entry : leader_->get_state().receiver_ids)
+    silent_receivers_.insert(entry.second);
+  publish_frames(250, 10ms);
+  ASSERT_GT(count_outcomes(Outcome::kTransferTimeout), 50);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    EXPECT_EQ(drop.reason, Outcome::kTransferTimeout);
+    EXPECT_THAT(drop.senders, IsEmpty());
+    EXPECT_TRUE(drop.receiver_id);
+  }
+}
+
+TEST_F(DropAttributionTest, AQueueThatDelaysAllSendersSinglesOutNone) {
+  start_leader(std::vector<double>(200, 1));
+  run_with_shared_bottleneck(5s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    EXPECT_EQ(drop.senders.size(), kSenderCount);
+}
+
+TEST_F(DropAttributionTest, ALongBacklogTakesOneCommand) {
+  start_leader({1});
+  advance_by(100ms);
+  publish_backlog(1000, 10s);
+  advance_by(10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1000);
+  EXPECT_EQ(list_commands<DropFrames>().size(), 1);
+}
+
+TEST_F(DropAttributionTest, ANewLeaderChargesABacklogToTheSenderThatWasDown) {
+  start_leader({1});
+  advance_by(11s);
+  farm_.record_sender_registration(SenderId{1}, now_);
+  replace_leader();
+  publish_backlog(10, 10s);
+  advance_by(100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 10);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    EXPECT_THAT(drop.senders, ElementsAre(SenderId{1}));
+}
+
+// The expired attempts make the farm look overloaded.
+TEST_F(DropAttributionTest, ABrokenPathIsNoOverloadAfterAFailover) {
+  start_leader({100});
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frames(290, 10ms);
+  std::vector<PieceReport> pieces;
+  for (const auto& [key, frame] : leader_->get_state().frames)
+    pieces.push_back({key.frame_id, 100, leader_->get_tracker().get_age(key, now_)});
+  replace_leader();
+  for (std::size_t index = 0; index < kSenderCount; ++index) send_status(index, pieces);
+  advance_by(700ms);
+  EXPECT_GT(count_outcomes(Outcome::kTransferTimeout), kSlotCount);
+  EXPECT_EQ(count_outcomes(Outcome::kNoBandwidth), 0);
+}
+
+}  // namespace
+}  // namespace tfb
