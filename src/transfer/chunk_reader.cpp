@@ -58,10 +58,7 @@ void ChunkReader::begin_piece() {
   received_bytes_ = chunk_end_ = header_.offset_bytes;
 }
 
-void ChunkReader::store_piece(std::uint8_t* destination) {
-  destination_ = destination;
-  if (received_bytes_ > 0) add_payload(std::exchange(received_bytes_, 0));
-}
+void ChunkReader::store_piece(std::uint8_t* destination) { destination_ = destination; }
 
 void ChunkReader::discard_piece() {
   destination_ = nullptr;
@@ -107,7 +104,10 @@ void ChunkReader::add_payload(std::uint64_t byte_count) {
     checksum_ = compute_checksum(bytes);
     return;
   }
-  if (!partial_checksum_) partial_checksum_ = std::make_unique<Checksum>();
+  if (!partial_checksum_) {
+    partial_checksum_ = std::make_unique<Checksum>();
+    partial_checksum_->add_bytes({destination_, offset});  // The first part of a resumed piece.
+  }
   partial_checksum_->add_bytes(bytes);
   if (received_bytes_ == piece_bytes_) {
     checksum_ = std::exchange(partial_checksum_, nullptr)->get_value();

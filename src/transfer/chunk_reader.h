@@ -31,7 +31,8 @@ class ChunkReader {
   void drop_header() { header_bytes_ = 0; }
   // Starts the piece that get_header() describes. It is discarded unless store_piece follows.
   void begin_piece();
-  // `destination` has the bytes before the header's offset already. The checksum covers them too.
+  // `destination` has the bytes before the header's offset already. The checksum covers them too;
+  // read_input reads them.
   void store_piece(std::uint8_t* destination);
   void discard_piece();
 

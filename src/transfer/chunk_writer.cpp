@@ -47,7 +47,7 @@ void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
   file_ = source.file;
   checksum_.reset();
   is_last_chunk_queued_ = false;
-  if (offset_bytes > 0) update_checksum(offset_bytes);
+  segments_ = source.segments;
   cursor_.skip_bytes(offset_bytes);
 }
 
@@ -88,8 +88,10 @@ void ChunkWriter::queue_header(const ChunkHeader& header) {
 }
 
 void ChunkWriter::queue_chunk(std::uint64_t chunk_bytes) {
+  // A resumed piece's first part is read here, so that it is on the thread that writes the piece.
+  if (piece_offset_ > 0 && !checksum_) update_checksum({segments_}, piece_offset_);
   is_last_chunk_queued_ = piece_offset_ + chunk_bytes == piece_bytes_;
-  std::uint64_t checksum = update_checksum(chunk_bytes);
+  std::uint64_t checksum = update_checksum(cursor_, chunk_bytes);
   if (is_last_chunk_queued_ && checksum_record_ != nullptr) {
     checksum = checksum_record_->record_checksum(checksum);
   }
@@ -103,12 +105,12 @@ void ChunkWriter::queue_chunk(std::uint64_t chunk_bytes) {
 }
 
 // Returns the piece's checksum if the chunk is the last, and otherwise 0.
-std::uint64_t ChunkWriter::update_checksum(std::uint64_t chunk_bytes) {
-  if (chunk_bytes == piece_bytes_ && cursor_.segments.size() == 1) {
-    return compute_checksum(cursor_.segments.front());
+std::uint64_t ChunkWriter::update_checksum(Cursor cursor, std::uint64_t chunk_bytes) {
+  if (chunk_bytes == piece_bytes_ && cursor.segments.size() == 1) {
+    return compute_checksum(cursor.segments.front());
   }
   const auto add_chunk = [&](Checksum& checksum) {
-    for (Cursor cursor = cursor_; chunk_bytes > 0;) {
+    while (chunk_bytes > 0) {
       const ByteView bytes = cursor.take_bytes(chunk_bytes);
       checksum.add_bytes(bytes);
       chunk_bytes -= bytes.size();

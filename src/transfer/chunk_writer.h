@@ -26,7 +26,7 @@ class ChunkWriter {
   explicit ChunkWriter(int socket) : socket_(socket) {}
 
   // Any unfinished piece is abandoned. No payload may be pending. The peer has the bytes before
-  // offset_bytes, which is 0 or less than size_bytes.
+  // offset_bytes, which is 0 or less than size_bytes. It reads no payload.
   void begin_piece(AttemptId attempt, const PieceSource& source, std::uint64_t size_bytes,
                    std::uint64_t offset_bytes = 0);
   // Requires is_between_chunks().
@@ -56,7 +56,7 @@ class ChunkWriter {
 
   void queue_header(const ChunkHeader& header);
   void queue_chunk(std::uint64_t chunk_bytes);
-  std::uint64_t update_checksum(std::uint64_t chunk_bytes);
+  std::uint64_t update_checksum(Cursor cursor, std::uint64_t chunk_bytes);
   bool is_sent_from_file(const Cursor& cursor) const;
   ssize_t write_some(bool is_corked);
   void consume_bytes(std::uint64_t byte_count);
@@ -66,6 +66,7 @@ class ChunkWriter {
   AttemptId attempt_{};
   std::uint64_t piece_bytes_ = 0;
   std::uint64_t piece_offset_ = 0;
+  std::span<const ByteView> segments_;
   Cursor cursor_;                       // At the next payload byte to write.
   std::unique_ptr<Checksum> checksum_;  // Only for a piece of several chunks or segments.
   ChecksumRecord* checksum_record_ = nullptr;

@@ -42,7 +42,8 @@ std::uint64_t OutgoingConnection::begin_write(const PieceWrite& write, const Pie
   write_ = write;
   if (write.is_first)
     writer_.begin_piece(write.attempt, source, write.piece_bytes, write.offset_bytes);
-  return continue_write() ? 0 : write.end_bytes - write.offset_bytes;
+  // The first write of a resumed piece also reads the bytes before its offset.
+  return continue_write() ? 0 : write.end_bytes - (write.is_first ? 0 : write.offset_bytes);
 }
 
 void OutgoingConnection::abandon_piece(AttemptId attempt) {
