@@ -199,6 +199,17 @@ bool MappedFile::is_locked_elsewhere(std::int64_t offset) const {
   return lock.l_type != F_UNLCK;
 }
 
+void MappedFile::set_process_lock(std::int64_t offset, bool is_locked) const noexcept {
+  auto lock = make_lock(is_locked ? F_WRLCK : F_UNLCK, offset);
+  fcntl(get_descriptor(), F_SETLK, &lock);
+}
+
+std::uint32_t MappedFile::find_locking_process(std::int64_t offset) const {
+  auto lock = make_lock(F_WRLCK, offset);
+  check_system_call(fcntl(get_descriptor(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
+  return lock.l_type == F_UNLCK ? 0 : static_cast<std::uint32_t>(std::max(lock.l_pid, 0));
+}
+
 std::uint64_t MappedFile::get_file_id() const {
   struct statx status {};
   check_system_call(statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),

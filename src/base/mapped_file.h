@@ -86,6 +86,11 @@ class MappedFile {
   [[nodiscard]] bool try_lock(std::int64_t offset, bool is_shared = false) const;
   void unlock(std::int64_t offset) const noexcept;
   bool is_locked_elsewhere(std::int64_t offset) const;
+  // Takes or drops a lock of the process instead, if that is possible. It only serves
+  // find_locking_process, because closing any descriptor of the file in this process drops it.
+  void set_process_lock(std::int64_t offset, bool is_locked) const noexcept;
+  // Returns the id that the holder has in the caller's PID namespace, or 0 if there is none.
+  std::uint32_t find_locking_process(std::int64_t offset) const;
 
   // Differs in a copy of the file, also if that reuses the inode number. Never 0.
   std::uint64_t get_file_id() const;

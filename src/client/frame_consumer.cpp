@@ -77,6 +77,7 @@ class SlotHolder {
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
+    buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
@@ -131,6 +132,7 @@ class SlotHolder {
     if (!has_live_offer(slot)) return std::nullopt;
     const FrameHeader header = slot.load_frame_header();
     table_checksums_[index] = header.checksum;
+    buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
     write_integer(slot.worker_process_id, process_id_);
     write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
 

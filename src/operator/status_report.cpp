@@ -125,7 +125,7 @@ Json describe_hung_workers(const std::vector<ReceiverSummary>& receivers) {
     }
     for (const HungWorker& worker : receiver.hung_workers) {
       workers.push_back({{"receiver", receiver.profile.name},
-                         {"process_id", worker.process_id},
+                         {"process_id", worker.process_id == 0 ? Json() : Json(worker.process_id)},
                          {"run_id", worker.key.run_id},
                          {"frame_id", worker.key.frame_id},
                          {"hold_duration_s", worker.hold_duration / 1s}});

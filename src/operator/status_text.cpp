@@ -46,12 +46,15 @@ std::string format_hung_workers(const Json& workers) {
   constexpr std::size_t kMaxLineCount = 10;
   std::string text;
   for (std::size_t index = 0; index < std::min(workers.size(), kMaxLineCount); ++index) {
-    text +=
-        fill_template(workers[index].contains("process_id")
-                          ? "            hung worker: {receiver}, process {process_id}, has held "
-                            "frame {frame_id} of run {run_id} for {hold_duration_s} s\n"
-                          : "            hung worker: {receiver}, takes no frame\n",
-                      workers[index]);
+    const Json& worker = workers[index];
+    std::string line = "            hung worker: {receiver}, ";
+    if (worker.contains("process_id")) {
+      line += worker["process_id"].is_null() ? "process unknown" : "process {process_id}";
+      line += ", has held frame {frame_id} of run {run_id} for {hold_duration_s} s\n";
+    } else {
+      line += "takes no frame\n";
+    }
+    text += fill_template(line, worker);
   }
   if (workers.size() <= kMaxLineCount) return text;
   return text + fmt::format("            and {} more\n", workers.size() - kMaxLineCount);

@@ -10,7 +10,7 @@ namespace tfb {
 
 struct HeldSlot {
   SlotIndex slot_index = 0;
-  std::uint32_t process_id = 0;  // As the worker sees it. For diagnosis only.
+  std::uint32_t process_id = 0;  // As the receiver sees it, or 0. For diagnosis only.
 };
 
 // The workers of one frame buffer at one moment.

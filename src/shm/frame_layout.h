@@ -18,6 +18,12 @@ constexpr std::int64_t get_slot_lock_offset(SlotIndex slot_index) {
   return 2 + 2 * std::int64_t{slot_index};
 }
 
+// With the slot's lock, a worker holds this lock of its process, whose id the kernel translates to
+// the receiver's PID namespace.
+constexpr std::int64_t get_process_lock_offset(SlotIndex slot_index) {
+  return get_slot_lock_offset(slot_index) + 1;
+}
+
 // A receiver process locks a random offset in this range, its token, while it lives.
 inline constexpr std::int64_t kMinProcessToken = 1024;
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
@@ -42,7 +48,7 @@ struct alignas(128) SlotHeader {
   std::array<std::uint8_t, 8> version_1_fields;
   // Indexed by SlotField. Each has its value in the low byte, and a checksum in the others.
   std::array<Shared<std::uint64_t>, to_integer(SlotField::kCount)> fields;
-  Shared<std::uint32_t> worker_process_id;  // Of the latest delivery.
+  Shared<std::uint32_t> worker_process_id;  // Of the latest delivery, as the worker sees it.
   Shared<std::uint8_t> is_possible_redelivery;
   // The offer is open while kDeliveryCount is below this number.
   Shared<std::uint8_t> offered_delivery_count;

@@ -169,7 +169,8 @@ class FrameStore::Implementation {
       if (slot.has_open_offer()) {
         status.has_open_offer = true;
       } else if (awaited_deliveries_[index]) {
-        status.held_slots.push_back({index, slot.worker_process_id.load()});
+        status.held_slots.push_back(
+            {index, file.find_locking_process(get_process_lock_offset(index))});
       } else if (slot.is_sealed() && !slot.is_released()) {
         has_lost_worker |=
             is_worker_shared_[index] || slot.load_field(SlotField::kLostWorkerCount) > 0;
