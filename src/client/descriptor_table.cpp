@@ -90,8 +90,7 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
   descriptor.frame_id.store(id.frame_id);
   descriptor.tag.store(id.tag);
   descriptor.kind.store(kind);
-  descriptor.publish_time_ns.store(
-      Duration(std::chrono::steady_clock::now().time_since_epoch()).count());
+  descriptor.publish_time_ns.store(clock_.get_machine_time().time_since_epoch() / 1ns);
   descriptor.id_checksum.store(descriptor.get_expected_id_checksum(publish_count_ + 1));
   descriptor.segments_checksum.store(layout_.compute_segments_checksum(descriptor).value());
   descriptor.sequence.store(publish_count_ + 1);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shm/machine_clock.h"
 #include "shm/piece_layout.h"
 #include "tfb/piece_producer.h"
 
@@ -45,6 +46,7 @@ class DescriptorTable {
   std::optional<std::uint32_t> pop_candidate_index();
 
   const PieceLayout& layout_;
+  MachineClock clock_;
   std::vector<Stage> stages_;
   // Stacks, so that only as many entries are touched as are in use at once.
   std::vector<std::uint32_t> free_descriptors_;

@@ -151,8 +151,7 @@ void prepare_replacement(const MappedFile& file, const BufferHeader& next) {
 bool prepare_existing_buffer(const MappedFile& file, const BufferHeader& header) {
   const BufferHeader& stored = get_buffer_header(file);
   const PieceLayout layout(file);
-  if (stored.format.version > 1 && stored.boot_id != read_boot_id() &&
-      layout.sender->file_id.load() == 0) {
+  if (stored.format.version > 1 && layout.sender->file_id.load() == 0 && !is_from_this_boot(file)) {
     adopt_buffer_of_other_boot(file);
   }
   if (!has_valid_payloads(file)) {

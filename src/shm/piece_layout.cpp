@@ -96,10 +96,16 @@ void PieceLayout::write_result(std::uint32_t index, std::uint64_t sequence,
   results[index].store(sequence << 8 | low_byte);
 }
 
+// A container may have its own boot id, or none, so that is the last resort.
+bool is_from_this_boot(const MappedFile& file) {
+  return file.is_locked_elsewhere(kProducerLockOffset) ||
+         (file.is_on_tmpfs() && PieceLayout(file).sender->file_id.load() == file.get_file_id()) ||
+         get_buffer_header(file).boot_id == read_boot_id();
+}
+
 bool has_valid_payloads(const MappedFile& file) {
-  if (get_buffer_header(file).boot_id != read_boot_id()) return false;
   const std::uint64_t file_id = PieceLayout(file).sender->file_id.load();
-  return file_id == 0 || file_id == file.get_file_id();
+  return (file_id == 0 || file_id == file.get_file_id()) && is_from_this_boot(file);
 }
 
 }  // namespace tfb

@@ -98,7 +98,7 @@ struct alignas(64) PieceDescriptor {
   // the commit point of a publication.
   SharedWord sequence;
   SharedWord run_id, frame_id, tag;
-  Shared<std::int64_t> publish_time_ns;  // The producer's CLOCK_MONOTONIC.
+  Shared<std::int64_t> publish_time_ns;  // By the producer's MachineClock.
   Shared<DescriptorKind> kind;
   SharedIndex segment_count, first_segment_index;
   SharedIndex id_checksum;
@@ -122,7 +122,7 @@ struct alignas(64) PieceRecord {
   }
 
   SharedWord sequence, run_id, frame_id;
-  Shared<std::int64_t> publish_time_ns;  // The sender's CLOCK_MONOTONIC.
+  Shared<std::int64_t> publish_time_ns;  // By the sender's MachineClock.
   SharedWord id_checksum;
   SharedWord payload_checksum;  // Of the first complete read.
   SharedWord result;            // A PieceResult, below a checksum of it and the sequence number.
@@ -213,6 +213,8 @@ struct PieceLayout {
   std::span<std::uint8_t> region;
   std::span<SharedWord> overflow_checksums;  // Of each entry of overflow_ranges.
 };
+
+bool is_from_this_boot(const MappedFile& file);
 
 // False for a file of another boot, until a sender has adopted it. Also false for a copy that was
 // taken while a sender ran: a piece that was released during the copy can have the payload of a

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "shm/machine_clock.h"
 #include "shm/mapping_limiter.h"
 #include "shm/notifier.h"
 #include "shm/piece_file.h"
@@ -84,7 +85,7 @@ class PieceStore::Implementation {
     // The state file is as old as a buffer that had to be replaced.
     const bool is_buffer_new = event_count_ == 0;
     may_have_lost_state = is_buffer_new || state_file.load_state().empty();
-    if (is_buffer_new) producer_clock_.record_poll(std::chrono::steady_clock::now());
+    if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
     layout_.sender->file_id.store(file_.get_file_id());
     layout_.sender->begin_generation();
     scan_descriptors(layout_.producer->publish_count.load());
@@ -115,7 +116,7 @@ class PieceStore::Implementation {
       }
       if (read_count_ > max_scanned_sequence_) ++invalid_descriptor_count;
     }
-    producer_clock_.record_poll(now);
+    producer_clock_.record_poll(clock_.convert_to_machine_time(now));
     return std::nullopt;
   }
 
@@ -304,7 +305,7 @@ class PieceStore::Implementation {
   // The run id is 0 if neither the record nor the descriptor has an intact id.
   PublishedPiece identify_piece(const PieceDescriptor& descriptor, const Piece& piece) {
     // The caller's time may be from before the publication.
-    const TimePoint now = std::chrono::steady_clock::now();
+    const TimePoint now = clock_.get_machine_time();
     PublishedPiece published{.handle = piece.handle, .publish_time = now};
     if (piece.record.get_verified_sequence() == piece.sequence) {
       published.key = {piece.record.run_id.load(), piece.record.frame_id.load()};
@@ -315,6 +316,7 @@ class PieceStore::Implementation {
       published.publish_time =
           producer_clock_.convert_timestamp(descriptor.publish_time_ns.load(), now);
     }
+    published.publish_time = clock_.convert_to_own_time(published.publish_time);
     return published;
   }
 
@@ -353,7 +355,8 @@ class PieceStore::Implementation {
     piece.record.sequence.store(piece.sequence);
     piece.record.run_id.store(piece.key.run_id);
     piece.record.frame_id.store(piece.key.frame_id);
-    piece.record.publish_time_ns.store(publish_time.time_since_epoch() / 1ns);
+    piece.record.publish_time_ns.store(
+        clock_.convert_to_machine_time(publish_time).time_since_epoch() / 1ns);
     piece.record.id_checksum.store(piece.record.get_expected_id_checksum());
   }
 
@@ -367,6 +370,7 @@ class PieceStore::Implementation {
   Notifier notifier_;
   MappedFile file_;
   PieceLayout layout_;
+  MachineClock clock_;
   ProducerClock producer_clock_;
   MappingLimiter mapping_limiter_;
   std::atomic<bool> has_any_mismatch_;

@@ -6,10 +6,10 @@
 
 namespace tfb {
 
-// Converts a producer's timestamps to the sender's clock, from which they can differ by any offset,
-// as in a time namespace. A piece was published between the last poll that found none and its own
-// poll. The offset changes just enough to keep each result in that interval, so a wrong stored
-// value corrects itself too.
+// Converts a producer's timestamps to the sender's clock, from which they can differ by any offset
+// if one of the two cannot read that of its time namespace. A piece was published between the last
+// poll that found none and its own poll. The offset changes just enough to keep each result in that
+// interval, so a wrong stored value corrects itself too.
 class ProducerClock {
  public:
   explicit ProducerClock(SharedClock& state) : state_(state) {}

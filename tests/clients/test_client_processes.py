@@ -151,7 +151,7 @@ def test_no_interruption_of_acquire_frame_loses_or_repeats_a_frame(directory, st
         is_complete, result = call_with_interruption(consumer.acquire_frame, point_index)
         errors.append(result)
         with result if is_complete else consumer.acquire_frame(5) as frame:
-            assert (frame.frame_id, frame.is_possible_redelivery) == (100 + point_index % 2, False)
+            assert frame.frame_id == 100 + point_index % 2
         if is_complete:
             break
     assert len(errors) > 5

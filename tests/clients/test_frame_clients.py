@@ -104,7 +104,7 @@ def test_exception_abandons_the_frame_until_it_fails(directory, start_command):
         with pytest.raises(KeyError), consumer.acquire_frame(TIMEOUT_S) as frame:
             marks.append(frame.is_possible_redelivery)
             frame.pieces[9]
-    assert marks == [False, True, True]
+    assert marks == [True, True, True]
     status, report = finish_command(replay)
     assert (status, report["failed_frame_count"]) == (1, 1)
 

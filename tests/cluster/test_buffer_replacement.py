@@ -1,9 +1,11 @@
 """Readouts and workers whose node restarts with another buffer, on a real cluster."""
 
+import os
 import select
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, wait_until
@@ -14,6 +16,7 @@ from test_sender_buffers import (
     publish_frames,
     restart_nodes,
     start_run,
+    wait_for_outcomes,
 )
 
 import tfb
@@ -135,3 +138,25 @@ def test_replay_without_a_run_times_out_with_status_3(operator_cluster):
     options = ("--senders", "sender-*", "--timeout", 1)
     report = operator_cluster.run_json("replay", SAMPLE, *options, exit_status=3)
     assert "no active run" in report["error"]
+
+
+def test_pieces_of_a_readout_with_another_clock_are_not_aged_by_an_earlier_outage(operator_cluster):
+    operator_cluster.run_json("run", "start", "--exclude-senders", SENDERS[1], "--wait")
+    stop_node(operator_cluster, SENDERS[0])
+    time.sleep(3)  # Longer than the frame deadline.
+    script = """
+import sys, tfb
+producer = tfb.PieceProducer(sys.argv[1])
+for frame_id in range(4):
+    producer.publish_piece(1, frame_id, [])
+"""
+    directory = operator_cluster.get_data_directory(SENDERS[0])
+    container = ["unshare", "--time", "--monotonic=-10", "--fork"]
+    environment = os.environ | {"PYTHONPATH": str(PROJECT_DIRECTORY / "python")}
+    subprocess.run(
+        [*container, sys.executable, "-c", script, directory], env=environment, check=True
+    )
+    operator_cluster.start_node(SENDERS[0])
+
+    outcomes = wait_for_outcomes(open_producer(operator_cluster, SENDERS[0]), 4)
+    assert outcomes == dict.fromkeys(range(4), "saved")

@@ -88,7 +88,8 @@ class LocalReplay {
       offset_bytes += get_aligned_size(piece.payload.size());
     }
     store_.seal_slot(index, {frame.run_id, frame.frame_id}, locations);
-    store_.offer_slot(index, /*is_possible_redelivery=*/false);
+    // Every recorded frame was offered to a worker, and a failed one was processed in part.
+    store_.offer_slot(index, /*is_possible_redelivery=*/true);
     delivery_counts_[index] = 1;
   }
 

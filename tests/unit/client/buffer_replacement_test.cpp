@@ -146,11 +146,35 @@ TEST_F(PieceReplacementTest, OtherBootKeepsOnlyThePayloadsThatItCanVerify) {
   EXPECT_EQ(producer.emplace(directory.get_path(), 0s).get_held_pieces().size(), 3);
 }
 
-TEST_F(PieceReplacementTest, OtherBootDiscardsTheBufferOfASenderThatWasRunning) {
+TEST_F(PieceReplacementTest, OtherBootIdKeepsEveryPieceIfTheMachineCannotHaveRebooted) {
+  publish_text(0, "a");
+  store.reset();
+  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
+  store.emplace(options);  // The producer has the file open.
+  EXPECT_TRUE(send_piece(poll_pieces().at(0)));
+
+  publish_text(1, "b");
+  store.reset();
+  producer.reset();
+  const MappedFile file = map_buffer();
+  PieceLayout(file).sender->file_id.store(file.get_file_id());  // As after a kill, on tmpfs.
+  EXPECT_EQ(PieceProducer(directory.get_path(), 0s).get_held_pieces().size(), 2);
+  store.emplace(options);
+  EXPECT_TRUE(send_piece(poll_pieces().at(1)));
+}
+
+TEST_F(PieceReplacementTest, OtherBootDiscardsTheBufferOfAKilledSenderOnADisk) {
+  const TemporaryDirectory disk_directory(std::filesystem::current_path());
+  options.data_directory = disk_directory.get_path();
+  buffer_path = options.data_directory / kPieceBufferName;
+  store.emplace(options);
+  producer.emplace(options.data_directory);
   publish_text(0, "a");
   ASSERT_TRUE(send_piece(poll_pieces().at(0)));
   store.reset();
+  producer.reset();
   const MappedFile file = map_buffer();
+  if (file.is_on_tmpfs()) GTEST_SKIP() << "the working directory is on tmpfs";
   PieceLayout(file).sender->file_id.store(file.get_file_id());
   overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
   store.emplace(options);

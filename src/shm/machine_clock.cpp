@@ -1,0 +1,17 @@
+#include "shm/machine_clock.h"
+
+#include <fstream>
+#include <string>
+
+namespace tfb {
+
+// Without that file the offset counts as 0, and ProducerClock estimates the difference.
+MachineClock::MachineClock() {
+  std::string clock_name;
+  std::int64_t offset_s = 0;
+  std::int64_t offset_ns = 0;
+  std::ifstream("/proc/self/timens_offsets") >> clock_name >> offset_s >> offset_ns;
+  offset_ = std::chrono::seconds(offset_s) + std::chrono::nanoseconds(offset_ns);
+}
+
+}  // namespace tfb

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace tfb {
+
+// Converts between this process's CLOCK_MONOTONIC and that of the machine, which differ in a time
+// namespace. A buffer has machine times, because it outlives the namespaces of its processes.
+class MachineClock {
+ public:
+  MachineClock();
+
+  TimePoint convert_to_machine_time(TimePoint own_time) const { return own_time - offset_; }
+  TimePoint convert_to_own_time(TimePoint machine_time) const { return machine_time + offset_; }
+  TimePoint get_machine_time() const {
+    return convert_to_machine_time(std::chrono::steady_clock::now());
+  }
+
+ private:
+  Duration offset_;
+};
+
+}  // namespace tfb
