@@ -54,6 +54,7 @@ class Consensus::Implementation : public RaftTransport {
       if (adopt_forced_recovery(log_, *status, applier_.get_applied_entry().index)) {
         is_id_obsolete_ |= may_be_member;
       }
+      if (is_idle_) check_lineage(log_, peers_);
     } else if (message->header.destination == id_ && !is_id_obsolete_) {
       receive_body(message->header, message->body);
     }
@@ -334,7 +335,8 @@ class Consensus::Implementation : public RaftTransport {
         .is_caught_up = is_caught_up(),
         .has_pending_writes = log_.has_pending_writes(),
         .acknowledgement_bound = restart_record_.acknowledgement_bound,
-        .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries};
+        .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries,
+ .lineage = log_.get_committed_lineage()};
     for (const PeerReplica& peer : peers_.get_peers()) send_to_peer(peer, RaftId{}, status);
   }
 

@@ -32,6 +32,7 @@ struct PeerStatus {
   bool has_pending_writes = false;
   std::optional<EntryId> acknowledgement_bound;  // See RestartRecord.
   std::vector<ForcedRecovery> earlier_forced_recoveries;
+  CommittedLineage lineage;
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

@@ -16,7 +16,9 @@ RaftLog::RaftLog(StoredConsensusState stored, ConsensusOutput& output)
       entries_(std::move(stored.entries)),
       first_index_(snapshot_.last_entry.index + 1),
       durable_index_(get_last_entry().index),
-      durable_entry_(get_last_entry()) {}
+      durable_entry_(get_last_entry()) {
+ update_lineage();
+}
 
 EntryId RaftLog::get_last_entry() const {
   if (entries_.empty()) return snapshot_.last_entry;
@@ -37,6 +39,27 @@ Membership RaftLog::find_latest_membership() const {
   const auto entry = std::ranges::find(entries_.rbegin(), entries_.rend(), EntryType::kMembership,
                                        &LogEntry::type);
   return entry == entries_.rend() ? snapshot_.membership : decode_membership(*entry);
+}
+
+CommittedLineage RaftLog::get_committed_lineage() const {
+  std::uint64_t index = get_last_entry().index;
+  while (index > snapshot_.last_entry.index && get_entry(index).type != EntryType::kCommand) --index;
+  CommittedLineage committed{lineage_, get_entry_id(index).term};
+  committed.lineage.remove_entries_after(index);
+  return committed;
+}
+
+void RaftLog::update_lineage() {
+  lineage_ = snapshot_.lineage.value_or(LogLineage{snapshot_.last_entry.index});
+  Membership previous = snapshot_.membership;
+  for (std::uint64_t index = snapshot_.last_entry.index + 1; index <= get_last_entry().index;
+       ++index) {
+    const LogEntry& entry = get_entry(index);
+    if (entry.type != EntryType::kMembership) continue;
+    Membership membership = decode_membership(entry);
+    lineage_.add_membership(entry.term, index, membership, previous);
+    previous = std::move(membership);
+  }
 }
 
 void RaftLog::set_metadata(const ConsensusMetadata& metadata) {
@@ -63,6 +86,10 @@ void RaftLog::append_entries(std::uint64_t first_index, std::vector<LogEntry> en
     if (durable_entry_.index >= first_index) durable_entry_ = get_entry_id(first_index - 1);
   }
   entries_.insert(entries_.end(), entries.begin(), entries.end());
+  if (first_index <= last_index ||
+      std::ranges::count(entries, EntryType::kMembership, &LogEntry::type) > 0) {
+    update_lineage();
+  }
   submit_write(AppendWrite{first_index, std::move(entries)});
 }
 
@@ -70,6 +97,8 @@ void RaftLog::compact_entries(Snapshot snapshot, std::uint64_t trailing_count) {
   for (; first_index_ + trailing_count <= snapshot.last_entry.index; ++first_index_) {
     entries_.pop_front();
   }
+  snapshot.lineage = lineage_;
+  snapshot.lineage->remove_entries_after(snapshot.last_entry.index);
   snapshot_ = snapshot;
   submit_write(CompactionWrite{std::move(snapshot)});
 }
@@ -78,6 +107,7 @@ void RaftLog::install_snapshot(Snapshot snapshot) {
   entries_.clear();
   first_index_ = snapshot.last_entry.index + 1;
   snapshot_ = snapshot;
+  update_lineage();
   limit_durable_index(0);
   submit_write(InstallationWrite{std::move(snapshot)});
 }

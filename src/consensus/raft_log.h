@@ -22,6 +22,7 @@ class RaftLog {
   EntryId get_entry_id(std::uint64_t index) const;
   // Committed or not. It reads the entries from the end.
   Membership find_latest_membership() const;
+  CommittedLineage get_committed_lineage() const;
 
   // The log, as it is now, is on disk up to this index.
   std::uint64_t get_durable_index() const { return durable_index_; }
@@ -45,12 +46,15 @@ class RaftLog {
     std::uint64_t durable_index = 0;  // The value of durable_index_ once it completes.
   };
 
+  // Derives lineage_ from the snapshot and the entries.
+  void update_lineage();
   void submit_write(StorageWrite write);
   void limit_durable_index(std::uint64_t index);
 
   ConsensusOutput& output_;
   ConsensusMetadata metadata_;
   Snapshot snapshot_;
+  LogLineage lineage_;
   std::deque<LogEntry> entries_;
   std::uint64_t first_index_;
   std::uint64_t durable_index_;

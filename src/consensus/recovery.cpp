@@ -54,9 +54,11 @@ RecoveryProposer::Action RecoveryProposer::advance_proposal(RaftId own_id,
 
 bool RecoveryProposer::is_most_complete(RaftId own_id) const {
   const EntryId last_entry = log_.get_last_entry();
+  const CommittedLineage lineage = log_.get_committed_lineage();
   const auto is_idle_and_behind = [&](const PeerReplica& peer) {
     const PeerStatus& status = peer.status;
     return status.is_idle && status.forced_recovery == log_.get_metadata().forced_recovery &&
+           !have_diverged(lineage, status.lineage) &&
            (status.last_entry < last_entry ||
             (status.last_entry == last_entry && peer.index > get_replica_index(own_id)));
   };
@@ -172,6 +174,29 @@ bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t
   metadata.earlier_forced_recoveries = status.earlier_forced_recoveries;
   log.set_metadata(metadata);
   return true;
+}
+
+void check_lineage(const RaftLog& log, const PeerTable& peers) {
+  const CommittedLineage lineage = log.get_committed_lineage();
+  std::vector<ReplicaIndex> diverged_indexes;
+  std::size_t equal_count = 0;
+  bool is_leader_diverged = false;
+  for (const PeerReplica& peer : peers.get_peers()) {
+    if (peer.status.forced_recovery != log.get_metadata().forced_recovery) continue;
+    if (have_diverged(lineage, peer.status.lineage)) {
+      diverged_indexes.push_back(peer.index);
+      is_leader_diverged |= peer.header.is_leader;
+    } else if (peer.status.last_entry.index > 0) {
+      ++equal_count;
+    }
+  }
+  if (is_leader_diverged || (peers.are_all_reachable() && diverged_indexes.size() > equal_count)) {
+    throw std::runtime_error(fmt::format(
+        "the consensus log is of another history than that of the replica with index={}, as after "
+        "a rollback: move the data directory of the abandoned history away and start its replica "
+        "again",
+        diverged_indexes.front()));
+  }
 }
 
 void check_replica_count(const RaftLog& log, std::uint32_t replica_count) {

@@ -76,6 +76,10 @@ bool can_resume_id(const RaftLog& log, const RestartRecord& record, ReplicaIndex
 // this log may have their records, or if one has discarded an entry up to `applied_index`.
 bool adopt_forced_recovery(RaftLog& log, const PeerStatus& status, std::uint64_t applied_index);
 
+// For an idle replica. Throws std::runtime_error if `log` is of another history than the leader's,
+// or, while all replicas are reachable, than that of most peers which have a log.
+void check_lineage(const RaftLog& log, const PeerTable& peers);
+
 // Throws std::runtime_error if the latest membership of `log` has more replicas, because a recovery
 // would then not hear from all that may have committed entries.
 void check_replica_count(const RaftLog& log, std::uint32_t replica_count);

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "consensus/membership.h"
+#include "consensus/log_lineage.h"
 
 namespace tfb {
 
@@ -37,9 +37,12 @@ struct LogEntry {
 Membership decode_membership(const LogEntry& entry);
 
 struct Snapshot {
+  static constexpr std::size_t kVersion1FieldCount = 3;
+
   EntryId last_entry;  // Index 0 means that there is no snapshot.
   Membership membership;
   Bytes data;
+  std::optional<LogLineage> lineage;  // Absent in format version 1.
   bool operator==(const Snapshot&) const = default;
 };
 
