@@ -10,6 +10,7 @@ block.
 
 **Fix.** The start counts a segment unless its end can be an interrupted write: a block that is too short, or that ends
 in zeros. The scrub verifies both blocks of an index file.
+The alert also fires for a counter that is positive from the first scrape, or after a restart.
 
 **Cost.** None.
 

@@ -149,7 +149,13 @@ groups:
         annotations:
           summary: '{{ $labels.node }} cannot write backups'
       - alert: TfbLedgerDamaged
-        expr: increase(tfb_scheduler_damaged_ledger_segments_total[1h]) > 0
+        # A process counts the damage that it finds at its start before the first scrape.
+        expr: >-
+          increase(tfb_scheduler_damaged_ledger_segments_total[1h]) > 0
+          or (tfb_scheduler_damaged_ledger_segments_total > 0
+          unless tfb_scheduler_damaged_ledger_segments_total offset 1h)
+          or (tfb_scheduler_damaged_ledger_segments_total > 0
+          and resets(tfb_scheduler_ledger_scrub_passes_total[1h]) > 0)
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.node }} has found damage in its ledger'

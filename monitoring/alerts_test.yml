@@ -262,3 +262,16 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, node: r, severity: warning}
             exp_annotations: {summary: 'r cannot write backups'}
+  - name: ledger damage that a process finds at its start
+    interval: 1s
+    input_series:
+      - {series: 'tfb_scheduler_damaged_ledger_segments_total{cluster="c",node="a"}', values: 1x3700 1}
+      - {series: 'tfb_scheduler_ledger_scrub_passes_total{cluster="c",node="a"}', values: 0+1x3700 0}
+    alert_rule_test:
+      - alertname: TfbLedgerDamaged
+        eval_time: 0s
+        exp_alerts: &damage_alerts
+          - exp_labels: {cluster: c, node: a, severity: warning}
+            exp_annotations: {summary: 'a has found damage in its ledger'}
+      - {alertname: TfbLedgerDamaged, eval_time: 3700s}
+      - {alertname: TfbLedgerDamaged, eval_time: 3701s, exp_alerts: *damage_alerts}

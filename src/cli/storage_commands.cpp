@@ -28,11 +28,10 @@ struct StorageArguments : OperatorOptions {
 class OwnershipGuard {
  public:
   explicit OwnershipGuard(const std::filesystem::path& data_directory)
-      : paths_{data_directory / "identity", data_directory / "consensus.log",
-               data_directory / "consensus.log.new"} {
+      : data_directory_(data_directory) {
     for (auto path = absolute(data_directory); stat(path.c_str(), &owner_) != 0 && errno == ENOENT;
          path = path.parent_path()) {
-      paths_.push_back(path);
+      new_directories_.push_back(path);
     }
   }
   OwnershipGuard(const OwnershipGuard&) = delete;
@@ -40,14 +39,35 @@ class OwnershipGuard {
 
   ~OwnershipGuard() {
     if (geteuid() != 0 || owner_.st_uid == 0) return;
-    for (const std::filesystem::path& path : paths_) {
-      if (lchown(path.c_str(), owner_.st_uid, owner_.st_gid) == 0 || errno == ENOENT) continue;
-      std::perror(("tfb: warning: cannot change the owner of " + path.string()).c_str());
+    for (const std::filesystem::path& path : new_directories_) change_owner(path);
+    for (const auto& directory : {data_directory_, get_ledger_directory(data_directory_)}) {
+      if (!is_owned(directory)) continue;
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+           entry.increment(error)) {
+        struct stat status {};
+        if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid == 0 &&
+            S_ISREG(status.st_mode) && status.st_nlink == 1) {
+          change_owner(entry->path());
+        }
+      }
     }
   }
 
  private:
-  std::vector<std::filesystem::path> paths_;
+  // A link may lead to a directory that is not the owner's.
+  bool is_owned(const std::filesystem::path& directory) const {
+    struct stat status {};
+    return stat(directory.c_str(), &status) == 0 && status.st_uid == owner_.st_uid;
+  }
+
+  void change_owner(const std::filesystem::path& path) const {
+    if (lchown(path.c_str(), owner_.st_uid, owner_.st_gid) == 0 || errno == ENOENT) return;
+    std::perror(("tfb: warning: cannot change the owner of " + path.string()).c_str());
+  }
+
+  std::filesystem::path data_directory_;
+  std::vector<std::filesystem::path> new_directories_;
   struct stat owner_ {};
 };
 
@@ -84,8 +104,18 @@ std::string_view recover_store(const std::filesystem::path& directory, bool is_f
   if (log.state.metadata.is_forced_recovery_pending) return "prepared";
   if (!is_forced) return "unchanged";
   const std::filesystem::path ledger_directory = get_ledger_directory(directory);
-  const std::uint64_t record_count =
-      exists(ledger_directory) ? find_end_index(ledger_directory) : 0;
+  std::uint64_t record_count = 0;
+  if (exists(ledger_directory)) {
+    const std::uint64_t start_index = read_start_index(ledger_directory);
+    record_count = std::max(start_index, find_end_index(ledger_directory));
+    // The ledger would take the new records for archived ones.
+    if (start_index > count_log_records(log.state)) {
+      throw std::runtime_error(
+          fmt::format("cannot force recovery: {} is archived up to index={}, beyond the end of the "
+                      "consensus log; move that directory away and repeat the command",
+                      ledger_directory.string(), start_index));
+    }
+  }
   force_disk_store_recovery(directory,
                             {.unix_time = std::chrono::duration_cast<std::chrono::microseconds>(
                                  std::chrono::system_clock::now().time_since_epoch()),

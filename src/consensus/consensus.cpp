@@ -336,7 +336,7 @@ class Consensus::Implementation : public RaftTransport {
         .has_pending_writes = log_.has_pending_writes(),
         .acknowledgement_bound = restart_record_.acknowledgement_bound,
         .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries,
- .lineage = log_.get_committed_lineage()};
+        .lineage = log_.get_committed_lineage()};
     for (const PeerReplica& peer : peers_.get_peers()) send_to_peer(peer, RaftId{}, status);
   }
 

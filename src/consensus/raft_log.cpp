@@ -17,7 +17,7 @@ RaftLog::RaftLog(StoredConsensusState stored, ConsensusOutput& output)
       first_index_(snapshot_.last_entry.index + 1),
       durable_index_(get_last_entry().index),
       durable_entry_(get_last_entry()) {
- update_lineage();
+  update_lineage();
 }
 
 EntryId RaftLog::get_last_entry() const {
@@ -43,7 +43,8 @@ Membership RaftLog::find_latest_membership() const {
 
 CommittedLineage RaftLog::get_committed_lineage() const {
   std::uint64_t index = get_last_entry().index;
-  while (index > snapshot_.last_entry.index && get_entry(index).type != EntryType::kCommand) --index;
+  while (index > snapshot_.last_entry.index && get_entry(index).type != EntryType::kCommand)
+    --index;
   CommittedLineage committed{lineage_, get_entry_id(index).term};
   committed.lineage.remove_entries_after(index);
   return committed;

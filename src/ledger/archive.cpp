@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/mapped_file.h"
 #include "ledger/block_file.h"
+#include "ledger/lost_ranges.h"
 #include "ledger/reader.h"
 
 namespace tfb {
@@ -87,6 +88,11 @@ class ArchivePlanner {
   void operator()(const SendersListed& /*event*/) { keep_name(0); }
   void operator()(const auto& /*event*/) {}
 
+  // The gap may have the stops and the releases that the open runs wait for.
+  void skip_gap() {
+    for (auto& [run_id, run] : open_runs_) run = {};
+  }
+
   bool is_complete() const { return start_index && open_runs_.empty(); }
 
   void check_complete() const {
@@ -146,6 +152,10 @@ std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const LedgerR
   std::vector<SegmentSummary> segments;
   for (const SegmentSummary& segment : reader.list_segments()) {
     if (planner.is_complete()) break;
+    if (segment.range.first > index && is_range_lost(directory, {index, segment.range.first})) {
+      planner.skip_gap();
+      index = segment.range.first;
+    }
     if (segment.range.first > index) {
       throw std::runtime_error(
           fmt::format("cannot archive: the ledger lacks the record with index={}; start the "
@@ -175,6 +185,8 @@ void copy_segment(const fs::path& directory, const fs::path& output, RecordRange
     fs::copy_file(source, copy);
     sync_file_and_directory(open_file(copy, O_RDONLY).get(), copy);
   }
+  constexpr auto kType = LedgerFileType::kSegment;
+  BlockReader(get_ledger_file_path(output, range.first, kType), kType).evict_cached_pages();
   const std::uint64_t end_index = summarize_segment(output, range.first, range.end).range.end;
   if (end_index != range.end) reject_damage(end_index, output);
 }

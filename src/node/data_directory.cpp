@@ -8,6 +8,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/file_content.h"
 #include "base/mapped_file.h"
 
 namespace tfb {
@@ -39,7 +40,9 @@ FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConf
   if (!exists(path) && exists(node.data_directory / "replay.lock")) {
     throw std::runtime_error(subject + " is from `tfb replay`: delete it, or choose another");
   }
-  const std::string stored = read_small_file(path);
+  const FileContent content = exists(path) ? read_file_content(path) : FileContent();
+  check_readability(path, content);
+  const std::string stored(content.bytes.begin(), content.bytes.end());
   // A power loss can leave the file empty or zero-filled.
   if (stored.find_first_not_of('\0') == std::string::npos) {
     replace_small_file(path, expected);

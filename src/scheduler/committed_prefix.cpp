@@ -14,11 +14,18 @@ bool is_irreversible(const LedgerEvent& event) {
           [](const FramesDropped&) { return true; },
           [](const FrameRecordsLost&) { return true; },
           [](const FrameSaved& save) { return !save.is_copy; },
-          [](const FrameReleased& release) { return release.result == ReleaseResult::kLost || release.result == ReleaseResult::kUnknown; },
+          [](const FrameReleased& release) {
+            return release.result == ReleaseResult::kLost ||
+                   release.result == ReleaseResult::kUnknown;
+          },
           [](const RunChanged& change) { return change.run.state != RunState::kRunning; },
           [](const auto&) { return false; },
       },
       event);
+}
+
+ClusterState load_snapshot_state(const StoredConsensusState& log) {
+  return log.snapshot.last_entry.index == 0 ? ClusterState() : decode_snapshot(log.snapshot.data);
 }
 
 }  // namespace
@@ -30,7 +37,7 @@ std::uint64_t find_committed_index(const StoredConsensusState& log,
                                               EntryType::kCommand, &LogEntry::type);
   const std::uint64_t last_command_index =
       snapshot_index + static_cast<std::uint64_t>(log.entries.rend() - last_command);
-  ClusterState state = snapshot_index == 0 ? ClusterState() : decode_snapshot(log.snapshot.data);
+  ClusterState state = load_snapshot_state(log);
   for (std::uint64_t index = snapshot_index + 1; index <= last_command_index; ++index) {
     const LogEntry& entry = log.entries[index - snapshot_index - 1];
     if (entry.type != EntryType::kCommand) continue;
@@ -39,11 +46,20 @@ std::uint64_t find_committed_index(const StoredConsensusState& log,
     // A leader submits commands only after it has committed all entries of earlier terms.
     const bool may_be_uncommitted =
         entry.term == last_command->term && index + kMaxUncommittedEntryCount > last_command_index;
-    if (may_be_uncommitted && !is_in_ledger && std::ranges::any_of(effects.events, is_irreversible)) {
+    if (may_be_uncommitted && !is_in_ledger &&
+        std::ranges::any_of(effects.events, is_irreversible)) {
       return index - 1;
     }
   }
   return log.get_last_entry().index;
+}
+
+std::uint64_t count_log_records(const StoredConsensusState& log) {
+  ClusterState state = load_snapshot_state(log);
+  for (const LogEntry& entry : log.entries) {
+    if (entry.type == EntryType::kCommand) apply_to_copy(state, entry.data);
+  }
+  return state.record_count;
 }
 
 }  // namespace tfb

@@ -11,4 +11,7 @@ namespace tfb {
 std::uint64_t find_committed_index(const StoredConsensusState& log,
                                    std::uint64_t ledger_record_count);
 
+// The number of ledger records after all entries of `log`.
+std::uint64_t count_log_records(const StoredConsensusState& log);
+
 }  // namespace tfb

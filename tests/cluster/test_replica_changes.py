@@ -100,3 +100,55 @@ def test_storage_commands_of_root_leave_the_files_to_the_directorys_owner(tmp_pa
         statuses = [path.stat() for path in (tmp_path / "data").rglob("*")]
         assert len(statuses) == 3
         assert {(status.st_uid, status.st_gid) for status in statuses} == {(SERVICE_USER_ID,) * 2}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
+def test_archive_of_root_leaves_the_ledger_to_the_directorys_owner(operator_cluster):
+    cluster = operator_cluster
+    cluster.run_json("run", "start", "--wait")
+    directory = cluster.get_data_directory(MOVED)
+    export = ("ledger", "export", "--data-directory", directory)
+    wait_until(lambda: "run_changed" in cluster.run_command(*export).stdout)
+    cluster.kill_node(MOVED)
+    for path in (directory, *directory.rglob("*")):
+        os.chown(path, SERVICE_USER_ID, SERVICE_USER_ID)
+    options = ("--before-run", 1, "--output-directory", cluster.directory / "archive")
+    assert cluster.run_json("ledger", "archive", "--name", MOVED, *options)["record_count"] > 0
+    assert {path.stat().st_uid for path in directory.rglob("*")} == {SERVICE_USER_ID}
+
+
+@pytest.mark.parametrize("name", [SCHEDULERS[0], SCHEDULERS[2]])
+def test_second_scheduler_with_the_same_name_exits(operator_cluster, name):
+    cluster = operator_cluster
+    original = cluster.nodes[name]
+    addresses = [f"{get_loopback_prefix()}.{number}" for number in (11, 12, 13)]
+    addresses[SCHEDULERS.index(name)] = f"{get_loopback_prefix()}.30"
+    other_file = cluster.directory / "other.toml"
+    other_file.write_text(
+        cluster.cluster_file.read_text()
+        .replace(f'"{get_loopback_prefix()}.[11-13]"', str(addresses))
+        .replace('"data/', '"other/')
+    )
+    cluster.start_node(name, other_file)
+    assert cluster.nodes[name].wait(60) == 4
+    wait_for_voters(cluster)
+    assert original.poll() is None
+
+
+def test_log_that_is_older_than_the_archive_is_not_forced_with_that_ledger(operator_cluster):
+    cluster = operator_cluster
+    directory = cluster.get_data_directory(MOVED)
+    old_log = (directory / "consensus.log").read_bytes()
+    for _ in range(2):
+        cluster.run_json("run", "start", "--wait")
+        cluster.run_json("run", "stop", "--wait")
+    report = ("run", "report", "--run-id", 2, "--data-directory", directory)
+    cluster.wait_for_output(report, lambda report: report["is_final"])
+    cluster.kill_node(MOVED)
+    options = ("--before-run", 2, "--output-directory", cluster.directory / "archive")
+    cluster.run_json("ledger", "archive", "--name", MOVED, *options)
+    (directory / "consensus.log").write_bytes(old_log)
+    result = cluster.run_command("replica", "recover", "--force", "--name", MOVED)
+    assert result.returncode == 1
+    assert "is archived up to index" in result.stderr
+    assert (directory / "consensus.log").read_bytes() == old_log

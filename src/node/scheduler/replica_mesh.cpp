@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/log.h"
 #include "node/replica_dialing.h"
 
@@ -10,6 +11,28 @@ namespace {
 
 // The largest message is a snapshot.
 constexpr MessageLimits kLimits{.max_input_bytes = 256 << 20, .max_queued_bytes = 64 << 20};
+// Precedes an IdentityMessage. No other message begins with it.
+constexpr std::uint8_t kIdentityPrefix = 0xFF;
+
+// Two processes can have one name. The one that a peer reaches by dialing has the address.
+struct IdentityMessage {
+  enum class Type : std::uint8_t {
+    kHello,      // The first on a connection, with the source's token.
+    kProbe,      // On a dialed connection, with another token that has connected under that name.
+    kProbeEcho,  // It shows that the dialed process is no predecessor of that other one.
+    kDuplicate,  // To the other one, which then exits.
+    kCount
+  };
+
+  Type type{};
+  std::uint64_t process_token = 0;
+};
+
+void send_identity(MessageConnection& connection, const IdentityMessage& identity) {
+  Bytes message{kIdentityPrefix};
+  append_encoded(identity, message);
+  connection.send_message(message);
+}
 
 }  // namespace
 
@@ -67,11 +90,42 @@ void ReplicaMesh::adopt_socket(ReplicaIndex peer, std::optional<MessageConnectio
                                FileDescriptor socket) {
   if (!links_[peer].is_connected()) log_info("replica_connected", {{"replica", links_[peer].name}});
   set_replica_link_timeout(context_, socket.get());
-  connection.emplace(
-      context_.loop, std::move(socket), kLimits,
-      context_.replica_directory.intercept_addresses(std::bind_front(callbacks_.on_message, peer)),
-      std::bind_front(&ReplicaMesh::handle_close, this, peer, std::ref(connection)));
+  Link& link = links_[peer];
+  const bool is_dialed = &connection == &link.dialed;
+  (is_dialed ? link.dialed_token : link.accepted_token) = 0;
+  const auto receive_message = [=, this](ByteView message) {
+    return message.front() == kIdentityPrefix
+               ? receive_identity(links_[peer], is_dialed, message.subspan(1))
+               : callbacks_.on_message(peer, message);
+  };
+  connection.emplace(context_.loop, std::move(socket), kLimits,
+                     context_.replica_directory.intercept_addresses(receive_message),
+                     std::bind_front(&ReplicaMesh::handle_close, this, peer, std::ref(connection)));
   context_.replica_directory.send_addresses(*connection);
+  send_identity(*connection, {IdentityMessage::Type::kHello, process_token_});
+}
+
+bool ReplicaMesh::receive_identity(Link& link, bool is_dialed, ByteView message) {
+  using enum IdentityMessage::Type;
+  const auto identity = decode<IdentityMessage>(message);
+  if (!identity) return false;
+  const std::uint64_t token = identity->process_token;
+  if (identity->type == kHello) {
+    (is_dialed ? link.dialed_token : link.accepted_token) = token;
+    if (link.dialed && link.accepted && link.dialed_token != 0 && link.accepted_token != 0 &&
+        link.dialed_token != link.accepted_token) {
+      send_identity(*link.dialed, {kProbe, link.accepted_token});
+    }
+  } else if (identity->type == kProbe) {
+    send_identity(*(is_dialed ? link.dialed : link.accepted), {kProbeEcho, token});
+  } else if (identity->type == kProbeEcho) {
+    if (link.accepted && link.accepted_token == token) {
+      send_identity(*link.accepted, {kDuplicate, token});
+    }
+  } else if (token == process_token_) {
+    callbacks_.on_duplicate(link.name);
+  }
+  return true;
 }
 
 void ReplicaMesh::handle_close(ReplicaIndex peer, std::optional<MessageConnection>& connection,

@@ -15,6 +15,8 @@ class ReplicaMesh {
     std::function<bool(ReplicaIndex peer, ByteView message)> on_message;
     // The last connection to the peer has ended.
     std::function<void(ReplicaIndex peer)> on_disconnected;
+    // That replica reaches another process at the address of this one.
+    std::function<void(const std::string& peer_name)> on_duplicate;
   };
 
   ReplicaMesh(NodeContext& context, Callbacks callbacks);
@@ -33,17 +35,21 @@ class ReplicaMesh {
     std::optional<Dialer> dialer;  // Empty for this replica.
     std::optional<MessageConnection> dialed;
     std::optional<MessageConnection> accepted;
+    std::uint64_t dialed_token = 0;  // Of the process at the other end; 0 until it is known.
+    std::uint64_t accepted_token = 0;
 
     bool is_connected() const { return dialed || accepted; }
   };
 
   void adopt_socket(ReplicaIndex peer, std::optional<MessageConnection>& connection,
                     FileDescriptor socket);
+  bool receive_identity(Link& link, bool is_dialed, ByteView message);
   void handle_close(ReplicaIndex peer, std::optional<MessageConnection>& connection,
                     const std::string& cause);
 
   NodeContext& context_;
   Callbacks callbacks_;
+  const std::uint64_t process_token_ = create_process_token();
   std::vector<Link> links_;  // Indexed by ReplicaIndex.
 };
 

@@ -172,8 +172,8 @@ class SchedulerNode final : ReplicaOutput {
 
   void check_own_address() {
     const Endpoint endpoint = context_.replica_directory.get_endpoint(context_.node.index);
-    is_moved_ = endpoint != context_.node.endpoint;
-    if (!is_moved_) return;
+    if (endpoint == context_.node.endpoint) return;
+    is_moved_ = true;
     log_error("replica_replaced",
               {{"new_address", format_endpoint(endpoint)},
                {"cluster_file_address", format_endpoint(context_.node.endpoint)}});
@@ -198,7 +198,11 @@ class SchedulerNode final : ReplicaOutput {
               if (!std::exchange(has_heard_peer_, true)) check_own_address();
               return replica_.receive_replica_message(peer, message, update_time());
             },
-            [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); }};
+            [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); },
+            [this](const std::string& peer_name) {
+              log_error("replica_duplicate", {{"reported_by", peer_name}});
+              is_moved_ = true;
+            }};
   }
 
   NodeConnections::Callbacks make_node_callbacks() {

@@ -1,5 +1,6 @@
 #include "ledger/archive.h"
 
+#include "ledger/lost_ranges.h"
 #include "ledger_fixture.h"
 
 namespace tfb {
@@ -43,6 +44,16 @@ class ArchiveTest : public testing::Test {
   fs::path directory = get_ledger_directory(data);
   std::vector<LedgerRecord> records = make_records(450);
 };
+
+TEST_F(ArchiveTest, AGapThatNoPeerHasIsArchivedAsAGap) {
+  fs::remove(get_ledger_file_path(directory, 100, LedgerFileType::kSegment));
+  expect_refusal(8, "lacks the record with index=100");
+  mark_ranges_lost(directory, {{100, 200}});
+  archive_ledger(data, 8, archive);
+  expect_records(data, {230, records.size()});
+  EXPECT_THAT(LedgerReader(get_ledger_directory(archive)).find_missing_ranges({0, 230}),
+              testing::ElementsAre(RecordRange{100, 200}));
+}
 
 TEST_F(ArchiveTest, EveryRecordIsInAnArchiveOrInTheLedger) {
   EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
