@@ -120,6 +120,8 @@ void add_run_stop_command(CLI::App& run) {
                      "Stop no other run than this one. Default: the latest", 1, UINT64_MAX - 1);
   add_integer_option(command, "--last-frame-id", options.stop.last_frame_id,
                      "Default: the newest frame that the senders have", 0, kMaxFrameId);
+  command.add_flag("--readout-ended", options.stop.has_readout_ended,
+                   "Drop the frames up to --last-frame-id that no readout has published");
   command.add_flag("--drop-incomplete", options.stop.drop_incomplete_frames,
                    "Drop incomplete frames now, instead of at their deadline");
   command.add_flag("--wait", options.waits, "Return when every frame has an outcome");

@@ -97,13 +97,19 @@ ClusterStatus ClusterClient::fetch_leader_status(TimePoint deadline) {
 }
 
 CommandResult ClusterClient::submit_command(const OperatorCommand& command, TimePoint deadline) {
+  CommandResult deferral;
   do {
     const ReplicaIndex leader_index = fetch_leader_status(deadline).replica_index;
     auto reply = exchange_request(leader_index, command, get_current_time() + kCommandTimeout);
     const auto* result = reply ? std::get_if<CommandResult>(&*reply) : nullptr;
     if (result != nullptr && result->status != CommandStatus::kNotLeader) return *result;
+    deferral = result != nullptr ? *result : CommandResult{};
     std::this_thread::sleep_for(kRetryPeriod);
   } while (get_current_time() < deadline);
+  if (!deferral.message.empty()) {
+    throw OperatorError(OperatorError::Kind::kUnavailable, "timeout: " + deferral.message,
+                        deferral.node_names);
+  }
   throw OperatorError(OperatorError::Kind::kUnavailable,
                       "no leader confirmed the command; it may have been committed, and it is safe "
                       "to repeat it");

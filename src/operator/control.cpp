@@ -14,6 +14,15 @@ namespace {
 
 constexpr Duration kStartRetryPeriod = 100ms;
 
+bool has_unknown_sender(const ClusterStatus& status, const ContinueRunRequest& request) {
+  return std::ranges::any_of(status.run.senders, [&](SenderId id) {
+    if (to_integer(id) >= status.senders.size()) return false;
+    const SenderSummary& sender = status.senders[to_integer(id)];
+    return sender.liveness == Liveness::kUnknown &&
+           request.selects_sender(sender.profile.name, /*is_in_run=*/true);
+  });
+}
+
 // Returns the names of the next run's senders. One that was in the previous run must be up, so that
 // a restart that cannot succeed is refused at once, and leaves the run alone.
 std::vector<std::string> list_next_senders(const ClusterStatus& status,
@@ -25,7 +34,7 @@ std::vector<std::string> list_next_senders(const ClusterStatus& status,
     const bool is_in_run = status.run.contains_sender(static_cast<SenderId>(index));
     if (sender.is_removed || !request.selects_sender(sender.profile.name, is_in_run)) continue;
     names.push_back(sender.profile.name);
-    if (is_in_run && !sender.is_up) down_names.push_back(sender.profile.name);
+    if (is_in_run && sender.liveness == Liveness::kDown) down_names.push_back(sender.profile.name);
   }
   if (!down_names.empty()) {
     throw OperatorError(OperatorError::Kind::kRefused, "a sender is down: exclude it too",
@@ -33,6 +42,18 @@ std::vector<std::string> list_next_senders(const ClusterStatus& status,
   }
   if (names.empty())
     throw OperatorError(OperatorError::Kind::kRefused, "no sender of a previous run remains");
+  return names;
+}
+
+std::vector<std::string> list_retired_names(const ClusterStatus& status,
+                                            const NodeSelector& selector) {
+  std::vector<std::string> names;
+  for (const ReceiverSummary& receiver : status.receivers) {
+    const ReceiverProfile& profile = receiver.profile;
+    if (receiver.is_retired && matches_selector(selector, profile.name, profile.labels)) {
+      names.push_back(profile.name);
+    }
+  }
   return names;
 }
 
@@ -84,15 +105,18 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
     throw std::invalid_argument(
         "a restart needs --exclude, --include or --run-id, so that it is safe to repeat");
   }
-  const ClusterStatus status = client_.fetch_leader_status(deadline_);
-  const RunInfo& run = status.run;
   const NodeSelector change =
       select_senders(config_, {options.included_senders, {}, options.senders.excluded_patterns});
-  ContinueRunRequest request{run.run_id, options.run_id, change.excluded_name_patterns,
-                             change.name_patterns, options.allow_unready_receivers};
+  ContinueRunRequest request{0, options.run_id, change.excluded_name_patterns, change.name_patterns,
+                             options.allow_unready_receivers};
+  const ClusterStatus status = client_.wait_for_status(
+      deadline_, "the status of the senders",
+      [&](const ClusterStatus& candidate) { return !has_unknown_sender(candidate, request); });
+  const RunInfo& run = status.run;
+  request.previous_run_id = run.run_id;
   const std::vector<std::string> names = list_next_senders(status, request);
+  if (run.is_active() && !options.first_frame_id) return continue_run(request);
   if (run.state == RunState::kRunning) {
-    if (!options.first_frame_id) return continue_run(request);
     request.is_dry_run = true;
     if (CommandResult result = submit_request(request, {}); !result.message.empty()) return result;
   }
@@ -124,8 +148,20 @@ CommandResult ClusterControl::continue_run(const ContinueRunRequest& request) {
 
 CommandResult ClusterControl::drain_receivers(const SelectorOptions& receivers,
                                               DrainRequest request, bool waits_until_empty) {
-  request.receivers = select_receivers(receivers);
+  request.receivers = select_receivers(receivers, /*must_be_registered=*/request.is_draining);
+  std::vector<std::string> retired_names;
+  if (!request.is_draining) {
+    retired_names = list_retired_names(client_.fetch_leader_status(deadline_), request.receivers);
+  }
   CommandResult result = submit_request(request, request.is_draining ? "draining" : "in service");
+  std::erase_if(result.node_names, [&](const std::string& name) {
+    return std::ranges::count(retired_names, name) > 0;
+  });
+  if (result.node_names.empty() && !retired_names.empty()) {
+    throw OperatorError(OperatorError::Kind::kRefused,
+                        "these receivers are retired, and return to service when they are started",
+                        retired_names);
+  }
   if (!waits_until_empty) return result;
   std::vector<std::string> busy_names;
   const auto are_empty = [&](const ClusterStatus& status) {
@@ -153,8 +189,9 @@ CommandResult ClusterControl::set_capacity(const SelectorOptions& receivers, dou
     throw std::invalid_argument(
         fmt::format("--hz {} is out of range: expected 0.0001 to 1000000", capacity_hz));
   }
-  return submit_request(SetCapacityRequest{select_receivers(receivers), capacity_hz},
-                        fmt::format("capacity {} frames/s", capacity_hz));
+  return submit_request(
+      SetCapacityRequest{select_receivers(receivers, /*must_be_registered=*/true), capacity_hz},
+      fmt::format("capacity {} frames/s", capacity_hz));
 }
 
 CommandResult ClusterControl::retire_receivers(const SelectorOptions& receivers) {
@@ -199,12 +236,24 @@ CommandResult ClusterControl::submit_start(const Request& request, bool waits_fo
   }
 }
 
-NodeSelector ClusterControl::select_receivers(const SelectorOptions& options) {
+NodeSelector ClusterControl::select_receivers(const SelectorOptions& options,
+                                              bool must_be_registered) {
+  const auto receivers = list_receivers(config_, client_.fetch_leader_status(deadline_));
   std::vector<std::string> names;
-  for (const auto& receiver : list_receivers(config_, client_.fetch_leader_status(deadline_))) {
-    names.push_back(receiver.profile.name);
+  for (const ReceiverSummary& receiver : receivers) names.push_back(receiver.profile.name);
+  NodeSelector selector = make_selector(options, names);
+  std::vector<std::string> unregistered_names;
+  for (const ReceiverSummary& receiver : receivers) {
+    if (must_be_registered && receiver.incarnation == Incarnation{} &&
+        matches_selector(selector, receiver.profile.name, receiver.profile.labels)) {
+      unregistered_names.push_back(receiver.profile.name);
+    }
   }
-  return make_selector(options, names);
+  if (unregistered_names.empty()) return selector;
+  throw OperatorError(OperatorError::Kind::kRefused,
+                      "these receivers have never been started, so the change would not apply to "
+                      "them: leave them out",
+                      unregistered_names);
 }
 
 }  // namespace tfb

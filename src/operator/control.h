@@ -44,7 +44,7 @@ class ClusterControl {
   CommandResult submit_start(const Request& request, bool waits_for_nodes);
   CommandResult continue_run(const ContinueRunRequest& request);
   RunInfo wait_until_stopped(RunInfo run);
-  NodeSelector select_receivers(const SelectorOptions& options);
+  NodeSelector select_receivers(const SelectorOptions& options, bool must_be_registered = false);
 
   const ClusterConfig& config_;
   ClusterClient client_;

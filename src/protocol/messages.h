@@ -66,6 +66,9 @@ struct SenderStatus {
   std::uint32_t answer_delay_us = 0;        // How much of its status_delay_ms has passed.
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
+  // For how long before `latest_piece` the readout has skipped every frame; 0 if that is no skip.
+  std::chrono::microseconds skip_duration{};
+  bool has_unreported_pieces = false;  // A backlog continues in the next status.
   SenderActivity activity{};
   // It has its piece of every unreleased frame that was saved after this position. With
   // release_on = "saved", it is UINT64_MAX.
@@ -120,6 +123,9 @@ struct ReceiverReport {
   std::vector<SenderId> disconnected_senders;  // Those that it has failed to reach; ascending.
   // Senders whose connection closed since the previous report, whether it is back or not.
   std::vector<SenderId> lost_senders;
+  // Those whose connection has closed and is not back yet. An idle receiver is slow to dial them.
+  std::vector<SenderId> closed_senders;
+  std::size_t sender_count = kMaxSenderCount;  // In its cluster file.
   bool is_worker_absent = false;
   std::uint64_t link_bytes_per_s = 0;  // As declared, or 0.
   LogPosition view_position = 0;       // Of the view that the report reflects.
@@ -149,6 +155,7 @@ struct SubscribeSender {
   SenderId sender_id{};
   LogPosition position = 0;
   NodeKnowledge knowledge;
+  std::uint64_t process_token = 0;
 };
 
 struct UnsubscribeSender {};
@@ -157,6 +164,7 @@ struct UnsubscribeSender {};
 struct SubscribeReceiver {
   std::string name;
   NodeKnowledge knowledge;
+  std::uint64_t process_token = 0;
 };
 
 // Before a recovery, the replicas ask each node for the highest position that it has seen.

@@ -42,6 +42,8 @@ struct StopRunRequest {
   bool drop_incomplete_frames = false;
   // Default: the latest run. Of the later runs, only its automatic continuations are affected.
   std::optional<RunId> run_id;
+  // The readouts will publish no more, so the ids up to `last_frame_id` are not awaited.
+  bool has_readout_ended = false;
 };
 
 struct DrainRequest {
@@ -80,9 +82,11 @@ struct OperatorCommand {
 };
 
 enum class CommandStatus : std::uint8_t {
-  kDone,       // Committed, or the state was already as requested.
-  kRefused,    // `message` has the cause. Nothing changed.
-  kNotLeader,  // Repeat at `leader_index`, or later. The command may have been committed.
+  kDone,     // Committed, or the state was already as requested.
+  kRefused,  // `message` has the cause. Nothing changed.
+  // Repeat at `leader_index`, or later. With a `message`, the leader lacks evidence for a decision,
+  // and nothing changed. Otherwise the command may have been committed.
+  kNotLeader,
   kCount
 };
 
@@ -94,6 +98,9 @@ struct CommandResult {
   RunInfo run;
 };
 
+// What a replica can prove about a node. A node that it has had no time to hear is kUnknown.
+enum class Liveness : std::uint8_t { kUnknown, kUp, kDown, kCount };
+
 struct SenderSummary {
   SenderProfile profile;
   Incarnation incarnation{};
@@ -103,6 +110,7 @@ struct SenderSummary {
   std::uint64_t held_bytes = 0;
   bool is_discarding = false;  // See DiscardReport.
   bool is_removed = false;     // From the cluster file; frames of earlier runs still refer to it.
+  Liveness liveness{};         // Only the leader hears every sender.
 };
 
 struct ReceiverSummary {
@@ -118,6 +126,7 @@ struct ReceiverSummary {
   std::vector<SenderId> disconnected_senders;
   std::vector<HungWorker> hung_workers;
   std::uint32_t backup_count = 0;
+  Liveness liveness{};
 };
 
 // The latest drop for one reason and one responsible node. Without a node, the reason names them.

@@ -6,6 +6,9 @@ namespace tfb {
 
 namespace {
 
+// While the spans cannot be merged, one in this many new ones repeats the search.
+constexpr std::size_t kSearchPeriod = 256;
+
 using SpanIterator = std::map<FrameKey, OutcomeRanges::Span>::iterator;
 
 bool is_followed_by(SpanIterator span, FrameKey key) {
@@ -69,23 +72,25 @@ void OutcomeHistory::record_run(RunId run_id, bool is_active) {
 
 void OutcomeHistory::record_outcome(RunId run_id, FrameRange range, Outcome outcome) {
   ranges.fill_range(run_id, range, outcome);
-  while (ranges.spans.size() > kMaxSpanCount) {
-    const auto oldest = ranges.spans.begin();
-    const auto next = std::next(oldest);
-    auto stopped = oldest;
-    while (stopped != ranges.spans.end() &&
-           (stopped->first.run_id == run_id ||
-            std::ranges::count(active_run_ids, stopped->first.run_id) > 0)) {
-      stopped = ranges.spans.upper_bound({stopped->first.run_id, kMaxFrameId});
-    }
-    if (stopped != ranges.spans.end()) {
-      forgotten_run_id = std::max(forgotten_run_id, stopped->first.run_id);
-      ranges.spans.erase(stopped);
-    } else if (is_followed_by(oldest, next->first)) {
-      oldest->second = {next->second.last, Outcome::kUnknown};
-      ranges.spans.erase(next);
+  auto& spans = ranges.spans;
+  if (spans.size() > kMaxSpanCount + kSearchPeriod && spans.size() % kSearchPeriod != 0) return;
+  for (auto span = spans.begin(); spans.size() > kMaxSpanCount && span != spans.end();) {
+    const RunId span_run_id = span->first.run_id;
+    if (span_run_id == run_id || std::ranges::count(active_run_ids, span_run_id) > 0) {
+      span = spans.upper_bound({span_run_id, kMaxFrameId});
     } else {
-      return;  // The hole gets an outcome by its deadline.
+      forgotten_run_id = std::max(forgotten_run_id, span_run_id);
+      span = spans.erase(span);
+    }
+  }
+  // A hole may never get an outcome: it can lie below the run's start, or between stray ids.
+  for (auto span = spans.begin(); spans.size() > kMaxSpanCount && std::next(span) != spans.end();) {
+    const auto next = std::next(span);
+    if (is_followed_by(span, next->first)) {
+      span->second = {next->second.last, Outcome::kUnknown};
+      spans.erase(next);
+    } else {
+      span = next;
     }
   }
 }

@@ -33,8 +33,8 @@ class Receiver::Implementation {
     // If the leader has seen the close, it sends a probe through the other replicas.
     if (!is_connected) return;
     output_.send_to_replica(
-        replica,
-        encode(NodeMessage{SubscribeReceiver{options_.profile.name, journal_.get_knowledge()}}));
+        replica, encode(NodeMessage{SubscribeReceiver{
+                     options_.profile.name, journal_.get_knowledge(), options_.process_token}}));
     report_time_ = kLongAgo;
   }
 
@@ -89,6 +89,8 @@ class Receiver::Implementation {
   }
 
   void set_sender_reachable(SenderId sender_id, bool is_reachable) {
+    const bool was_closed = closed_senders_.erase(sender_id) > 0;
+    are_connections_changed_ |= was_closed && closed_senders_.empty();
     const bool is_change = is_reachable ? disconnected_senders_.erase(sender_id) > 0
                                         : disconnected_senders_.insert(sender_id).second;
     if (!is_change) return;
@@ -179,6 +181,8 @@ class Receiver::Implementation {
         .slots = std::move(slots),
         .disconnected_senders = {disconnected_senders_.begin(), disconnected_senders_.end()},
         .lost_senders = {lost_senders_.begin(), lost_senders_.end()},
+        .closed_senders = {closed_senders_.begin(), closed_senders_.end()},
+        .sender_count = options_.sender_count,
         .is_worker_absent = watchdog_.is_worker_absent(),
         .link_bytes_per_s = options_.link_bytes_per_s,
         .view_position = view_.position,
@@ -213,6 +217,7 @@ class Receiver::Implementation {
   ReceiverOutput& output_;
   std::set<SenderId> disconnected_senders_;
   std::set<SenderId> lost_senders_;
+  std::set<SenderId> closed_senders_;
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
   bool is_repeat_ = false;  // The next report only repeats the last.
@@ -268,6 +273,7 @@ void Receiver::set_sender_reachable(SenderId sender_id, bool is_reachable) {
 
 void Receiver::handle_sender_disconnect(SenderId sender_id) {
   implementation_->lost_senders_.insert(sender_id);
+  implementation_->closed_senders_.insert(sender_id);
 }
 
 void Receiver::complete_assembly(AttemptId attempt) {

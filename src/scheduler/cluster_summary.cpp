@@ -38,6 +38,7 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
     summary.building_count += entry.second.receiver_id == receiver_id ? 1 : 0;
   }
   summary.backup_count = record.backups.size();
+  summary.liveness = farm.get_receiver_liveness(state, receiver_id, now);
   return summary;
 }
 
@@ -66,6 +67,7 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
     status.senders.back().is_discarding = status.senders.back().is_up &&
                                           record.discards.is_discarding &&
                                           record.discards.run_id == state.run.run_id;
+    status.senders.back().liveness = farm.get_sender_liveness(sender_id, now);
     status.senders.back().is_removed =
         state.listed_sender_count > 0 && index >= state.listed_sender_count;
   }

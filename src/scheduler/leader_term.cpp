@@ -32,7 +32,7 @@ void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand&
   }
   CommandResult result =
       execute_operator_command(command, {leader_, farm_, options_, frame_rate_hz, now});
-  if (result.status == CommandStatus::kRefused) {
+  if (result.status != CommandStatus::kDone) {
     output_.complete_command(request_id, result);
   } else {
     requests_.push_back({request_id, leader_.get_state().position, std::move(result)});

@@ -29,16 +29,7 @@ class RequestPlanner : public RequestPlan {
     });
     if (!request.is_draining) end_automatic_drains(request.receivers);
     if (refusal || !request.is_draining || request.is_forced || commands.empty()) return refusal;
-    double capacity_hz = 0;
-    for (const auto& [name, id] : state_.receiver_ids) {
-      const ReceiverRecord& receiver = state_.get_receiver(id);
-      if (is_available(id) && !matches_selector(request.receivers, name, receiver.profile.labels)) {
-        capacity_hz += receiver.capacity_hz;
-      }
-    }
-    if (!state_.run.is_active() || capacity_hz >= context_.frame_rate_hz) return std::nullopt;
-    return fmt::format("the remaining capacity of {:.1f} Hz is below the frame rate of {:.1f} Hz",
-                       capacity_hz, context_.frame_rate_hz);
+    return state_.run.is_active() ? check_remaining_capacity(request.receivers) : std::nullopt;
   }
 
   Refusal operator()(const SetCapacityRequest& request) {
@@ -55,16 +46,25 @@ class RequestPlanner : public RequestPlan {
   // hung worker, the operator accepts that.
   Refusal operator()(const RetireRequest& request) {
     std::vector<ReceiverId> hung_ids;
+    std::vector<std::string> unknown_names;
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
-      if (matches_selector(request.receivers, name, receiver.profile.labels) &&
-          !receiver.is_retired && context_.farm.is_receiver_up(state_, id, context_.now)) {
+      if (receiver.is_retired ||
+          !matches_selector(request.receivers, name, receiver.profile.labels)) {
+        continue;
+      }
+      if (get_liveness(id) == Liveness::kUnknown) unknown_names.push_back(name);
+      if (get_liveness(id) == Liveness::kUp) {
         has_hung_worker(id) ? hung_ids.push_back(id) : node_names.push_back(name);
       }
     }
     if (!node_names.empty()) {
       return "only receivers that are stopped or have a hung worker can be retired, and these are "
              "up";
+    }
+    if (!unknown_names.empty()) {
+      node_names = std::move(unknown_names);
+      return defer_request("the leader does not know yet whether these receivers are stopped");
     }
     for (const ReceiverId id : hung_ids) {
       const auto is_last_copy = [&](FrameKey key) {
@@ -89,6 +89,11 @@ class RequestPlanner : public RequestPlan {
     for (const WaitingFrame& wait : list_waiting_frames(state_, context_.farm, context_.now)) {
       if (wait.key != FrameKey{request.run_id, request.frame_id.value_or(wait.key.frame_id)})
         continue;
+      if (wait.cause != WaitCause::kWorker && depends_on_unknown_node(wait.key)) {
+        return defer_request(fmt::format(
+            "the leader does not know yet whether the nodes with a copy of frame_id={} are up",
+            wait.key.frame_id));
+      }
       const bool is_blocked =
           wait.cause == WaitCause::kSenders || wait.cause == WaitCause::kHolders;
       const bool is_moving = wait.cause == WaitCause::kSlot || wait.cause == WaitCause::kTransfer;
@@ -140,10 +145,52 @@ class RequestPlanner : public RequestPlan {
     return inventory_.list_copies(key).has_copy_outside(excluded_ids);
   }
 
-  bool is_available(ReceiverId id) const {
-    const ReceiverRecord& receiver = state_.get_receiver(id);
-    return receiver.is_selected && receiver.accepts_frames() &&
-           context_.farm.is_receiver_up(state_, id, context_.now);
+  Liveness get_liveness(ReceiverId id) const {
+    return context_.farm.get_receiver_liveness(state_, id, context_.now);
+  }
+
+  bool has_unknown_sender(const std::vector<SenderId>& senders) const {
+    return std::ranges::any_of(senders, [&](SenderId id) {
+      return context_.farm.get_sender_liveness(id, context_.now) == Liveness::kUnknown;
+    });
+  }
+
+  bool depends_on_unknown_node(FrameKey key) const {
+    const FrameRecord& frame = state_.frames.at(key);
+    const auto is_unknown = [&](ReceiverId id) { return get_liveness(id) == Liveness::kUnknown; };
+    return (frame.receiver_id && is_unknown(*frame.receiver_id)) ||
+           std::ranges::any_of(frame.copies.backups, is_unknown, &BackupRecord::holder_id) ||
+           has_unknown_sender(state_.run_senders.at(key.run_id));
+  }
+
+  // The rate of the outcomes falls during an outage and overshoots after it, so it comes last.
+  double estimate_frame_rate_hz() const {
+    const double rate_hz =
+        std::max(context_.leader.get_tracker().estimate_frame_rate_hz(context_.now),
+                 context_.leader.get_estimates(context_.now).frame_rate_hz);
+    return rate_hz > 0 ? rate_hz : context_.frame_rate_hz;
+  }
+
+  Refusal check_remaining_capacity(const NodeSelector& drained_receivers) {
+    std::map<Liveness, double> capacities_hz;
+    for (const auto& [name, id] : state_.receiver_ids) {
+      const ReceiverRecord& receiver = state_.get_receiver(id);
+      if (receiver.is_selected && receiver.accepts_frames() &&
+          !matches_selector(drained_receivers, name, receiver.profile.labels)) {
+        capacities_hz[get_liveness(id)] += receiver.capacity_hz;
+      }
+    }
+    const double capacity_hz = capacities_hz[Liveness::kUp];
+    const double rate_hz = estimate_frame_rate_hz();
+    if (rate_hz == 0 && has_unknown_sender(state_.run.senders)) {
+      return defer_request("the leader does not know the frame rate yet");
+    }
+    if (capacity_hz >= rate_hz) return std::nullopt;
+    if (capacity_hz + capacities_hz[Liveness::kUnknown] >= rate_hz) {
+      return defer_request("the leader does not know yet whether the other receivers are up");
+    }
+    return fmt::format("the remaining capacity of {:.1f} Hz is below the frame rate of {:.1f} Hz",
+                       capacity_hz, rate_hz);
   }
 
   template <typename Function>
@@ -179,7 +226,8 @@ CommandResult execute_operator_command(const OperatorCommand& command,
       context.leader.propose_command(planned, context.now);
     }
   }
-  return {.status = refusal ? CommandStatus::kRefused : CommandStatus::kDone,
+  const auto failure = planner.is_deferred ? CommandStatus::kNotLeader : CommandStatus::kRefused;
+  return {.status = refusal ? failure : CommandStatus::kDone,
           .message = refusal.value_or(planner.message),
           .node_names = std::move(planner.node_names),
           .run = context.leader.get_state().run};

@@ -17,9 +17,16 @@ using Refusal = std::optional<std::string>;
 
 // What a request does if it is not refused.
 struct RequestPlan {
+  // Returns the result of a request that depends on facts which the leader does not know yet.
+  Refusal defer_request(std::string cause) {
+    is_deferred = true;
+    return cause;
+  }
+
   std::vector<Command> commands;
   std::vector<std::string> node_names;  // The changed nodes, or those that cause a refusal.
   std::string message;                  // Set if the request has no effect, and says why.
+  bool is_deferred = false;             // The refusal is temporary: the client repeats the request.
 };
 
 // Refuses `command`, or proposes its log commands. kDone holds once those are committed.

@@ -17,6 +17,7 @@ bool has_valid_ids(const NodeReport& report) {
          (to_integer(receiver_report->receiver_id) < kMaxReceiverCount &&
           receiver_report->slots.size() <= kMaxSlotCount &&
           receiver_report->disconnected_senders.size() <= kMaxSenderCount &&
+          receiver_report->closed_senders.size() <= kMaxSenderCount &&
           receiver_report->lost_senders.size() <= kMaxSenderCount);
 }
 
@@ -55,6 +56,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         [&](const SubscribeSender& subscription) {
                           committed_.get_stream().add_subscriber(connection, subscription);
                           sender_ids_[connection] = subscription.sender_id;
+                          process_tokens_[connection] = subscription.process_token;
                           survey_.add_sender(connection, subscription.sender_id, now);
                           restorer_.add_node(connection, {}, subscription.knowledge);
                           return true;
@@ -72,6 +74,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         },
                         [&](const SubscribeReceiver& subscription) {
                           committed_.get_views().add_subscriber(connection, subscription);
+                          process_tokens_[connection] = subscription.process_token;
                           survey_.add_receiver(connection, subscription.name, now);
                           restorer_.add_node(connection, subscription.name, subscription.knowledge);
                           return true;
@@ -94,11 +97,19 @@ void Replica::handle_node_disconnect(ConnectionId connection, TimePoint now) {
   committed_.get_stream().remove_subscriber(connection);
   survey_.remove_node(connection, now);
   restorer_.remove_node(connection);
-  if (const auto sender = sender_ids_.extract(connection); sender && update_term()) {
+  // A duplicate's exit says nothing about the registered process.
+  const auto token = process_tokens_.extract(connection);
+  const ClusterState& state = update_term() ? term_->get_leader().get_state() : get_state();
+  const auto is_registered = [&](const auto& nodes, auto id) {
+    return token && to_integer(id) < nodes.size() &&
+           nodes[to_integer(id)].process_token == token.mapped();
+  };
+  if (const auto sender = sender_ids_.extract(connection);
+      sender && term_ && is_registered(state.senders, sender.mapped())) {
     farm_.record_sender_disconnect(sender.mapped());
   }
   const auto receiver_id = committed_.get_views().remove_subscriber(connection);
-  if (!receiver_id) return;
+  if (!receiver_id || !is_registered(state.receivers, *receiver_id)) return;
   farm_.record_receiver_disconnect(*receiver_id);
   if (update_term()) term_->get_leader().propose_command(ProbeReceiver{*receiver_id}, now);
 }
@@ -155,7 +166,7 @@ void Replica::complete_writes(std::uint64_t sequence, TimePoint now) {
 void Replica::submit_command(std::uint64_t request_id, const OperatorCommand& command,
                              TimePoint now) {
   set_time(now);
-  // A new leader first lets the reports arrive: they decide where a run ends, and who is up.
+  // A new leader first lets the queued reports arrive. A command waits longer if it lacks evidence.
   if (update_term() && now - farm_.get_restart_time() >= get_timing().replica_timeout) {
     term_->submit_command(request_id, command, committed_.get_rates().frame_rate_hz, now);
   } else {
@@ -228,6 +239,7 @@ bool Replica::update_term() {
   if (!term_ && !is_restoring && consensus_.is_leader()) {
     // Probes that the old leader committed just before it failed may never have been sent.
     farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
+    farm_.begin_term(now_);
     term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_);
   }
   return term_.has_value();

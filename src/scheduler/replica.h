@@ -102,6 +102,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   RecoverySurvey survey_{options_, output_};
   DecisionRestorer restorer_{get_state(), options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;
+  std::map<ConnectionId, std::uint64_t> process_tokens_;
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;
   bool is_starting_ = true;  // The nodes may still be connecting to this process.

@@ -6,11 +6,7 @@ namespace tfb {
 
 namespace {
 
-bool implies_all_pieces(Outcome outcome) {
-  return outcome == Outcome::kSaved || outcome == Outcome::kNoCredit ||
-         outcome == Outcome::kFrameTooLarge || outcome == Outcome::kTransferTimeout ||
-         outcome == Outcome::kNoBandwidth;
-}
+constexpr FrameId kOutlierDistance = ReadoutPosition::kOutlierDistance;
 
 template <typename Predicate>
 std::optional<FrameId> find_first_span(const OutcomeRanges& ranges, RunId run_id,
@@ -22,33 +18,59 @@ std::optional<FrameId> find_first_span(const OutcomeRanges& ranges, RunId run_id
   return std::nullopt;
 }
 
+// The result is at most one past the highest frame id.
+FrameId add_frames(FrameId frame_id, FrameId count) {
+  return frame_id + std::min(count, UINT64_MAX - frame_id);
+}
+
 }  // namespace
 
 std::optional<SetRunStart> RunBoundaries::find_due_start() const {
-  const bool is_due = find_first_common_frame_id()
-                          ? !can_start_move_down()
-                          : state_.run.state == RunState::kStopping && has_start_timed_out();
-  return is_due ? std::optional(find_start()) : std::nullopt;
+  if (const auto frame_id = find_first_common_frame_id(/*accepts_outliers=*/false)) {
+    return can_start_move_down() ? std::nullopt : std::optional(make_start(frame_id));
+  }
+  const bool is_due = state_.is_run_end_reached && has_start_timed_out();
+  return is_due ? std::optional(find_final_start()) : std::nullopt;
 }
 
-SetRunStart RunBoundaries::find_start() const {
-  auto frame_id = find_first_common_frame_id();
+SetRunStart RunBoundaries::find_final_start() const {
+  auto frame_id = find_first_common_frame_id(/*accepts_outliers=*/false);
+  if (!frame_id) frame_id = find_first_common_frame_id(/*accepts_outliers=*/true);
   if (!frame_id) {  // A readout may have skipped every frame so far.
     frame_id = find_first_span(state_.history.ranges, state_.run.run_id,
                                [](FrameId first, const auto& span) { return span.last > first; });
   }
+  return make_start(frame_id);
+}
+
+// Without a common frame, the run begins with the consecutive ids that `senders` are publishing.
+SetRunStart RunBoundaries::find_continued_start(const std::vector<SenderId>& senders) const {
+  if (const auto common_id = find_first_common_frame_id(/*accepts_outliers=*/false)) {
+    return make_start(common_id);
+  }
+  const RunInfo& run = state_.run;
+  const auto reached_id = tracker_.find_reached_frame_id(senders);
+  if (!reached_id) return make_start(std::nullopt);
+  FrameId frame_id = *reached_id;
+  while (frame_id > run.first_frame_id && is_known({run.run_id, frame_id - 1})) {
+    frame_id = extend_start(frame_id - 1);
+  }
+  return make_start(frame_id < *reached_id ? std::optional(frame_id) : std::nullopt);
+}
+
+SetRunStart RunBoundaries::make_start(std::optional<FrameId> frame_id) const {
   const RunInfo& run = state_.run;
   return {run.run_id, std::min(extend_start(frame_id.value_or(run.first_frame_id)),
                                run.end_frame_id.value_or(kMaxFrameId))};
 }
 
 bool RunBoundaries::can_start_move_down() const {
-  return find_start().first_frame_id != state_.run.first_frame_id && !has_start_timed_out();
+  return find_final_start().first_frame_id != state_.run.first_frame_id && !has_start_timed_out();
 }
 
 bool RunBoundaries::has_start_timed_out() const {
-  TimePoint oldest_time = tracker_.get_newest_frame_id() ? tracker_.get_first_arrival_time()
-                                                         : tracker_.get_activity_time();
+  TimePoint oldest_time = position_.get_newest_frame_id() ? position_.get_first_arrival_time()
+                                                          : tracker_.get_activity_time();
   for (const auto& [frame_id, frame] : tracker_.get_frames()) {
     oldest_time = std::min(oldest_time, frame.first_piece_time);
   }
@@ -56,18 +78,38 @@ bool RunBoundaries::has_start_timed_out() const {
 }
 
 // Free-running readouts learn of the run at different frames, so the first ones are incomplete.
-std::optional<FrameId> RunBoundaries::find_first_common_frame_id() const {
-  const auto decided_id =
-      find_first_span(state_.history.ranges, state_.run.run_id,
-                      [](FrameId, const auto& span) { return implies_all_pieces(span.outcome); });
+std::optional<FrameId> RunBoundaries::find_first_common_frame_id(bool accepts_outliers) const {
+  const auto is_accepted = [&](FrameId id) { return accepts_outliers || !is_outlier(id); };
+  const auto decided_id = find_first_span(
+      state_.history.ranges, state_.run.run_id, [&](FrameId first, const auto& span) {
+        return implies_all_pieces(span.outcome) && (span.last > first || is_accepted(first));
+      });
   std::optional<FrameId> majority_id;
   for (const auto& [frame_id, frame] : tracker_.get_frames()) {
-    if (frame.piece_count == state_.run.senders.size()) {
+    if (frame.piece_count == state_.run.senders.size() && is_accepted(frame_id)) {
       return std::min(frame_id, decided_id.value_or(frame_id));
     }
-    if (!majority_id && has_most_pieces(frame_id, frame)) majority_id = frame_id;
+    if (!majority_id && has_most_pieces(frame_id, frame) && is_accepted(frame_id)) {
+      majority_id = frame_id;
+    }
   }
   return decided_id ? decided_id : majority_id;
+}
+
+// True if the id is not the announced one, and no known id follows it closely or precedes it.
+bool RunBoundaries::is_outlier(FrameId frame_id) const {
+  const RunInfo& run = state_.run;
+  if (frame_id == run.first_frame_id || is_known({run.run_id, frame_id - 1})) return false;
+  const FrameId last_id =
+      add_frames(frame_id, std::max(kOutlierDistance, position_.estimate_usual_gap()));
+  const auto frame = tracker_.get_frames().upper_bound(frame_id);
+  const auto span = state_.history.ranges.spans.upper_bound({run.run_id, frame_id});
+  return (frame == tracker_.get_frames().end() || frame->first > last_id) &&
+         (span == state_.history.ranges.spans.end() || span->first > FrameKey{run.run_id, last_id});
+}
+
+bool RunBoundaries::is_known(FrameKey key) const {
+  return state_.history.ranges.find_outcome(key) || tracker_.get_frames().contains(key.frame_id);
 }
 
 // Adds the adjacent frames that have an outcome. Readouts that have counted up from the announced
@@ -88,74 +130,99 @@ FrameId RunBoundaries::extend_start(FrameId frame_id) const {
   return run.first_frame_id;
 }
 
-FrameId RunBoundaries::find_end_frame_id(const RunInfo& run) const {
+FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> reached_id) const {
   OutcomeRanges known = state_.history.ranges;
   for (const auto& [frame_id, frame] : tracker_.get_frames()) {
+    const bool has_majority = has_most_pieces(frame_id, frame);
+    if (!has_majority && reached_id && frame_id > *reached_id) continue;
     known.fill_range(state_.get_run(frame_id).run_id, {frame_id, frame_id},
-                     has_most_pieces(frame_id, frame) ? Outcome::kSaved : Outcome::kMissingPiece);
+                     has_majority ? Outcome::kSaved : Outcome::kMissingPiece);
   }
-  const std::optional<FrameId> newest_id = tracker_.get_newest_frame_id();
+  // A skip or an overflow drops its frame ahead of the other readouts, whose pieces are then gone.
+  const FrameId skew_count = count_frames_in(timing_.drop_margin);
+  const FrameId drop_limit = reached_id ? add_frames(*reached_id, skew_count + 1) : UINT64_MAX;
+  const FrameId usual_gap = add_frames(position_.estimate_usual_gap(), skew_count);
+  const std::optional<FrameId> newest_id = position_.get_newest_frame_id();
   const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
-  FrameId end = is_start_open ? *find_start().first_frame_id : run.first_frame_id;
+  FrameId end = std::max(is_start_open ? *find_final_start().first_frame_id : run.first_frame_id,
+                         position_.get_end_frame_id());
   for (auto entry = known.spans.lower_bound({run.run_id, 0});
        entry != known.spans.end() && entry->first.run_id == run.run_id; ++entry) {
     const auto [last, outcome] = entry->second;
     if (last < end) continue;
     const FrameId first = std::max(entry->first.frame_id, end);
-    const bool is_newest = newest_id ? newest_id == last : state_.newest_frame == entry->first;
+    const FrameId gap = first - end;
+    if (!implies_all_pieces(outcome)) {
+      const bool is_passed = gap <= kOutlierDistance && reached_id > first;
+      if (gap == 0 || is_passed) end = std::max(end, std::min(last + 1, drop_limit));
+      continue;
+    }
+    // Too high an end only adds drops to the run. Too high a boundary loses the frames up to it.
     const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
-    const bool is_outlier =
-        is_isolated && first - end > FrameTracker::kOutlierDistance && !is_newest;
-    if (first == end || (implies_all_pieces(outcome) && !is_outlier)) end = last + 1;
+    const bool is_near = gap <= kOutlierDistance;
+    const bool is_current = newest_id >= first;  // The readouts have not gone back since.
+    const bool is_plausible =
+        is_isolated ? is_near && is_current && !reached_id : is_near || is_current;
+    if (gap <= usual_gap || is_plausible) end = last + 1;
   }
-  return end;
+  return std::min(end, run.end_frame_id.value_or(end));
+}
+
+std::optional<FrameId> RunBoundaries::find_last_saved_frame_id(const RunInfo& run) const {
+  const auto& spans = state_.history.ranges.spans;
+  const FrameId end = find_position(run, tracker_.find_reached_frame_id(run.senders));
+  for (auto entry = std::make_reverse_iterator(spans.lower_bound({run.run_id, end}));
+       entry != spans.rend() && entry->first >= FrameKey{run.run_id, run.first_frame_id}; ++entry) {
+    if (entry->second.outcome == Outcome::kSaved) return entry->second.last;
+  }
+  return std::nullopt;
+}
+
+// A stop before the latest boundary leaves the later runs empty.
+bool RunBoundaries::has_reached_end() const {
+  const RunInfo* run = &state_.run;
+  const std::vector<RunInfo>& previous_runs = state_.run_catalog.stopping_runs;
+  for (auto previous = previous_runs.rbegin(); run->end_frame_id == run->first_frame_id;
+       ++previous) {
+    if (previous == previous_runs.rend()) return true;
+    run = &*previous;
+  }
+  const FrameId end = *run->end_frame_id;
+  if (position_.get_end_frame_id() >= end) return true;
+  return is_known({run->run_id, end - 1}) &&
+         (tracker_.find_reached_frame_id(run->senders) >= end - 1 ||
+          find_end_frame_id(*run) >= end);
 }
 
 ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId> senders) const {
   RunInfo next = state_.run;
+  const FrameId position = find_position(next, tracker_.find_reached_frame_id(senders));
   if (std::ranges::includes(next.senders, senders)) {
-    next.first_frame_id = find_exclusion_boundary(senders);
+    next.first_frame_id = find_exclusion_boundary(position, senders);
   } else {
     // An included sender rejects its pieces until it has the decision, which one failover may
     // delay. Its readout, which may wait for the run, gets the same time again.
-    const double lead_count =
-        std::ceil(tracker_.estimate_frame_rate_hz(now_) * to_seconds(2 * timing_.drop_margin));
-    const FrameId end = find_lowest_free_frame_id();
-    next.first_frame_id = end + std::min(static_cast<FrameId>(lead_count), kMaxFrameId + 1 - end);
+    next.first_frame_id = add_frames(position, count_frames_in(2 * timing_.drop_margin));
   }
   next.run_id = run_id;
+  next.state = RunState::kRunning;
+  next.end_frame_id.reset();
   next.senders = std::move(senders);
   return {state_.run.run_id, std::move(next)};
 }
 
-// A skip or an overflow can drop frames ahead of the others, and their pieces are then gone.
-FrameId RunBoundaries::find_lowest_free_frame_id() const {
-  FrameId frame_id = find_end_frame_id(state_.run);
-  const auto& spans = state_.history.ranges.spans;
-  auto entry = spans.lower_bound({state_.run.run_id, frame_id});
-  if (const auto reached_id = tracker_.find_reached_frame_id();
-      reached_id && reached_id <= kMaxFrameId) {
-    frame_id = std::max(frame_id, *reached_id + 1);
-  }
-  for (; entry != spans.end() && entry->first.run_id == state_.run.run_id &&
-         std::max(entry->first.frame_id, frame_id) - frame_id <= FrameTracker::kOutlierDistance;
-       ++entry) {
-    frame_id = std::max(frame_id, entry->second.last + 1);
-  }
-  return frame_id;
-}
-
 // The next run takes over the frames that wait for an excluded sender, if they have half of their
 // time left for the transfer. They get half of the free slots at most, so they displace no new
-// frame.
+// frame. The attempts that wait for the excluded sender yield their slots.
 FrameId RunBoundaries::find_exclusion_boundary(
-    const std::vector<SenderId>& remaining_senders) const {
-  std::int64_t free_slot_count = -std::ssize(state_.frames);
+    FrameId position, const std::vector<SenderId>& remaining_senders) const {
+  std::int64_t free_slot_count = -std::ranges::count_if(
+      state_.frames, [](const auto& entry) { return !entry.second.is_incomplete(); });
   for (const ReceiverRecord& receiver : state_.receivers) {
     if (receiver.is_selected && receiver.accepts_frames())
       free_slot_count += receiver.profile.slot_count;
   }
-  FrameId boundary = find_lowest_free_frame_id();
+  FrameId boundary = position;
   for (; boundary > state_.run.first_frame_id && free_slot_count >= 2;
        --boundary, free_slot_count -= 2) {
     const auto entry = tracker_.get_frames().find(boundary - 1);
@@ -172,6 +239,11 @@ FrameId RunBoundaries::find_exclusion_boundary(
 bool RunBoundaries::has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const {
   return 2 * frame.piece_count > state_.get_run(frame_id).senders.size() ||
          state_.find_frame(state_.get_frame_key(frame_id)) != nullptr;
+}
+
+FrameId RunBoundaries::count_frames_in(Duration duration) const {
+  return static_cast<FrameId>(
+      std::ceil(tracker_.estimate_frame_rate_hz(now_) * to_seconds(duration)));
 }
 
 }  // namespace tfb

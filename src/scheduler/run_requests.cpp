@@ -43,7 +43,7 @@ Refusal RunPlanner::operator()(const StartRunRequest& request) {
 
 Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
   const RunInfo& current = state_.run;
-  if (current.state != RunState::kRunning ||
+  if (!can_continue_run(state_) ||
       state_.run_catalog.find_last_of_series(request.previous_run_id) != current.run_id) {
     return fmt::format("run {} is no longer running", request.previous_run_id);
   }
@@ -66,27 +66,15 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
     return fmt::format("{} runs have continued each other: stop this one, and start the next",
                        RunCatalog::kMaxRunCount);
   }
-  for (const auto& [name, id] : state_.receiver_ids) {
-    const ReceiverRecord& receiver = state_.get_receiver(id);
-    if (receiver.is_selected && receiver.accepts_frames() && is_ready(id, current) &&
-        !is_ready(id, {.senders = senders})) {
-      plan_.node_names.push_back(name);
-    }
-  }
-  if (!plan_.node_names.empty() && !request.allow_unready_receivers) {
-    return "these receivers do not reach an included sender";
-  }
+  std::vector<SenderId> included;
+  std::ranges::set_difference(senders, current.senders, std::back_inserter(included));
+  if (auto refusal = check_inclusion(included, request.allow_unready_receivers)) return refusal;
   if (request.is_dry_run) return std::nullopt;
-  // The other boundaries depend on the start, so it is proposed at once.
-  const bool was_start_open = state_.is_run_start_open;
-  if (was_start_open) context_.leader.propose_command(boundaries_.find_start(), context_.now);
-  const ContinueRun continuation = boundaries_.plan_continuation(run_id, std::move(senders));
-  plan_.commands.emplace_back(continuation);
-  // A run without frames passes its open start on.
-  if (was_start_open && continuation.run.first_frame_id == current.first_frame_id) {
-    plan_.commands.emplace_back(SetRunStart{run_id});
-  }
-  return std::nullopt;
+  plan_.commands = prepare_continuation(context_.leader, context_.options.consensus.timing, run_id,
+                                        std::move(senders), /*is_automatic=*/false, context_.now);
+  if (!plan_.commands.empty()) return std::nullopt;
+  plan_.node_names.clear();
+  return fmt::format("run {} ends before the change would take effect", current.run_id);
 }
 
 Refusal RunPlanner::operator()(const StopRunRequest& request) {
@@ -105,11 +93,12 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
   if (request.last_frame_id > kMaxFrameId) {
     return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
   }
-  if (run.state == RunState::kRunning) {
-    plan_stop(request.last_frame_id);
-  } else if (request.last_frame_id &&
-             std::max(*request.last_frame_id + 1, run.first_frame_id) != run.end_frame_id) {
-    return fmt::format("run {} is already stopping at another frame id", run.run_id);
+  if (request.last_frame_id) {
+    if (auto refusal = check_last_frame_id(*request.last_frame_id)) return refusal;
+  }
+  plan_stop(request.last_frame_id);
+  if (!request.last_frame_id || request.has_readout_ended) {
+    plan_.commands.emplace_back(ReachRunEnd{run.run_id});
   }
   if (request.drop_incomplete_frames) drop_incomplete_frames();
   return std::nullopt;
@@ -144,47 +133,100 @@ Refusal RunPlanner::check_senders(const std::vector<SenderId>& senders) {
         state_.run.run_id);
   }
   if (senders.empty()) return "the sender selection matches no sender";
+  NodeNames names;
   for (const SenderId id : senders) {
     const SenderRecord& sender = state_.senders.at(to_integer(id));
-    if (sender.incarnation == Incarnation{} || !context_.farm.is_sender_up(id, context_.now)) {
-      plan_.node_names.push_back(sender.profile.name);
-    }
+    const bool is_registered = sender.incarnation != Incarnation{};
+    names[is_registered ? context_.farm.get_sender_liveness(id, context_.now) : Liveness::kDown]
+        .push_back(sender.profile.name);
   }
-  return plan_.node_names.empty() ? Refusal() : "these senders are not ready";
+  return require_nodes(std::move(names), "these senders are not ready");
 }
 
 Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_receivers) {
-  bool has_ready_receiver = false;
+  NodeNames names;
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
-    if (!matches_selector(run.receivers, name, receiver.profile.labels) || receiver.is_retired ||
-        receiver.is_draining || receiver.worker_fault == WorkerFault::kFailing) {
-      continue;
+    if (matches_selector(run.receivers, name, receiver.profile.labels) && !receiver.is_retired &&
+        !receiver.is_draining && receiver.worker_fault != WorkerFault::kFailing) {
+      names[get_readiness(id, run.senders)].push_back(name);
     }
-    has_ready_receiver = has_ready_receiver || is_ready(id, run);
-    if (!is_ready(id, run)) plan_.node_names.push_back(name);
   }
   for (const ReceiverProfile& profile : context_.options.receivers) {
     if (matches_selector(run.receivers, profile.name, profile.labels) &&
         !state_.receiver_ids.contains(profile.name)) {
-      plan_.node_names.push_back(profile.name);
+      names[Liveness::kDown].push_back(profile.name);
     }
   }
-  if (!has_ready_receiver) return "no selected receiver is ready";
-  if (!plan_.node_names.empty() && !allow_unready_receivers) return "these receivers are not ready";
+  if (!names[Liveness::kUp].empty()) {
+    return require_nodes(std::move(names), "these receivers are not ready",
+                         allow_unready_receivers);
+  }
+  const char* cause = "no selected receiver is ready";
+  return require_nodes(std::move(names), cause).value_or(cause);
+}
+
+// A receiver that is down, or lacks a sender of the current run, is no worse off afterwards.
+Refusal RunPlanner::check_inclusion(const std::vector<SenderId>& included_senders,
+                                    bool allow_unready_receivers) {
+  if (included_senders.empty()) return std::nullopt;
+  NodeNames names;
+  for (const auto& [name, id] : state_.receiver_ids) {
+    const ReceiverRecord& receiver = state_.get_receiver(id);
+    const auto is_unreachable = [&](SenderId sender_id) {
+      return state_.run.contains_sender(sender_id) &&
+             context_.farm.is_sender_up(sender_id, context_.now);
+    };
+    if (receiver.is_selected && receiver.accepts_frames() &&
+        get_readiness(id, {}) != Liveness::kDown &&
+        std::ranges::none_of(context_.farm.get_receiver(id).report.disconnected_senders,
+                             is_unreachable)) {
+      names[get_readiness(id, included_senders)].push_back(name);
+    }
+  }
+  return require_nodes(std::move(names), "these receivers do not reach an included sender",
+                       allow_unready_receivers);
+}
+
+Liveness RunPlanner::get_readiness(ReceiverId id, const std::vector<SenderId>& senders) const {
+  const Liveness liveness = context_.farm.get_receiver_liveness(state_, id, context_.now);
+  if (liveness != Liveness::kUp) return liveness;
+  return context_.farm.get_path_liveness(state_, id, senders, context_.now);
+}
+
+Refusal RunPlanner::require_nodes(NodeNames names, const char* cause, bool is_optional) {
+  plan_.node_names = std::move(names[Liveness::kDown]);
+  std::ranges::copy(names[Liveness::kUnknown], std::back_inserter(plan_.node_names));
+  if (plan_.node_names.empty() || is_optional) return std::nullopt;
+  return names[Liveness::kUnknown].empty() ? Refusal(cause) : plan_.defer_request(cause);
+}
+
+Refusal RunPlanner::check_last_frame_id(FrameId last_frame_id) const {
+  for (const RunInfo& run : list_active_runs()) {
+    const auto saved_id = boundaries_.find_last_saved_frame_id(run);
+    if (saved_id > last_frame_id && run.end_frame_id != last_frame_id + 1) {
+      return fmt::format(
+          "last_frame_id={} is below frame_id={}, which is saved: omit it, or give a higher one",
+          last_frame_id, *saved_id);
+    }
+  }
+  const RunInfo& run = state_.run;
+  if (run.end_frame_id && std::max(last_frame_id + 1, run.first_frame_id) > run.end_frame_id) {
+    return fmt::format("run {} is already stopping at end_frame_id={}, which can only be lowered",
+                       run.run_id, *run.end_frame_id);
+  }
   return std::nullopt;
 }
 
-bool RunPlanner::is_ready(ReceiverId id, const RunInfo& run) const {
-  return context_.farm.is_receiver_up(state_, id, context_.now) &&
-         std::ranges::none_of(context_.farm.get_receiver(id).report.disconnected_senders,
-                              [&](SenderId sender_id) { return run.contains_sender(sender_id); });
+std::vector<RunInfo> RunPlanner::list_active_runs() const {
+  std::vector<RunInfo> runs = state_.run_catalog.stopping_runs;
+  runs.push_back(state_.run);
+  return runs;
 }
 
 // If the readouts have not reached the latest run, the end lies in a run that it continues.
 void RunPlanner::plan_stop(std::optional<FrameId> last_frame_id) {
-  std::vector<RunInfo> runs = state_.run_catalog.stopping_runs;
-  runs.push_back(state_.run);
+  std::vector<RunInfo> runs = list_active_runs();
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     run->state = RunState::kStopping;
     run->end_frame_id = last_frame_id ? *last_frame_id + 1 : boundaries_.find_end_frame_id(*run);

@@ -15,11 +15,21 @@ class RunPlanner {
   Refusal operator()(const StopRunRequest& request);
 
  private:
+  using NodeNames = std::map<Liveness, std::vector<std::string>>;
+
   std::vector<SenderId> select_senders(const NodeSelector& selector) const;
   Refusal check_run_id(RunId run_id) const;
   Refusal check_senders(const std::vector<SenderId>& senders);
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
-  bool is_ready(ReceiverId id, const RunInfo& run) const;
+  Refusal check_inclusion(const std::vector<SenderId>& included_senders,
+                          bool allow_unready_receivers);
+  // kUp if the receiver is up, and connected to each of `senders`.
+  Liveness get_readiness(ReceiverId id, const std::vector<SenderId>& senders) const;
+  // Names the nodes that are not up. The request is deferred while one of them is unknown.
+  Refusal require_nodes(NodeNames names, const char* cause, bool is_optional = false);
+  Refusal check_last_frame_id(FrameId last_frame_id) const;
+  // Oldest first.
+  std::vector<RunInfo> list_active_runs() const;
   void plan_stop(std::optional<FrameId> last_frame_id);
   void drop_incomplete_frames();
 

@@ -4,10 +4,57 @@
 
 namespace tfb {
 
+namespace {
+
+// The attempts that wait for an excluded sender would keep their slots until the drop age.
+void revoke_blocked_attempts(const ClusterState& state, const FrameTracker& tracker,
+                             const RunInfo& next, std::vector<Command>& commands) {
+  std::size_t slot_count = 0;
+  for (const ReceiverRecord& receiver : state.receivers) {
+    if (receiver.is_selected && receiver.accepts_frames())
+      slot_count += receiver.profile.slot_count;
+  }
+  if (2 * state.frames.size() <= slot_count) return;
+  for (const auto& [key, frame] : state.frames) {
+    if (!frame.is_incomplete() || !frame.receiver_id || key.frame_id >= next.first_frame_id)
+      continue;
+    auto missing_senders = tracker.list_missing_senders(tracker.get_frames().at(key.frame_id));
+    if (std::ranges::includes(next.senders, missing_senders)) continue;
+    commands.emplace_back(RevokeAttempt{key, frame.attempt, RevocationCause::kAssignedEarly,
+                                        std::move(missing_senders)});
+  }
+}
+
+}  // namespace
+
 ListSenders make_sender_list(const ReplicaOptions& options) {
   ListSenders list;
   for (const SenderProfile& profile : options.senders) list.names.push_back(profile.name);
   return list;
+}
+
+bool can_continue_run(const ClusterState& state) {
+  return state.run.is_active() && !state.is_run_end_reached;
+}
+
+std::vector<Command> prepare_continuation(Leader& leader, const Timing& timing, RunId run_id,
+                                          std::vector<SenderId> senders, bool is_automatic,
+                                          TimePoint now) {
+  const ClusterState& state = leader.get_state();
+  const RunBoundaries boundaries(state, leader.get_tracker(), timing, now);
+  const bool was_start_open = state.is_run_start_open;
+  const FrameId lower_bound = state.run.first_frame_id;
+  if (was_start_open) leader.propose_command(boundaries.find_continued_start(senders), now);
+  ContinueRun continuation = boundaries.plan_continuation(run_id, std::move(senders));
+  continuation.is_automatic = is_automatic;
+  const FrameId boundary = continuation.run.first_frame_id;
+  if (state.run.end_frame_id && boundary >= *state.run.end_frame_id) return {};
+  std::vector<Command> commands;
+  revoke_blocked_attempts(state, leader.get_tracker(), continuation.run, commands);
+  commands.emplace_back(std::move(continuation));
+  // A run without frames passes its open start on.
+  if (was_start_open && boundary == lower_bound) commands.emplace_back(SetRunStart{run_id});
+  return commands;
 }
 
 RunSupervisor::RunSupervisor(Leader& leader, const FarmMonitor& farm, const ReplicaOptions& options,
@@ -17,7 +64,8 @@ RunSupervisor::RunSupervisor(Leader& leader, const FarmMonitor& farm, const Repl
       tracker_(leader.get_tracker()),
       farm_(farm),
       options_(options),
-      timing_(options.consensus.timing) {
+      timing_(options.consensus.timing),
+      exclusions_(state_, tracker_, farm) {
   leader_.propose_command(make_sender_list(options_), now);
 }
 
@@ -35,63 +83,64 @@ void RunSupervisor::advance_time(TimePoint now) {
   if (const auto& runs = state_.run_catalog.stopping_runs; !runs.empty()) {
     leader_.propose_command(RunChanged{{runs.front().run_id, RunState::kStopped}}, now);
   }
-  if (!options_.auto_exclusion_delays.empty() && now >= exclusion_check_time_) {
-    exclusion_check_time_ = now + timing_.stall_timeout;
-    exclude_blocking_senders(now);
+  if (now < check_time_ || !can_continue_run(state_)) return;
+  check_time_ = now + timing_.stall_timeout;
+  if (state_.run.state == RunState::kStopping && get_boundaries(now).has_reached_end()) {
+    leader_.propose_command(ReachRunEnd{state_.run.run_id}, now);
+  } else if (!options_.auto_exclusion_delays.empty() &&
+             now - farm_.get_restart_time() >= timing_.drop_margin) {
+    exclude_failed_senders(now);
   }
 }
 
-bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint now) const {
-  return std::holds_alternative<ContinueRunRequest>(command.request) && state_.is_run_start_open &&
-         get_boundaries(now).can_start_move_down();
+bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint now) {
+  if (const auto* stop = std::get_if<StopRunRequest>(&command.request)) {
+    return must_defer_stop(*stop, now);
+  }
+  if (!std::holds_alternative<ContinueRunRequest>(command.request)) return false;
+  const auto has_backlog = [&](SenderId id) {
+    return farm_.get_sender_liveness(id, now) == Liveness::kUp &&
+           tracker_.get_readout(id).report_time < now - farm_.get_sender_timeout();
+  };
+  const auto backlog_count = std::ranges::count_if(state_.run.senders, has_backlog);
+  return can_continue_run(state_) &&
+         (std::cmp_greater_equal(2 * backlog_count, state_.run.senders.size()) ||
+          (state_.is_run_start_open && get_boundaries(now).can_start_move_down()));
 }
 
-void RunSupervisor::exclude_blocking_senders(TimePoint now) {
-  const auto previous_times = std::exchange(blocking_start_times_, find_blocking_senders(now));
+// The end needs reports from the request's round. After the drop age, none of the pieces
+// that were published before the request can be saved any more.
+bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now) {
+  if (!state_.run.is_active() || (request.last_frame_id && !request.drop_incomplete_frames)) {
+    return false;
+  }
+  if (now - std::exchange(latest_stop_time_, now) > timing_.get_drop_age()) first_stop_time_ = now;
+  const auto reported_count = std::ranges::count_if(state_.run.senders, [&](SenderId id) {
+    return tracker_.get_readout(id).report_time >= first_stop_time_ - timing_.batch_period;
+  });
+  if (std::cmp_less(2 * reported_count, state_.run.senders.size()) &&
+      now - first_stop_time_ < timing_.get_drop_age()) {
+    return true;
+  }
+  latest_stop_time_ = kLongAgo;
+  return false;
+}
+
+void RunSupervisor::exclude_failed_senders(TimePoint now) {
   std::vector<SenderId> remaining = state_.run.senders;
-  for (auto& [sender_id, start_time] : blocking_start_times_) {
-    if (previous_times.contains(sender_id)) start_time = previous_times.at(sender_id);
-    start_time = std::max(start_time, tracker_.get_completion_time());
+  for (const auto& [sender_id, duration] : exclusions_.update_failures(now)) {
     const auto delay =
         options_.auto_exclusion_delays.find(state_.senders.at(to_integer(sender_id)).profile.name);
-    if (delay != options_.auto_exclusion_delays.end() && now - start_time >= delay->second) {
+    if (delay != options_.auto_exclusion_delays.end() && duration >= delay->second) {
       std::erase(remaining, sender_id);
     }
   }
-  // If most senders fail together, the cause is shared, and frames without them are of no use.
-  if (remaining == state_.run.senders ||
-      2 * blocking_start_times_.size() > state_.run.senders.size()) {
-    return;
+  if (remaining == state_.run.senders) return;
+  const RunId run_id = state_.run_catalog.find_unused_run_id(state_.run.run_id);
+  for (const Command& command : prepare_continuation(leader_, timing_, run_id, std::move(remaining),
+                                                     /*is_automatic=*/true, now)) {
+    leader_.propose_command(command, now);
   }
-  if (state_.is_run_start_open) leader_.propose_command(get_boundaries(now).find_start(), now);
-  ContinueRun continuation = get_boundaries(now).plan_continuation(
-      state_.run_catalog.find_unused_run_id(state_.run.run_id), std::move(remaining));
-  continuation.is_automatic = true;
-  leader_.propose_command(continuation, now);
-}
-
-std::map<SenderId, TimePoint> RunSupervisor::find_blocking_senders(TimePoint now) const {
-  const RunInfo& run = state_.run;
-  // A piece that is this late is not merely delayed by an election or a reconnect.
-  const Duration overdue_age = timing_.get_drop_age() / 2;
-  std::map<SenderId, TimePoint> senders;
-  if (run.state != RunState::kRunning || now - farm_.get_restart_time() < timing_.drop_margin) {
-    return senders;
-  }
-  const FrameTracker::FrameMap& frames = tracker_.get_frames();
-  for (auto entry = frames.lower_bound(run.first_frame_id); entry != frames.end(); ++entry) {
-    const FrameTracker::Frame& frame = entry->second;
-    if (now - frame.first_piece_time < overdue_age) continue;
-    for (const SenderId sender_id : tracker_.list_responsible_senders(frame)) {
-      senders.try_emplace(sender_id, frame.first_piece_time);
-    }
-  }
-  for (const SenderId sender_id : run.senders) {
-    if (tracker_.get_refusal_time(sender_id) > now - timing_.drop_margin) {
-      senders.try_emplace(sender_id, now);
-    }
-  }
-  return senders;
 }
 
 }  // namespace tfb

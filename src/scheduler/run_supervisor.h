@@ -1,13 +1,14 @@
 #pragma once
 
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/exclusion_monitor.h"
 #include "scheduler/policy/leader.h"
 #include "scheduler/run_boundaries.h"
 
 namespace tfb {
 
 // The run control that a leader does by itself: it records the senders of its cluster file, fixes
-// an open start, finishes continued runs, and applies auto_exclude_after_s.
+// an open start, notices a planned end, finishes continued runs, and applies auto_exclude_after_s.
 class RunSupervisor {
  public:
   RunSupervisor(Leader& leader, const FarmMonitor& farm, const ReplicaOptions& options,
@@ -15,13 +16,13 @@ class RunSupervisor {
 
   // Call before Leader::advance_time, which would drop the frames before an open start.
   void advance_time(TimePoint now);
-  // True if `command` would fix an open start too early. That ends within the drop age.
-  bool must_defer_command(const OperatorCommand& command, TimePoint now) const;
+  // True if the frame ids that `command` depends on are not known yet. That ends within the drop
+  // age, if the command is repeated meanwhile.
+  bool must_defer_command(const OperatorCommand& command, TimePoint now);
 
  private:
-  void exclude_blocking_senders(TimePoint now);
-  // Returns the senders that keep frames from completing, with the time of the oldest such frame.
-  std::map<SenderId, TimePoint> find_blocking_senders(TimePoint now) const;
+  bool must_defer_stop(const StopRunRequest& request, TimePoint now);
+  void exclude_failed_senders(TimePoint now);
   RunBoundaries get_boundaries(TimePoint now) const { return {state_, tracker_, timing_, now}; }
 
   Leader& leader_;
@@ -30,12 +31,23 @@ class RunSupervisor {
   const FarmMonitor& farm_;
   const ReplicaOptions& options_;
   const Timing& timing_;
+  ExclusionMonitor exclusions_;
   bool is_list_due_ = true;
-  TimePoint exclusion_check_time_ = kLongAgo;
-  std::map<SenderId, TimePoint> blocking_start_times_;
+  TimePoint check_time_ = kLongAgo;
+  TimePoint first_stop_time_ = kLongAgo;  // When the deferred stop was first requested.
+  TimePoint latest_stop_time_ = kLongAgo;
 };
 
 // The senders of the cluster file.
 ListSenders make_sender_list(const ReplicaOptions& options);
+
+// True if the latest run is running, or has not reached its planned end.
+bool can_continue_run(const ClusterState& state);
+
+// Returns the commands that continue the latest run as `run_id`, with `senders`, or none if it ends
+// before the boundary. It first proposes an open start, on which the boundary depends.
+std::vector<Command> prepare_continuation(Leader& leader, const Timing& timing, RunId run_id,
+                                          std::vector<SenderId> senders, bool is_automatic,
+                                          TimePoint now);
 
 }  // namespace tfb

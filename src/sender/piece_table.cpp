@@ -25,6 +25,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const FrameKey key = catalog_.resolve_key(published.key);
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
   latest_piece_ = published;
+  if (published.kind != PieceKind::kSkipped) data_time_ = published.publish_time;
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
@@ -385,10 +386,19 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.latest_piece = {
         .frame_id = latest_piece_->key.frame_id,
         .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
+    if (latest_piece_->kind == PieceKind::kSkipped) {
+      status.skip_duration =
+          std::max(to_microseconds(latest_piece_->publish_time - data_time_), 1us);
+    }
   }
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
   if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
+  // The leader gets time to decide the pieces that it has just been told.
+  if (scope != ReportScope::kNew || unreported_.size() > new_piece_count_) {
+    repeat_time_ = now + options_.timing.drop_margin;
+  }
+  if (now >= repeat_time_) repeat_overdue_pieces(now);
   // However rare the statuses are, a backlog is repeated in a small share of its age.
   const std::size_t new_count = std::exchange(new_piece_count_, 0);
   const std::size_t repeat_count =
@@ -406,6 +416,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   }
   unreported_.erase(unreported_.begin(),
                     unreported_.begin() + static_cast<std::ptrdiff_t>(report_count));
+  status.has_unreported_pieces = !unreported_.empty();
   // Without its unavailable range, an unserved attempt would drop the frame as missing_piece.
   if (scope != ReportScope::kNew || !is_unavailable_reported_ || !unserved_attempts_.empty()) {
     unavailable_.remove_decided(run_, catalog_, history_);
@@ -416,6 +427,14 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.unserved_attempts.push_back({key, assignment.attempt});
   }
   backups_.add_unserved_attempts(status);
+}
+
+// The leader tracks a bounded number of frames, so it may have ignored a part of a backlog.
+void PieceTable::repeat_overdue_pieces(TimePoint now) {
+  repeat_time_ = now + options_.timing.drop_margin;
+  for (const auto& [key, expiry_time] : undecided_) {
+    if (expiry_time == kNever) unreported_.push_back(key);
+  }
 }
 
 void PieceTable::mark_unavailable(RunId run_id, FrameRange range, Outcome reason) {

@@ -86,6 +86,7 @@ class PieceTable {
   void resolve_keys();
   void announce_run();
   bool is_run_sender(FrameKey key) const;
+  void repeat_overdue_pieces(TimePoint now);
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   void store_state();
   void report_outcome(const Piece& piece, Outcome outcome);
@@ -106,6 +107,7 @@ class PieceTable {
   RunCatalog catalog_;
   std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
+  TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;
@@ -119,7 +121,8 @@ class PieceTable {
       undecided_;
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
-  std::size_t new_piece_count_ = 0;  // Published since the last status.
+  std::size_t new_piece_count_ = 0;   // Published since the last status.
+  TimePoint repeat_time_ = kLongAgo;  // When the overdue pieces are reported again.
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
   DiscardCounter discards_{options_, run_, history_};

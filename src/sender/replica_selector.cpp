@@ -14,12 +14,12 @@ constexpr Duration kMaxAvoidanceDuration = 1min;
 
 }  // namespace
 
-ReplicaSelector::ReplicaSelector(SenderId sender_id, std::uint32_t replica_count,
-                                 SenderOutput& output)
-    : sender_id_(sender_id),
-      preferred_(to_integer(sender_id) % replica_count),
+ReplicaSelector::ReplicaSelector(const SenderOptions& options, SenderOutput& output)
+    : sender_id_(options.sender_id),
+      process_token_(options.process_token),
+      preferred_(to_integer(options.sender_id) % options.replica_count),
       output_(output),
-      links_(replica_count) {}
+      links_(options.replica_count) {}
 
 void ReplicaSelector::set_connected(ReplicaIndex replica, bool is_connected) {
   links_.at(replica) = {.is_connected = is_connected};
@@ -68,7 +68,8 @@ void ReplicaSelector::advance_time(TimePoint now, LogPosition position,
                            (replica == preferred_ && now >= return_time_);
     if (is_needed && link.is_connected && !std::exchange(link.is_subscribed, true)) {
       output_.send_to_replica(
-          replica, encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge}}));
+          replica,
+          encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge, process_token_}}));
     }
   }
 }

@@ -14,7 +14,7 @@ namespace tfb {
 // senders evenly.
 class ReplicaSelector {
  public:
-  ReplicaSelector(SenderId sender_id, std::uint32_t replica_count, SenderOutput& output);
+  ReplicaSelector(const SenderOptions& options, SenderOutput& output);
 
   void set_connected(ReplicaIndex replica, bool is_connected);
   // `replica` sent a usable batch. Returns true if that made it the current replica.
@@ -36,6 +36,7 @@ class ReplicaSelector {
   };
 
   SenderId sender_id_;
+  std::uint64_t process_token_;
   ReplicaIndex preferred_;
   SenderOutput& output_;
   std::vector<Link> links_;

@@ -16,7 +16,7 @@ class Sender::Implementation {
       : options_(std::move(options)),
         output_(output),
         table_(options_, output),
-        selector_(options_.sender_id, options_.replica_count, output) {}
+        selector_(options_, output) {}
 
   bool receive_batch(ReplicaIndex replica, const DecisionBatch& batch, TimePoint now) {
     if (position_ == 0 || batch.from_position > position_) return true;

@@ -29,6 +29,8 @@ class SingleReplica : private ReplicaOutput {
     for (std::uint8_t index = 0; index < kNodeCount; ++index) {
       const Incarnation incarnation = status.receivers.at(index).incarnation;
       send_message(encode(NodeMessage{ReceiverReport{ReceiverId{index}, incarnation, 0, 2}}));
+      send_message(
+          encode(NodeMessage{SenderStatus{SenderId{index}, status.senders[index].incarnation}}));
     }
     advance_by(50ms);
     submit_command({"start", StartRunRequest{}});

@@ -54,6 +54,7 @@ void Detector::stop_run() {
   last_frame_time_ = context_.environment.get_time();
   if (next_frame_.frame_id > context_.scenario.first_frame_id && random.draw_bool(0.5)) {
     request.last_frame_id = next_frame_.frame_id - 1;
+    request.has_readout_ended = true;
   } else {
     last_frame_time_ += random.draw_duration(0ms, 100ms);  // Frames are in flight at the stop.
   }

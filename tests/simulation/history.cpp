@@ -30,6 +30,15 @@ bool History::is_in_run(FrameKey key) const {
          key.frame_id < run->second.info.end_frame_id.value_or(UINT64_MAX);
 }
 
+bool History::looks_like_stray(FrameKey key) const {
+  const auto entry = frames.find(key);
+  if (!entry->second.is_generated) return true;
+  const auto previous = std::find_if(std::make_reverse_iterator(entry), frames.rend(),
+                                     [](const auto& other) { return other.second.is_generated; });
+  return previous != frames.rend() && previous->first.run_id == key.run_id &&
+         key.frame_id - previous->first.frame_id > 1024;
+}
+
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval) {
   return std::ranges::any_of(intervals, [&](const TimeInterval& other) {
     return other.begin <= interval.end && interval.begin <= other.end;

@@ -107,6 +107,7 @@ struct ReceiverHistory {
 struct RunHistory {
   RunInfo info;  // Spans the series.
   std::map<RunId, RunInfo> parts;
+  std::vector<FrameId> saved_stray_ids;    // They are not in the other figures of the saves.
   std::map<FrameId, FramesDropped> drops;  // By the first frame id.
   std::uint64_t saved_count = 0;
   FrameId saved_end_frame_id = 0;  // One past the highest saved frame id.
@@ -135,6 +136,8 @@ struct History {
   bool is_run_sender(FrameKey key, SenderId sender_id) const;
   // False for a frame id before the run's first, or after the last that its stop committed.
   bool is_in_run(FrameKey key) const;
+  // True for a stray piece's frame, and for the first one after a jump of over 1,024 ids.
+  bool looks_like_stray(FrameKey key) const;
 };
 
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval);

@@ -107,7 +107,11 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
   }
   // A stray piece may have left a drop outside the run.
   const FrameId end_frame_id = info.end_frame_id.value();
-  std::uint64_t outcome_count = run.saved_count;
+  // The stray piece of a run's only sender is a whole frame, which must not move the end.
+  std::uint64_t outcome_count =
+      run.saved_count + std::ranges::count_if(run.saved_stray_ids, [&](FrameId id) {
+        return info.first_frame_id <= id && id < end_frame_id;
+      });
   for (const auto& [first, drop] : run.drops) {
     outcome_count += std::clamp(drop.range.last + 1, info.first_frame_id, end_frame_id) -
                      std::clamp(first, info.first_frame_id, end_frame_id);
@@ -212,9 +216,12 @@ void LedgerChecker::check_event(const FrameSaved& event) {
   if (!event.is_copy) {
     check_first_outcome(event.key.run_id, {event.key.frame_id, event.key.frame_id});
     RunHistory& run = history_.runs[event.key.run_id];
-    ++run.saved_count;
+    const bool is_stray = history_.looks_like_stray(event.key);
+    if (is_stray) run.saved_stray_ids.push_back(event.key.frame_id);
+    run.saved_count += !is_stray;
     frame.save_time = environment_.get_time();
-    run.saved_end_frame_id = std::max(run.saved_end_frame_id, event.key.frame_id + 1);
+    if (!is_stray)
+      run.saved_end_frame_id = std::max(run.saved_end_frame_id, event.key.frame_id + 1);
     history_.receivers[index].save_times.push_back(environment_.get_time());
   }
   check_move_end(event.key, index, /*is_saved=*/true);

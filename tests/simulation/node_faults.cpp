@@ -202,9 +202,15 @@ FaultInjector::Undo FaultInjector::retire_receiver(ReceiverHost& receiver) {
   receiver.stop_workers();
   receiver.block_start();
   ++pending_fault_count_;
-  context_.environment.schedule_after(20ms, [this, &receiver] {
+  const auto receiver_index =
+      std::ranges::find(context_.receivers, &receiver) - context_.receivers.begin();
+  auto& intervals = context_.history.receivers[receiver_index].fault_intervals;
+  const std::size_t index = intervals.size();
+  intervals.push_back({context_.environment.get_time(), Duration::max()});
+  context_.environment.schedule_after(20ms, [=, this, &receiver, &intervals] {
     execute_command(context_, {"retire", RetireRequest{select_receiver(receiver)}},
-                    [this, &receiver](const CommandResult&) {
+                    [=, this, &receiver, &intervals](const CommandResult&) {
+                      intervals[index].end = context_.environment.get_time();
                       --pending_fault_count_;
                       receiver.unblock_start();
                     });

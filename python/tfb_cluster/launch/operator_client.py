@@ -65,7 +65,7 @@ class OperatorClient:
         last_frame_id = run.first_frame_id + run.frame_count - 1
         await self.run_command(
             *("run", "stop", "--run-id", run.run_id, "--last-frame-id", last_frame_id),
-            *("--wait", "--timeout", timeout_s),
+            *("--readout-ended", "--wait", "--timeout", timeout_s),
         )
 
     async def try_include_senders(self, names: Iterable[str]) -> None:

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/transport_tuning.h"
+
 namespace tfb {
 
 namespace {
@@ -108,7 +110,8 @@ void FarmMonitor::record_sender_disconnect(SenderId sender_id) {
 }
 
 void FarmMonitor::record_sender_registration(SenderId sender_id, TimePoint now) {
-  get_or_add(senders_, sender_id).up_time = now;
+  SenderHealth& health = get_or_add(senders_, sender_id);
+  health.up_time = health.registration_time = now;
 }
 
 void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
@@ -119,6 +122,13 @@ void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
 void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
   stall_start_time_ = stall_start_time;
   restart_time_ = now;
+  // The longer the stall, the more connections have closed, and the longer the nodes' backoff.
+  delay_evidence(kMissedPeriodCount * (now - std::max(stall_start_time, now - kMaxSilence)), now);
+}
+
+void FarmMonitor::delay_evidence(Duration delay, TimePoint now) {
+  sender_evidence_time_ = std::max(sender_evidence_time_, now + std::min(delay, kToleratedOutage));
+  receiver_evidence_time_ = std::max(receiver_evidence_time_, now + std::min(delay, kMaxSilence));
 }
 
 const ReceiverHealth& FarmMonitor::get_receiver(ReceiverId receiver_id) const {
@@ -133,6 +143,58 @@ const ReceiverReport* FarmMonitor::find_report(const ClusterState& state,
                                                ReceiverId receiver_id) const {
   const ReceiverReport& report = get_receiver(receiver_id).report;
   return report.incarnation == state.get_receiver(receiver_id).incarnation ? &report : nullptr;
+}
+
+Liveness FarmMonitor::get_receiver_liveness(const ClusterState& state, ReceiverId receiver_id,
+                                            TimePoint now) const {
+  const ReceiverHealth& health = get_receiver(receiver_id);
+  const bool is_overdue = now - health.report_time > kMaxSilence;
+  if (!is_overdue && is_receiver_up(state, receiver_id, now)) return Liveness::kUp;
+  // A running receiver answers the probe through another replica, or dials them all in this time.
+  const bool has_exited =
+      health.is_disconnected && health.probe_time < now - kReceiverHeartbeatPeriod;
+  const LogPosition registration_position = to_integer(state.get_receiver(receiver_id).incarnation);
+  const bool is_starting = find_report(state, receiver_id) == nullptr &&
+                           position_clock_.get_age(registration_position, now) <= kMaxSilence;
+  const bool is_down = (is_overdue || has_exited) && !is_starting && now >= receiver_evidence_time_;
+  return is_down ? Liveness::kDown : Liveness::kUnknown;
+}
+
+Liveness FarmMonitor::get_sender_liveness(SenderId sender_id, TimePoint now) const {
+  const SenderHealth& health = get_sender(sender_id);
+  const Duration timeout = get_sender_timeout();
+  if (is_sender_heard(sender_id, timeout, now)) {
+    return health.is_disconnected ? Liveness::kUnknown : Liveness::kUp;
+  }
+  const bool is_down = now >= std::max({sender_evidence_time_, health.up_time + timeout,
+                                        restart_time_ + timing_.replica_timeout});
+  return is_down ? Liveness::kDown : Liveness::kUnknown;
+}
+
+Liveness FarmMonitor::get_path_liveness(const ClusterState& state, ReceiverId receiver_id,
+                                        const std::vector<SenderId>& senders, TimePoint now) const {
+  const ReceiverHealth& health = get_receiver(receiver_id);
+  const auto is_selected = [&](SenderId id) { return std::ranges::binary_search(senders, id); };
+  if ((!senders.empty() && to_integer(senders.back()) >= health.report.sender_count) ||
+      std::ranges::any_of(health.report.disconnected_senders, is_selected)) {
+    return Liveness::kDown;
+  }
+  // The longest delay of an idle receiver, with its jitter, and then of its report.
+  const Duration redial_time =
+      std::max<Duration>(kIdleDialGap * state.receivers.size(), kMaxBackoff) * 3 / 2 +
+      kReceiverHeartbeatPeriod;
+  Liveness liveness = Liveness::kUp;
+  for (const SenderId id : health.report.closed_senders) {
+    if (!is_selected(id)) continue;
+    const SenderHealth& sender = get_sender(id);
+    if (now - std::max(sender.up_time, sender.path_loss_time) > redial_time) return Liveness::kDown;
+    liveness = Liveness::kUnknown;
+  }
+  // A report from before a sender's return says nothing about the path to its new process.
+  const auto has_returned = [&](SenderId id) {
+    return get_sender(id).registration_time > health.report_time;
+  };
+  return std::ranges::any_of(senders, has_returned) ? Liveness::kUnknown : liveness;
 }
 
 bool FarmMonitor::is_receiver_up(const ClusterState& state, ReceiverId receiver_id,

@@ -22,6 +22,7 @@ struct ReceiverHealth {
 struct SenderHealth {
   TimePoint status_time = kLongAgo;
   TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
+  TimePoint registration_time = kLongAgo;
   bool is_disconnected = false;
   Duration queue_delay{};  // The highest that it has reported, less the time since then.
   // The milestones at which its piece was missing. All senders' counts decay together.
@@ -59,6 +60,8 @@ class FarmMonitor {
   void record_probe(ReceiverId receiver_id, TimePoint now);
   // After an election or a stall of this replica, silence since stall_start_time proves nothing.
   void restart_timers(TimePoint stall_start_time, TimePoint now);
+  // The nodes may have to find this leader first, so it cannot yet prove any of them to be down.
+  void begin_term(TimePoint now) { delay_evidence(kMaxSilence, now); }
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
 
@@ -89,6 +92,16 @@ class FarmMonitor {
   // Returns the latest report of the receiver's current incarnation, or nullptr.
   const ReceiverReport* find_report(const ClusterState& state, ReceiverId receiver_id) const;
 
+  // Every decision that cannot be undone rests on these three. kUp needs a recent message, and
+  // kDown a silence that no election, stall or reconnection explains. kUnknown lasts a few seconds.
+  Liveness get_receiver_liveness(const ClusterState& state, ReceiverId receiver_id,
+                                 TimePoint now) const;
+  Liveness get_sender_liveness(SenderId sender_id, TimePoint now) const;
+  // Of the receiver's connections to all of `senders`, which is ascending.
+  Liveness get_path_liveness(const ClusterState& state, ReceiverId receiver_id,
+                             const std::vector<SenderId>& senders, TimePoint now) const;
+
+  // These are quick guesses, for choices that a retry corrects.
   bool is_receiver_up(const ClusterState& state, ReceiverId receiver_id, TimePoint now) const;
   bool is_receiver_silent(ReceiverId receiver_id, TimePoint now) const;
   bool is_sender_up(SenderId sender_id, TimePoint now) const;
@@ -99,6 +112,8 @@ class FarmMonitor {
                                           TimePoint now) const;
 
  private:
+  static constexpr Duration kMaxSilence = kMissedPeriodCount * kReceiverHeartbeatPeriod;
+
   // The measured links of the receivers that declare one rate.
   struct LinkClass {
     std::size_t receiver_count = 0;
@@ -106,6 +121,7 @@ class FarmMonitor {
     std::uint64_t total_frame_bytes = 0;  // Of ReceiverReport::measured_frame_bytes.
   };
 
+  void delay_evidence(Duration delay, TimePoint now);
   void update_link_classes(const ReceiverReport& previous, const ReceiverReport& report);
   void record_missing_senders(const ReceiverReport& report, TimePoint now);
   void record_lost_paths(ReceiverHealth& health, const ReceiverReport& report, TimePoint now);
@@ -119,6 +135,9 @@ class FarmMonitor {
   TimePoint decay_time_ = kLongAgo;                  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
+  // From these times on, a running node has reached this replica.
+  TimePoint sender_evidence_time_ = kLongAgo;
+  TimePoint receiver_evidence_time_ = kLongAgo;
 };
 
 }  // namespace tfb

@@ -57,7 +57,8 @@ bool FrameAssigner::is_blocked_by_outage(FrameId frame_id, const FrameTracker::F
              context_.farm.get_sender_timeout() + context_.timing.get_lag_timeout() &&
          std::ranges::all_of(senders, [&](SenderId sender_id) {
            return frame.has_piece[to_integer(sender_id)] ||
-                  !context_.farm.is_sender_up(sender_id, now);
+                  (!context_.farm.is_sender_up(sender_id, now) &&
+                   state_.run.contains_sender(sender_id));
          });
 }
 

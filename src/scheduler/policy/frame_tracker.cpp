@@ -9,23 +9,23 @@ namespace {
 
 // Bounds what one sender's wrong ids can add. Over 4 s of frames at 3,571 Hz.
 constexpr std::uint32_t kMaxStartedFrameCount = 16384;
+// Spans of stray ids cannot be merged, so they may take only a part of the history.
+constexpr std::size_t kMaxStraySpanCount = OutcomeHistory::kMaxSpanCount / 2;
 constexpr std::chrono::microseconds kMaxAge = 24h;
 
 }  // namespace
 
 FrameTracker::FrameTracker(const ClusterState& state, const Timing& timing)
-    : state_(state), timing_(timing) {}
+    : state_(state), timing_(timing), position_(timing.get_drop_age()) {}
 
 void FrameTracker::begin_run(TimePoint now) {
   frames_.clear();
-  majority_arrivals_.clear();
-  started_frame_counts_.assign(kMaxSenderCount, 0);
+  started_frame_counts_.assign(kMaxSenderCount, {});
   readouts_.assign(kMaxSenderCount, {});
   lagging_frame_id_.reset();
   activity_time_ = completion_time_ = now;
   run_start_ = {state_.run.run_id, state_.run.first_frame_id};
-  const std::vector<RunInfo>& stopping_runs = state_.run_catalog.stopping_runs;
-  settled_end_ = (stopping_runs.empty() ? state_.run : stopping_runs.front()).first_frame_id;
+  restore_position(now);
   for (const auto& [key, record] : state_.frames) {
     if (record.is_saved) continue;
     frames_[key.frame_id] = {
@@ -33,8 +33,39 @@ void FrameTracker::begin_run(TimePoint now) {
         .first_piece_time = now - record.assignment_age,
         .has_piece = std::vector(state_.senders.size(), !record.is_incomplete()),
         .piece_count = record.is_incomplete() ? 0 : state_.get_run(key.frame_id).senders.size()};
-    ++started_frame_counts_[0];
+    ++started_frame_counts_[0][0];
   }
+}
+
+// The outcomes without a hole are behind the readouts. The others need confirmation again.
+void FrameTracker::restore_position(TimePoint now) {
+  std::vector<RunInfo> runs = state_.run_catalog.stopping_runs;
+  runs.push_back(state_.run);
+  FrameId start = settled_end_ = runs.front().first_frame_id;
+  std::vector<FrameId> frame_ids;
+  const auto& spans = state_.history.ranges.spans;
+  for (const RunInfo& run : runs) {
+    for (auto entry = spans.lower_bound({run.run_id, run.first_frame_id});
+         entry != spans.end() && run.contains_frame(entry->first); ++entry) {
+      const FrameId first = entry->first.frame_id;
+      const auto [last, outcome] = entry->second;
+      if (first == settled_end_) {
+        settled_end_ = last + 1;
+        if (implies_all_pieces(outcome) || outcome == Outcome::kUnknown) start = settled_end_;
+      } else if (implies_all_pieces(outcome) && state_.newest_frame.run_id == run.run_id &&
+                 first <= state_.newest_frame.frame_id) {
+        const FrameId count = std::min<FrameId>(last - first, ReadoutPosition::kConfirmationCount);
+        for (FrameId id = last - count; id <= last; ++id) frame_ids.push_back(id);
+      }
+    }
+  }
+  for (const auto& [key, frame] : state_.frames) {
+    if (!frame.is_saved) frame_ids.push_back(key.frame_id);
+  }
+  std::ranges::sort(frame_ids);
+  position_ = ReadoutPosition(timing_.get_drop_age());
+  position_.set_start(start);
+  for (const FrameId id : frame_ids) position_.record_frame(id, kLongAgo, now);
 }
 
 // The senders report the frames beyond a boundary again, for the next run.
@@ -43,6 +74,7 @@ void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
   if (run.run_id == run_start_.run_id && run_start != run_start_) {  // An open start has moved up.
     remove_frames({0, run.first_frame_id - 1});
     settled_end_ = run.first_frame_id;
+    position_.set_start(run.first_frame_id);
   } else if (run.state == RunState::kStopping) {
     activity_time_ = now;
     return remove_frames({*run.end_frame_id, kMaxFrameId});
@@ -62,27 +94,22 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
       state_.run_catalog.find_last_of_series(status.run_id) != state_.run.run_id) {
     return complete_frames;
   }
-  Readout& readout = readouts_.at(to_integer(status.sender_id));
-  if (!status.unavailable.spans.empty()) readout.refusal_time = now;
-  if (status.latest_piece) {
-    readout.latest_frame_id = status.latest_piece->frame_id;
-    readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);
-  }
   const bool is_run_sender = state_.run.contains_sender(status.sender_id);
   auto next = frames_.end();
   for (const PieceReport& piece : status.pieces) {
     const RunInfo& run = state_.get_run(piece.frame_id);
     if (!(&run == &state_.run ? is_run_sender : run.contains_sender(status.sender_id))) continue;
     const std::size_t sender_count = run.senders.size();
+    const Duration age = std::clamp(piece.age, 0us, kMaxAge);
     // The ids mostly ascend by one, and a backlog has too many for a search each.
-    const auto entry = next != frames_.end() && next->first == piece.frame_id
-                           ? next
-                           : find_or_add_frame(piece.frame_id, status.sender_id);
+    const auto entry =
+        next != frames_.end() && next->first == piece.frame_id
+            ? next
+            : find_or_add_frame(piece.frame_id, status.sender_id, age >= timing_.get_drop_age());
     if (entry == frames_.end()) continue;
     next = std::next(entry);
     Frame* frame = &entry->second;
-    frame->first_piece_time =
-        std::min(frame->first_piece_time, now - std::clamp(piece.age, 0us, kMaxAge));
+    frame->first_piece_time = std::min(frame->first_piece_time, now - age);
     auto has_piece = frame->has_piece.at(to_integer(status.sender_id));
     if (has_piece) continue;
     has_piece = true;
@@ -92,34 +119,52 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
     frame->last_sender = status.sender_id;
     frame->last_piece_time = now;
     ++frame->piece_count;
-    if (frame->piece_count == sender_count / 2 + 1) record_majority_arrival(piece.frame_id, now);
+    if (frame->piece_count == sender_count / 2 + 1) {
+      activity_time_ = now;
+      position_.record_frame(piece.frame_id, frame->first_piece_time, now);
+    }
     if (frame->piece_count == sender_count) complete_frames.push_back(piece.frame_id);
   }
   if (!complete_frames.empty()) completion_time_ = now;
+  record_readout(status, now);
   return complete_frames;
 }
 
+void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
+  Readout& readout = readouts_.at(to_integer(status.sender_id));
+  if (!status.has_unreported_pieces) readout.report_time = now;
+  if (!status.latest_piece) return;
+  readout.latest_frame_id = status.latest_piece->frame_id;
+  readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);
+  readout.skip_duration = std::clamp(status.skip_duration, 0us, kMaxAge);
+  // The senders report no piece beyond a planned end, so only their latest ids show its passing.
+  const std::optional<FrameId> end = state_.run.end_frame_id;
+  if (!end || state_.is_run_end_reached || readout.latest_frame_id < *end) return;
+  if (const auto id = find_reached_frame_id(state_.run.senders); id >= *end && id <= kMaxFrameId) {
+    position_.record_frame(*id, kLongAgo, now);
+  }
+}
+
+// A sender reports an overdue piece again, so a refusal only delays its outcome.
 FrameTracker::FrameMap::iterator FrameTracker::find_or_add_frame(FrameId frame_id,
-                                                                 SenderId sender_id) {
+                                                                 SenderId sender_id,
+                                                                 bool is_expired) {
   const auto entry = frames_.lower_bound(frame_id);
   if (entry != frames_.end() && entry->first == frame_id) return entry;
   const FrameKey key = state_.get_frame_key(frame_id);
-  std::uint32_t& started_count = started_frame_counts_.at(to_integer(sender_id));
+  std::uint32_t& started_count = started_frame_counts_.at(to_integer(sender_id))[is_expired];
   // These ids are bounded in number, and must not be refused because of a sender's wrong ids.
   const bool is_expected = frame_id - settled_end_ < kMaxStartedFrameCount ||
                            frame_id - state_.newest_frame.frame_id < kMaxStartedFrameCount;
-  // Each dropped outlier takes a span of the history, which cannot merge it with its neighbours.
-  const bool is_history_full =
-      state_.history.ranges.spans.size() > 2 * OutcomeHistory::kMaxSpanCount;
   if (!state_.get_run(frame_id).contains_frame(key) || state_.history.find_outcome(key) ||
-      (started_count >= kMaxStartedFrameCount && !is_expected) ||
-      (is_history_full && frame_id > settled_end_ + kMaxStartedFrameCount)) {
+      (started_count >= kMaxStartedFrameCount && !is_expected)) {
     return frames_.end();
   }
   ++started_count;
   Frame frame{.frame_id = frame_id,
               .has_piece = std::vector(state_.senders.size(), false),
-              .first_sender = sender_id};
+              .first_sender = sender_id,
+              .was_expired = is_expired};
   return frames_.emplace_hint(entry, frame_id, std::move(frame));
 }
 
@@ -130,7 +175,7 @@ void FrameTracker::remove_frames(FrameRange range) {
     if (2 * frame.piece_count < state_.run.senders.size() && !has_wrong_frame_id(frame)) {
       lagging_frame_id_ = frame.frame_id;
     }
-    --started_frame_counts_.at(to_integer(frame.first_sender));
+    --started_frame_counts_.at(to_integer(frame.first_sender))[frame.was_expired];
     entry = frames_.erase(entry);
   }
 }
@@ -177,7 +222,7 @@ bool FrameTracker::has_wrong_frame_id(const Frame& frame) const {
   // nearly equal times expire in either order.
   if (lagging_frame_id_) {
     const auto [low_id, high_id] = std::minmax(frame.frame_id, *lagging_frame_id_);
-    if (high_id - low_id <= kOutlierDistance) return false;
+    if (high_id - low_id <= ReadoutPosition::kOutlierDistance) return false;
   }
   const auto publishes_lower_ids = [&](SenderId id) {
     return !frame.has_piece_of(id) && is_below(id, holder_time - timing_.drop_margin);
@@ -185,24 +230,11 @@ bool FrameTracker::has_wrong_frame_id(const Frame& frame) const {
   return std::cmp_greater(std::ranges::count_if(senders, publishes_lower_ids), frame.piece_count);
 }
 
-void FrameTracker::record_majority_arrival(FrameId frame_id, TimePoint now) {
-  activity_time_ = now;
-  while (!majority_arrivals_.empty() && majority_arrivals_.back().frame_id > frame_id)
-    majority_arrivals_.pop_back();
-  majority_arrivals_.push_back({now, frame_id});
-}
-
-// Returns the id below which the readout has had drop_age to fill any gap.
+// Returns the id below which the readouts have had drop_age to fill any gap.
 FrameId FrameTracker::find_passed_frame_id(TimePoint now) {
-  const Duration drop_age = timing_.get_drop_age();
   const FrameId end = state_.run.end_frame_id.value_or(kMaxFrameId);
-  if (state_.run.end_frame_id && now - activity_time_ >= drop_age) return end;
-  FrameId passed_id = 0;
-  for (; majority_arrivals_.size() > 1 && now - majority_arrivals_.front().time >= drop_age;
-       majority_arrivals_.pop_front()) {
-    passed_id = majority_arrivals_.front().frame_id;
-  }
-  return std::min(passed_id, end);
+  if (state_.is_run_end_reached && now - activity_time_ >= timing_.get_drop_age()) return end;
+  return std::min(position_.update_passed_frame_id(now), end);
 }
 
 std::vector<FrameRange> FrameTracker::take_expired_gaps(TimePoint now) {
@@ -223,30 +255,45 @@ std::vector<FrameRange> FrameTracker::take_expired_gaps(TimePoint now) {
   return gaps;
 }
 
-std::optional<FrameId> FrameTracker::find_reached_frame_id() const {
+bool FrameTracker::admit_drop(RunFrames frames, TimePoint now) {
+  const auto [run_id, range] = frames;
+  const OutcomeRanges& decided = state_.history.ranges;
+  const FrameId end = position_.get_end_frame_id();
+  const auto frame = frames_.find(range.first);
+  if (range.first < end || range.first - end < kMaxStartedFrameCount ||
+      decided.spans.size() < kMaxStraySpanCount ||
+      decided.find_outcome({run_id, range.first - 1}) ||
+      decided.find_outcome({run_id, range.first}) ||
+      (frame != frames_.end() && 2 * frame->second.piece_count > state_.run.senders.size()) ||
+      state_.find_frame({run_id, range.first}) != nullptr) {
+    return true;
+  }
+  if (now - stray_count_time_ >= timing_.stall_timeout) {
+    stray_count_time_ = now;
+    stray_span_count_ =
+        std::distance(decided.spans.lower_bound({state_.run.run_id, end + kMaxStartedFrameCount}),
+                      decided.spans.upper_bound({state_.run.run_id, kMaxFrameId}));
+  }
+  if (stray_span_count_ < kMaxStraySpanCount) {
+    ++stray_span_count_;
+    return true;
+  }
+  if (frame != frames_.end() && run_id == state_.run.run_id)
+    remove_frames({range.first, range.first});
+  return false;
+}
+
+std::optional<FrameId> FrameTracker::find_reached_frame_id(
+    const std::vector<SenderId>& senders) const {
   std::vector<std::optional<FrameId>> frame_ids;
-  for (const SenderId id : state_.run.senders) {
-    const Readout& readout = readouts_.at(to_integer(id));
+  for (const SenderId id : senders) {
+    if (!state_.run.contains_sender(id)) continue;
+    const Readout& readout = get_readout(id);
     frame_ids.push_back(readout.publish_time == kLongAgo ? std::nullopt
                                                          : std::optional(readout.latest_frame_id));
   }
   std::ranges::sort(frame_ids, std::greater());
-  return frame_ids.at(frame_ids.size() / 2);
-}
-
-std::optional<FrameId> FrameTracker::get_newest_frame_id() const {
-  if (majority_arrivals_.empty()) return std::nullopt;
-  return majority_arrivals_.back().frame_id;
-}
-
-TimePoint FrameTracker::get_first_arrival_time() const {
-  return majority_arrivals_.empty() ? kLongAgo : majority_arrivals_.front().time;
-}
-
-double FrameTracker::estimate_frame_rate_hz(TimePoint now) const {
-  if (majority_arrivals_.size() < 2) return 0;
-  return static_cast<double>(majority_arrivals_.size()) /
-         to_seconds(std::max(now - get_first_arrival_time(), timing_.batch_period));
+  return frame_ids.empty() ? std::nullopt : frame_ids[frame_ids.size() / 2];
 }
 
 }  // namespace tfb

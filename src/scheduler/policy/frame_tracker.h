@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <array>
 
 #include "protocol/timing.h"
+#include "scheduler/policy/readout_position.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -11,9 +12,6 @@ namespace tfb {
 // since when, and which ids the readout has passed over. The senders' reports rebuild it.
 class FrameTracker {
  public:
-  // A single frame id with no other this close below it is an outlier, unless it is the newest.
-  static constexpr FrameId kOutlierDistance = 1024;
-
   struct Frame {
     bool has_piece_of(SenderId id) const {
       return to_integer(id) < has_piece.size() && has_piece[to_integer(id)];
@@ -28,6 +26,14 @@ class FrameTracker {
     std::uint64_t payload_bytes = 0;
     SenderId first_sender{};
     SenderId last_sender{};
+    bool was_expired = false;  // When it was first reported.
+  };
+
+  struct Readout {
+    FrameId latest_frame_id = 0;
+    TimePoint publish_time = kLongAgo;
+    Duration skip_duration{};          // See SenderStatus.
+    TimePoint report_time = kLongAgo;  // Of its sender's latest status that left no backlog.
   };
 
   using FrameMap = std::map<FrameId, Frame>;
@@ -49,6 +55,9 @@ class FrameTracker {
   std::vector<SenderId> list_responsible_senders(const Frame& frame) const;
   // Returns the ranges that the readout has passed over and that can no longer be filled.
   std::vector<FrameRange> take_expired_gaps(TimePoint now);
+  // Call before a drop. Returns false if it is of stray ids, and the history has too many of those.
+  // Their sender then expires their pieces by itself.
+  bool admit_drop(RunFrames frames, TimePoint now);
 
   // When the series of the latest run started, or kLongAgo if that was before this term.
   TimePoint get_run_start_time() const { return run_start_time_; }
@@ -56,42 +65,28 @@ class FrameTracker {
   TimePoint get_activity_time() const { return activity_time_; }
   // When a frame was last completed, or else the start of the run or the term.
   TimePoint get_completion_time() const { return completion_time_; }
-  // When the sender last reported frames that it will never send.
-  TimePoint get_refusal_time(SenderId id) const {
-    return readouts_.at(to_integer(id)).refusal_time;
+  const Readout& get_readout(SenderId id) const { return readouts_.at(to_integer(id)); }
+  const ReadoutPosition& get_position() const { return position_; }
+  // The highest id that the latest pieces of most of `senders` have reached. It may be a stray one.
+  std::optional<FrameId> find_reached_frame_id(const std::vector<SenderId>& senders) const;
+  double estimate_frame_rate_hz(TimePoint now) const {
+    return position_.estimate_frame_rate_hz(timing_.batch_period, now);
   }
-  // The highest id that the latest pieces of most readouts have reached.
-  std::optional<FrameId> find_reached_frame_id() const;
-  // These three are about the frames that most senders have had within the drop age.
-  std::optional<FrameId> get_newest_frame_id() const;
-  TimePoint get_first_arrival_time() const;
-  double estimate_frame_rate_hz(TimePoint now) const;
 
  private:
-  struct MajorityArrival {
-    TimePoint time;
-    FrameId frame_id = 0;
-  };
-
-  struct Readout {
-    FrameId latest_frame_id = 0;
-    TimePoint publish_time = kLongAgo;
-    TimePoint refusal_time = kLongAgo;
-  };
-
+  void restore_position(TimePoint now);
+  void record_readout(const SenderStatus& status, TimePoint now);
   bool has_wrong_frame_id(const Frame& frame) const;
   // Returns the end if the frame is not to be tracked.
-  FrameMap::iterator find_or_add_frame(FrameId frame_id, SenderId sender_id);
-  void record_majority_arrival(FrameId frame_id, TimePoint now);
+  FrameMap::iterator find_or_add_frame(FrameId frame_id, SenderId sender_id, bool is_expired);
   FrameId find_passed_frame_id(TimePoint now);
 
   const ClusterState& state_;
   Timing timing_;
   FrameMap frames_;
-  std::vector<std::uint32_t> started_frame_counts_;  // In frames_, by first_sender.
-  // When most senders had a frame. Both fields ascend: a lower id removes the higher ones before
-  // it, so an id that the readout does not continue from never counts as passed.
-  std::deque<MajorityArrival> majority_arrivals_;
+  // Of frames_, by first_sender and was_expired: an old backlog displaces no new frame.
+  std::vector<std::array<std::uint32_t, 2>> started_frame_counts_;
+  ReadoutPosition position_;
   TimePoint activity_time_;
   TimePoint completion_time_;
   TimePoint run_start_time_ = kLongAgo;
@@ -99,7 +94,9 @@ class FrameTracker {
   std::vector<Readout> readouts_;  // Indexed by SenderId.
   // The latest frame that was dropped because most readouts had stopped or fallen behind.
   std::optional<FrameId> lagging_frame_id_;
-  FrameId settled_end_ = 0;  // Every lower id has an outcome or is in frames_.
+  FrameId settled_end_ = 0;           // Every lower id has an outcome or is in frames_.
+  std::size_t stray_span_count_ = 0;  // In the history, far ahead of the position.
+  TimePoint stray_count_time_ = kLongAgo;
 };
 
 }  // namespace tfb

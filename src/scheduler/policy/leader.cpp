@@ -142,6 +142,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
 
 void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {
   for (const auto& [first, span] : status.unavailable.spans) {
+    if (!tracker_.admit_drop({first.run_id, {first.frame_id, span.last}}, now)) continue;
     // A drop covers one expired frame whose cause the leader knows, or the rest of the range.
     for (RunFrames frames{first.run_id, {first.frame_id, span.last}};;) {
       const DropFrames drop =
@@ -280,6 +281,7 @@ void Leader::drop_expired_frames(TimePoint now) {
   // A new leader first lets the senders' reports arrive.
   if (!run.is_active() || now - farm_.get_restart_time() < timing_.replica_timeout) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
+    if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;
     const FrameKey key{drop.run_id, drop.range.first};
     if (const FrameRecord* frame = state_.find_frame(key))
       attempts_.record_expiry(frame->attempt, now);

@@ -71,6 +71,7 @@ struct FrameRecord {
 
 struct ClusterState {
   static constexpr std::size_t kVersion1FieldCount = 14;
+  static constexpr std::size_t kVersion2FieldCount = 22;
 
   const ReceiverRecord& get_receiver(ReceiverId id) const { return receivers.at(to_integer(id)); }
   // The active run that has `frame_id`: the latest, or one that it continues.
@@ -126,6 +127,7 @@ struct ClusterState {
   std::map<FrameKey, FrameFailures> failures;
   std::map<FrameKey, AttemptId> deferrals;  // The position of each DeferDelivery in force.
   DecisionLoss decision_loss;
+  bool is_run_end_reached = false;  // Until then, the end of a stopping run is only planned.
 };
 
 struct Effects {

@@ -107,6 +107,11 @@ struct SetRunStart {
   std::optional<FrameId> first_frame_id;
 };
 
+// The readouts will publish no more frames below the end of the stopping run.
+struct ReachRunEnd {
+  RunId run_id = 0;
+};
+
 using Command =
     std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
                  RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
@@ -115,7 +120,7 @@ using Command =
                  SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
                  AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
                  DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
-                 RestoreOwner, RelocateBackup>;
+                 RestoreOwner, RelocateBackup, ReachRunEnd>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

@@ -15,9 +15,8 @@ bool Transition::operator()(const RunChanged& command) {
   if (next.state == RunState::kStopping) {
     if (!next.end_frame_id) return false;
     const FrameId end_frame_id = std::max(*next.end_frame_id, run.first_frame_id);
-    // A series can be stopped before the readouts have reached its latest boundary.
-    const bool can_stop =
-        is_latest ? run.state == RunState::kRunning : end_frame_id < run.end_frame_id;
+    // An end can only move down: the senders have discarded the pieces beyond it.
+    const bool can_stop = run.state == RunState::kRunning || end_frame_id < run.end_frame_id;
     return can_stop && stop_run(std::move(run), end_frame_id);
   }
   if (run.state != RunState::kStopping || has_undecided_frames(run) ||
@@ -33,7 +32,8 @@ bool Transition::operator()(const ContinueRun& command) {
   const RunInfo previous = state_.run;
   const RunInfo& next = command.run;
   RunCatalog& catalog = state_.run_catalog;
-  if (previous.run_id != command.previous_run_id || previous.state != RunState::kRunning ||
+  if (previous.run_id != command.previous_run_id || !previous.is_active() ||
+      (previous.end_frame_id && next.first_frame_id >= previous.end_frame_id) ||
       state_.is_run_start_open || next.state != RunState::kRunning || next.senders.empty() ||
       catalog.has_started(next.run_id) || next.first_frame_id < previous.first_frame_id ||
       catalog.list_series(previous.run_id).size() == RunCatalog::kMaxRunCount) {
@@ -53,7 +53,8 @@ bool Transition::operator()(const ContinueRun& command) {
   emit_event(std::move(event));
   catalog.record_continuation(previous, next, command.is_automatic);
   change_run(catalog.stopping_runs.back());
-  return start_run(next);
+  return start_run(next) &&
+         (!previous.end_frame_id || stop_run(state_.run, *previous.end_frame_id));
 }
 
 bool Transition::operator()(const SetRunStart& command) {
@@ -72,8 +73,20 @@ bool Transition::operator()(const SetRunStart& command) {
     end_attempt(key, RevocationCause::kAssignedEarly, {});
     state_.frames.erase(key);
   }
+  // What a readout published before the others began has turned out to be no frame of the run.
+  for (auto span = state_.history.ranges.spans.lower_bound({run.run_id, run.first_frame_id});
+       span != state_.history.ranges.spans.lower_bound({run.run_id, first_frame_id}); ++span) {
+    if (!is_drop_reason(span->second.outcome)) continue;
+    state_.counters.outcome_counts.at(to_integer(span->second.outcome)) -=
+        std::min(span->second.last + 1, first_frame_id) - span->first.frame_id;
+  }
   run.first_frame_id = first_frame_id;
   return change_run(std::move(run));
+}
+
+bool Transition::operator()(const ReachRunEnd& command) {
+  return command.run_id == state_.run.run_id && state_.run.state == RunState::kStopping &&
+         !std::exchange(state_.is_run_end_reached, true);
 }
 
 RunInfo* Transition::find_active_run(RunId run_id) {
@@ -86,6 +99,7 @@ RunInfo* Transition::find_active_run(RunId run_id) {
 bool Transition::start_run(const RunInfo& run) {
   state_.run = run;
   state_.run.end_frame_id.reset();
+  state_.is_run_end_reached = false;
   state_.counters = {};
   const auto has_no_frames = [&](const auto& entry) {
     const auto frame = state_.frames.lower_bound({entry.first, 0});

@@ -27,6 +27,7 @@ class Transition {
   bool operator()(const RunChanged& command);
   bool operator()(const ContinueRun& command);
   bool operator()(const SetRunStart& command);
+  bool operator()(const ReachRunEnd& command);
   bool operator()(const ListSenders& command);
   bool operator()(const ReceiverChanged& command);
   bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }

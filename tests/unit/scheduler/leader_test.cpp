@@ -129,9 +129,12 @@ TEST_F(LeaderTest, EndsTheRunAtTheLastFrameOfMostSenders) {
   EXPECT_EQ(find_end_frame_id(*leader_), 3);
   publish_frame(5000);
   advance_by(5ms);
-  EXPECT_EQ(find_end_frame_id(*leader_), 5001);
+  EXPECT_EQ(find_end_frame_id(*leader_), 3);
+  publish_frame(5001);
+  advance_by(5ms);
+  EXPECT_EQ(find_end_frame_id(*leader_), 5002);
   const Leader next_leader(leader_->get_state(), BeginTerm{2}, farm_, timing_, now_, now_);
-  EXPECT_EQ(find_end_frame_id(next_leader), 5001);
+  EXPECT_EQ(find_end_frame_id(next_leader), 5002);
 }
 
 TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {

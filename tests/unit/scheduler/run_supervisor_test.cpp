@@ -25,6 +25,7 @@ class RunSupervisorTest : public testing::Test {
     bool is_skipping = false;
     TimePoint publish_time = kNever;
     RunId run_id = kRunId;
+    Duration skip_duration{};
   };
 
   RunSupervisorTest() {
@@ -127,6 +128,10 @@ class RunSupervisorTest : public testing::Test {
       status.latest_piece = {readout.next_frame_id - 1, 0,
                              to_microseconds(now_ - readout.publish_time)};
     }
+    if (readout.is_skipping) {
+      readout.skip_duration += kFramePeriod;
+      status.skip_duration = to_microseconds(readout.skip_duration);
+    }
     farm_.record_status(status, now_);
     leader_->handle_sender_status(status, now_);
   }
@@ -189,7 +194,7 @@ TEST_F(RunSupervisorTest, AStopThatPrecedesTheFirstFrameLeavesTheStartOpen) {
 
 TEST_F(RunSupervisorTest, ARunWithoutPiecesStopsAtItsLastFrameId) {
   readouts_.fill({.is_publishing = false});
-  execute_command({"stop", StopRunRequest{.last_frame_id = 9}});
+  execute_command({"stop", StopRunRequest{.last_frame_id = 9, .has_readout_ended = true}});
   advance_by(2s);
   EXPECT_EQ(get_run().state, RunState::kStopped);
   EXPECT_EQ(drop_count_, 10);

@@ -1,0 +1,15 @@
+# A stop during a stall cut off published frames
+
+Found by an independent tester, a model. `run stop` during a pause of the senders of 0.8 s left out 49 frames,
+and the report was clean.
+
+**Cause.** The end came from the reports that the leader happened to have.
+
+**Fix.** The stop waits until half of the senders have sent a status in the request's round or later, with no backlog left.
+It waits at most the drop age: by then no piece from before the request can be saved, and a run whose senders
+are dead must remain stoppable.
+
+**Cost.** A stop can take one more round trip of the client, about 50 ms. After a longer outage of most senders,
+the run ends at the last frame that the leader knows.
+
+**Tests.** `CommandEvidenceTest.StopWaitsForStalledSenders`.

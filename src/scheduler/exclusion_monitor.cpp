@@ -1,0 +1,122 @@
+#include "scheduler/exclusion_monitor.h"
+
+#include <set>
+#include <utility>
+
+namespace tfb {
+
+std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
+  const Duration elapsed =
+      std::min(now - std::exchange(check_time_, now), 2 * timing_.stall_timeout);
+  const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
+  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
+  const std::vector<SenderId>& senders = state_.run.senders;
+  const std::vector<Evidence> evidence = collect_evidence(now);
+  std::erase_if(failures_,
+                [&](const auto& entry) { return !state_.run.contains_sender(entry.first); });
+  std::map<SenderId, Duration> durations;
+  std::size_t working_count = 0;
+  bool do_ids_disagree = false;
+  for (const SenderId id : senders) {
+    const Evidence& found = evidence[to_integer(id)];
+    Failure& failure = failures_[id];
+    if (found.success_time > failure.success_time) {
+      failure.success_time = found.success_time;
+      failure.piece_duration = {};
+    }
+    if (found.omission_time != kNever) {
+      const Duration age = now - std::max(found.omission_time, shared_fault_time_);
+      failure.piece_duration =
+          failure.piece_duration == 0ns ? age : failure.piece_duration + elapsed;
+      do_ids_disagree |= found.is_publishing;
+    } else if (found.is_skipping) {
+      failure.piece_duration =
+          std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
+    }
+    if (found.has_cut_paths) failure.path_duration += elapsed;
+    if (has_saved_frame) failure.path_duration = {};
+    if (found.is_failing()) durations[id] = std::max(failure.piece_duration, failure.path_duration);
+    working_count += found.is_publishing && !found.is_failing();
+  }
+  // If two halves publish different ids, nothing tells which of them is right.
+  if (durations.empty() || 2 * working_count >= senders.size() + do_ids_disagree) return durations;
+  shared_fault_time_ = now;
+  for (auto& [id, failure] : failures_) failure = {.success_time = failure.success_time};
+  return {};
+}
+
+std::vector<ExclusionMonitor::Evidence> ExclusionMonitor::collect_evidence(TimePoint now) const {
+  std::vector<Evidence> evidence(state_.senders.size());
+  for (const SenderId id : state_.run.senders) {
+    Evidence& found = evidence.at(to_integer(id));
+    const auto failure = failures_.find(id);
+    found.success_time =
+        std::max(tracker_.get_completion_time(),
+                 failure == failures_.end() ? kLongAgo : failure->second.success_time);
+    const FrameTracker::Readout& readout = tracker_.get_readout(id);
+    if (farm_.get_sender_liveness(id, now) != Liveness::kUp) continue;
+    if (readout.skip_duration == 0ns) {
+      found.is_publishing = readout.publish_time > now - timing_.frame_deadline;
+    } else {
+      found.is_skipping = readout.publish_time > now - timing_.get_drop_age();
+    }
+  }
+  find_omissions(evidence, now);
+  find_cut_paths(evidence, now);
+  return evidence;
+}
+
+void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint now) const {
+  const RunInfo& run = state_.run;
+  const FrameTracker::FrameMap& frames = tracker_.get_frames();
+  const auto first = frames.lower_bound(run.first_frame_id);
+  for (auto entry = first; entry != frames.end(); ++entry) {
+    const FrameTracker::Frame& frame = entry->second;
+    if (2 * frame.piece_count <= run.senders.size()) continue;
+    for (const SenderId id : run.senders) {
+      TimePoint& time = evidence[to_integer(id)].success_time;
+      if (frame.has_piece_of(id)) time = std::max(time, frame.first_piece_time);
+    }
+  }
+  // A piece that is this late is not merely delayed by an election or a reconnect.
+  const Duration overdue_age = timing_.get_drop_age() / 2;
+  for (auto entry = first; entry != frames.end(); ++entry) {
+    const TimePoint time = entry->second.first_piece_time;
+    if (now - time < overdue_age) continue;
+    for (const SenderId id : tracker_.list_responsible_senders(entry->second)) {
+      Evidence& found = evidence[to_integer(id)];
+      if (time >= found.success_time) found.omission_time = std::min(found.omission_time, time);
+    }
+  }
+}
+
+void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) const {
+  std::set<ReceiverId> receiver_ids;
+  std::size_t attempt_count = 0;
+  std::map<SenderId, std::size_t> missing_counts;
+  for (auto entry = state_.frames.lower_bound({state_.run.run_id, 0});
+       entry != state_.frames.end() && entry->first.run_id == state_.run.run_id; ++entry) {
+    const FrameRecord& frame = entry->second;
+    if (frame.is_saved || frame.is_incomplete() || !frame.receiver_id ||
+        farm_.get_receiver_liveness(state_, *frame.receiver_id, now) != Liveness::kUp) {
+      continue;
+    }
+    const std::vector<SlotReport>& slots = farm_.get_receiver(*frame.receiver_id).report.slots;
+    const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
+    if (slot == slots.end() || !slot->forecast || !slot->forecast->is_stalled) continue;
+    receiver_ids.insert(*frame.receiver_id);
+    ++attempt_count;
+    for (const SenderId id : slot->missing_senders) ++missing_counts[id];
+  }
+  // The fault of a single path may be the receiver's.
+  const auto is_usable = [](const ReceiverRecord& receiver) {
+    return receiver.is_selected && receiver.accepts_frames() && receiver.is_presumed_up();
+  };
+  if (receiver_ids.size() == 1 && std::ranges::count_if(state_.receivers, is_usable) > 1) return;
+  for (const auto& [id, count] : missing_counts) {
+    if (state_.run.contains_sender(id))
+      evidence[to_integer(id)].has_cut_paths = count == attempt_count;
+  }
+}
+
+}  // namespace tfb

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/policy/frame_tracker.h"
+
+namespace tfb {
+
+// Measures for how long each sender has failed every frame by its own fault, while the others
+// worked. A pause of the detector neither counts nor ends a failure. A fault that most senders
+// share ends every failure, and a full buffer is none, because its cause is downstream.
+class ExclusionMonitor {
+ public:
+  ExclusionMonitor(const ClusterState& state, const FrameTracker& tracker, const FarmMonitor& farm)
+      : state_(state), tracker_(tracker), farm_(farm), timing_(farm.get_timing()) {}
+
+  // Call every stall_timeout. Returns the run's senders that are failing now, with the duration.
+  std::map<SenderId, Duration> update_failures(TimePoint now);
+
+ private:
+  // What one check finds out about a sender.
+  struct Evidence {
+    bool is_failing() const { return omission_time != kNever || is_skipping || has_cut_paths; }
+
+    TimePoint success_time = kLongAgo;  // Of its newest piece that agrees with most senders.
+    TimePoint omission_time = kNever;   // Of the oldest overdue frame since then that it blocks.
+    bool is_publishing = false;         // It is up, and its readout publishes data.
+    bool is_skipping = false;
+    bool has_cut_paths = false;  // Every stalled attempt lacks its piece.
+  };
+
+  struct Failure {
+    TimePoint success_time = kLongAgo;
+    Duration piece_duration{};  // Without a piece for any frame.
+    Duration path_duration{};   // Without a path to the receivers.
+  };
+
+  // Indexed by SenderId.
+  std::vector<Evidence> collect_evidence(TimePoint now) const;
+  void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
+  void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) const;
+
+  const ClusterState& state_;
+  const FrameTracker& tracker_;
+  const FarmMonitor& farm_;
+  const Timing& timing_;
+  std::map<SenderId, Failure> failures_;
+  TimePoint check_time_ = kLongAgo;
+  TimePoint shared_fault_time_ = kLongAgo;
+  std::uint64_t saved_count_ = 0;
+};
+
+}  // namespace tfb

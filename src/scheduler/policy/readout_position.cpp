@@ -1,0 +1,86 @@
+#include "scheduler/policy/readout_position.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace tfb {
+
+namespace {
+
+constexpr FrameId kUsualGapFactor = 4;
+
+}  // namespace
+
+void ReadoutPosition::set_start(FrameId frame_id) {
+  passed_id_ = frame_id;
+  confirmed_count_ = 0;
+  for (const Arrival& arrival : std::exchange(arrivals_, {})) {
+    record_frame(arrival.frame_id, arrival.publish_time, arrival.time);
+  }
+}
+
+void ReadoutPosition::record_frame(FrameId frame_id, TimePoint publish_time, TimePoint now) {
+  if (frame_id < passed_id_ || frame_id == get_newest_frame_id()) return;
+  while (!arrivals_.empty() && arrivals_.back().frame_id >= frame_id) arrivals_.pop_back();
+  confirmed_count_ = std::min(confirmed_count_, arrivals_.size());
+  const bool is_adjacent = !arrivals_.empty() && arrivals_.back().frame_id + 1 == frame_id;
+  arrivals_.push_back({frame_id, publish_time, now});
+  if (arrivals_.size() - confirmed_count_ >= kConfirmationCount) ++confirmed_count_;
+  const FrameId gap = frame_id - get_end_frame_id();
+  if (gap == 0 || (is_adjacent && gap <= kOutlierDistance)) confirmed_count_ = arrivals_.size();
+}
+
+FrameId ReadoutPosition::update_passed_frame_id(TimePoint now) {
+  for (std::size_t index = 0;
+       index < confirmed_count_ && now - arrivals_[index].time >= drop_age_;) {
+    passed_id_ = std::max(passed_id_, arrivals_[index].frame_id);
+    // The latest ones stay, for the position and the usual gap.
+    if (confirmed_count_ > kConfirmationCount) {
+      arrivals_.pop_front();
+      --confirmed_count_;
+    } else {
+      ++index;
+    }
+  }
+  return passed_id_;
+}
+
+FrameId ReadoutPosition::get_end_frame_id() const {
+  if (confirmed_count_ == 0) return passed_id_;
+  return std::max(passed_id_, arrivals_[confirmed_count_ - 1].frame_id + 1);
+}
+
+std::optional<FrameId> ReadoutPosition::get_newest_frame_id() const {
+  if (arrivals_.empty()) return std::nullopt;
+  return arrivals_.back().frame_id;
+}
+
+TimePoint ReadoutPosition::get_first_arrival_time() const {
+  return arrivals_.empty() ? kLongAgo : arrivals_.front().time;
+}
+
+FrameId ReadoutPosition::estimate_usual_gap() const {
+  if (arrivals_.size() < kConfirmationCount) return kUsualGapFactor;
+  std::array<FrameId, kConfirmationCount - 1> steps{};
+  auto arrival = arrivals_.rbegin();
+  for (FrameId& step : steps) {
+    step = arrival->frame_id - std::next(arrival)->frame_id;
+    ++arrival;
+  }
+  std::ranges::sort(steps);
+  return kUsualGapFactor * std::min(steps[steps.size() / 2], kMaxFrameId / (2 * kUsualGapFactor));
+}
+
+double ReadoutPosition::estimate_frame_rate_hz(Duration min_duration, TimePoint now) const {
+  std::size_t frame_count = 0;
+  TimePoint first_time = now - min_duration;
+  for (const Arrival& arrival : arrivals_) {
+    if (arrival.publish_time < now - drop_age_) continue;
+    ++frame_count;
+    first_time = std::min(first_time, arrival.publish_time);
+  }
+  return frame_count < 2 ? 0 : static_cast<double>(frame_count) / to_seconds(now - first_time);
+}
+
+}  // namespace tfb

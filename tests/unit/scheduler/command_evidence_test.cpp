@@ -1,0 +1,146 @@
+// Operator commands that arrive while the leader has not heard the nodes that they depend on.
+#include "run_fixture.h"
+
+namespace tfb {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr CommandStatus kDeferred = CommandStatus::kNotLeader;
+const RetireRequest kRetirement{{{"receiver-0"}}};
+const ContinueRunRequest kInclusion{.previous_run_id = kRunId, .included_patterns = {"2"}};
+
+class CommandEvidenceTest : public RunTest {
+ protected:
+  void SetUp() override {
+    start_run(3, /*is_start_open=*/false, /*receiver_count=*/20);
+    advance_by(4s);
+  }
+
+  void stop_run() {
+    ASSERT_EQ(execute_request(StopRunRequest{}).status, CommandStatus::kDone);
+    pause_detector(100ms);
+    ASSERT_FALSE(get_run().is_active());
+  }
+};
+
+TEST_F(CommandEvidenceTest, RetirementWaitsForAReceiverThatHasNotReconnected) {
+  silent_receivers_ = {ReceiverId{0}};
+  restart_replicas();
+  advance_by(1s);
+  EXPECT_EQ(submit_command({"retire", kRetirement}).status, kDeferred);
+  silent_receivers_.clear();
+  EXPECT_EQ(execute_request(kRetirement).status, CommandStatus::kRefused);
+}
+
+TEST_F(CommandEvidenceTest, ReceiverThatNeverReconnectsIsRetired) {
+  silent_receivers_ = {ReceiverId{0}};
+  restart_replicas();
+  EXPECT_EQ(execute_request(kRetirement).status, CommandStatus::kDone);
+}
+
+TEST_F(CommandEvidenceTest, NeitherAClosedConnectionNorAStallOfTheLeaderPermitsARetirement) {
+  farm_->record_receiver_disconnect(ReceiverId{0});
+  EXPECT_EQ(submit_command({"retire", kRetirement}).status, kDeferred);
+  silent_receivers_ = {ReceiverId{0}};
+  now_ += 10s;
+  farm_->restart_timers(now_ - 10s, now_);
+  pause_detector(500ms);
+  EXPECT_EQ(submit_command({"retire", kRetirement}).status, kDeferred);
+}
+
+TEST_F(CommandEvidenceTest, AbandonmentWaitsForSendersThatHaveNotReconnected) {
+  is_reconstruction_stalled_ = true;
+  const FrameKey key{kRunId, next_frame_id_};
+  advance_by(kFramePeriod);
+  const ReceiverRecord& owner = get_state().get_receiver(*get_state().frames.at(key).receiver_id);
+  sources_[1].has_cut_paths = true;
+  ASSERT_TRUE(leader_->propose_command(RefetchFrame{key, owner.incarnation}, now_));
+  sources_[1].is_up = false;
+  restart_replicas();
+  pause_detector(500ms);
+  EXPECT_EQ(submit_command({"abandon", AbandonRequest{kRunId}}).status, kDeferred);
+  EXPECT_EQ(execute_request(AbandonRequest{kRunId}).status, CommandStatus::kDone);
+  EXPECT_EQ(get_state().find_frame(key), nullptr);
+}
+
+TEST_F(CommandEvidenceTest, DrainKnowsTheFrameRateDuringASenderOutage) {
+  sources_[1].is_up = false;
+  advance_by(1100ms);
+  EXPECT_EQ(execute_request(DrainRequest{{{"receiver-1*"}}}).status, CommandStatus::kRefused);
+  EXPECT_EQ(execute_request(DrainRequest{{{"receiver-1"}}}).status, CommandStatus::kDone);
+}
+
+TEST_F(CommandEvidenceTest, DrainWaitsForTheFrameRateAfterARestart) {
+  restart_replicas();
+  const DrainRequest drain{{{"receiver-1*"}}};
+  EXPECT_EQ(submit_command({"drain", drain}).status, kDeferred);
+  advance_by(100ms);
+  EXPECT_EQ(execute_request(drain).status, CommandStatus::kRefused);
+}
+
+TEST_F(CommandEvidenceTest, NewLeaderDoesNotIncludeADeadSender) {
+  sources_[2].is_up = false;
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  advance_by(2s);
+  elect_leader();
+  const CommandResult result = execute_request(kInclusion);
+  EXPECT_EQ(result.status, CommandStatus::kRefused);
+  EXPECT_THAT(result.node_names, ElementsAre("2"));
+}
+
+TEST_F(CommandEvidenceTest, NewLeaderStartsNoRunWithADeadSender) {
+  stop_run();
+  sources_[2].is_up = false;
+  pause_detector(1s);
+  elect_leader();
+  const CommandResult result = execute_request(StartRunRequest{});
+  EXPECT_EQ(result.status, CommandStatus::kRefused);
+  EXPECT_THAT(result.node_names, ElementsAre("2"));
+}
+
+TEST_F(CommandEvidenceTest, SenderThatRefusesConnectionsJoinsNoRun) {
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  change_report_ = [](ReceiverReport& report) { report.closed_senders = {SenderId{2}}; };
+  advance_by(1s);
+  EXPECT_EQ(execute_request(kInclusion).status, CommandStatus::kRefused);
+  stop_run();
+  EXPECT_EQ(execute_request(StartRunRequest{}).status, CommandStatus::kRefused);
+}
+
+TEST_F(CommandEvidenceTest, SenderThatTheReceiversFilesLackIsNotIncluded) {
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  change_report_ = [](ReceiverReport& report) { report.sender_count = 2; };
+  advance_by(1s);
+  EXPECT_EQ(execute_request(kInclusion).status, CommandStatus::kRefused);
+}
+
+TEST_F(CommandEvidenceTest, BacklogDoesNotPostponeAnInclusion) {
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  for (Source& source : sources_) source.is_up = false;
+  advance_by(1200ms);
+  for (Source& source : sources_) source.is_up = true;
+  restart_replicas();
+  ASSERT_EQ(execute_request(kInclusion).status, CommandStatus::kDone);
+  EXPECT_NEAR(get_run().first_frame_id - next_frame_id_, 600ms / kFramePeriod, 5);
+}
+
+TEST_F(CommandEvidenceTest, StopWaitsForStalledSenders) {
+  for (Source& source : sources_) source.is_up = false;
+  advance_by(500ms);
+  EXPECT_EQ(submit_command({"stop", StopRunRequest{}}).status, kDeferred);
+  pause_detector(300ms);
+  for (Source& source : sources_) source.is_up = true;
+  stop_run();
+  EXPECT_EQ(get_run().end_frame_id, next_frame_id_);
+  EXPECT_EQ(saved_ids_.size(), next_frame_id_);
+}
+
+TEST_F(CommandEvidenceTest, RunWithoutSendersCanBeStopped) {
+  for (Source& source : sources_) source.is_up = false;
+  stop_run();
+  EXPECT_EQ(get_run().end_frame_id, next_frame_id_);
+}
+
+}  // namespace
+}  // namespace tfb

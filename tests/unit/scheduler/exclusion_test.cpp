@@ -1,0 +1,135 @@
+#include "run_fixture.h"
+
+namespace tfb {
+namespace {
+
+class ExclusionTest : public RunTest {
+ protected:
+  void start_excluding_run(std::size_t sender_count) {
+    start_run(sender_count);
+    enable_auto_exclusion();
+    advance_by(1s);
+  }
+
+  std::vector<int> list_excluded_senders() const {
+    std::vector<int> indexes;
+    for (int index = 0; index < std::ssize(sources_); ++index) {
+      if (!get_run().contains_sender(static_cast<SenderId>(index))) indexes.push_back(index);
+    }
+    return indexes;
+  }
+};
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST_F(ExclusionTest, SenderThatSkipsSomeFramesStaysBesideADeadOne) {
+  start_excluding_run(6);
+  sources_[1].skip_period = 10;
+  sources_[5].is_up = false;
+  advance_by(8s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(5));
+}
+
+TEST_F(ExclusionTest, EndOfASharedOutageExcludesNobody) {
+  start_excluding_run(8);
+  for (std::size_t index = 0; index < 6; ++index) sources_[index].is_up = false;
+  advance_by(5s);
+  for (std::size_t index = 0; index < 6; ++index) {
+    sources_[index].is_up = true;
+    advance_by(200ms);
+  }
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, ReadoutThatSkipsWhileTheOthersAreSilentStays) {
+  start_excluding_run(4);
+  for (Source& source : sources_) source.is_publishing = false;
+  sources_[0] = {.skip_period = 1};
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, ReadoutsThatAllSkipStay) {
+  start_excluding_run(4);
+  for (Source& source : sources_) source.skip_period = 1;
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, FullBufferIsNoFaultOfTheSender) {
+  start_excluding_run(4);
+  sources_[0].is_overflowing = true;
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, OfTwoReadoutsWithDifferentIdsNeitherIsExcluded) {
+  start_excluding_run(2);
+  sources_[0].id_offset = 400;
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, ReadoutThatIsAheadOfTheMajorityIsExcluded) {
+  start_excluding_run(3);
+  sources_[0].id_offset = 400;
+  advance_by(4s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(0));
+  expect_building();
+}
+
+TEST_F(ExclusionTest, SenderWithoutDataPathsIsExcluded) {
+  start_excluding_run(4);
+  sources_[2].has_cut_paths = true;
+  advance_by(2900ms);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+  advance_by(3s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
+TEST_F(ExclusionTest, DeadSenderIsExcludedIfFramesComeInBursts) {
+  start_excluding_run(4);
+  sources_[2].is_up = false;
+  for (int burst = 0; burst < 3; ++burst) {
+    advance_by(1s);
+    pause_detector(2s);
+  }
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
+TEST_F(ExclusionTest, PauseOfTheDetectorDoesNotCountAsFailure) {
+  start_excluding_run(4);
+  sources_[2].is_publishing = false;
+  for (int burst = 0; burst < 2; ++burst) {
+    advance_by(kFramePeriod);
+    pause_detector(10s);
+  }
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, ExclusionDoesNotFixAnOpenStartAtItsLowerBound) {
+  start_run(2, /*is_start_open=*/true);
+  enable_auto_exclusion(1s);
+  next_frame_id_ = kFarFrameId;
+  sources_[1].is_publishing = false;
+  advance_by(2s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(1));
+  EXPECT_GE(get_run().first_frame_id, kFarFrameId);
+  expect_building(2s);
+  EXPECT_EQ(get_state().history.find_outcome({kRunId, 0}), std::nullopt);
+}
+
+TEST_F(ExclusionTest, AttemptsThatWaitForTheExcludedSenderYieldTheirSlots) {
+  start_run(4, /*is_start_open=*/false, /*receiver_count=*/20);
+  advance_by(1s);
+  sources_[3].is_up = false;
+  advance_by(800ms);
+  ASSERT_EQ(exclude_sender(3).status, CommandStatus::kDone);
+  EXPECT_LT(get_run().first_frame_id, next_frame_id_);
+  expect_building();
+  EXPECT_EQ(count_outcomes(Outcome::kNoCredit), 0);
+}
+
+}  // namespace
+}  // namespace tfb
