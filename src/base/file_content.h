@@ -15,13 +15,15 @@ struct FileContent {
   int error_number = 0;                                  // Of the last read that failed.
 };
 
-// Reads from `offset` to the end of the file. Throws std::system_error if it cannot be opened.
-FileContent read_file_content(const std::filesystem::path& path, std::uint64_t offset = 0);
+// Reads from `offset` to the end of the file, and at most `max_bytes`. Throws std::system_error if
+// it cannot be opened.
+FileContent read_file_content(const std::filesystem::path& path, std::uint64_t offset = 0,
+                              std::uint64_t max_bytes = UINT64_MAX);
 
-// Call before mapping a small file whose format detects zeroed parts. If the file has unreadable
+// Call before mapping a file whose format detects zeroed parts. If the file has unreadable
 // sectors, it is kept as PATH.damaged and replaced by its readable bytes, with `header` if its
 // start is unreadable; the result is then true. Throws std::system_error, and changes nothing, if
-// no byte is readable: the whole disk has failed.
+// no byte of its first 4 MiB is readable: the whole disk has failed.
 bool replace_unreadable_file(const std::filesystem::path& path, ByteView header = {});
 
 // Throws std::system_error if `content` is not empty and has no readable byte.

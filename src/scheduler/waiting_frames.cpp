@@ -36,6 +36,10 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
     for (const BackupCopy& backup : copies.backups) {
       wait.down_node_names.push_back(state.get_receiver(backup.holder_id).profile.name);
     }
+    if (copies.pieces == PieceState::kSenderDown) {
+      wait.down_node_names.insert(wait.down_node_names.end(), down_sender_names.begin(),
+                                  down_sender_names.end());
+    }
   } else if (copies.backups.empty() && !down_sender_names.empty()) {
     wait.cause = WaitCause::kSenders;
     wait.down_node_names = down_sender_names;

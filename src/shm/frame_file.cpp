@@ -1,8 +1,12 @@
 #include "shm/frame_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <algorithm>
+
+#include "base/file_content.h"
 
 namespace tfb {
 
@@ -108,8 +112,12 @@ MappedFile open_frame_buffer(const std::filesystem::path& path, FrameDimensions 
   const auto can_keep = [&](const MappedFile& file) {
     return prepare_existing_buffer(file, dimensions, min_piece_count);
   };
-  return open_or_create_buffer(path, make_frame_buffer_header(dimensions), can_keep,
-                               carry_over_slots);
+  const BufferHeader header = make_frame_buffer_header(dimensions);
+  // The checksums then show which slots are damaged.
+  if (exists(path) && !MappedFile(path, O_RDONLY, PROT_NONE).is_on_tmpfs()) {
+    replace_unreadable_file(path, get_object_bytes(header));
+  }
+  return open_or_create_buffer(path, header, can_keep, carry_over_slots);
 }
 
 }  // namespace tfb

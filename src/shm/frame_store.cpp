@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -24,11 +25,16 @@ std::int64_t generate_process_token() {
   return std::uniform_int_distribution<std::int64_t>(kMinProcessToken, kMaxProcessToken)(device);
 }
 
+// A file that cannot be read differs.
 bool have_equal_content(const std::filesystem::path& first, const std::filesystem::path& second) {
   std::ifstream first_stream(first, std::ios::binary);
   std::ifstream second_stream(second, std::ios::binary);
   using Iterator = std::istreambuf_iterator<char>;
-  return std::equal(Iterator(first_stream), Iterator(), Iterator(second_stream), Iterator());
+  try {
+    return std::equal(Iterator(first_stream), Iterator(), Iterator(second_stream), Iterator());
+  } catch (const std::ios_base::failure&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -120,6 +126,9 @@ class FrameStore::Implementation {
     const auto pieces = layout.read_pieces(index, header);
     if (!pieces) throw std::runtime_error(fmt::format("slot {} has a corrupt piece table", index));
     create_synced_directories(directory);
+    // A receiver of another cluster may write a frame with the same ids.
+    const FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+    check_system_call(flock(lock.get(), LOCK_EX), "cannot lock " + directory.string());
     const std::string stem = fmt::format("run-{}-frame-{}", header.run_id, header.frame_id);
     auto path = directory / (stem + ".tfb");
     const std::filesystem::path temporary_path = path.string() + ".new";
@@ -314,6 +323,11 @@ std::optional<std::vector<PieceView>> FrameStore::find_frame(FrameKey key) const
     }
   }
   return std::nullopt;
+}
+bool FrameStore::is_slot_intact(SlotIndex slot_index) const {
+  const auto pieces = implementation_->layout.read_pieces(
+      slot_index, implementation_->get_slot(slot_index).load_frame_header());
+  return pieces && find_corrupt_piece(*pieces) == nullptr;
 }
 WorkerStatus FrameStore::get_worker_status() const { return implementation_->get_worker_status(); }
 bool FrameStore::has_deleted_file() const { return implementation_->has_deleted_file(); }

@@ -53,6 +53,8 @@ class FrameStore {
   const std::vector<SlotIndex>& get_damaged_slots() const;
   // Returns the pieces of the sealed slot that holds `key`, valid until that slot is cleared.
   std::optional<std::vector<PieceView>> find_frame(FrameKey key) const;
+  // Verifies the checksums of a sealed slot.
+  bool is_slot_intact(SlotIndex slot_index) const;
   // At least sender_count.
   std::uint32_t get_max_piece_count() const;
   // Page-aligned, slot_bytes long, and valid for the life of the store.

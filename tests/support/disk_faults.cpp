@@ -17,9 +17,9 @@ struct stat get_file_status(int descriptor) {
   return status;
 }
 
-void wait_while_blocked() {
-  disk_faults.blocked_call_count += disk_faults.is_blocked ? 1 : 0;
-  while (disk_faults.is_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+void wait_while_blocked(const std::atomic<bool>& is_blocked = disk_faults.is_blocked) {
+  disk_faults.blocked_call_count += is_blocked ? 1 : 0;
+  while (is_blocked) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace
@@ -36,7 +36,8 @@ void DiskFaults::set_unreadable(const std::filesystem::path& path, std::uint64_t
 void DiskFaults::clear_faults() {
   unreadable_inode = 0;
   sync_failure_count = blocked_call_count = 0;
-  does_failed_sync_lose_data = is_blocked = false;
+  does_failed_sync_lose_data = is_blocked = is_fsync_blocked = false;
+  blocked_offset = 0;
 }
 
 }  // namespace tfb
@@ -44,8 +45,8 @@ void DiskFaults::clear_faults() {
 using tfb::disk_faults;
 
 extern "C" ssize_t pread(int descriptor, void* buffer, std::size_t size, off_t offset) {
-  tfb::wait_while_blocked();
   const auto first = static_cast<std::uint64_t>(offset);
+  if (first >= disk_faults.blocked_offset) tfb::wait_while_blocked();
   if (disk_faults.unreadable_inode != 0 && first < disk_faults.unreadable_end &&
       first + size > disk_faults.unreadable_offset &&
       tfb::get_file_status(descriptor).st_ino == disk_faults.unreadable_inode) {
@@ -53,6 +54,11 @@ extern "C" ssize_t pread(int descriptor, void* buffer, std::size_t size, off_t o
     return -1;
   }
   return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+
+extern "C" int fsync(int descriptor) {
+  tfb::wait_while_blocked(disk_faults.is_fsync_blocked);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
 extern "C" int fdatasync(int descriptor) {

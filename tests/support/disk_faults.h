@@ -1,4 +1,4 @@
-// Faults of the disk under a test program. Link disk_faults.cpp, which replaces pread and
+// Faults of the disk under a test program. Link disk_faults.cpp, which replaces pread, fsync and
 // fdatasync.
 #pragma once
 
@@ -18,7 +18,9 @@ struct DiskFaults {
   std::atomic<int> sync_failure_count = 0;  // So many of the next calls of fdatasync fail.
   // A failing sync also zeroes the file's second half, as if the kernel had dropped its pages.
   std::atomic<bool> does_failed_sync_lose_data = false;
-  std::atomic<bool> is_blocked = false;  // Reads and syncs wait.
+  std::atomic<bool> is_blocked = false;           // Reads and syncs wait.
+  std::atomic<std::uint64_t> blocked_offset = 0;  // Reads that begin before it do not wait.
+  std::atomic<bool> is_fsync_blocked = false;
   std::atomic<int> blocked_call_count = 0;
 
   std::atomic<std::uint64_t> unreadable_inode = 0;

@@ -229,6 +229,7 @@ void BackupStore::apply_check(const AttemptKey& backup, const FileCheck& check) 
   if (std::exchange(file.is_checked, true) && file.status == status) return;
   file.status = status;
   if (status == SlotStatus::kMissing) ++counters_.lost_file_count;
+  if (status >= SlotStatus::kUnreadable) ++counters_.read_error_count;
   if (status != SlotStatus::kComplete) {
     log_error(status == SlotStatus::kMissing ? "backup_lost" : "backup_not_read",
               {{"path", disk_.get_path(backup).string()}, {"cause", check.cause}});

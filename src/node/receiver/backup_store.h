@@ -15,6 +15,7 @@ struct BackupCounters {
   std::uint64_t unreadable_count = 0;  // Saved backups that are kUnreadable or kNotFound.
   std::uint64_t written_count = 0;
   std::uint64_t write_error_count = 0;
+  std::uint64_t read_error_count = 0;  // Of changes to those states.
   std::uint64_t lost_file_count = 0;
 };
 

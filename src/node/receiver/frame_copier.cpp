@@ -65,6 +65,8 @@ void FrameCopier::add_metrics(MetricsPage& page) const {
                    counters.written_count);
   page.add_counter("receiver_backup_write_errors_total", "Backups that could not be written.",
                    counters.write_error_count);
+  page.add_counter("receiver_backup_read_errors_total", "Backups that became unreadable.",
+                   counters.read_error_count);
   page.add_counter("receiver_lost_backups_total", "Backup files found missing or corrupt.",
                    counters.lost_file_count);
 }

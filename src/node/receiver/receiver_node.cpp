@@ -173,6 +173,11 @@ class ReceiverNode final : ReceiverOutput {
     receiver_.set_worker_status(store_.get_worker_status());
   }
 
+  void discard_corrupt_slot(SlotIndex slot_index) {
+    log_error("frame_corrupt", {{"slot_index", slot_index}});
+    receiver_.discard_corrupt_slot(slot_index);
+  }
+
   PieceReceiverCallbacks make_transport_callbacks() {
     return {[this](SenderId sender_id, ConnectionEvent event) {
               if (event == ConnectionEvent::kClosed)
@@ -238,17 +243,25 @@ class ReceiverNode final : ReceiverOutput {
   }
   void resume_assembly(AttemptId attempt) override { transport_.resume_assembly(attempt); }
   void cancel_assembly(AttemptId attempt) override { copier_.cancel_assembly(attempt); }
+  // A worker that has exited may have damaged the slot, or have exited because of a damage.
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override {
-    store_.offer_slot(slot_index, is_possible_redelivery);
+    if (!is_possible_redelivery) return store_.offer_slot(slot_index, false);
+    slot_writer_.verify_slot(
+        slot_index, [this, slot_index] { store_.offer_slot(slot_index, true); },
+        std::bind_front(&ReceiverNode::discard_corrupt_slot, this, slot_index));
   }
-  bool withdraw_slot(SlotIndex slot_index) override { return store_.withdraw_slot(slot_index); }
+  bool withdraw_slot(SlotIndex slot_index) override {
+    slot_writer_.cancel_verification(slot_index);
+    return store_.withdraw_slot(slot_index);
+  }
   void clear_slot(SlotIndex slot_index) override {
     slot_writer_.cancel_quarantine(slot_index);
     store_.clear_slot(slot_index);
   }
   void quarantine_slot(SlotIndex slot_index) override {
-    slot_writer_.quarantine_slot(slot_index,
-                                 [this, slot_index] { receiver_.complete_quarantine(slot_index); });
+    slot_writer_.quarantine_slot(
+        slot_index, [this, slot_index] { receiver_.complete_quarantine(slot_index); },
+        std::bind_front(&ReceiverNode::discard_corrupt_slot, this, slot_index));
   }
   void list_backups(std::uint64_t copy_token) override { copier_.list_backups(copy_token); }
   void find_backup(const AttemptKey& backup) override { copier_.find_backup(backup); }

@@ -16,6 +16,7 @@ SlotWriter::SlotWriter(EventLoop& loop, const FrameStore& store, std::uint32_t s
       quarantine_directory_(std::move(quarantine_directory)),
       retry_period_(retry_period),
       quarantines_(slot_count),
+      verifications_(slot_count),
       jobs_(slot_count) {}
 
 void SlotWriter::sync_slot(SlotIndex slot_index, Callback on_synced) {
@@ -30,13 +31,30 @@ void SlotWriter::sync_slot(SlotIndex slot_index, Callback on_synced) {
   });
 }
 
-void SlotWriter::quarantine_slot(SlotIndex slot_index, Callback on_written) {
+void SlotWriter::quarantine_slot(SlotIndex slot_index, Callback on_written, Callback on_corrupt) {
   quarantines_[slot_index] = std::make_shared<Quarantine>(*this, slot_index, std::move(on_written));
+  quarantines_[slot_index]->on_corrupt = std::move(on_corrupt);
   write_quarantine(slot_index);
+}
+
+void SlotWriter::verify_slot(SlotIndex slot_index, Callback on_intact, Callback on_corrupt) {
+  verifications_[slot_index] =
+      std::make_shared<std::pair<Callback, Callback>>(std::move(on_intact), std::move(on_corrupt));
+  jobs_.add_job([this, slot_index, pending = std::weak_ptr(verifications_[slot_index])] {
+    loop_.get_task_queue()->post_task([pending, is_intact = store_.is_slot_intact(slot_index)] {
+      if (const auto callbacks = pending.lock())
+        is_intact ? callbacks->first() : callbacks->second();
+    });
+  });
 }
 
 void SlotWriter::write_quarantine(SlotIndex slot_index) {
   jobs_.add_job([this, slot_index, pending = std::weak_ptr(quarantines_[slot_index])] {
+    if (!store_.is_slot_intact(slot_index)) {
+      return loop_.get_task_queue()->post_task([pending] {
+        if (const auto quarantine = pending.lock()) quarantine->on_corrupt();
+      });
+    }
     bool is_written = false;
     try {
       log_error("frame_quarantined",

@@ -20,14 +20,19 @@ class SlotWriter {
   void sync_slot(SlotIndex slot_index, Callback on_synced);
   // Retries until the file is written, for example until the disk has space. The slot and the
   // senders keep the frame meanwhile.
-  void quarantine_slot(SlotIndex slot_index, Callback on_written);
+  // It writes no slot that has a wrong checksum, and calls `on_corrupt` instead.
+  void quarantine_slot(SlotIndex slot_index, Callback on_written, Callback on_corrupt);
   // No callback or retry follows. It does nothing unless a quarantine is in progress.
   void cancel_quarantine(SlotIndex slot_index) { quarantines_[slot_index].reset(); }
+  // Calls one of the two, unless cancel_verification comes first.
+  void verify_slot(SlotIndex slot_index, Callback on_intact, Callback on_corrupt);
+  void cancel_verification(SlotIndex slot_index) { verifications_[slot_index].reset(); }
 
  private:
   struct Quarantine {
     Quarantine(SlotWriter& writer, SlotIndex slot_index, Callback callback);
     Callback on_written;
+    Callback on_corrupt;
     Timer retry_timer;
   };
 
@@ -38,6 +43,8 @@ class SlotWriter {
   const std::filesystem::path quarantine_directory_;
   Duration retry_period_;
   std::vector<std::shared_ptr<Quarantine>> quarantines_;  // Indexed by SlotIndex.
+  // The same. Each has the callbacks for an intact and for a corrupt slot.
+  std::vector<std::shared_ptr<std::pair<Callback, Callback>>> verifications_;
   JobPool jobs_;
 };
 

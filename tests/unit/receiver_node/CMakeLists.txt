@@ -1,3 +1,3 @@
 tfb_add_test(receiver_node THREADED tfb_receiver_node)
 target_include_directories(receiver_node_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_options(receiver_node_test PRIVATE LINKER:--wrap=pread,--wrap=fsync)
+target_sources(receiver_node_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/support/disk_faults.cpp)

@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <future>
+
 #include "base/checksum.h"
-#include "faulty_disk.h"
+#include "support/disk_faults.h"
 #include "support/loop_utilities.h"
 #include "support/temporary_directory.h"
 
@@ -77,7 +79,7 @@ class BackupStoreTest : public testing::Test {
 
   TemporaryDirectory root_;
   const std::filesystem::path directory_ = root_.get_path() / "backups";
-  FaultyDisk disk_;
+  DiskFaultScope fault_scope_;
   std::map<AttemptId, SlotStatus> statuses_;
   std::vector<AttemptId> stored_attempts_;
   std::optional<EventLoop> loop_;
@@ -86,40 +88,42 @@ class BackupStoreTest : public testing::Test {
 
 TEST_F(BackupStoreTest, FileOnAFailedDiskDoesNotCountUntilTheDiskWorksAgain) {
   write_backup();
-  disk_.set_unreadable_range(0, UINT64_MAX);
+  disk_faults.set_unreadable(get_path(), 0, UINT64_MAX);
   expect_lasting_status(SlotStatus::kUnreadable);
   EXPECT_EQ(store_->get_counters().unreadable_count, 1);
-  disk_.set_unreadable_range(0, 0);
+  disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
 }
 
 TEST_F(BackupStoreTest, UnreadableSectorIsFoundAtTheStart) {
   write_backup();
-  disk_.set_unreadable_range(kSectorOffset, kSectorOffset + 4096);
+  disk_faults.set_unreadable(get_path(), kSectorOffset);
   start_store();
   store_->find_backup(kBackup);
   expect_lasting_status(SlotStatus::kUnreadable);
-  disk_.set_unreadable_range(0, 0);
+  disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
 }
 
 TEST_F(BackupStoreTest, FileOnABlockedDiskDoesNotCount) {
   write_backup();
-  disk_.block_reads_from(0);
+  disk_faults.is_blocked = true;
   start_store(kCopyToken, 20ms);
   store_->find_backup(kBackup);
   wait_for_status(SlotStatus::kUnreadable);
-  disk_.block_reads_from(UINT64_MAX);
+  disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
 }
 
 TEST_F(BackupStoreTest, DestructorDoesNotWaitForAScrub) {
   write_backup();
-  disk_.block_reads_from(kSectorOffset);
+  disk_faults.blocked_offset = kSectorOffset;
+  disk_faults.is_blocked = true;
   start_store();
-  wait_until(*loop_, [&] { return disk_.count_blocked_calls() > 0; });
-  store_.reset();
-  EXPECT_EQ(disk_.count_blocked_calls(), 1);
+  wait_until(*loop_, [&] { return disk_faults.blocked_call_count > 0; });
+  auto destruction = std::async(std::launch::async, [&] { store_.reset(); });
+  EXPECT_EQ(destruction.wait_for(30s), std::future_status::ready);
+  disk_faults.clear_faults();
 }
 
 TEST_F(BackupStoreTest, OnlyTheDirectoryThatHadAFileShowsThatItIsDeleted) {
@@ -150,14 +154,14 @@ TEST_F(BackupStoreTest, FilesOfAnotherClusterAreNeitherListedNorUsedNorDeleted) 
 }
 
 TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
-  disk_.set_syncs_blocked(true);
+  disk_faults.is_fsync_blocked = true;
   begin_write(kBackup);
   const AttemptKey queued{{1, 6}, AttemptId{12}};
   const auto memory = begin_write(queued);
   ASSERT_TRUE(is_resident(memory));
   store_->delete_backup(queued);
   wait_until(*loop_, [&] { return !is_resident(memory); });
-  disk_.set_syncs_blocked(false);
+  disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
   EXPECT_EQ(store_->get_counters().written_count, 1);
 }

@@ -15,7 +15,8 @@ class SlotWriterTest : public testing::Test {
   SlotWriterTest() { store_.seal_slot(1, {1, 7}, {}); }
 
   void quarantine_slot() {
-    writer_.quarantine_slot(1, [this] { ++completion_count_; });
+    writer_.quarantine_slot(
+        1, [this] { ++completion_count_; }, [] { FAIL(); });
   }
 
   TemporaryDirectory directory_;
