@@ -56,6 +56,10 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
 }
 
 void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
+  // The readout has come this far, although it has published nothing since the latest piece.
+  if (!latest_piece_) latest_piece_ = {.publish_time = kLongAgo};
+  latest_piece_->key = {stamped_run_id, frames.last};
+  latest_piece_->kind = PieceKind::kOverflow;
   for (const auto& [run_id, range] : catalog_.resolve_range(stamped_run_id, frames)) {
     // A repeated piece that overflowed must not drop the frame of its first copy.
     OutcomeRanges held;

@@ -72,5 +72,12 @@ TEST_F(BacklogTest, StatusSaysForHowLongTheReadoutHasOnlySkipped) {
   }
 }
 
+TEST_F(BacklogTest, OverflowRangeMovesTheLatestFrameId) {
+  register_sender();
+  sender_.add_overflow_range(1, {0, 99});
+  receive_batches(100ms);
+  EXPECT_EQ(status_.latest_piece.value_or(PieceReport{}).frame_id, 99);
+}
+
 }  // namespace
 }  // namespace tfb
