@@ -12,8 +12,12 @@ std::uint64_t ProgressForecaster::RateSample::get_bytes_per_s(TimePoint now) con
 }
 
 void ProgressForecaster::PeakRate::record_rate(std::uint64_t sample_bytes_per_s,
-                                               std::uint64_t sample_frame_bytes) {
-  if (sample_bytes_per_s <= bytes_per_s) return;
+                                               std::uint64_t sample_frame_bytes, bool is_short) {
+  // A small frame shows the latency, or the burst that a link allows, instead of its rate.
+  const bool is_far_larger = sample_frame_bytes / kMaxExtrapolationFactor > frame_bytes;
+  const bool is_far_smaller = frame_bytes / kMaxExtrapolationFactor > sample_frame_bytes;
+  if (is_far_smaller && is_short) return;
+  if (sample_bytes_per_s <= (is_far_larger ? 0 : bytes_per_s)) return;
   bytes_per_s = sample_bytes_per_s;
   frame_bytes = std::max(frame_bytes, sample_frame_bytes);
 }
@@ -112,14 +116,15 @@ void ProgressForecaster::sample_link_rate(const std::vector<SlotReport>& slots,
     // A shorter sample could be one read of a socket's buffer.
     const bool has_whole_frame =
         newest.pending_bytes == 0 && link_sample_->byte_count >= newest.frame_bytes;
-    if (now - link_sample_->start_time < timing_.stall_timeout && !has_whole_frame) return;
+    const bool is_short = now - link_sample_->start_time < timing_.stall_timeout;
+    if (is_short && !has_whole_frame) return;
     std::uint64_t bytes_per_s = link_sample_->get_bytes_per_s(now);
     // Bytes that waited in the sockets can exceed the link's rate in one sample.
     if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::exceeds_declared_rate)) {
       bytes_per_s = std::min(bytes_per_s, link_bytes_per_s_);
     }
-    peak_.record_rate(bytes_per_s, newest.frame_bytes);
-    recent_peak_.record_rate(bytes_per_s, newest.frame_bytes);
+    peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short);
+    recent_peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short);
   }
   link_sample_ = RateSample{now};
 }

@@ -32,7 +32,9 @@ class ProgressForecaster {
   };
 
   struct PeakRate {
-    void record_rate(std::uint64_t sample_bytes_per_s, std::uint64_t sample_frame_bytes);
+    // `is_short` is true for a sample of less than stall_timeout.
+    void record_rate(std::uint64_t sample_bytes_per_s, std::uint64_t sample_frame_bytes,
+                     bool is_short);
 
     std::uint64_t bytes_per_s = 0;
     std::uint64_t frame_bytes = 0;  // The largest frame that has raised the rate or been completed.

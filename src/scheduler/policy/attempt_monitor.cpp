@@ -247,10 +247,33 @@ std::optional<RevocationCause> AttemptMonitor::find_failure(Attempt& attempt, Ti
   } else if (now - std::max(latest_start_time_, senders_.get_silence_time()) < probe_interval_) {
     return {};
   }
-  if (retry_budget_ < 1) return {};
+  if (retry_budget_ < 1 && !may_exceed_budget(attempt, excess_lag, now)) return {};
   if (attempt.report_due_time <= now) return RevocationCause::kReceiverSilent;
   const bool is_stalled = attempt.report_due_time == kNever && !attempt.missing_senders.empty();
   return is_stalled ? RevocationCause::kMissingSenders : RevocationCause::kSlowTransfer;
+}
+
+AttemptMonitor::RetryHistory AttemptMonitor::get_history(const Attempt& attempt) const {
+  const auto entry = retry_histories_.find(attempt.key.frame_id);
+  return entry == retry_histories_.end() ? RetryHistory{} : entry->second;
+}
+
+// The budget keeps retries from feeding a queue. A lag that outlasts the allowance, while later
+// attempts meet no queue, has another cause. A frame waits for that evidence only once.
+bool AttemptMonitor::may_exceed_budget(const Attempt& attempt, Duration excess_lag,
+                                       TimePoint now) const {
+  return has_later_success(attempt, now) && !admission_.has_queue() &&
+         (excess_lag >= admission_.get_allowance() || get_history(attempt).has_exceeded_budget);
+}
+
+// The frame's earlier attempts predict a retry better than the links' peak rates, which have been
+// wrong about it once. An attempt that would end too late has nothing to lose.
+bool AttemptMonitor::is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const {
+  const Duration retry_duration = get_history(attempt).min_duration;
+  return retry_duration != Duration::max() &&
+         attempt.end_time - now <= scale_duration(retry_duration, kLagMargin) &&
+         attempt.end_time + context_.timing.get_lag_timeout() <=
+             context_.get_drop_time(attempt.key);
 }
 
 // The first bytes of an attempt may be late by a batch period, which a short sample takes for its
@@ -277,7 +300,11 @@ double AttemptMonitor::estimate_retry_speed(AttemptId id) const {
 }
 
 void AttemptMonitor::record_timeout(const Attempt& attempt, RevocationCause cause, TimePoint now) {
-  --retry_budget_;
+  RetryHistory& history = retry_histories_[attempt.key.frame_id];
+  history.has_exceeded_budget |= retry_budget_ < 1;
+  if (cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever)
+    history.min_duration = std::min(history.min_duration, attempt.end_time - attempt.start_time);
+  retry_budget_ = std::max(retry_budget_ - 1, 0.0);
   latest_start_time_ = now;
   const Timing& timing = context_.timing;
   if (!has_later_success(attempt, now))
@@ -297,6 +324,9 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
                                                                 const CanRetry& can_retry,
                                                                 TimePoint now) {
   senders_.update_silences(now);
+  std::erase_if(retry_histories_, [&](const auto& entry) {
+    return !context_.tracker.get_frames().contains(entry.first);
+  });
   const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
@@ -320,6 +350,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     if (attempt.is_syncing() && cause != RevocationCause::kReceiverDisconnected)
       end_time -= context_.timing.get_lag_timeout();
     if (is_advancing) {
+      if (is_as_fast_as_retry(attempt, now)) continue;
       if (!has_reliable_forecast(attempt) &&
           attempt.report_due_time - now < context_.timing.get_lag_timeout())
         continue;

@@ -49,6 +49,10 @@ class AttemptMonitor {
   Duration get_time_since_save(TimePoint now) const { return now - save_time_; }
   // When the farm last carried less than the offered rate.
   TimePoint get_overload_time() const { return overload_time_; }
+  // The retry budget beyond a reserve of one rack's attempts.
+  std::size_t count_spare_retries() const {
+    return static_cast<std::size_t>(std::max(retry_budget_ - kRetryBurstCount / 4, 0.0));
+  }
   Duration get_recent_lag(TimePoint now) const;
   // Those that the attempt lacks, or those that hold up the farm if no report was due yet.
   std::vector<SenderId> list_responsible_senders(AttemptId id) const;
@@ -90,6 +94,15 @@ class AttemptMonitor {
     TimePoint recurrence_time = kLongAgo;
   };
 
+  // What the revoked attempts of an undecided frame have shown.
+  struct RetryHistory {
+    bool has_exceeded_budget = false;
+    Duration min_duration = Duration::max();  // The shortest forecast of one that advanced.
+  };
+
+  RetryHistory get_history(const Attempt& attempt) const;
+  bool may_exceed_budget(const Attempt& attempt, Duration excess_lag, TimePoint now) const;
+  bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
@@ -113,6 +126,7 @@ class AttemptMonitor {
   std::size_t open_count_ = 0;
   double open_time_s_ = 0;  // The integral of open_count_ up to check_time_.
   double retry_budget_ = kRetryBurstCount;
+  std::map<FrameId, RetryHistory> retry_histories_;
   // The timeouts of the receivers whose attempts have been revoked.
   std::map<ReceiverId, OwnTimeout> own_timeouts_;
   // Of the saved attempts, the one that was due last: when it was due, and how late it was.

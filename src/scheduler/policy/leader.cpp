@@ -245,6 +245,7 @@ void Leader::advance_time(TimePoint now) {
   if (now >= probe_time_) {
     probe_time_ = now + timing_.progress_period;
     admission_.set_offered_rate(load_.estimate_offered_rate_hz());
+    turns_.set_spare_retry_count(attempts_.count_spare_retries());
     turns_.update_suspects(now);
     for (const ReceiverId id : prober_.select_receivers(now))
       propose_command(ProbeReceiver{id}, now);

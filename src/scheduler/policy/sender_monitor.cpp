@@ -48,10 +48,17 @@ std::vector<SenderId> SenderMonitor::list_slowest_senders() const {
   const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
   std::vector<SenderId> senders = context_.state.run.senders;
   const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
-  // For the time in its queue, only the pieces of a bottleneck are missing. If the attempts lack
-  // every sender for most of that time, the queue is at the receivers or on a shared path.
-  if (get_count(slowest) - get_count(fastest) < get_count(slowest) * queue_share_ / 2)
+  // For the time in its queue, only the pieces of a bottleneck are missing. Unless the median
+  // sender is spared a part of that time, or the fastest most of it, the queue is one that all
+  // share.
+  std::vector<SenderId> ranking = senders;
+  const auto median = ranking.begin() + (std::ssize(ranking) - 1) / 2;
+  std::ranges::nth_element(ranking, median, {}, get_count);
+  const double queue_count = get_count(slowest) * queue_share_;
+  if (get_count(slowest) - get_count(*median) < kSlackShare * queue_count &&
+      get_count(slowest) - get_count(fastest) < (1 - kSlackShare) * queue_count) {
     return senders;
+  }
   // A difference within the averages' noise tells no sender from another.
   const double threshold =
       get_count(slowest) - std::max(kSlackShare * (get_count(slowest) - get_count(fastest)),

@@ -30,6 +30,11 @@ void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
       receiver.assignment_count + receiver.profile.slot_count) {
     unreported_revocations_.erase(receiver_id);
   }
+  if (entry.failure_count >= 2 && state_.has_unsaved_frame(receiver_id)) {
+    failing_receivers_.insert(receiver_id);
+  } else {
+    failing_receivers_.erase(receiver_id);
+  }
   if (entry.skip_time != kNever && state_.has_unsaved_frame(receiver_id)) entry.skip_time = kNever;
   max_link_bytes_per_s_ = std::max(max_link_bytes_per_s_, report.peak_bytes_per_s);
   if (!has_credit(receiver_id)) return;
@@ -189,8 +194,13 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference)
   const Entry& entry = get_entry(receiver_id);
   if (!preference.is_retry())
     return preference.avoids_repeated_failures && entry.failure_count >= 2;
-  return entry.failure_count >= 1 || entry.has_lagged ||
-         monitor_.get_receiver(receiver_id).late_answer_time > entry.timely_save_time;
+  const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
+  // A timely save says little while an older attempt is still stalled.
+  const bool has_stalled_attempt = std::ranges::any_of(
+      health.report.slots,
+      [](const SlotReport& slot) { return slot.forecast && slot.forecast->is_stalled; });
+  return entry.failure_count >= 1 || entry.has_lagged || has_stalled_attempt ||
+         health.late_answer_time > entry.timely_save_time;
 }
 
 // A receiver takes at most one turn early, or it would get every frame of a failed group.
@@ -332,6 +342,7 @@ bool TurnQueue::has_credit(ReceiverId receiver_id) const {
 bool TurnQueue::is_in_backoff(ReceiverId receiver_id, TimePoint now) {
   const Entry& entry = get_entry(receiver_id);
   if (entry.failure_count == 0) return false;
+  if (entry.failure_count >= 2 && failing_receivers_.size() >= spare_retry_count_) return true;
   const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
   const Duration backoff =
       std::max(entry.backoff, health.report.disconnected_senders.empty() ? 0ns : kReconnectTime);

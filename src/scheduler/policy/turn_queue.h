@@ -20,8 +20,7 @@ class TurnQueue {
   };
 
   struct Preference {
-    // For a retry: the receiver has reported since then, and its last attempt neither failed nor
-    // lagged.
+    // For a retry: the receiver has reported since then, and its attempts do not fail or lag.
     TimePoint report_time = kLongAgo;
     bool avoids_repeated_failures = false;    // Its last two attempts did not both fail.
     std::size_t lookahead_count = 0;          // How many receivers may be passed over.
@@ -41,6 +40,8 @@ class TurnQueue {
   // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
   void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
   void end_backoff(ReceiverId receiver_id);
+  // At most this many receivers that keep failing have an attempt at the same time.
+  void set_spare_retry_count(std::size_t count) { spare_retry_count_ = count; }
   void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
   void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
   // True if a revocation has freed a slot whose credit has yet to arrive.
@@ -107,6 +108,8 @@ class TurnQueue {
   std::set<ReceiverId> suspects_;
   std::set<ReceiverId> unreported_revocations_;
   std::optional<ReceiverId> tested_receiver_;  // Of the latest link test.
+  std::set<ReceiverId> failing_receivers_;  // Those with an attempt, after two failures in a row.
+  std::size_t spare_retry_count_ = SIZE_MAX;
   // Of any receiver so far. An undeclared link is unlimited.
   std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;

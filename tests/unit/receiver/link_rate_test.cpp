@@ -51,6 +51,14 @@ TEST_F(LinkRateTest, TheRateHoldsOnlyForFramesThatHaveArrived) {
   EXPECT_EQ(forecaster_.get_measured_frame_bytes(), kFrameBytes);
 }
 
+TEST_F(LinkRateTest, FramesThatFitABurstDoNotSetTheRateOfLargeOnes) {
+  const ListedFrame small_frame{.frame_bytes = kFrameBytes / 100};
+  run_attempt(small_frame, kFrameBytes);
+  run_attempt({.frame_bytes = kFrameBytes}, 1000);
+  run_attempt(small_frame, kFrameBytes);
+  EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e4);
+}
+
 TEST_F(LinkRateTest, ARateThatIsTooHighFallsAfterTwoRevocationsInARow) {
   run_attempt({.frame_bytes = kFrameBytes}, kFrameBytes);  // It had waited in the sockets.
   run_attempt({.frame_bytes = kFrameBytes}, 1000, 100ms);

@@ -1,0 +1,66 @@
+// A frame gets the retries that save it, and no retry that costs it.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+using RetryTest = LeaderTest;
+
+// The failing receivers answer and reach every sender, so only an attempt shows them. They are more
+// than the retry budget holds.
+TEST_F(RetryTest, HalfOfALargeFarmFailsEveryAttempt) {
+  constexpr std::uint32_t kReceiverCount = 600;
+  start_leader(std::vector<double>(kReceiverCount, 2));
+  for (std::uint32_t index = 0; index < kReceiverCount / 2; ++index)
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  publish_frames(1000, 3ms);
+  EXPECT_EQ(count_outcomes(Outcome::kTransferTimeout), 0);
+  EXPECT_GT(count_outcomes(Outcome::kSaved), 800);
+}
+
+// Without a reserve, each failure would wait for the allowance before its retry.
+TEST_F(RetryTest, ReceiversThatKeepFailingLeaveAReserveOfRetries) {
+  constexpr std::uint32_t kReceiverCount = 120;
+  start_leader(std::vector<double>(kReceiverCount, 1));
+  for (std::uint32_t index = 0; index < kReceiverCount / 2; ++index)
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  publish_frames(700, 20ms);
+  const auto saves = list_commands<SaveFrame>();
+  for (const SaveFrame& save : std::span(saves).last(100)) EXPECT_LT(save.age, 400ms);
+}
+
+TEST_F(RetryTest, ARetryAvoidsAReceiverWithAStalledAttempt) {
+  ClusterState state = make_running_cluster(1, {1, 1});
+  TurnQueue turns(state, farm_);
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+    ReceiverReport report{id, state.get_receiver(id).incarnation, 1, kSlotCount};
+    if (id == ReceiverId{0}) report.slots = {{.forecast = ProgressForecast{.is_stalled = true}}};
+    farm_.record_report(report, true, now_);
+    turns.update_receiver(id, now_);
+  }
+  EXPECT_EQ(turns.choose_receiver(0, {}, now_).value().receiver_id, ReceiverId{0});
+  EXPECT_EQ(turns.choose_receiver(0, {now_}, now_).value().receiver_id, ReceiverId{1});
+}
+
+// Every link needs 700 ms for frame 0, but the small frames have shown a much higher rate.
+TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatIsAsSlowAsItsLast) {
+  std::map<AttemptId, TimePoint> end_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    report.peak_bytes_per_s = 1'000'000;
+    for (SlotReport& slot : report.slots) {
+      if (slot.key.frame_id != 0 || slot.status != SlotStatus::kComplete) continue;
+      const TimePoint end_time = end_times.try_emplace(slot.attempt, now_ + 700ms).first->second;
+      if (now_ >= end_time) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = {SenderId{0}};
+      slot.forecast = ProgressForecast{false, 20ms, to_microseconds(end_time - now_)};
+    }
+  };
+  start_leader(std::vector<double>(12, 100));
+  publish_frames(200, 10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 200);
+  EXPECT_LE(list_commands<RevokeAttempt>().size(), 1);
+}
+
+}  // namespace
+}  // namespace tfb
