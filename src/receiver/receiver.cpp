@@ -120,6 +120,7 @@ class Receiver::Implementation {
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
     if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);
+    table_.advance_isolation(watchdog_, now);
     if (std::exchange(are_connections_changed_, false)) {
       is_repeat_ = false;
       const Duration delay = disconnected_senders_.empty() ? 0ms : kConnectionReportDelay;
@@ -285,9 +286,9 @@ void Receiver::release_slot(SlotIndex slot_index) {
   implementation_->table_.release_slot(slot_index);
 }
 
-void Receiver::record_worker_loss(SlotIndex slot_index) {
+void Receiver::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) {
   implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/false);
-  implementation_->table_.record_worker_loss(slot_index);
+  implementation_->table_.record_worker_loss(slot_index, is_worker_shared);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {

@@ -91,7 +91,8 @@ class Receiver {
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
   // The worker exited while it held the slot, which is sealed again and not offered.
-  void record_worker_loss(SlotIndex slot_index);
+  // With is_worker_shared, it held another frame too.
+  void record_worker_loss(SlotIndex slot_index, bool is_worker_shared = false);
   void complete_quarantine(SlotIndex slot_index);
   // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
   // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.

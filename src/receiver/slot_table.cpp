@@ -7,10 +7,14 @@ namespace tfb {
 
 namespace {
 
+std::uint32_t get_total_delivery_limit(std::uint32_t max_delivery_count) {
+  return std::min(4 * max_delivery_count, 255U);
+}
+
 // A delivery that ended while no receiver process ran points to a fault of the machine, and does
 // not count. A frame can cause that too, by exhausting the memory, so all deliveries have a limit.
 std::uint32_t count_lost_workers(const StoredSlot& stored, std::uint32_t max_delivery_count) {
-  const bool is_exhausted = stored.delivery_count >= std::min(4 * max_delivery_count, 255U);
+  const bool is_exhausted = stored.delivery_count >= get_total_delivery_limit(max_delivery_count);
   return is_exhausted ? max_delivery_count : stored.lost_worker_count;
 }
 
@@ -148,31 +152,84 @@ bool SlotTable::is_exhausted(const Slot& slot) const {
 }
 
 bool SlotTable::is_last_delivery(const Slot& slot) const {
-  return slot.lost_worker_count > 0 && slot.lost_worker_count + 1 == options_.max_delivery_count;
+  return (slot.lost_worker_count > 0 || slot.has_shared_worker) &&
+         slot.lost_worker_count + 1 == options_.max_delivery_count;
+}
+
+bool SlotTable::needs_isolation(const Slot& slot) const {
+  return slot.has_shared_worker && is_last_delivery(slot);
+}
+
+bool SlotTable::is_in_progress(const Slot& slot) {
+  return slot.state == State::kDelivered && slot.is_listed && !slot.is_hung;
+}
+
+// In a handover, a frame that waits may never be offered.
+bool SlotTable::has_isolation() const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    const bool is_waiting = slot.is_listed && slot.state == State::kSealed &&
+                            !slot.redelivery_time && slot.fence == AttemptId{} && !is_handing_over_;
+    return needs_isolation(slot) && (is_waiting || is_in_progress(slot));
+  });
+}
+
+// One frame's crash ends every delivery of its worker, so last deliveries take place one at a time.
+// The release of the other frame causes the next view.
+bool SlotTable::must_wait_for_delivery(const Slot& slot) const {
+  const bool has_last_delivery = std::ranges::any_of(
+      slots_, [&](const Slot& other) { return is_in_progress(other) && is_last_delivery(other); });
+  if (is_last_delivery(slot) && has_last_delivery) return true;
+  if (needs_isolation(slot)) {
+    return !is_isolation_overdue_ && std::ranges::any_of(slots_, is_in_progress);
+  }
+  return has_isolation() && !(is_isolation_overdue_ && has_last_delivery);
+}
+
+void SlotTable::restart_isolation_timeout() {
+  is_isolation_overdue_ = false;
+  isolation_deadline_ = kNever;
+}
+
+void SlotTable::advance_isolation(const WorkerWatchdog& watchdog, TimePoint now) {
+  bool may_offer = was_isolating_;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    const bool is_hung = watchdog.find_hung_worker(index, slot.key, now).has_value();
+    may_offer |= is_hung && !slot.is_hung;
+    slot.is_hung = is_hung;
+  }
+  if (!has_isolation() || watchdog.is_worker_absent()) restart_isolation_timeout();
+  if (now >= isolation_deadline_) {
+    is_isolation_overdue_ = true;
+    isolation_deadline_ = kNever;
+    ++first_offer_index_;
+  }
+  if ((may_offer || has_isolation()) && !is_handing_over_) deliver_sealed_frames();
+  was_isolating_ = has_isolation();
+  if (was_isolating_ && !is_isolation_overdue_ && !watchdog.is_worker_absent()) {
+    isolation_deadline_ = std::min(isolation_deadline_, now + watchdog.get_timeout() / 2);
+  }
 }
 
 void SlotTable::deliver_frame(SlotIndex slot_index) {
   Slot& slot = slots_[slot_index];
   slot.state = State::kSealed;
   if (slot.redelivery_time || slot.fence != AttemptId{}) return;
-  // One frame's crash ends every delivery of its worker, so last deliveries take place one at a
-  // time. The release of the other frame causes the next view.
-  const auto is_in_last_delivery = [&](const Slot& other) {
-    return other.state == State::kDelivered && other.is_listed && is_last_delivery(other);
-  };
-  if (is_last_delivery(slot) && std::ranges::any_of(slots_, is_in_last_delivery)) return;
   if (is_exhausted(slot)) {
     if (!slot.is_quarantine_allowed) return;
     slot.state = State::kQuarantining;
     output_.quarantine_slot(slot_index);
-  } else {
+  } else if (!must_wait_for_delivery(slot)) {
+    if (needs_isolation(slot)) restart_isolation_timeout();
+    slot.is_hung = false;
     slot.state = State::kDelivered;
     output_.offer_slot(slot_index, slot.is_possible_redelivery);
   }
 }
 
 void SlotTable::deliver_sealed_frames() {
-  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+  for (std::size_t count = 0; count < slots_.size(); ++count) {
+    const auto index = static_cast<SlotIndex>((first_offer_index_ + count) % slots_.size());
     if (slots_[index].is_listed && slots_[index].state == State::kSealed) deliver_frame(index);
   }
 }
@@ -189,14 +246,24 @@ void SlotTable::complete_assembly(AttemptId attempt) {
 void SlotTable::release_slot(SlotIndex slot_index) {
   if (slots_.at(slot_index).state != State::kDelivered) return;
   ++counters_.released_count;
+  if (needs_isolation(slots_[slot_index])) restart_isolation_timeout();
   finish_frame(slot_index, State::kReleased);
 }
 
-void SlotTable::record_worker_loss(SlotIndex slot_index) {
+void SlotTable::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) {
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
-  if (++slot.lost_worker_count < options_.max_delivery_count) slot.redelivery_time = kNever;
+  if (needs_isolation(slot)) restart_isolation_timeout();
+  slot.has_shared_worker |= is_worker_shared;
+  // Another frame may have caused the exit, which must not use up this one's last delivery.
+  const bool is_ambiguous = is_worker_shared && is_last_delivery(slot);
+  slot.shared_last_delivery_count += is_ambiguous;
+  const bool is_repeated =
+      is_ambiguous && slot.lost_worker_count + slot.shared_last_delivery_count <
+                          get_total_delivery_limit(options_.max_delivery_count);
+  if (!is_repeated) ++slot.lost_worker_count;
+  if (!is_exhausted(slot)) slot.redelivery_time = kNever;
   slot.is_possible_redelivery = true;
   is_changed_ = true;
   if (slot.is_listed && !is_handing_over_) {
@@ -255,7 +322,7 @@ void SlotTable::end_redelivery_delays(TimePoint now) {
 }
 
 TimePoint SlotTable::get_next_deadline() const {
-  TimePoint deadline = kNever;
+  TimePoint deadline = isolation_deadline_;
   for (const Slot& slot : slots_)
     deadline = std::min(deadline, slot.redelivery_time.value_or(kNever));
   return deadline;

@@ -18,7 +18,7 @@ class SlotTable {
   void apply_view(const std::vector<ListedFrame>& frames);
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
-  void record_worker_loss(SlotIndex slot_index);
+  void record_worker_loss(SlotIndex slot_index, bool is_worker_shared);
   void complete_quarantine(SlotIndex slot_index);
   bool discard_corrupt_frame(FrameKey key);
   void discard_corrupt_slot(SlotIndex slot_index);
@@ -26,6 +26,11 @@ class SlotTable {
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
   void begin_redelivery_delays(TimePoint now);
   void end_redelivery_delays(TimePoint now);
+  // A frame whose worker has exited with other frames gets its last delivery in isolation: it waits
+  // for the other deliveries to end, and no frame is offered until it has ended. A worker may need
+  // a further frame before it releases one, so each wait ends after half of the watchdog's timeout.
+  // No frame waits for a hung worker.
+  void advance_isolation(const WorkerWatchdog& watchdog, TimePoint now);
   TimePoint get_next_deadline() const;
 
   // This process is superseded: it builds and offers nothing more, except by apply_handover.
@@ -71,6 +76,9 @@ class SlotTable {
     AttemptId fence{};
     bool is_possible_redelivery = false;
     std::uint32_t lost_worker_count = 0;
+    bool has_shared_worker = false;  // A worker has exited with this frame and another.
+    bool is_hung = false;
+    std::uint32_t shared_last_delivery_count = 0;
     // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
     std::optional<TimePoint> redelivery_time;
   };
@@ -82,6 +90,11 @@ class SlotTable {
   bool can_build(const ListedFrame& frame) const;
   bool is_exhausted(const Slot& slot) const;
   bool is_last_delivery(const Slot& slot) const;
+  bool needs_isolation(const Slot& slot) const;
+  static bool is_in_progress(const Slot& slot);
+  bool has_isolation() const;
+  bool must_wait_for_delivery(const Slot& slot) const;
+  void restart_isolation_timeout();
   void withdraw_offer(SlotIndex slot_index);
   void deliver_frame(SlotIndex slot_index);
   void deliver_sealed_frames();
@@ -94,6 +107,11 @@ class SlotTable {
   bool has_view_ = false;
   bool is_handing_over_ = false;
   bool is_changed_ = false;
+  bool was_isolating_ = false;  // At the last advance_isolation.
+  bool is_isolation_overdue_ = false;
+  // It rotates, so that a worker which needs several frames does not get the same ones each time.
+  std::size_t first_offer_index_ = 0;
+  TimePoint isolation_deadline_ = kNever;
   std::vector<ListedFrame> unplaced_frames_;  // Listed frames that wait for an empty slot.
   ReceiverCounters counters_;
 };

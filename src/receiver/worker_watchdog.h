@@ -30,9 +30,9 @@ class WorkerWatchdog {
   std::optional<HungWorker> find_hung_worker(SlotIndex slot_index, FrameKey key,
                                              TimePoint now) const;
 
- private:
   Duration get_timeout() const;
 
+ private:
   double capacity_hz_;
   WorkerStatus status_;
   std::map<SlotIndex, TimePoint> acquisition_times_;

@@ -167,7 +167,7 @@ class ReceiverNode final : ReceiverOutput {
         receiver_.release_slot(event.slot_index);
       } else {
         log_warning("worker_lost", {{"slot_index", event.slot_index}});
-        receiver_.record_worker_loss(event.slot_index);
+        receiver_.record_worker_loss(event.slot_index, event.is_worker_shared);
       }
     }
     receiver_.set_worker_status(store_.get_worker_status());
