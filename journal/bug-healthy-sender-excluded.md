@@ -11,7 +11,7 @@ Nothing checked that the others worked.
 **Fix.** `ExclusionMonitor` keeps a failure duration for each sender. Any piece that agrees with most senders
 resets it. Each sender reports for how long its readout has only skipped. The duration grows only while half
 of the senders publish and work, or more than half if the ids disagree; otherwise all durations are reset. An
-overflow is no evidence.
+overflow is evidence only if the buffer is empty.
 
 **Cost.** Of two readouts that disagree, neither is excluded, even if one is merely over 1.7 s late.
 

@@ -95,6 +95,8 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
   }
   if (request.last_frame_id) {
     if (auto refusal = check_last_frame_id(*request.last_frame_id)) return refusal;
+  } else if (!request.drop_incomplete_frames && !state_.is_run_end_reached) {
+    if (auto refusal = check_silent_senders()) return refusal;
   }
   plan_stop(request.last_frame_id);
   if (!request.last_frame_id || request.has_readout_ended) {
@@ -199,6 +201,24 @@ Refusal RunPlanner::require_nodes(NodeNames names, const char* cause, bool is_op
   std::ranges::copy(names[Liveness::kUnknown], std::back_inserter(plan_.node_names));
   if (plan_.node_names.empty() || is_optional) return std::nullopt;
   return names[Liveness::kUnknown].empty() ? Refusal(cause) : plan_.defer_request(cause);
+}
+
+// Senders that are paused or cut off still take pieces, which the run would leave out.
+Refusal RunPlanner::check_silent_senders() {
+  std::vector<std::string> names;
+  for (const SenderId id : state_.run.senders) {
+    const SenderRecord& sender = state_.senders.at(to_integer(id));
+    const bool has_exited = context_.farm.get_sender(id).is_disconnected ||
+                            sender.condition == NodeCondition::kDisconnected;
+    if (!has_exited && context_.farm.get_sender_liveness(id, context_.now) != Liveness::kUp) {
+      names.push_back(sender.profile.name);
+    }
+  }
+  if (2 * names.size() <= state_.run.senders.size()) return std::nullopt;
+  plan_.node_names = std::move(names);
+  return plan_.defer_request(
+      "the last frame is unknown; give --last-frame-id, or --drop-incomplete to end at the newest "
+      "known one, while these senders are silent");
 }
 
 Refusal RunPlanner::check_last_frame_id(FrameId last_frame_id) const {

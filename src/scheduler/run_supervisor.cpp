@@ -118,9 +118,8 @@ bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now
   const auto reported_count = std::ranges::count_if(state_.run.senders, [&](SenderId id) {
     return tracker_.get_readout(id).report_time >= first_stop_time_ - timing_.batch_period;
   });
-  if (std::cmp_less(2 * reported_count, state_.run.senders.size()) &&
-      now - first_stop_time_ < timing_.get_drop_age()) {
-    return true;
+  if (std::cmp_less(2 * reported_count, state_.run.senders.size())) {
+    return now - first_stop_time_ < timing_.get_drop_age();
   }
   latest_stop_time_ = kLongAgo;
   return false;

@@ -25,7 +25,12 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const FrameKey key = catalog_.resolve_key(published.key);
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
   latest_piece_ = published;
-  if (published.kind != PieceKind::kSkipped) data_time_ = published.publish_time;
+  // An overflow is the readout's own failure only if no piece waits for the rest of the cluster.
+  const bool is_blocked = counters_.held_bytes > 0 || pieces_.size() > undecided_.size();
+  if (published.kind == PieceKind::kData ||
+      (published.kind == PieceKind::kOverflow && is_blocked)) {
+    data_time_ = published.publish_time;
+  }
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
@@ -390,10 +395,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.latest_piece = {
         .frame_id = latest_piece_->key.frame_id,
         .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
-    if (latest_piece_->kind == PieceKind::kSkipped) {
-      status.skip_duration =
-          std::max(to_microseconds(latest_piece_->publish_time - data_time_), 1us);
-    }
+    status.skip_duration = to_microseconds(std::max(latest_piece_->publish_time - data_time_, 0ns));
   }
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;

@@ -136,8 +136,19 @@ TEST_F(CommandEvidenceTest, StopWaitsForStalledSenders) {
   EXPECT_EQ(saved_ids_.size(), next_frame_id_);
 }
 
-TEST_F(CommandEvidenceTest, RunWithoutSendersCanBeStopped) {
+TEST_F(CommandEvidenceTest, StopOfARunWhoseSendersStaySilentNeedsAnOption) {
   for (Source& source : sources_) source.is_up = false;
+  pause_detector(1s);
+  const CommandResult result = execute_request(StopRunRequest{});
+  EXPECT_EQ(result.status, kDeferred);
+  EXPECT_THAT(result.node_names, ElementsAre("0", "1", "2"));
+  EXPECT_EQ(execute_request(StopRunRequest{.drop_incomplete_frames = true}).run.end_frame_id,
+            next_frame_id_);
+}
+
+TEST_F(CommandEvidenceTest, RunWhoseSendersHaveExitedCanBeStopped) {
+  for (Source& source : sources_) source.is_up = false;
+  for (const SenderId id : get_run().senders) farm_->record_sender_disconnect(id);
   stop_run();
   EXPECT_EQ(get_run().end_frame_id, next_frame_id_);
 }

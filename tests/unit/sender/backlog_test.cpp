@@ -64,12 +64,20 @@ TEST_F(BacklogTest, OverduePiecesAreReportedAgain) {
 
 TEST_F(BacklogTest, StatusSaysForHowLongTheReadoutHasOnlySkipped) {
   register_sender();
+  sender_.add_piece({PieceHandle{9}, {1, 9}, PieceKind::kData, 100, now_ - 1s}, now_);
   FrameId id = 0;
   for (const PieceKind kind : {PieceKind::kOverflow, PieceKind::kSkipped, PieceKind::kSkipped}) {
     sender_.add_piece({PieceHandle{id}, {1, id}, kind, 0, now_}, now_);
     receive_batches(100ms);
     EXPECT_EQ(status_.skip_duration, static_cast<int>(id++) * 100ms);
   }
+}
+
+TEST_F(BacklogTest, OverflowOfAnEmptyBufferCountsAsASkip) {
+  register_sender();
+  sender_.add_piece({PieceHandle{0}, {1, 0}, PieceKind::kOverflow, 0, now_}, now_);
+  receive_batches(100ms);
+  EXPECT_GT(status_.skip_duration, 0us);
 }
 
 TEST_F(BacklogTest, OverflowRangeMovesTheLatestFrameId) {
