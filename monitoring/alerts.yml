@@ -133,7 +133,7 @@ groups:
         annotations:
           summary: '{{ $labels.node }} discards pieces as {{ $labels.cause }}'
       - alert: TfbFramesNotReconstructed
-        expr: max by (cluster, result) (increase(tfb_released_frames_total{result!="reconstructed"}[5m])) > 0
+        expr: max by (cluster, result) (increase(tfb_all_runs_released_frames_total{result!="reconstructed"}[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: 'Saved frames are recorded as {{ $labels.result }}'

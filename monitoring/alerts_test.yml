@@ -217,8 +217,8 @@ tests:
     input_series:
       - {series: 'tfb_last_drop_age_seconds{cluster="c"}', values: Inf Inf Inf}
       - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="no_credit"}', values: _x11 0+1x5}
-      - {series: 'tfb_released_frames_total{cluster="c",result="lost"}', values: 0x10 1x5}
-      - {series: 'tfb_released_frames_total{cluster="c",result="reconstructed"}', values: 0+1x15}
+      - {series: 'tfb_all_runs_released_frames_total{cluster="c",result="lost"}', values: 0x10 1x5}
+      - {series: 'tfb_all_runs_released_frames_total{cluster="c",result="reconstructed"}', values: 0+1x15}
     alert_rule_test:
       - {alertname: TfbFramesDropped, eval_time: 10s}
       - alertname: TfbFramesDropped

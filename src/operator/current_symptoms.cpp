@@ -80,6 +80,8 @@ class StatusReader {
   // Receivers report to every replica, so one replica alone can tell which nodes and paths work.
   void check_receiver_reports() {
     std::map<SenderId, std::vector<NodeId>> cut_off_receivers;
+    std::map<SenderId, std::size_t>
+        unconnected_counts;  // Also of those that may not have redialed.
     std::size_t up_count = 0;
     for (std::uint32_t index = 0; index < status_.receivers.size(); ++index) {
       const ReceiverSummary& receiver = status_.receivers[index];
@@ -87,13 +89,18 @@ class StatusReader {
       up_count += receiver.is_up;
       if (!receiver.is_up && !receiver.is_retired)
         add_symptom(FaultCause::kReceiverDown, {node}, now_);
-      for (const SenderId id : receiver.disconnected_senders) cut_off_receivers[id].push_back(node);
+      std::set<SenderId> senders(receiver.closed_senders.begin(), receiver.closed_senders.end());
+      for (const SenderId id : receiver.disconnected_senders) {
+        cut_off_receivers[id].push_back(node);
+        senders.insert(id);
+      }
+      for (const SenderId id : senders) ++unconnected_counts[id];
     }
-    for (const auto& [id, receivers] : cut_off_receivers) {
-      if (receivers.size() == up_count) {
+    for (const auto& [id, count] : unconnected_counts) {
+      if (count == up_count) {
         add_symptom(FaultCause::kSenderDown, {get_node_id(id)}, now_);
-      } else {
-        add_symptom(FaultCause::kBrokenPath, {get_node_id(id)}, now_).peers = receivers;
+      } else if (cut_off_receivers.contains(id)) {
+        add_symptom(FaultCause::kBrokenPath, {get_node_id(id)}, now_).peers = cut_off_receivers[id];
       }
     }
   }

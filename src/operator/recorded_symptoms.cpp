@@ -130,8 +130,13 @@ class SymptomReader {
       case RevocationCause::kFrameDropped:
       case RevocationCause::kAssignedEarly:
       case RevocationCause::kMoveCancelled:
+      case RevocationCause::kSourceChanged:
+      case RevocationCause::kRecordsLost:
+      case RevocationCause::kCount:
         break;
-      default:
+      case RevocationCause::kReceiverDisconnected:
+      case RevocationCause::kReceiverRestarted:
+      case RevocationCause::kReceiverRetired:
         add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;
     }
   }

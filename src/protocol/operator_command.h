@@ -127,6 +127,7 @@ struct ReceiverSummary {
   std::vector<HungWorker> hung_workers;
   std::uint32_t backup_count = 0;
   Liveness liveness{};
+  std::vector<SenderId> closed_senders;  // As in ReceiverReport.
 };
 
 // The latest drop for one reason and one responsible node. Without a node, the reason names them.
@@ -199,6 +200,7 @@ struct ClusterStatus {
   double save_rate_hz = 0;  // Over the last second.
   std::vector<RecentDrop> recent_drops;
   std::vector<WaitingFrame> waiting_frames;
+  ReleaseCounts total_release_counts{};  // Of all runs.
 };
 
 }  // namespace tfb

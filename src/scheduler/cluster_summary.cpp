@@ -12,16 +12,19 @@ namespace {
 ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor& farm,
                                    ReceiverId receiver_id, TimePoint now) {
   const ReceiverRecord& record = state.get_receiver(receiver_id);
-  ReceiverSummary summary{.profile = record.profile,
-                          .incarnation = record.incarnation,
-                          .is_up = farm.is_receiver_up(state, receiver_id, now),
-                          .is_draining = record.is_draining || record.is_shutting_down ||
-                                         record.worker_fault == WorkerFault::kFailing,
-                          .is_retired = record.is_retired,
-                          .condition = record.condition};
+  ReceiverSummary summary{
+      .profile = record.profile,
+      .incarnation = record.incarnation,
+      .is_up = farm.is_receiver_up(state, receiver_id, now),
+      .is_draining = record.is_draining || record.worker_fault == WorkerFault::kFailing,
+      .is_retired = record.is_retired,
+      .condition = record.condition};
   summary.profile.capacity_hz = record.capacity_hz;
   if (summary.is_up) {
+    // After its exit, a receiver that nobody has drained is down.
+    summary.is_draining |= record.is_shutting_down;
     summary.disconnected_senders = farm.get_receiver(receiver_id).report.disconnected_senders;
+    summary.closed_senders = farm.get_receiver(receiver_id).report.closed_senders;
     summary.hung_workers = farm.get_receiver(receiver_id).report.workers.hung_workers;
   }
   const auto is_needed = [&](SenderId sender_id) {
@@ -48,6 +51,7 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
                                 const ReplicaOptions& options, TimePoint now) {
   ClusterStatus status{
       .ledger_record_count = state.record_count, .run = state.run, .counters = state.counters};
+  status.total_release_counts = state.total_release_counts;
   status.next_run_id = state.run_catalog.find_unused_run_id(state.run.run_id);
   for (const RunInfo& run : state.run_catalog.stopping_runs) {
     status.stopping_run_ids.push_back(run.run_id);
@@ -64,7 +68,7 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
         {is_in_file ? options.senders[index] : record.profile, record.incarnation,
          record.incarnation != Incarnation{} && farm.is_sender_up(sender_id, now), record.condition,
          health.held_piece_count, health.held_bytes});
-    status.senders.back().is_discarding = status.senders.back().is_up &&
+    status.senders.back().is_discarding = status.senders.back().is_up && state.run.is_active() &&
                                           record.discards.is_discarding &&
                                           record.discards.run_id == state.run.run_id;
     status.senders.back().liveness = farm.get_sender_liveness(sender_id, now);

@@ -74,6 +74,8 @@ void LeaderTerm::redirect_pending_commands() {
 
 std::chrono::microseconds LeaderTerm::find_max_frame_age(TimePoint now) const {
   std::chrono::microseconds max_age{};
+  // A frame that turns out to lie before the start has no deadline.
+  if (leader_.get_state().is_run_start_open) return max_age;
   for (const auto& entry : leader_.get_tracker().get_frames()) {
     max_age = std::max(max_age, to_microseconds(now - entry.second.first_piece_time));
   }

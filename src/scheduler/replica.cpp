@@ -290,14 +290,16 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                    leader->handle_handover(handover, now_);
                    term_->get_supervisor().handle_handover(handover, now_);
                  },
+                 [&](const DiscardReport& discards) {
+                   if (leader != nullptr && !leader->get_state().is_run_final(discards.run_id)) {
+                     leader->propose_command(discards, now_);
+                   }
+                 },
                  [&](const RegisterSender& request) {
                    handle_registration<SenderMessage>(request, connection);
                  },
                  [&](const RegisterReceiver& request) {
                    handle_registration<ReceiverMessage>(request, connection);
-                 },
-                 [&](const auto& registration) {
-                   if (leader != nullptr) leader->propose_command(registration, now_);
                  },
              },
              report);

@@ -66,11 +66,13 @@ void ReplicaSelector::advance_time(TimePoint now, LogPosition position,
     Link& link = links_[replica];
     const bool is_needed = !current_ || is_path_slow_ || replica == current_ ||
                            (replica == preferred_ && now >= return_time_);
-    if (is_needed && link.is_connected && !std::exchange(link.is_subscribed, true)) {
-      output_.send_to_replica(
-          replica,
-          encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge, process_token_}}));
-    }
+    if (!link.is_connected || link.is_subscribed || (link.is_identified && !is_needed)) continue;
+    link.is_identified = true;
+    link.is_subscribed = is_needed;
+    output_.send_to_replica(
+        replica,
+        encode(NodeMessage{SubscribeSender{sender_id_, position, knowledge, process_token_}}));
+    if (!is_needed) output_.send_to_replica(replica, encode(NodeMessage{UnsubscribeSender{}}));
   }
 }
 

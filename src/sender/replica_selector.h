@@ -33,6 +33,8 @@ class ReplicaSelector {
   struct Link {
     bool is_connected = false;
     bool is_subscribed = false;
+    // A subscription tells the replica whose connection this is, so that it notices an exit.
+    bool is_identified = false;
   };
 
   SenderId sender_id_;

@@ -4,12 +4,24 @@ import json
 import subprocess
 
 import pytest
+from cluster_harness import wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, SENDERS, OperatorCluster
+from operator_cluster import PROGRAM, SCHEDULERS, SENDERS, OperatorCluster
+from test_changing_senders import EditedCluster
 
 import tfb
 
 FRAME_COUNT = 20
+
+
+@pytest.fixture
+def edited_cluster(tmp_path):
+    cluster = EditedCluster(tmp_path)
+    try:
+        cluster.start_cluster()
+        yield cluster
+    finally:
+        cluster.stop_cluster()
 
 
 def publish_frames(cluster, repeat_count=1):
@@ -40,6 +52,21 @@ def test_report_with_discarded_frames_is_the_same_offline(operator_cluster):
     assert json.loads(output)["discarded_frames"] == report["discarded_frames"] == FRAME_COUNT
 
 
+def test_final_report_ignores_ids_that_are_repeated_after_the_stop(operator_cluster):
+    cluster = operator_cluster
+    start_first_run(cluster)
+    publish_frames(cluster)
+    report = cluster.finish_run(FRAME_COUNT)
+    for name in SENDERS:
+        with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
+            wait_until(lambda: not producer.get_run().is_active)
+            assert producer.publish_loan(1, 0, producer.loan_buffer(64))
+            wait_until(lambda: "duplicate_piece" in [e.outcome for e in producer.poll_events()])
+    # A sender reports its first discard at once, so it precedes the start of the next run.
+    cluster.run_json("run", "start", "--wait")
+    assert cluster.run_json("run", "report", "--run-id", 1) == report
+
+
 def test_status_without_a_majority_calls_no_sender_down(operator_cluster):
     cluster = operator_cluster
     for name in cluster.list_followers():
@@ -47,6 +74,49 @@ def test_status_without_a_majority_calls_no_sender_down(operator_cluster):
     status = cluster.wait_for_status(lambda status: not status["has_majority"])
     assert (status["senders"]["up"], status["senders"]["down_nodes"]) == (None, [])
     assert cluster.run_json("frames", "--waiting", exit_status=3)["frames"] == []
+
+
+def list_active_findings(report):
+    return [(entry["cause"], entry["nodes"]) for entry in report["findings"] if entry["is_active"]]
+
+
+def test_diagnose_names_a_receiver_that_died_while_no_leader_ran(operator_cluster):
+    cluster = operator_cluster
+    for name in [*SCHEDULERS, "receiver-2"]:
+        cluster.kill_node(name)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    expected = ("receiver_down", ["receiver-2"])
+    cluster.wait_for_output(["diagnose"], lambda report: expected in list_active_findings(report))
+
+
+def test_killed_sender_is_down_for_every_leader(operator_cluster):
+    cluster = operator_cluster
+    for name in SCHEDULERS:  # No replica keeps the senders' first subscriptions.
+        cluster.kill_node(name)
+        cluster.start_node(name)
+        cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.run_json("run", "start", "--wait")
+    cluster.kill_node("sender-1")
+    cluster.wait_for_status(lambda status: status["sender_nodes"][1]["condition"])
+    leader = cluster.get_status()["leader"]
+    cluster.kill_node(leader)
+    expected = ("replica_unreachable", [leader])
+    cluster.wait_for_output(["diagnose"], lambda report: expected in list_active_findings(report))
+    conditions = cluster.select_records("condition_observed", node="sender-1")
+    assert conditions[-1]["condition"] == "disconnected"
+
+
+def test_piece_before_an_open_start_names_no_readout(edited_cluster):
+    cluster = edited_cluster
+    cluster.change_senders([*SENDERS, "sender-2"])
+    cluster.run_json("run", "start", "--wait")
+    for name, frame_ids in {"sender-0": [7, 8], "sender-1": [7, 8], "sender-2": [8]}.items():
+        with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
+            for frame_id in frame_ids:
+                assert producer.publish_loan(1, frame_id, producer.loan_buffer(64))
+    cluster.wait_for_status(lambda status: status["run"]["first_frame_id"] == 8)
+    assert cluster.select_records("condition_observed", condition="readout_late") == []
 
 
 def test_wrong_key_is_no_loss_of_the_majority(operator_cluster):

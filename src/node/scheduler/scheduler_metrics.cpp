@@ -25,6 +25,10 @@ void add_run_metrics(const ClusterStatus& status, MetricsPage& page) {
     page.add_counter("released_frames_total", "Saved frames of the latest run, by result.",
                      status.counters.release_counts[index], {{"result", kResultNames[index]}});
   }
+  for (std::size_t index = 0; index < kResultNames.size(); ++index) {
+    page.add_counter("all_runs_released_frames_total", "Saved frames of all runs, by result.",
+                     status.total_release_counts[index], {{"result", kResultNames[index]}});
+  }
   for (std::size_t index = 0; index < status.counters.discard_counts.size(); ++index) {
     page.add_counter("discarded_pieces_total", "Pieces discarded in the latest run, by cause.",
                      status.counters.discard_counts[index],

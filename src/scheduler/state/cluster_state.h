@@ -98,6 +98,13 @@ struct ClusterState {
   bool has_position(LogPosition known_position) const {
     return known_position <= position && decision_loss.find_gap(known_position) == nullptr;
   }
+  // True if the run has stopped and released its frames, so that its report may not change.
+  bool is_run_final(RunId run_id) const {
+    const auto frame = frames.lower_bound({run_id, 0});
+    return !(run.run_id == run_id && run.is_active()) &&
+           std::ranges::count(run_catalog.stopping_runs, run_id, &RunInfo::run_id) == 0 &&
+           (frame == frames.end() || frame->first.run_id != run_id);
+  }
   bool has_unsaved_frame(ReceiverId id) const {
     return std::ranges::any_of(get_receiver(id).frames,
                                [&](FrameKey key) { return !frames.at(key).is_saved; });
@@ -127,7 +134,8 @@ struct ClusterState {
   std::map<FrameKey, FrameFailures> failures;
   std::map<FrameKey, AttemptId> deferrals;  // The position of each DeferDelivery in force.
   DecisionLoss decision_loss;
-  bool is_run_end_reached = false;  // Until then, the end of a stopping run is only planned.
+  bool is_run_end_reached = false;       // Until then, the end of a stopping run is only planned.
+  ReleaseCounts total_release_counts{};  // Of all runs: a frame can be lost after its run.
 };
 
 struct Effects {

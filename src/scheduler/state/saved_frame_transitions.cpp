@@ -43,7 +43,7 @@ void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult 
     result = ReleaseResult::kUnknown;
   }
   emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
-  if (key.run_id == state_.run.run_id) ++state_.counters.release_counts.at(to_integer(result));
+  count_releases(key.run_id, result, 1);
   if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);
   for (const BackupRecord& backup : frame.copies.backups) {
     std::erase(change_receiver(backup.holder_id).backups, key);

@@ -58,6 +58,11 @@ class Transition {
     ++state_.record_count;
     return true;
   }
+  void count_releases(RunId run_id, ReleaseResult result, std::uint64_t frame_count) {
+    state_.total_release_counts.at(to_integer(result)) += frame_count;
+    if (run_id != state_.run.run_id) return;
+    state_.counters.release_counts.at(to_integer(result)) += frame_count;
+  }
   bool has_receiver(ReceiverId id) const { return to_integer(id) < state_.receivers.size(); }
   bool has_incarnation(ReceiverId id, Incarnation incarnation) const {
     return has_receiver(id) && get_receiver(id).incarnation == incarnation;

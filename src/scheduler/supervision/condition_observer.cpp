@@ -67,6 +67,8 @@ std::vector<ConditionObserver::SenderTraffic> ConditionObserver::survey_senders(
     traffic[index].lost_connection_count =
         now - health.path_loss_time < 2 * kSearchPeriod ? health.path_loss_count : 0;
   }
+  // The frames that only some readouts have may lie before the start.
+  if (state_.is_run_start_open) return traffic;
   for (const auto& entry : tracker_.get_frames()) {
     const FrameTracker::Frame& frame = entry.second;
     if (now - frame.first_piece_time < kLatePieceAge ||
@@ -85,6 +87,11 @@ NodeCondition ConditionObserver::find_sender_condition(SenderId sender_id,
                                                        TimePoint now) const {
   const SenderHealth& health = farm_.get_sender(sender_id);
   if (health.is_disconnected) return NodeCondition::kDisconnected;
+  // An earlier leader may have seen the connection close.
+  if (state_.senders[to_integer(sender_id)].condition == NodeCondition::kDisconnected &&
+      farm_.get_sender_liveness(sender_id, now) != Liveness::kUp) {
+    return NodeCondition::kDisconnected;
+  }
   if (!farm_.is_sender_up(sender_id, now)) return NodeCondition::kSilent;
   // A reset also interrupts the sender's connection to the leader, so it counts after a return.
   if (traffic.lost_connection_count * kResetFractionDivisor > state_.receivers.size()) {
@@ -110,7 +117,11 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
     return observe(NodeCondition::kWorkerLost);
   }
   if (health.is_disconnected) return observe(NodeCondition::kDisconnected);
-  if (farm_.find_report(state_, receiver_id) == nullptr) return observe(receiver.condition);
+  if (farm_.find_report(state_, receiver_id) == nullptr) {
+    const bool is_absent = receiver.is_presumed_up() &&
+                           farm_.get_receiver_liveness(state_, receiver_id, now) == Liveness::kDown;
+    return observe(is_absent ? NodeCondition::kDisconnected : receiver.condition);
+  }
   if (farm_.is_receiver_silent(receiver_id, now)) return observe(NodeCondition::kSilent);
   // A new incarnation is still connecting.
   if (state_.run.is_active() && health.disconnect_time != kLongAgo) {

@@ -144,6 +144,20 @@ TEST_F(DiagnosisTest, OneReplicaTellsTheFaultsApartWithoutAMajority) {
   expect_members(findings[3], R"({"cause": "broken_path", "nodes": ["s1"], "peers": ["r0"]})");
 }
 
+TEST_F(DiagnosisTest, WithoutAMajorityASenderThatEveryReceiverLostIsDown) {
+  ClusterStatus status{.replica_index = 1, .is_caught_up = true};
+  status.receivers = {{.is_up = true, .closed_senders = {SenderId{0}, SenderId{1}}},
+                      {.is_up = true, .closed_senders = {SenderId{0}}}};
+  const Json findings = find_faults(20s, ClusterView{{{}, {.status = ReplicaStatus{status}}, {}}});
+  ASSERT_EQ(findings.size(), 2);
+  expect_members(findings[1], R"({"cause": "sender_down", "nodes": ["s0"]})");
+}
+
+TEST_F(DiagnosisTest, AChangeOfACopysSourceIsNoOutageOfItsReceiver) {
+  add_event(10s, AttemptRevoked{{}, {}, ReceiverId{1}, RevocationCause::kSourceChanged});
+  EXPECT_EQ(find_faults(11s).size(), 0);
+}
+
 TEST_F(DiagnosisTest, ALateRunStartNamesNoNode) {
   add_drop(10s, Outcome::kOutsideRun, {});
   expect_members(find_faults(11s)[0],
