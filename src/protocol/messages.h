@@ -196,8 +196,11 @@ using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender,
 
 // The events of one log entry that concern the senders.
 struct Decisions {
+  static constexpr std::size_t kVersion2FieldCount = 2;
+
   LogPosition position = 0;  // After the entry.
   std::vector<LedgerEvent> events;
+  RunId open_run_id = 0;  // The latest run while its start is open, which no event shows; else 0.
 };
 
 // All decisions after from_position, up to and including to_position. A replica sends batches,
@@ -225,6 +228,9 @@ struct SenderSnapshot {
   RunCatalog run_catalog;
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
   std::vector<RunId> excluded_run_ids;       // The runs of the catalog that lack this sender.
+  std::string sender_name;  // At the addressed id in the log's list; empty if there is none.
+  RunId open_run_id = 0;    // As in Decisions. It is for the journal, like the next.
+  OwnedFrames owned_frames;
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.

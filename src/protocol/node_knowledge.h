@@ -1,10 +1,11 @@
 // What senders and receivers remember of the committed log, across their restarts. It shows when
-// the replicas' logs have lost decisions, and restores them. Stored format: do not change a field.
+// the replicas' logs have lost decisions, and restores them. Stored format: see base/codec.h.
 #pragma once
 
 #include "base/bytes.h"
+#include "protocol/ledger_record.h"
 #include "protocol/outcome_ranges.h"
-#include "protocol/registration.h"
+#include "protocol/run_catalog.h"
 
 namespace tfb {
 
@@ -29,10 +30,37 @@ struct NodeKnowledge {
   std::vector<FrameKey> orphaned_frames;
 };
 
+// A saved frame that is not released.
+struct OwnedFrame {
+  ReceiverId receiver_id{};
+  std::uint64_t payload_bytes = 0;
+};
+
+using OwnedFrames = std::map<FrameKey, OwnedFrame>;
+
+inline void update_owned_frames(const LedgerEvent& event, OwnedFrames& frames) {
+  if (const auto* save = std::get_if<FrameSaved>(&event)) {
+    frames.insert_or_assign(frames.end(), save->key, OwnedFrame{save->receiver_id, save->payload_bytes});
+  } else if (const auto* release = std::get_if<FrameReleased>(&event)) {
+    frames.erase(release->key);
+  }
+}
+
+// Release 0.2.0 wrote version 2, like its state. No release wrote version 1.
+inline constexpr std::uint32_t kJournalCheckpointVersion = 3;
+
 struct JournalCheckpoint {
+  static constexpr std::size_t kVersion2FieldCount = 3;
+  static constexpr std::size_t kMaxFrameCount = 4096;
+
   LogPosition position = 0;
   RunInfo run;
   OutcomeRanges outcomes;
+  std::uint32_t format_version = kJournalCheckpointVersion;  // Also of the segment's Decisions.
+  RunId open_run_id = 0;                                     // As in Decisions.
+  RunCatalog run_catalog;
+  std::vector<RunInfo> earlier_runs;  // The latest that the sender has seen, oldest first.
+  OwnedFrames unreleased_frames;  // The lowest kMaxFrameCount.
 };
 
 struct JournalSegment {

@@ -32,6 +32,7 @@ class RestorationPlanner {
     }
     read_receivers();
     read_journals();
+    read_unreleased_frames();
   }
 
   std::vector<Command> create_commands(ReplicaIndex leader_index) {
@@ -56,6 +57,7 @@ class RestorationPlanner {
     for (const JournalReport& journal : evidence_.journals) {
       loss.restored_position = std::max(loss.restored_position, journal.position);
     }
+    loss.used_run_ids = list_unrestored_runs();
     add_command(loss);
     return std::move(commands_);
   }
@@ -90,9 +92,13 @@ class RestorationPlanner {
         if (!segment.checkpoint.run.is_active()) {
           idle_position_ = std::max(idle_position_, segment.checkpoint.position);
         }
-        Decoder decoder(segment.decisions);
+        Decoder decoder(segment.decisions, segment.checkpoint.format_version);
         for (Decisions decisions; decoder.read_value(decisions);) {
-          if (decisions.position > evidence_.kept_position) read_decisions(decisions);
+          if (decisions.position <= evidence_.kept_position) continue;
+          read_decisions(decisions);
+          if (has_version_3_fields(segment.checkpoint)) {
+            open_run_ids_[decisions.position] = decisions.open_run_id;
+          }
         }
       }
     }
@@ -105,6 +111,28 @@ class RestorationPlanner {
       if (release == nullptr || !is_original_receiver(release->receiver_id)) continue;
       saved_frames_[release->key] = {release->receiver_id, release->payload_bytes,
                                      decisions.position, release->result};
+    }
+  }
+
+  // The senders release their pieces of a frame that gets no owner, and its receiver may be absent.
+  void read_unreleased_frames() {
+    if (checkpoints_.empty()) return;
+    const auto& [position, checkpoint] = *checkpoints_.rbegin();
+    OwnedFrames frames;
+    if (position > evidence_.kept_position) frames = checkpoint->unreleased_frames;
+    for (const auto& [key, frame] : frames) {
+      if (!is_original_receiver(frame.receiver_id)) continue;
+      saved_frames_.try_emplace(key, SavedFrame{frame.receiver_id, frame.payload_bytes, position});
+    }
+    for (auto entry = events_.upper_bound(position); entry != events_.end(); ++entry) {
+      for (const LedgerEvent& event : entry->second) update_owned_frames(event, frames);
+    }
+    // A receiver whose name is lost, and which is present, delivers its frames by itself.
+    for (const auto& [name, knowledge] : evidence_.receivers) {
+      for (const KnownFrame& frame : knowledge.frames) frames.erase(frame.key);
+    }
+    for (const auto& [key, frame] : frames) {
+      if (!is_original_receiver(frame.receiver_id)) backup_sizes_.try_emplace(key, frame.payload_bytes);
     }
   }
 
@@ -124,6 +152,7 @@ class RestorationPlanner {
     for (const auto& [position, checkpoint] : checkpoints_) {
       replay_events_until(position);
       journal_run_ids_.insert(checkpoint->run.run_id);
+      for (const RunInfo& run : checkpoint->earlier_runs) journal_run_ids_.insert(run.run_id);
       if (position > replayed_position_) restore_checkpoint(*checkpoint);
     }
     replay_events_until(UINT64_MAX);
@@ -134,6 +163,7 @@ class RestorationPlanner {
          entry != events_.end() && entry->first <= last_position; ++entry) {
       replayed_position_ = entry->first;
       for (const LedgerEvent& event : entry->second) replay_event(event);
+      if (open_run_ids_.contains(entry->first)) restore_open_start(open_run_ids_.at(entry->first));
     }
   }
 
@@ -165,9 +195,7 @@ class RestorationPlanner {
               settle_frames({loss.run_id, loss.range}, loss.outcome);
             },
             [&](const RunContinued& change) {
-              if (has_senders(change.run, state_.senders.size())) {
-                add_command(ContinueRun{change.previous_run_id, change.run, change.is_automatic});
-              }
+              continue_run({change.previous_run_id, change.run, change.is_automatic});
             },
             [&](const RunChanged& change) {
               start_run(change.run);
@@ -202,7 +230,7 @@ class RestorationPlanner {
     is_incomplete_ |= frame->receiver_id != receiver_id;
   }
 
-  // A frame of which only a backup is known gets an owner, which then fetches it from the holder.
+  // A frame without a known owner gets one, which then fetches it from a holder or the senders.
   void restore_from_backup(FrameKey key, std::uint64_t size_bytes) {
     for (auto& [receiver_id, free_slot_count] : free_slot_counts_) {
       if (state_.history.find_outcome(key)) return;
@@ -216,27 +244,135 @@ class RestorationPlanner {
   void restore_checkpoint(const JournalCheckpoint& checkpoint) {
     const std::size_t command_count = commands_.size();
     replayed_position_ = checkpoint.position;
-    release_absent_frames();
-    // First for the runs that the start of the checkpoint's run ends, then for that run.
+    free_slots(checkpoint);
+    // Outcomes come first for the runs that a start ends, then for the run that has started.
     restore_outcomes(checkpoint.outcomes);
-    start_run(checkpoint.run);
-    restore_outcomes(checkpoint.outcomes);
-    update_run(checkpoint.run);
+    for (const std::vector<RunInfo>& series : list_lost_series(checkpoint)) {
+      for (const RunInfo& run : series) {
+        if (const auto entry = checkpoint.run_catalog.entries.find(run.run_id);
+            entry != checkpoint.run_catalog.entries.end()) {
+          continue_run({entry->second.previous_run_id, run, entry->second.is_automatic});
+        }
+        start_run(run);
+        move_start(run);
+        restore_outcomes(checkpoint.outcomes);
+      }
+      for (const RunInfo& run : series) update_run(run);
+    }
+    if (has_version_3_fields(checkpoint)) restore_open_start(checkpoint.open_run_id);
     is_incomplete_ |= commands_.size() > command_count;
   }
 
-  // Frees the slots of the saved frames that no receiver had any longer.
-  void release_absent_frames() {
-    for (const auto& [key, frame] : std::map(state_.frames)) {
-      if (!frame.is_saved || !frame.receiver_id || saved_frames_.contains(key) ||
-          backup_sizes_.contains(key) || frame.copies.save_position > evidence_.kept_position) {
-        continue;
-      }
-      const NodeKnowledge* owner = find_knowledge(*frame.receiver_id);
-      if (owner != nullptr && owner->position > evidence_.kept_position) {
-        release_frame(key, ReleaseResult::kUnknown);
+  // The series of the checkpoint that the state lacks or has as active, oldest first.
+  std::vector<std::vector<RunInfo>> list_lost_series(const JournalCheckpoint& checkpoint) const {
+    const RunCatalog& catalog = checkpoint.run_catalog;
+    if (!catalog.is_consistent()) return {{checkpoint.run}};
+    std::vector<RunInfo> runs = checkpoint.earlier_runs;
+    runs.push_back(checkpoint.run);
+    std::vector<std::vector<RunInfo>> lost_series;
+    for (const RunInfo& last : runs) {
+      const bool is_over = state_.run_catalog.has_started(last.run_id) &&
+                           last.run_id != state_.run.run_id;
+      if (is_over || catalog.find_last_of_series(last.run_id) != last.run_id) continue;
+      std::vector<RunInfo>& series = lost_series.emplace_back();
+      for (const RunId run_id : catalog.list_series(last.run_id)) {
+        const auto known = std::ranges::find(runs, run_id, &RunInfo::run_id);
+        series.push_back(known != runs.end() ? *known : infer_run(checkpoint, run_id, last));
+        // The sender may have missed the end.
+        if (run_id == last.run_id || series.back().end_frame_id) continue;
+        series.back().state = RunState::kStopped;
+        series.back().end_frame_id = catalog.entries.at(catalog.entries.at(run_id).next_run_id).boundary;
       }
     }
+    return lost_series;
+  }
+
+  // For a continued run of which the journal has only the catalog's entry and the outcomes.
+  RunInfo infer_run(const JournalCheckpoint& checkpoint, RunId run_id, RunInfo last) const {
+    RunInfo run = run_id == state_.run.run_id ? state_.run : std::move(last);
+    const RunCatalog::Entry& entry = checkpoint.run_catalog.entries.at(run_id);
+    const auto span = checkpoint.outcomes.spans.lower_bound({run_id, 0});
+    if (entry.previous_run_id != 0) {
+      run.first_frame_id = entry.boundary;
+    } else if (run_id != state_.run.run_id || state_.is_run_start_open) {
+      const bool has_span = span != checkpoint.outcomes.spans.end() && span->first.run_id == run_id;
+      run.first_frame_id = has_span ? span->first.frame_id
+                                    : checkpoint.run_catalog.entries.at(entry.next_run_id).boundary;
+    }
+    run.run_id = run_id;
+    run.end_frame_id.reset();
+    return run;
+  }
+
+  std::vector<RunId> list_unrestored_runs() const {
+    std::vector<RunId> run_ids;
+    if (checkpoints_.empty()) return run_ids;
+    for (const auto& [run_id, entry] : checkpoints_.rbegin()->second->run_catalog.entries) {
+      if (!state_.run_catalog.has_started(run_id)) run_ids.push_back(run_id);
+    }
+    return run_ids;
+  }
+
+  static bool has_version_3_fields(const JournalCheckpoint& checkpoint) {
+    return checkpoint.format_version > 2;
+  }
+
+  // `open_run_id` is as in Decisions.
+  void restore_open_start(RunId open_run_id) {
+    const RunInfo& run = state_.run;
+    if (open_run_id == 0 && may_end_active_run()) {
+      add_command(SetRunStart{run.run_id, run.first_frame_id});
+    } else if (open_run_id == run.run_id && restored_run_ids_.contains(run.run_id)) {
+      add_command(SetRunStart{run.run_id});
+    }
+  }
+
+  void continue_run(ContinueRun continuation) {
+    if (continuation.previous_run_id == 0 || continuation.previous_run_id != state_.run.run_id ||
+        !has_senders(continuation.run, state_.senders.size())) {
+      return;
+    }
+    add_command(SetRunStart{state_.run.run_id, state_.run.first_frame_id});
+    continuation.run.state = RunState::kRunning;
+    continuation.run.end_frame_id.reset();
+    add_command(continuation);
+    restored_run_ids_.insert(continuation.run.run_id);
+  }
+
+  // A run that the journals do not mention may have started after the recovery.
+  bool may_end_active_run() const {
+    return evidence_.forced_recovery_term != 0 || journal_run_ids_.contains(state_.run.run_id);
+  }
+
+  // Removes the frames that their receivers no longer had, whose slots later frames may need.
+  void free_slots(const JournalCheckpoint& checkpoint) {
+    for (const auto& [key, frame] : std::map(state_.frames)) {
+      if (!frame.receiver_id) continue;
+      const auto saved = saved_frames_.find(key);
+      if (frame.is_saved) {
+        if (saved == saved_frames_.end() && is_released(key, frame, checkpoint)) {
+          release_frame(key, ReleaseResult::kUnknown);
+        }
+      } else if (checkpoint.outcomes.find_outcome(key) &&
+                 (saved == saved_frames_.end() || saved->second.receiver_id != frame.receiver_id)) {
+        revoke_attempt({.key = key, .cause = RevocationCause::kRecordsLost});
+      }
+    }
+  }
+
+  // For a saved frame that no receiver reports.
+  bool is_released(FrameKey key, const FrameRecord& frame,
+                   const JournalCheckpoint& checkpoint) const {
+    if (backup_sizes_.contains(key) || frame.copies.save_position > evidence_.kept_position) {
+      return false;
+    }
+    // After a recovery without this journal, its sender knows only one of two histories.
+    if (evidence_.forced_recovery_term != 0 && has_version_3_fields(checkpoint) &&
+        checkpoint.unreleased_frames.size() < JournalCheckpoint::kMaxFrameCount) {
+      return !checkpoint.unreleased_frames.contains(key);
+    }
+    const NodeKnowledge* owner = find_knowledge(*frame.receiver_id);
+    return owner != nullptr && owner->position > evidence_.kept_position;
   }
 
   void restore_outcomes(const OutcomeRanges& outcomes) {
@@ -260,7 +396,11 @@ class RestorationPlanner {
 
   void restore_saved_frame(FrameKey key, const SavedFrame& frame) {
     save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes});
-    if (frame.result) release_frame(key, *frame.result);
+    if (frame.result) {
+      release_frame(key, *frame.result);
+    } else if (find_knowledge(frame.receiver_id) == nullptr) {
+      restore_from_backup(key, frame.size_bytes);  // No receiver is known to deliver it by itself.
+    }
     // This applies only if a rule has refused the save.
     add_command(SettleFrames{key.run_id, {key.frame_id, key.frame_id}, /*is_saved=*/true});
   }
@@ -333,29 +473,30 @@ class RestorationPlanner {
 
   void start_run(RunInfo run) {
     journal_run_ids_.insert(run.run_id);
-    // A run that the journals do not mention may have started after the recovery.
-    const bool may_end_active_run =
-        evidence_.forced_recovery_term != 0 || journal_run_ids_.contains(state_.run.run_id);
     const bool uses_present_list =
         has_senders(run, evidence_.sender_list.names.size()) &&
         (replayed_position_ > idle_position_ || !has_senders(run, state_.senders.size()));
     if (state_.run_catalog.has_started(run.run_id) ||
         !(uses_present_list || has_senders(run, state_.senders.size())) ||
-        (state_.run.is_active() && !may_end_active_run)) {
+        (state_.run.is_active() && !may_end_active_run())) {
       return;
     }
     for (const RunInfo& stopping : std::vector(state_.run_catalog.stopping_runs)) end_run(stopping);
     if (state_.run.is_active()) end_run(state_.run);
     if (uses_present_list) add_command(evidence_.sender_list);
     run.state = RunState::kRunning;
+    restored_run_ids_.insert(run.run_id);
     add_command(RunChanged{std::move(run)});
   }
 
+  void move_start(const RunInfo& run) {
+    if (run.run_id != state_.run.run_id || run.first_frame_id <= state_.run.first_frame_id) return;
+    add_command(SetRunStart{run.run_id});
+    add_command(SetRunStart{run.run_id, run.first_frame_id});
+  }
+
   void update_run(const RunInfo& run) {
-    if (run.run_id == state_.run.run_id && run.first_frame_id > state_.run.first_frame_id) {
-      add_command(SetRunStart{run.run_id});
-      add_command(SetRunStart{run.run_id, run.first_frame_id});
-    }
+    move_start(run);
     if (run.state == RunState::kStopping) add_command(RunChanged{run});
     if (run.state == RunState::kStopped) end_run(run);
   }
@@ -388,11 +529,13 @@ class RestorationPlanner {
   // senders, leaves one.
   LogPosition idle_position_ = 0;
   std::map<FrameKey, SavedFrame> saved_frames_;
-  std::map<FrameKey, std::uint64_t> backup_sizes_;
+  std::map<FrameKey, std::uint64_t> backup_sizes_;  // Also of the frames of unknown receivers.
   std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
   std::set<RunId> journal_run_ids_;
+  std::set<RunId> restored_run_ids_;
+  std::map<LogPosition, RunId> open_run_ids_;
   bool is_incomplete_ = false;  // Some lost decisions cannot be repeated.
   std::vector<Command> commands_;
 };

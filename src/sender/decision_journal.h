@@ -11,17 +11,26 @@ class DecisionJournal {
   explicit DecisionJournal(std::span<std::uint8_t> memory);
 
   void record_snapshot(const SenderSnapshot& snapshot);
-  // `run` and `history` are those before the batch.
-  void record_batch(const DecisionBatch& batch, const RunInfo& run, const OutcomeHistory& history);
+  // `run`, `history` and `catalog` are those before the batch. Then pass each of its new decisions
+  // to follow_decisions.
+  void record_batch(const DecisionBatch& batch, const RunInfo& run, const OutcomeHistory& history,
+                    const RunCatalog& catalog = {});
+  void follow_decisions(const Decisions& decisions);
 
   const NodeKnowledge& get_knowledge() const { return knowledge_; }
   JournalReport create_report() const;
 
  private:
-  void write_checkpoint(const RunInfo& run, const OutcomeHistory& history);
+  void write_checkpoint(const RunInfo& run, const OutcomeHistory& history,
+                        const RunCatalog& catalog);
+  void follow_run(const RunInfo& run);
 
   RecordJournal records_;
   LogPosition checkpoint_position_ = 0;
+  // What the next checkpoint needs, and the sender does not keep.
+  RunId open_run_id_ = 0;
+  std::vector<RunInfo> runs_;  // In the order of their starts.
+  OwnedFrames unreleased_frames_;
   NodeKnowledge knowledge_{.is_stored = true};
 };
 

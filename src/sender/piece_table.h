@@ -45,6 +45,7 @@ class PieceTable {
 
   const RunInfo& get_run() const { return run_; }
   const OutcomeHistory& get_history() const { return history_; }
+  const RunCatalog& get_catalog() const { return catalog_; }
   SenderCounters get_counters() const;
   DiscardCounter& get_discard_counter() { return discards_; }
 

@@ -20,11 +20,14 @@ class Sender::Implementation {
 
   bool receive_batch(ReplicaIndex replica, const DecisionBatch& batch, TimePoint now) {
     if (position_ == 0 || batch.from_position > position_) return true;
-    if (is_registered()) journal_.record_batch(batch, table_.get_run(), table_.get_history());
+    if (is_registered()) {
+journal_.record_batch(batch, table_.get_run(), table_.get_history(), table_.get_catalog());
+}
     Decoder decoder(batch.decisions);
     for (Decisions decisions; !decoder.get_remaining_bytes().empty();) {
       if (!decoder.read_value(decisions)) return false;
       if (decisions.position <= position_) continue;
+      if (is_registered()) journal_.follow_decisions(decisions);
       for (const LedgerEvent& event : decisions.events) apply_event(event, now);
       position_ = decisions.position;
     }
@@ -63,10 +66,11 @@ class Sender::Implementation {
       is_full_status_due_ = true;
       journal_.record_snapshot(snapshot);
       table_.apply_snapshot(snapshot, now);
-    } else if (is_registered() && snapshot.incarnation > incarnation_) {
+    } else if (is_registered() && snapshot.incarnation > incarnation_ &&
+               (snapshot.sender_name.empty() || snapshot.sender_name == options_.profile.name)) {
       is_superseded_ = true;
     } else {
-      incarnation_ = {};  // A recovery may have lost the registration.
+      incarnation_ = {};  // A recovery has lost the registration, or the id is another name's.
       registration_time_ = kLongAgo;
       is_joining_run_ = snapshot.run.is_active();
     }
@@ -116,7 +120,8 @@ class Sender::Implementation {
   // Only a registered, current incarnation acts on its pieces.
   void apply_event(const LedgerEvent& event, TimePoint now) {
     const auto* registration = std::get_if<SenderRegistered>(&event);
-    if (registration != nullptr && registration->sender_id == options_.sender_id) {
+    if (registration != nullptr && registration->sender_id == options_.sender_id &&
+        registration->profile.name == options_.profile.name) {
       latest_incarnation_ = registration->incarnation;
       is_superseded_ = is_registered();
       // The snapshot tells which process has registered.

@@ -29,6 +29,10 @@ bool concerns_senders(const LedgerEvent& event) {
                     event);
 }
 
+RunId get_open_run_id(const ClusterState& state) {
+  return state.is_run_start_open ? state.run.run_id : 0;
+}
+
 }  // namespace
 
 DecisionStream::DecisionStream(const ClusterState& state, const Timing& timing,
@@ -44,17 +48,19 @@ void DecisionStream::add_subscriber(ConnectionId connection, const SubscribeSend
 void DecisionStream::remove_subscriber(ConnectionId connection) { subscribers_.erase(connection); }
 
 void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
+  const bool has_start_changed =
+      std::exchange(open_run_id_, get_open_run_id(state_)) != get_open_run_id(state_);
   // Restored decisions reach the senders as a snapshot, because some have acted on them.
   const std::uint64_t loss_command_count = state_.decision_loss.command_count;
   if (std::exchange(loss_command_count_, loss_command_count) != loss_command_count)
     return clear_backlog();
-  Decisions decisions{state_.position};
+  Decisions decisions{.position = state_.position, .open_run_id = open_run_id_};
   bool is_move = false;  // The assignment of a returned frame needs no piece from a sender.
   for (const LedgerEvent& event : events) {
     if (!is_move && concerns_senders(event)) decisions.events.push_back(event);
     is_move = std::holds_alternative<FrameReturned>(event);
   }
-  if (decisions.events.empty()) return;
+  if (decisions.events.empty() && !has_start_changed) return;
   has_new_decisions_ = true;
   backlog_.push_back({state_.position, encode(decisions)});
   backlog_bytes_ += backlog_.back().decisions.size();
@@ -66,6 +72,7 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
 }
 
 void DecisionStream::clear_backlog() {
+  open_run_id_ = get_open_run_id(state_);
   backlog_.clear();
   backlog_bytes_ = 0;
   backlog_position_ = state_.position;
@@ -179,12 +186,22 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   SenderSnapshot snapshot{
       .position = state_.position, .run = state_.run, .history = state_.history};
   snapshot.run_catalog = state_.run_catalog;
+  snapshot.open_run_id = get_open_run_id(state_);
+  if (to_integer(sender_id) < state_.listed_sender_count) {
+    snapshot.sender_name = state_.senders[to_integer(sender_id)].profile.name;
+  }
   if (to_integer(sender_id) < state_.senders.size()) {
     snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
     snapshot.excluded_run_ids = state_.senders[to_integer(sender_id)].excluded_run_ids;
     snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
   }
   for (const auto& [key, frame] : state_.frames) {
+    if (frame.is_saved) {
+      // No receiver has the id kMaxReceiverCount.
+      const ReceiverId owner_id = frame.receiver_id.value_or(ReceiverId{kMaxReceiverCount});
+      snapshot.owned_frames.emplace_hint(snapshot.owned_frames.end(), key,
+                                         OwnedFrame{owner_id, frame.payload_bytes});
+    }
     if (frame.is_saved && !frame.copies.are_pieces_released)
       snapshot.unreleased_frames.push_back(key);
     for (const BackupRecord& backup : frame.copies.backups) {

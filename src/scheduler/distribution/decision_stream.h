@@ -74,6 +74,7 @@ class DecisionStream {
   Duration forwarding_delay_{};
   std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
   LogPosition backlog_position_ = 0;
+  RunId open_run_id_ = 0;
   std::uint64_t loss_command_count_ = 0;
   std::uint64_t report_gap_count_ = 0;
   std::size_t backlog_bytes_ = 0;

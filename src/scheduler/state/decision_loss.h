@@ -48,10 +48,13 @@ struct DecisionLoss {
 
 // Precedes and follows the commands that restore lost decisions.
 struct RecordLoss {
+  static constexpr std::size_t kVersion2FieldCount = 4;
+
   LogPosition min_position = 0;       // The log continues above it.
   LogPosition known_position = 0;     // The highest of any node.
   LogPosition restored_position = 0;  // The highest of a sender's journal.
   bool is_uncertain = false;          // There may have been decisions that no node knows.
+  std::vector<RunId> used_run_ids;    // Of runs of which nothing else is known.
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.

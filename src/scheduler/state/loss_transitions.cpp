@@ -18,6 +18,10 @@ bool Transition::operator()(const RecordLoss& command) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
   }
+  // The next start of a run bounds the catalog again.
+  for (const RunId run_id : command.used_run_ids) {
+    if (!state_.run_catalog.has_started(run_id)) state_.run_catalog.entries.try_emplace(run_id);
+  }
   if (command.is_uncertain) {
     loss.uncertain_position = position_;
     loss.uncertain_end = {state_.run.run_id, kMaxFrameId};

@@ -9,6 +9,11 @@ void TakeoverGuard::record_status(const SenderStatus& status) {
 TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterSender& registration,
                                                          TimePoint now) {
   const std::size_t index = to_integer(registration.sender_id);
+  // Under another name's id, it is no duplicate. The state refuses it until the lists agree.
+  if (index < state_.listed_sender_count &&
+      state_.senders[index].profile.name != registration.profile.name) {
+    return Verdict::kAdmit;
+  }
   if (index >= state_.senders.size() || state_.senders[index].incarnation == Incarnation{} ||
       state_.senders[index].process_token == registration.process_token) {
     return Verdict::kAdmit;
