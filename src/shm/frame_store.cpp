@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "shm/frame_file.h"
 #include "shm/notifier.h"
+#include "shm/sync_tracker.h"
 #include "tfb/recording.h"
 
 namespace tfb {
@@ -83,8 +84,10 @@ class FrameStore::Implementation {
 
   void sync_slot(SlotIndex index) const {
     if (!is_sync_required) return;
-    file.sync_range(layout.get_payload(index));
-    file.sync_range(file.get_bytes().first(file.get_offset(layout.region.data())));
+    sync_tracker_.run_sync([&] {
+      file.sync_range(layout.get_payload(index));
+      file.sync_range(file.get_bytes().first(file.get_offset(layout.region.data())));
+    });
   }
 
   void offer_slot(SlotIndex index, bool is_possible_redelivery) {
@@ -278,6 +281,7 @@ class FrameStore::Implementation {
   std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
   std::vector<bool> is_worker_shared_;  // For SlotEvent, until the slot's next offer.
   std::uint64_t offer_sequence_ = 0;
+  mutable SyncTracker sync_tracker_;
 };
 
 FrameStore::FrameStore(const FrameStoreOptions& options)

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/file_content.h"
 #include "base/log.h"
 
 namespace tfb {
@@ -175,6 +176,47 @@ bool prepare_existing_buffer(const MappedFile& file, const BufferHeader& header)
   return false;
 }
 
+std::vector<ByteView> list_held_payloads(const PieceLayout& layout) {
+  std::vector<ByteView> ranges;
+  for (const Publication& publication : find_unreleased_pieces(layout)) {
+    const PieceDescriptor& piece = layout.descriptors[publication.index];
+    layout.read_segments(piece, piece.kind.load(), [&](auto, auto offset_bytes, auto size_bytes) {
+      ranges.push_back(layout.region.subspan(offset_bytes, size_bytes));
+    });
+  }
+  return ranges;
+}
+
+// Reads only what a sender will read, and each part before the mapping is used for it.
+bool has_unreadable_content(const MappedFile& file) {
+  const auto is_unreadable = [&](ByteView range) {
+    return read_file_content(file.get_path(), file.get_offset(range.data()), range.size())
+               .unreadable_bytes > 0;
+  };
+  if (is_unreadable(file.get_bytes().first(std::min(file.get_bytes().size(), kPageBytes)))) {
+    return true;
+  }
+  check_buffer_format(file, kPieceBufferFormat);
+  const PieceLayout layout(file);
+  return std::ranges::any_of(list_table_ranges(file, layout), is_unreadable) ||
+         std::ranges::any_of(list_held_payloads(layout), is_unreadable);
+}
+
+// An unreadable sector would raise SIGBUS at every start. It becomes zeros, which only a payload
+// checksum detects, so the result counts as a buffer of another boot.
+void replace_unreadable_buffer(const std::filesystem::path& path, const BufferHeader& header) {
+  if (!exists(path)) return;
+  if (const MappedFile file(path, O_RDONLY, PROT_READ);
+      file.is_on_tmpfs() || !has_unreadable_content(file)) {
+    return;
+  }
+  if (!replace_unreadable_file(path, get_object_bytes(header))) return;
+  const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
+  check_buffer_format(file, kPieceBufferFormat);
+  file.get_array<BufferHeader>(0, 1)[0].boot_id = {};
+  PieceLayout(file).sender->file_id.store(0);
+}
+
 // Each piece becomes an empty one with the same ids and result.
 void carry_over_events(const MappedFile& previous_file, const MappedFile& next_file) {
   check_content_fits(previous_file, get_buffer_header(next_file));
@@ -212,6 +254,7 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
 
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions) {
   const BufferHeader header = make_piece_buffer_header(dimensions);
+  replace_unreadable_buffer(path, header);
   return open_or_create_buffer(
       path, header, [&](const MappedFile& file) { return prepare_existing_buffer(file, header); },
       carry_over_events);
@@ -235,12 +278,7 @@ void restore_piece_buffer(const MappedFile& deleted_file) {
   const PieceLayout layout(deleted_file);
   layout.sender->file_id.store(0);  // No piece is released during this copy.
   std::vector<ByteView> ranges = list_table_ranges(deleted_file, layout);
-  for (const Publication& publication : find_unreleased_pieces(layout)) {
-    const PieceDescriptor& piece = layout.descriptors[publication.index];
-    layout.read_segments(piece, piece.kind.load(), [&](auto, auto offset_bytes, auto size_bytes) {
-      ranges.push_back(layout.region.subspan(offset_bytes, size_bytes));
-    });
-  }
+  std::ranges::copy(list_held_payloads(layout), std::back_inserter(ranges));
   create_buffer(deleted_file.get_path(), get_buffer_header(deleted_file),
                 [&](const MappedFile& file) {
                   copy_file_ranges(deleted_file, ranges, file.get_descriptor());

@@ -36,7 +36,7 @@ struct SectionOffsets {
         region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)),
         overflow_checksums(round_up(region + region_bytes, 64)),
         clock(round_up(overflow_checksums + kOverflowRingSize * sizeof(SharedWord), kPageBytes)),
-        records(round_up(clock + sizeof(SharedClock), 64)),
+        records(round_up(clock + sizeof(SharedClock) + sizeof(SharedWord), 64)),
         end(records + count * sizeof(PieceRecord)) {}
 
   std::uint64_t sender, results, event_ring, producer, descriptors, segments, publish_ring, region;
@@ -74,6 +74,7 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   if (!has_records) return;
   overflow_checksums = file.get_array<SharedWord>(offsets.overflow_checksums, kOverflowRingSize);
   clock = file.get_array<SharedClock>(offsets.clock, 1).data();
+  is_state_outdated = file.get_array<SharedWord>(offsets.clock + sizeof(SharedClock), 1).data();
   records = file.get_array<PieceRecord>(offsets.records, count);
 }
 

@@ -203,6 +203,8 @@ struct PieceLayout {
   std::span<SharedWord> results;      // A second copy of each PieceRecord::result.
   std::span<SharedIndex> event_ring;  // Descriptors whose result changed.
   SharedClock* clock = nullptr;
+  // Set from the creation or adoption of the file until a sender stores its state.
+  SharedWord* is_state_outdated = nullptr;
   std::span<PieceRecord> records;
 
   // Written by the producer. It may write from `producer` up to `clock`.

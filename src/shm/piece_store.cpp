@@ -84,7 +84,8 @@ class PieceStore::Implementation {
     }
     // The state file is as old as a buffer that had to be replaced.
     const bool is_buffer_new = event_count_ == 0;
-    may_have_lost_state = is_buffer_new || state_file.load_state().empty();
+    if (is_buffer_new) layout_.is_state_outdated->store(1);
+    may_have_lost_state = layout_.is_state_outdated->load() != 0 || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
     layout_.sender->file_id.store(file_.get_file_id());
     layout_.sender->begin_generation();
@@ -213,6 +214,11 @@ class PieceStore::Implementation {
   void notify_producer() {
     if (!std::exchange(has_unsignalled_events_, false)) return;
     if (layout_.producer->is_waiting.exchange(0) != 0) notifier_.send_signal();
+  }
+
+  void store_state(ByteView state) {
+    state_file.store_state(state);
+    layout_.is_state_outdated->store(0);
   }
 
   bool has_deleted_files() const {
@@ -417,7 +423,7 @@ void PieceStore::announce_run(const RunInfo& run, SenderId sender_id) {
   implementation_->announce_run(run, sender_id);
 }
 void PieceStore::notify_producer() { implementation_->notify_producer(); }
-void PieceStore::store_state(ByteView state) { implementation_->state_file.store_state(state); }
+void PieceStore::store_state(ByteView state) { implementation_->store_state(state); }
 Bytes PieceStore::load_state() const { return implementation_->state_file.load_state(); }
 bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }

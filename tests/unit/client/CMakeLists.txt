@@ -4,4 +4,5 @@ target_compile_definitions(client_test PRIVATE
   TFB_SAMPLE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/samples")
 # The C interface is otherwise only in the shared library.
 file(GLOB c_api_sources ${PROJECT_SOURCE_DIR}/src/client/c_api/*.cpp)
-target_sources(client_test PRIVATE ${c_api_sources})
+target_sources(client_test PRIVATE ${c_api_sources}
+  ${PROJECT_SOURCE_DIR}/tests/support/disk_faults.cpp)
