@@ -34,11 +34,14 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
+  const Piece added{
+      .published = published,
+      .is_unsent_repeat = published.is_checksum_missing && unavailable_.may_be_released(key)};
   if (outcome) {
-    finish_piece({published}, *outcome);
+    finish_piece(added, *outcome);
     return;
   }
-  Piece& piece = pieces_[key] = {published};
+  Piece& piece = pieces_[key] = added;
   piece.stamped_run_id = stamped_run_id;
   piece.sequence = ++latest_sequence_;
   piece.published.publish_time = std::min(published.publish_time, now);
@@ -459,7 +462,10 @@ void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
     outcome = Outcome::kOutsideRun;
   }
   // The frame was saved with another copy of the piece.
-  if (outcome == Outcome::kSaved && !piece.may_have_been_sent()) outcome = Outcome::kDuplicatePiece;
+  if (outcome == Outcome::kSaved &&
+      (!piece.may_have_been_sent() || (piece.is_unsent_repeat && !piece.is_sent))) {
+    outcome = Outcome::kDuplicatePiece;
+  }
   ++counters_.outcome_counts.at(to_integer(outcome));
   discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);

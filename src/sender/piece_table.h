@@ -59,7 +59,10 @@ class PieceTable {
     PublishedPiece published;
     AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
-    bool is_sent = false;      // By this process.
+    bool is_sent = false;  // By this process.
+    // No earlier process has sent these bytes, and one may have released another piece of the
+    // frame.
+    bool is_unsent_repeat = false;
     RunId stamped_run_id = 0;  // `published` has the run that the piece belongs to.
     // The order of publication. `published.publish_time` loses it at a reboot.
     std::uint64_t sequence = 0;

@@ -1,0 +1,30 @@
+"""A readout that repeats frame ids while its sender is down."""
+
+import pytest
+from cluster_harness import wait_until
+from operator_cluster import RECEIVERS, SENDERS
+from test_sender_buffers import publish_frames, publish_pieces, start_run, wait_for_outcomes
+
+import tfb
+
+
+@pytest.mark.parametrize("stop_method", ["terminate", "kill"])
+def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop_method):
+    producers = start_run(operator_cluster)
+    publish_frames(producers, range(4))
+    consumers = [tfb.FrameConsumer(operator_cluster.get_data_directory(name)) for name in RECEIVERS]
+
+    def are_all_pieces_released():
+        for frame in filter(None, [consumer.acquire_frame(0) for consumer in consumers]):
+            frame.release_frame()
+        producers[0].poll_events()
+        return not producers[0].get_held_pieces()
+
+    wait_until(are_all_pieces_released)
+    sender = operator_cluster.nodes[SENDERS[0]]
+    getattr(sender, stop_method)()
+    sender.wait()
+    publish_pieces(producers[:1], range(4))
+    operator_cluster.start_node(SENDERS[0])
+
+    assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
