@@ -40,7 +40,8 @@ using OwnedFrames = std::map<FrameKey, OwnedFrame>;
 
 inline void update_owned_frames(const LedgerEvent& event, OwnedFrames& frames) {
   if (const auto* save = std::get_if<FrameSaved>(&event)) {
-    frames.insert_or_assign(frames.end(), save->key, OwnedFrame{save->receiver_id, save->payload_bytes});
+    frames.insert_or_assign(frames.end(), save->key,
+                            OwnedFrame{save->receiver_id, save->payload_bytes});
   } else if (const auto* release = std::get_if<FrameReleased>(&event)) {
     frames.erase(release->key);
   }
@@ -60,7 +61,7 @@ struct JournalCheckpoint {
   RunId open_run_id = 0;                                     // As in Decisions.
   RunCatalog run_catalog;
   std::vector<RunInfo> earlier_runs;  // The latest that the sender has seen, oldest first.
-  OwnedFrames unreleased_frames;  // The lowest kMaxFrameCount.
+  OwnedFrames unreleased_frames;      // The lowest kMaxFrameCount.
 };
 
 struct JournalSegment {

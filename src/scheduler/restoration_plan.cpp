@@ -132,7 +132,8 @@ class RestorationPlanner {
       for (const KnownFrame& frame : knowledge.frames) frames.erase(frame.key);
     }
     for (const auto& [key, frame] : frames) {
-      if (!is_original_receiver(frame.receiver_id)) backup_sizes_.try_emplace(key, frame.payload_bytes);
+      if (!is_original_receiver(frame.receiver_id))
+        backup_sizes_.try_emplace(key, frame.payload_bytes);
     }
   }
 
@@ -271,8 +272,8 @@ class RestorationPlanner {
     runs.push_back(checkpoint.run);
     std::vector<std::vector<RunInfo>> lost_series;
     for (const RunInfo& last : runs) {
-      const bool is_over = state_.run_catalog.has_started(last.run_id) &&
-                           last.run_id != state_.run.run_id;
+      const bool is_over =
+          state_.run_catalog.has_started(last.run_id) && last.run_id != state_.run.run_id;
       if (is_over || catalog.find_last_of_series(last.run_id) != last.run_id) continue;
       std::vector<RunInfo>& series = lost_series.emplace_back();
       for (const RunId run_id : catalog.list_series(last.run_id)) {
@@ -281,7 +282,8 @@ class RestorationPlanner {
         // The sender may have missed the end.
         if (run_id == last.run_id || series.back().end_frame_id) continue;
         series.back().state = RunState::kStopped;
-        series.back().end_frame_id = catalog.entries.at(catalog.entries.at(run_id).next_run_id).boundary;
+        series.back().end_frame_id =
+            catalog.entries.at(catalog.entries.at(run_id).next_run_id).boundary;
       }
     }
     return lost_series;
@@ -529,7 +531,7 @@ class RestorationPlanner {
   // senders, leaves one.
   LogPosition idle_position_ = 0;
   std::map<FrameKey, SavedFrame> saved_frames_;
-  std::map<FrameKey, std::uint64_t> backup_sizes_;  // Also of the frames of unknown receivers.
+  std::map<FrameKey, std::uint64_t> backup_sizes_;   // Also of the frames of unknown receivers.
   std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;

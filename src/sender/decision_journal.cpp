@@ -122,7 +122,8 @@ void DecisionJournal::write_checkpoint(const RunInfo& run, const OutcomeHistory&
   checkpoint.unreleased_frames.insert(
       unreleased_frames_.begin(),
       std::next(unreleased_frames_.begin(),
-                std::min<std::ptrdiff_t>(std::ssize(unreleased_frames_), JournalCheckpoint::kMaxFrameCount)));
+                std::min<std::ptrdiff_t>(std::ssize(unreleased_frames_),
+                                         JournalCheckpoint::kMaxFrameCount)));
   records_.begin_segment(encode(checkpoint));
   knowledge_.journal_position = std::max(knowledge_.journal_position, checkpoint_position_);
   checkpoint_position_ = checkpoint.position;

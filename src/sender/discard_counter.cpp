@@ -22,8 +22,11 @@ void DiscardCounter::record_outcome(const PublishedPiece& piece, Outcome outcome
 void DiscardCounter::record_discard(DiscardCause cause, FrameKey key) {
   begin_run_if_changed();
   ++counts_.at(to_integer(cause));
-  // A repeat after the stop is no part of the run, whose report may be final.
-  if (cause == DiscardCause::kDuplicate && run_.run_id != 0 && !run_.is_active()) return;
+  // A repeat after the run's last frame is no part of the run, whose report may be final.
+  const bool has_ended =
+      run_.end_frame_id && (!run_.is_active() || run_.end_frame_id == run_.first_frame_id ||
+                            history_.find_outcome({run_.run_id, *run_.end_frame_id - 1}));
+  if (cause == DiscardCause::kDuplicate && has_ended) return;
   DiscardTotal& total = report_.totals.at(to_integer(cause));
   total = {total.piece_count + 1, key};
   report_.is_discarding |= cause != DiscardCause::kCorrupt;

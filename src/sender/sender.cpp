@@ -21,8 +21,8 @@ class Sender::Implementation {
   bool receive_batch(ReplicaIndex replica, const DecisionBatch& batch, TimePoint now) {
     if (position_ == 0 || batch.from_position > position_) return true;
     if (is_registered()) {
-journal_.record_batch(batch, table_.get_run(), table_.get_history(), table_.get_catalog());
-}
+      journal_.record_batch(batch, table_.get_run(), table_.get_history(), table_.get_catalog());
+    }
     Decoder decoder(batch.decisions);
     for (Decisions decisions; !decoder.get_remaining_bytes().empty();) {
       if (!decoder.read_value(decisions)) return false;

@@ -43,7 +43,7 @@ def test_report_with_discarded_frames_is_the_same_offline(operator_cluster):
     cluster = operator_cluster
     start_first_run(cluster)
     publish_frames(cluster, repeat_count=2)
-    cluster.wait_for_output(["run", "report"], lambda r: r["discarded_frames"] == FRAME_COUNT)
+    cluster.wait_for_output(["run", "report"], lambda report: report["discarded_frames"] > 0)
     report = cluster.finish_run(FRAME_COUNT)
     cluster.nodes["scheduler-0"].terminate()
     cluster.nodes["scheduler-0"].wait()

@@ -295,7 +295,13 @@ void Leader::drop_expired_frames(TimePoint now) {
           now);
     }
   }
-  if (run.state == RunState::kStopping && tracker_.get_frames().empty()) {
+  // A sender that has been discarding pieces still owes the run's report its last count.
+  const auto is_discarding = [&](SenderId id) {
+    const DiscardReport& discards = state_.senders.at(to_integer(id)).discards;
+    return discards.is_discarding && discards.run_id == run.run_id && farm_.is_sender_up(id, now);
+  };
+  if (run.state == RunState::kStopping && tracker_.get_frames().empty() &&
+      std::ranges::none_of(run.senders, is_discarding)) {
     propose_command(RunChanged{{.run_id = run.run_id, .state = RunState::kStopped}}, now);
   }
 }
