@@ -11,4 +11,4 @@ same flaw if the registered one had no direct link to the replica.
 
 **Cost.** Eight bytes in each subscription.
 
-**Tests.** `test_restarted_duplicate_does_not_displace_the_sender`.
+**Tests.** `ReplicaEvidenceTest.OnlyTheRegisteredSendersExitAdmitsASuccessor`.

@@ -10,6 +10,10 @@ id within 1,024, also those of the excluded readout.
 follows dropped ids only without a gap, and at most 0.3 s ahead of the readouts that remain. A single id that
 is over 1,024 ahead no longer sets the end of a run, also if it is the newest.
 
+Two first attempts failed in the simulator. Readouts that only overflow have no frame rate and, without descriptors,
+no latest piece, so the boundary fell below ids that were already dropped. And a saved frame just after a short
+jump was taken for a stray. It now precedes the boundary, unless the readouts have gone back since.
+
 **Cost.** A dropped id beyond the boundary gets an outcome in the next run too. The report of the first run
 counts it apart.
 

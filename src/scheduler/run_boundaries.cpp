@@ -139,9 +139,9 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
                      has_majority ? Outcome::kSaved : Outcome::kMissingPiece);
   }
   // A skip or an overflow drops its frame ahead of the other readouts, whose pieces are then gone.
-  const FrameId skew_count = count_frames_in(timing_.drop_margin);
-  const FrameId drop_limit = reached_id ? add_frames(*reached_id, skew_count + 1) : UINT64_MAX;
-  const FrameId usual_gap = add_frames(position_.estimate_usual_gap(), skew_count);
+  const FrameId usual_gap =
+      add_frames(position_.estimate_usual_gap(), count_frames_in(timing_.drop_margin));
+  const FrameId drop_limit = reached_id ? add_frames(*reached_id, usual_gap) : UINT64_MAX;
   const std::optional<FrameId> newest_id = position_.get_newest_frame_id();
   const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
   FrameId end = std::max(is_start_open ? *find_final_start().first_frame_id : run.first_frame_id,
@@ -161,8 +161,10 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
     const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
     const bool is_near = gap <= kOutlierDistance;
     const bool is_current = newest_id >= first;  // The readouts have not gone back since.
+    // A frame without an outcome can pass to the next run.
+    const bool must_stay = !reached_id || state_.history.ranges.find_outcome({run.run_id, first});
     const bool is_plausible =
-        is_isolated ? is_near && is_current && !reached_id : is_near || is_current;
+        is_isolated ? is_near && is_current && must_stay : is_near || is_current;
     if (gap <= usual_gap || is_plausible) end = last + 1;
   }
   return std::min(end, run.end_frame_id.value_or(end));

@@ -35,7 +35,10 @@ add_test(NAME simulation_inclusion_after_expiry COMMAND tfb-simulate --seed 1036
 foreach(seed 6003033 5091473)
   add_test(NAME simulation_saved_stray_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
-add_test(NAME simulation_exclusion_during_overflow COMMAND tfb-simulate --seed 1413)
+# Continuations while every frame overflows, and just after a jump of the frame ids.
+foreach(seed 1413 7215 13475)
+  add_test(NAME simulation_boundary_${seed} COMMAND tfb-simulate --seed ${seed})
+endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 if(NOT TFB_SANITIZERS)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed 7 --seed-count

@@ -33,10 +33,12 @@ bool History::is_in_run(FrameKey key) const {
 bool History::looks_like_stray(FrameKey key) const {
   const auto entry = frames.find(key);
   if (!entry->second.is_generated) return true;
-  const auto previous = std::find_if(std::make_reverse_iterator(entry), frames.rend(),
-                                     [](const auto& other) { return other.second.is_generated; });
-  return previous != frames.rend() && previous->first.run_id == key.run_id &&
-         key.frame_id - previous->first.frame_id > 1024;
+  const auto is_generated = [](const auto& other) { return other.second.is_generated; };
+  const auto begin = frames.lower_bound({key.run_id, std::max<FrameId>(key.frame_id, 1024) - 1024});
+  const auto end = frames.upper_bound({key.run_id, key.frame_id + 1024});
+  return key.frame_id != runs.at(key.run_id).info.first_frame_id &&
+         std::none_of(begin, entry, is_generated) &&
+         std::none_of(std::next(entry), end, is_generated);
 }
 
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval) {

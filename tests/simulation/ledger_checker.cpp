@@ -102,6 +102,10 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
        entry != history_.frames.lower_bound({info.run_id, info.first_frame_id}); ++entry) {
     const FrameHistory& frame = entry->second;
     const bool is_healthy = scenario_.is_tolerated() && frame.is_generated && !frame.is_drop_forced;
+    // A continuation after a single frame cannot tell that frame from a stray one.
+    const bool was_alone = run.parts.begin()->second.end_frame_id == 0 &&
+                           std::ranges::count(run.saved_stray_ids, entry->first.frame_id) > 0;
+    if (was_alone || (frame.is_generated && history_.looks_like_stray(entry->first))) continue;
     require_property(!frame.owner_index && !is_healthy, "P1: the run starts after {}",
                      entry->first);
   }

@@ -171,8 +171,18 @@ TEST_P(StrayBoundaryTest, StrayDoesNotMoveTheBoundary) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Strays, StrayBoundaryTest,
-                         testing::Values(std::pair(900, 1), std::pair(900, 3), std::pair(900, 4),
+                         testing::Values(std::pair(900, 1), std::pair(900, 3),
                                          std::pair(1'000'000, 3), std::pair(1'000'000, 4)));
+
+TEST_F(StrayIdTest, SavedFrameAfterAShortJumpPrecedesTheBoundaryUnlessTheReadoutsGoBack) {
+  start_run(4);
+  advance_by(1s);
+  publish_stray(900, 4);
+  advance_by(100ms);
+  EXPECT_EQ(exclude_sender(0).run.first_frame_id, 110);
+  publish_stray(500, 4);
+  EXPECT_EQ(exclude_sender(1).run.first_frame_id, 501);
+}
 
 TEST_F(StrayIdTest, WrongIdsOfTheExcludedReadoutDoNotMoveTheBoundary) {
   start_run(4);
