@@ -148,6 +148,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.node }} cannot write backups'
+      - alert: TfbBackupsUnreadable
+        expr: tfb_receiver_unreadable_backups > 0 or increase(tfb_receiver_backup_read_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} cannot read its backups'
       - alert: TfbLedgerDamaged
         # A process counts the damage that it finds at its start before the first scrape.
         expr: >-

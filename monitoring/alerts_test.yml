@@ -262,6 +262,20 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, node: r, severity: warning}
             exp_annotations: {summary: 'r cannot write backups'}
+  - name: One holder cannot read a backup, and another's was replaced between two scrapes
+    interval: 1s
+    input_series:
+      - {series: 'tfb_receiver_unreadable_backups{cluster="c",node="r1"}', values: 0x3 1x12}
+      - {series: 'tfb_receiver_backup_read_errors_total{cluster="c",node="r2"}', values: 0x3 1x12}
+    alert_rule_test:
+      - {alertname: TfbBackupsUnreadable, eval_time: 3s}
+      - alertname: TfbBackupsUnreadable
+        eval_time: 4s
+        exp_alerts:
+          - exp_labels: {cluster: c, node: r1, severity: warning}
+            exp_annotations: {summary: 'r1 cannot read its backups'}
+          - exp_labels: {cluster: c, node: r2, severity: warning}
+            exp_annotations: {summary: 'r2 cannot read its backups'}
   - name: ledger damage that a process finds at its start
     interval: 1s
     input_series:

@@ -38,7 +38,7 @@ std::string get_name(BackupDiscardCause cause) {
 }
 
 std::string get_name(ReturnCause cause) {
-  return select_name(cause, {"queued", "exhausted", "records_lost"});
+  return select_name(cause, {"queued", "exhausted", "records_lost", "fetch_stalled"});
 }
 
 std::string get_name(ReleaseResult result) {

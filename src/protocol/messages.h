@@ -258,6 +258,7 @@ struct ListedFrame {
   bool is_quarantine_allowed = false;
   // Of `senders`, for a saved frame: the receiver's cluster file may list them in another order.
   std::vector<std::string> sender_names;
+  DeliveryCounts delivery_counts;
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.

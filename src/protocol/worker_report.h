@@ -29,6 +29,20 @@ struct HungWorker {
   std::chrono::milliseconds hold_duration{};
 };
 
+// What a saved frame's deliveries have cost since its save, or since it last left a receiver as
+// exhausted. The log keeps it, because a move or a lost buffer replaces the frame's slot.
+struct DeliveryCounts {
+  bool operator==(const DeliveryCounts&) const = default;
+
+  std::uint32_t lost_worker_count = 0;
+  std::uint32_t refetch_count = 0;  // The refetches after which it was offered.
+};
+
+struct DeliveryReport {
+  FrameKey key;
+  DeliveryCounts counts;
+};
+
 struct WorkerReport {
   std::chrono::milliseconds timeout{};  // A multiple of the declared processing time.
   // How long the workers have had frames without acquiring, releasing or asking for one.
@@ -40,6 +54,7 @@ struct WorkerReport {
   std::vector<FrameKey> exhausted_frames;  // They have ended max_delivery_count workers here.
   // Each ListedFrame::fence whose frame no worker of this receiver holds, or can acquire.
   std::vector<AttemptId> confirmed_fences;
+  std::vector<DeliveryReport> deliveries;  // Those with higher counts than in the view.
 };
 
 // Why a receiver that is up gets no frames, and gives back those that no worker holds.
@@ -51,14 +66,16 @@ enum class WorkerFault : std::uint8_t {
 };
 
 enum class ReturnCause : std::uint8_t {
-  kQueued,       // The receiver has a WorkerFault.
-  kExhausted,    // The frame has ended max_delivery_count of its workers.
-  kRecordsLost,  // A recovery has lost the records of the move, or of the owner's retirement.
+  kQueued,        // The receiver has a WorkerFault.
+  kExhausted,     // The frame has ended max_delivery_count of its workers.
+  kRecordsLost,   // A recovery has lost the records of the move, or of the owner's retirement.
+  kFetchStalled,  // The receiver lacks the frame, and cannot fetch a copy that is available.
   kCount
 };
 
-// The next record assigns a saved frame to another receiver, which fetches it from `receiver_id`.
-// That stays the owner until the attempt is saved, and also if it is revoked.
+// The next record assigns a saved frame to another receiver, which fetches it from `receiver_id`,
+// or with kFetchStalled from that one's source. That stays the owner until the attempt is saved,
+// and also if it is revoked.
 struct FrameReturned {
   FrameKey key;
   ReceiverId receiver_id{};

@@ -107,7 +107,8 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     slot = {.state = State::kMissing,
             .key = frame.key,
             .is_listed = true,
-            .is_possible_redelivery = frame.is_saved || frame.fence != AttemptId{}};
+            .is_possible_redelivery = frame.is_saved || frame.fence != AttemptId{},
+            .is_refetch_uncounted = frame.is_saved};
     is_changed_ = is_changed_ || !has_open_attempt;
   }
   // A retired receiver that returns can be assigned its own frame. An open attempt blocks its
@@ -117,6 +118,15 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
     is_changed_ |= std::exchange(slot.attempt, frame.attempt) != frame.attempt;
   }
   slot.is_quarantine_allowed = frame.is_quarantine_allowed;
+  slot.listed_counts = frame.delivery_counts;
+  slot.lost_worker_count =
+      std::max(slot.lost_worker_count, frame.delivery_counts.lost_worker_count);
+  slot.refetch_count = std::max(slot.refetch_count, frame.delivery_counts.refetch_count);
+  // The delivery before the first refetch counts too.
+  if (slot.is_refetch_uncounted &&
+      slot.refetch_count + 1 >= get_total_delivery_limit(options_.max_delivery_count)) {
+    slot.lost_worker_count = std::max(slot.lost_worker_count, options_.max_delivery_count);
+  }
   is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
   if (slot.fence != AttemptId{}) withdraw_offer(slot_index);
   const bool was_incomplete = std::exchange(slot.is_incomplete, frame.is_incomplete);
@@ -151,7 +161,9 @@ bool SlotTable::is_exhausted(const Slot& slot) const {
   return slot.lost_worker_count >= options_.max_delivery_count;
 }
 
+// The frames of a buffer that is lost again and again are also tried singly, which finds the cause.
 bool SlotTable::is_last_delivery(const Slot& slot) const {
+  if (slot.refetch_count >= options_.max_delivery_count) return true;
   return (slot.lost_worker_count > 0 || slot.has_shared_worker) &&
          slot.lost_worker_count + 1 == options_.max_delivery_count;
 }
@@ -221,6 +233,10 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
     output_.quarantine_slot(slot_index);
   } else if (!must_wait_for_delivery(slot)) {
     if (needs_isolation(slot)) restart_isolation_timeout();
+    if (std::exchange(slot.is_refetch_uncounted, false)) {
+      ++slot.refetch_count;
+      is_changed_ = true;
+    }
     slot.is_hung = false;
     slot.state = State::kDelivered;
     output_.offer_slot(slot_index, slot.is_possible_redelivery);
@@ -406,6 +422,8 @@ WorkerReport SlotTable::create_worker_report(const WorkerWatchdog& watchdog, Wor
       report.hung_workers.push_back(*worker);
     }
     if (!slot.is_listed || slot.is_orphaned) continue;
+    const DeliveryCounts counts{slot.lost_worker_count, slot.refetch_count};
+    if (counts != slot.listed_counts) report.deliveries.push_back({slot.key, counts});
     const bool is_sealed = slot.state == State::kSealed;
     const bool is_offered = slot.state == State::kDelivered && !watchdog.is_held(index);
     if (is_sealed && slot.fence != AttemptId{}) report.confirmed_fences.push_back(slot.fence);

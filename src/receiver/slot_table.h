@@ -75,7 +75,10 @@ class SlotTable {
     bool is_quarantine_allowed = false;
     AttemptId fence{};
     bool is_possible_redelivery = false;
-    std::uint32_t lost_worker_count = 0;
+    bool is_refetch_uncounted = false;
+    std::uint32_t lost_worker_count = 0;  // As in DeliveryCounts, like the next.
+    std::uint32_t refetch_count = 0;
+    DeliveryCounts listed_counts;    // In the latest view.
     bool has_shared_worker = false;  // A worker has exited with this frame and another.
     bool is_hung = false;
     std::uint32_t shared_last_delivery_count = 0;

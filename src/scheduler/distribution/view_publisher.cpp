@@ -32,8 +32,9 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
     const auto deferral = state.deferrals.find(frame.key);
     if (deferral != state.deferrals.end()) frame.fence = deferral->second;
     const auto failures = state.failures.find(frame.key);
-    frame.is_quarantine_allowed =
-        failures != state.failures.end() && failures->second.is_quarantine_allowed;
+    if (failures == state.failures.end()) continue;
+    frame.is_quarantine_allowed = failures->second.is_quarantine_allowed;
+    frame.delivery_counts = failures->second.counts;
   }
   for (const auto& [key, move] : state.moves) {
     if (move.receiver_id != view.receiver_id) continue;
@@ -42,7 +43,9 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
                            .attempt = move.attempt,
                            .frame_bytes = frame.frame_bytes,
                            .fence = move.attempt});
-    describe_attempt(state, frame.receiver_id, view.frames.back());
+    const bool is_fetched = move.cause == ReturnCause::kFetchStalled;
+    describe_attempt(state, is_fetched ? frame.copies.source_id : frame.receiver_id,
+                     view.frames.back());
   }
 }
 

@@ -60,7 +60,8 @@ bool CopyInventory::is_in_owner_slot(FrameKey key, const FrameRecord& frame) con
   const ReceiverReport& report = farm_.get_receiver(*frame.receiver_id).report;
   return std::ranges::count(report.unplaced_frames, key) == 0 &&
          std::ranges::none_of(report.slots, [&](const SlotReport& slot) {
-           return slot.key == key && slot.status == SlotStatus::kMissing;
+           return slot.key == key &&
+                  (slot.status == SlotStatus::kMissing || slot.status == SlotStatus::kBuilding);
          });
 }
 

@@ -120,7 +120,7 @@ using Command =
                  SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
                  AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
                  DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
-                 RestoreOwner, RelocateBackup, ReachRunEnd>;
+                 RestoreOwner, RelocateBackup, ReachRunEnd, RecordDeliveries>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

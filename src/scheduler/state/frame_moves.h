@@ -30,6 +30,13 @@ struct AllowQuarantine {
   FrameKey key;
 };
 
+// Raises FrameFailures::counts to those that the frame's owner has reported.
+struct RecordDeliveries {
+  FrameKey key;
+  Incarnation incarnation{};
+  DeliveryCounts counts;
+};
+
 // While a worker of a superseded process holds the frame, its owner does not offer it.
 struct DeferDelivery {
   FrameKey key;
@@ -50,10 +57,13 @@ struct FrameMove {
   ReturnCause cause{};
 };
 
-// Of an unreleased frame that has ended max_delivery_count workers of a receiver.
+// Of an unreleased frame whose deliveries have failed.
 struct FrameFailures {
-  std::vector<ReceiverId> receivers;  // Former owners where it did so.
+  static constexpr std::size_t kVersion2FieldCount = 2;
+
+  std::vector<ReceiverId> receivers;  // Former owners that it has left as exhausted.
   bool is_quarantine_allowed = false;
+  DeliveryCounts counts;
 };
 
 }  // namespace tfb

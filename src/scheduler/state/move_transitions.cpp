@@ -4,7 +4,8 @@ namespace tfb {
 
 bool Transition::operator()(const BeginMove& command) {
   const FrameRecord* frame = state_.find_frame(command.key);
-  if (frame == nullptr || !frame->is_saved || frame->attempt != AttemptId{} ||
+  const bool is_fetching = command.cause == ReturnCause::kFetchStalled;
+  if (frame == nullptr || !frame->is_saved || (frame->attempt != AttemptId{}) != is_fetching ||
       !frame->receiver_id || frame->receiver_id == command.receiver_id ||
       state_.moves.contains(command.key) || state_.deferrals.contains(command.key) ||
       !has_incarnation(command.receiver_id, command.incarnation)) {
@@ -16,6 +17,7 @@ bool Transition::operator()(const BeginMove& command) {
       frame->frame_bytes > target.profile.slot_bytes) {
     return false;
   }
+  end_attempt(command.key, RevocationCause::kSourceChanged, {});
   const std::uint64_t number = ++change_receiver(command.receiver_id).assignment_count;
   change_receiver(*frame->receiver_id);
   state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause};
@@ -33,6 +35,7 @@ bool Transition::operator()(const FinishMove& command) {
   const FrameMove move = state_.moves.extract(entry).mapped();
   if (move.cause == ReturnCause::kExhausted) {
     state_.failures[command.key].receivers.push_back(*frame.receiver_id);
+    state_.failures[command.key].counts = {};
   }
   std::erase(change_receiver(*frame.receiver_id).frames, command.key);
   change_receiver(move.receiver_id).frames.push_back(command.key);
@@ -55,6 +58,20 @@ bool Transition::operator()(const AllowQuarantine& command) {
       std::exchange(state_.failures[command.key].is_quarantine_allowed, true)) {
     return false;
   }
+  change_receiver(*frame->receiver_id);
+  return true;
+}
+
+bool Transition::operator()(const RecordDeliveries& command) {
+  const FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
+  if (frame == nullptr) return false;
+  const auto failures = state_.failures.find(command.key);
+  const DeliveryCounts stored =
+      failures == state_.failures.end() ? DeliveryCounts{} : failures->second.counts;
+  const DeliveryCounts counts{std::max(stored.lost_worker_count, command.counts.lost_worker_count),
+                              std::max(stored.refetch_count, command.counts.refetch_count)};
+  if (counts == stored) return false;
+  state_.failures[command.key].counts = counts;
   change_receiver(*frame->receiver_id);
   return true;
 }

@@ -8,6 +8,8 @@ bool Transition::operator()(const RefetchFrame& command) {
       command.view_position < frame->copies.slot_position) {
     return false;
   }
+  const auto move = state_.moves.find(command.key);
+  if (move != state_.moves.end() && move->second.cause == ReturnCause::kFetchStalled) return false;
   cancel_move(command.key);
   return begin_refetch(command.key, *frame, choose_source(*frame));
 }

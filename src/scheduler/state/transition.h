@@ -46,6 +46,7 @@ class Transition {
   bool operator()(const FinishMove& command);
   bool operator()(const CancelMove& command);
   bool operator()(const AllowQuarantine& command);
+  bool operator()(const RecordDeliveries& command);
   bool operator()(const DeferDelivery& command);
   bool operator()(const SetWorkerFault& command);
   bool operator()(const RecordLoss& command);

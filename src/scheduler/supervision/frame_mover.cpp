@@ -1,5 +1,7 @@
 #include "scheduler/supervision/frame_mover.h"
 
+#include <utility>
+
 namespace tfb {
 
 namespace {
@@ -9,6 +11,17 @@ bool contains_element(const std::vector<T>& elements, T element) {
   return std::ranges::find(elements, element) != elements.end();
 }
 
+// No worker of the owner holds the frame, or can acquire it.
+bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& move) {
+  const auto is_missing = [&](const SlotReport& slot) {
+    return slot.key == key && slot.status == SlotStatus::kMissing;
+  };
+  return contains_element(owner.workers.confirmed_fences, move.attempt) ||
+         (move.cause == ReturnCause::kFetchStalled &&
+          owner.view_position >= to_integer(move.attempt) &&
+          std::ranges::any_of(owner.slots, is_missing));
+}
+
 }  // namespace
 
 FrameMover::FrameMover(const ClusterState& state, const FarmMonitor& farm, const Timing& timing,
@@ -16,6 +29,13 @@ FrameMover::FrameMover(const ClusterState& state, const FarmMonitor& farm, const
     : state_(state), farm_(farm), timing_(timing), propose_command_(std::move(propose_command)) {}
 
 void FrameMover::advance_time(TimePoint now) {
+  // The last report of a receiver that has exited with its worker counts too.
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverReport& report = farm_.get_receiver(static_cast<ReceiverId>(index)).report;
+    for (const auto& [key, counts] : report.workers.deliveries) {
+      propose_command_(RecordDeliveries{key, report.incarnation, counts}, now);
+    }
+  }
   for (const auto& [key, move] : std::map(state_.moves)) check_move(key, move, now);
   std::erase_if(progress_, [&](const auto& entry) { return !state_.moves.contains(entry.first); });
   std::erase_if(exhaustion_times_,
@@ -26,10 +46,23 @@ void FrameMover::advance_time(TimePoint now) {
     moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
   }
   is_target_awaited_ = false;
+  const CopyInventory inventory(state_, farm_, now);
+  std::erase_if(fetches_, [&](const auto& entry) {
+    const FrameRecord* frame = state_.find_frame(entry.first);
+    return frame == nullptr || frame->attempt == AttemptId{};
+  });
   std::map<FrameKey, ReturnCause> waiting_frames;  // The oldest gets the next free slot.
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto owner_id = static_cast<ReceiverId>(index);
     if (!farm_.is_receiver_up(state_, owner_id, now)) continue;
+    for (const SlotReport& slot : farm_.get_receiver(owner_id).report.slots) {
+      if (slot.status != SlotStatus::kBuilding || !is_waiting(slot.key, owner_id)) continue;
+      const FrameRecord& frame = state_.frames.at(slot.key);
+      if (frame.is_saved && frame.attempt == slot.attempt &&
+          is_fetch_stalled(slot, fetches_[slot.key], inventory, now)) {
+        waiting_frames.emplace(slot.key, ReturnCause::kFetchStalled);
+      }
+    }
     const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
     for (const FrameKey key : workers.exhausted_frames) {
       if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kExhausted);
@@ -68,8 +101,7 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
   if (owner != nullptr && target != nullptr) {
     const auto slot = std::ranges::find(target->slots, move.attempt, &SlotReport::attempt);
     const bool is_reported = slot != target->slots.end();
-    if (is_reported && slot->status == SlotStatus::kComplete &&
-        contains_element(owner->workers.confirmed_fences, move.attempt) &&
+    if (is_reported && slot->status == SlotStatus::kComplete && has_confirmed(*owner, key, move) &&
         farm_.is_receiver_up(state_, move.receiver_id, now) &&
         propose_command_(FinishMove{key, move.attempt}, now)) {
       exhaustion_times_.erase(key);
@@ -86,6 +118,26 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
   if (now - progress.time < timing_.frame_deadline) return;
   cancellation_times_[move.receiver_id] = now;
   propose_command_(CancelMove{key, move.attempt}, now);
+}
+
+// Also records the progress. BackupPlanner changes the source of a stalled attempt first.
+bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
+                                  const CopyInventory& inventory, TimePoint now) const {
+  const bool is_new = std::exchange(fetch.attempt, slot.attempt) != slot.attempt;
+  fetch.attempt_count += is_new ? 1 : 0;
+  if (is_new || slot.received_bytes > fetch.progress.received_bytes) {
+    fetch.progress = {slot.received_bytes, now};
+  }
+  const CopyList copies = inventory.list_copies(slot.key);
+  const std::optional<ReceiverId> source_id = state_.frames.at(slot.key).copies.source_id;
+  const std::vector<ReceiverId> sources = copies.list_sources();
+  if (source_id ? !contains_element(sources, *source_id)
+                : copies.pieces != PieceState::kAvailable) {
+    fetch.progress.time = now;
+  }
+  const Duration duration = now - fetch.progress.time;
+  return source_id ? fetch.attempt_count > sources.size() && duration >= timing_.frame_deadline
+                   : duration >= kSenderFetchTimeout;
 }
 
 void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now) {

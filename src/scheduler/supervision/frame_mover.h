@@ -4,7 +4,7 @@
 #include <functional>
 #include <set>
 
-#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/policy/copy_inventory.h"
 
 namespace tfb {
 
@@ -15,6 +15,10 @@ class FrameMover {
   // An exhausted frame occupies its slot at most this long before it fails without a second
   // receiver. That covers a restart of the others, or their full queues.
   static constexpr Duration kSecondReceiverTimeout = 30s;
+
+  // An owner gets this long without a byte from senders that have the frame: several frames ahead
+  // of it on a slow link. A receiver as the source gets frame_deadline, after each has been tried.
+  static constexpr Duration kSenderFetchTimeout = 10s;
 
   using ProposeCommand = std::function<bool(const Command&, TimePoint)>;
 
@@ -32,6 +36,13 @@ class FrameMover {
     TimePoint time;
   };
 
+  // Of an owner that fetches its frame.
+  struct Fetch {
+    AttemptId attempt{};
+    std::size_t attempt_count = 0;
+    Progress progress;
+  };
+
   // In the order of preference. A frame waits for a receiver whose workers are not known to fail.
   struct Target {
     bool has_last_delivery_failed = false;
@@ -45,6 +56,8 @@ class FrameMover {
   };
 
   void check_move(FrameKey key, const FrameMove& move, TimePoint now);
+  bool is_fetch_stalled(const SlotReport& slot, Fetch& fetch, const CopyInventory& inventory,
+                        TimePoint now) const;
   void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
   void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
   bool has_credit(ReceiverId receiver_id) const;
@@ -57,6 +70,7 @@ class FrameMover {
   Timing timing_;
   ProposeCommand propose_command_;
   std::map<FrameKey, Progress> progress_;  // Of the open moves.
+  std::map<FrameKey, Fetch> fetches_;
   std::map<FrameKey, TimePoint> exhaustion_times_;
   std::map<ReceiverId, TimePoint> cancellation_times_;
 

@@ -25,7 +25,9 @@ struct CopyOutput : ReceiverOutput {
   AssemblyProgress get_progress(AttemptId /*attempt*/) override { return {}; }
   void resume_assembly(AttemptId /*attempt*/) override {}
   void cancel_assembly(AttemptId /*attempt*/) override {}
-  void offer_slot(SlotIndex /*slot_index*/, bool /*is_possible_redelivery*/) override {}
+  void offer_slot(SlotIndex /*slot_index*/, bool /*is_possible_redelivery*/) override {
+    ++offer_count;
+  }
   bool withdraw_slot(SlotIndex /*slot_index*/) override { return true; }
   void clear_slot(SlotIndex /*slot_index*/) override {}
   void quarantine_slot(SlotIndex /*slot_index*/) override { ++quarantine_count; }
@@ -37,14 +39,15 @@ struct CopyOutput : ReceiverOutput {
 
   ReceiverReport report;
   std::vector<Assembly> assemblies;
+  int offer_count = 0;
   int quarantine_count = 0;
 };
 
-// The receiver has one slot, and its cluster file lists the senders c, b and a.
+// The receiver's cluster file lists the senders c, b and a.
 class ReceiverCopiesTest : public testing::Test {
  protected:
-  void start_receiver(std::vector<StoredSlot> stored_slots = {}) {
-    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = 1, .capacity_hz = 1},
+  void start_receiver(std::vector<StoredSlot> stored_slots = {}, std::uint32_t slot_count = 1) {
+    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = slot_count, .capacity_hz = 1},
                                       .sender_count = 3,
                                       .process_token = kToken,
                                       .stored_slots = std::move(stored_slots),
@@ -62,6 +65,14 @@ class ReceiverCopiesTest : public testing::Test {
     view_.backups = std::move(backups);
     ++view_.position;
     receive_message(view_);
+  }
+
+  // The slots are filled by attempts that refetch the frames.
+  void refetch_frames(std::vector<ListedFrame> frames) {
+    receive_view(frames);
+    for (ListedFrame& frame : frames)
+      receiver_->complete_assembly(std::exchange(frame.attempt, {}));
+    receive_view(frames);
   }
 
   TimePoint now_{1h};
@@ -125,6 +136,32 @@ TEST_F(ReceiverCopiesTest, CorruptFrameIsFetchedAgainInsteadOfFailing) {
   receiver_->discard_corrupt_slot(0);
   receiver_->advance_time(now_);
   EXPECT_EQ(output_.report.slots.at(0).status, SlotStatus::kMissing);
+}
+
+TEST_F(ReceiverCopiesTest, ExitsOnEarlierReceiversCount) {
+  start_receiver();
+  refetch_frames({{.key = kKey, .attempt = kAttempt, .is_saved = true, .delivery_counts = {2, 0}}});
+  receiver_->record_worker_loss(0, false);
+  receiver_->advance_time(now_);
+  EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+  EXPECT_EQ(output_.report.workers.deliveries.at(0).counts, (DeliveryCounts{3, 1}));
+}
+
+TEST_F(ReceiverCopiesTest, FrameThatIsLostWithEveryBufferIsExhaustedAfterTheDeliveryLimit) {
+  start_receiver();
+  refetch_frames(
+      {{.key = kKey, .attempt = kAttempt, .is_saved = true, .delivery_counts = {0, 11}}});
+  EXPECT_EQ(output_.offer_count, 0);
+  EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+}
+
+TEST_F(ReceiverCopiesTest, FrameBehindOneThatDestroysTheBufferIsNotCounted) {
+  start_receiver({}, 2);
+  refetch_frames(
+      {{.key = kKey, .attempt = kAttempt, .is_saved = true, .delivery_counts = {0, 5}},
+       {.key = {1, 6}, .attempt = AttemptId{12}, .is_saved = true, .delivery_counts = {0, 3}}});
+  ASSERT_EQ(output_.report.workers.deliveries.size(), 1);
+  EXPECT_EQ(output_.report.workers.deliveries[0].key, kKey);
 }
 
 }  // namespace
