@@ -11,8 +11,8 @@ host. At most one of those counts, the owner's own does not, and the senders rel
 elsewhere. `localhost` and `127.0.0.1` name no host, because no placement protects a cluster on one
 machine.
 
-**Cost.** In a farm with a single receiver host, the senders keep a frame until its release, so a hung
-worker can block a readout's ring. Releasing anyway was rejected: it loses saved frames with that one
+**Cost.** In a farm with a single receiver host, the senders keep a frame
+[until one overflows](bug-one-host-blocks-ring.md). Releasing anyway was rejected: it loses saved frames with that one
 machine. The registration and the receiver's record have a new field.
 
 **Test.** `copy_policy_test.cpp`: `EveryReleasedFrameHasABackupOnAnotherHostThanItsOwner`,

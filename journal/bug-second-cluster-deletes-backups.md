@@ -9,7 +9,7 @@ lacked: 3 of 3 frames were lost.
 **Fix.** The log stores a random token at each receiver's first registration. It is in each file name,
 and a receiver ignores other files. A lock on the directory was rejected, because it protects nothing
 while the first cluster's holder is stopped. Two receivers that share a quarantine directory could
-overwrite each other's temporary file, so they now lock it for a write.
+overwrite each other's temporary file, so each now has its own.
 
 **Cost.** File names change; the content does not. Files of release 0.2.0 are used if the log lists
 them. An operator must delete the files of a cluster that no longer exists, and those of 0.2.0 whose

@@ -321,6 +321,13 @@ void Receiver::advance_time(TimePoint now) { implementation_->advance_time(now);
 
 TimePoint Receiver::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
+std::optional<AttemptKey> Receiver::find_listed_backup(FrameKey key) const {
+  const std::vector<ListedFrame>& backups = implementation_->view_.backups;
+  const auto backup = std::ranges::find(backups, key, &ListedFrame::key);
+  if (backup == backups.end()) return std::nullopt;
+  return AttemptKey{key, backup->attempt};
+}
+
 bool Receiver::is_registered() const { return implementation_->is_registered(); }
 
 bool Receiver::is_drained() const {

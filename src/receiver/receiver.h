@@ -109,6 +109,8 @@ class Receiver {
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
 
+  // The frame's backup in the latest view. An unlisted file may be of another frame with these ids.
+  std::optional<AttemptKey> find_listed_backup(FrameKey key) const;
   bool is_registered() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
   bool is_drained() const;

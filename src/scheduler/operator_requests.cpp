@@ -94,6 +94,12 @@ class RequestPlanner : public RequestPlan {
             "the leader does not know yet whether the nodes with a copy of frame_id={} are up",
             wait.key.frame_id));
       }
+      if (context_.leader.get_loss_monitor().is_claimed(wait.key, context_.now)) {
+        refusal = fmt::format(
+            "a superseded receiver process has frame_id={}: start a worker for it, or stop it",
+            wait.key.frame_id);
+        continue;
+      }
       const bool is_blocked =
           wait.cause == WaitCause::kSenders || wait.cause == WaitCause::kHolders;
       const bool is_moving = wait.cause == WaitCause::kSlot || wait.cause == WaitCause::kTransfer;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
@@ -24,6 +23,14 @@ constexpr std::uint64_t kMinPrefaultSlotBytes = 8 << 20;
 std::int64_t generate_process_token() {
   std::random_device device;
   return std::uniform_int_distribution<std::int64_t>(kMinProcessToken, kMaxProcessToken)(device);
+}
+
+// Reserves the name. Returns false if it is taken.
+bool try_create_file(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0660);
+  if (descriptor < 0 && errno == EEXIST) return false;
+  close(check_system_call(descriptor, "cannot create " + path.string()));
+  return true;
 }
 
 // A file that cannot be read differs.
@@ -129,18 +136,17 @@ class FrameStore::Implementation {
     const auto pieces = layout.read_pieces(index, header);
     if (!pieces) throw std::runtime_error(fmt::format("slot {} has a corrupt piece table", index));
     create_synced_directories(directory);
-    // A receiver of another cluster may write a frame with the same ids.
-    const FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-    check_system_call(flock(lock.get(), LOCK_EX), "cannot lock " + directory.string());
     const std::string stem = fmt::format("run-{}-frame-{}", header.run_id, header.frame_id);
     auto path = directory / (stem + ".tfb");
-    const std::filesystem::path temporary_path = path.string() + ".new";
+    // A receiver of another cluster may be writing a frame with the same ids.
+    const auto temporary_path = directory / fmt::format("{}.{:x}.new", stem, file.get_file_id());
     remove(temporary_path);
     RecordingWriter writer(temporary_path);
     writer.write_frame({header.run_id, header.frame_id, *pieces});
     writer.sync_file();
     // The directory can outlive a cluster, whose successor uses the same run ids.
-    for (int number = 2; exists(path) && !have_equal_content(path, temporary_path); ++number) {
+    for (int number = 2; !try_create_file(path) && !have_equal_content(path, temporary_path);
+         ++number) {
       path = directory / fmt::format("{}-{}.tfb", stem, number);
     }
     rename(temporary_path, path);

@@ -118,24 +118,25 @@ void BackupStore::delete_backup(const AttemptKey& backup) {
   } else if (files_.erase(backup.attempt) == 0) {
     return;
   }
-  write_jobs_.add_job([tasks = loop_.get_task_queue(), disk = disk_, backup] {
+  write_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, backup] {
     const std::error_code error = disk.delete_file(backup);
     if (!error) return;
-    tasks->post_task([path = disk.get_path(backup), error] {
+    tasks->post_task([this, path = disk.get_path(backup), error] {
       log_warning("backup_not_deleted", {{"path", path.string()}, {"cause", error.message()}});
+      // The next listing finds the file, which is then deleted again.
+      listed_directory_id_.reset();
+      schedule_check(timing_.check_period);
     });
   });
 }
 
-std::optional<AttemptKey> BackupStore::find_readable_backup(FrameKey key) const {
-  for (const auto& [attempt, file] : files_) {
-    if (file.key == key && file.status == SlotStatus::kComplete) return AttemptKey{key, attempt};
-  }
-  return std::nullopt;
+bool BackupStore::is_readable(AttemptId attempt) const {
+  const auto entry = files_.find(attempt);
+  return entry != files_.end() && entry->second.status == SlotStatus::kComplete;
 }
 
 void BackupStore::send_backup(const AttemptKey& backup, FileDescriptor socket) {
-  if (send_count_ == kMaxSendCount) return;
+  if (send_count_ == kMaxSendCount || !files_.contains(backup.attempt)) return;
   ++send_count_;
   set_blocking(socket.get());
   other_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, backup,

@@ -49,7 +49,7 @@ class BackupStore {
   void write_backup(const AttemptKey& backup, const std::vector<PieceLocation>& locations);
   void delete_backup(const AttemptKey& backup);
 
-  std::optional<AttemptKey> find_readable_backup(FrameKey key) const;
+  bool is_readable(AttemptId attempt) const;
   // Sends the frame as in frame_stream.h, and verifies it. Beyond a limit, it closes the socket.
   void send_backup(const AttemptKey& backup, FileDescriptor socket);
 

@@ -13,11 +13,13 @@ constexpr std::size_t kMaxConnectionCount = 16;
 }  // namespace
 
 CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
-                       const FrameStore& slots, BackupStore& backups, DamageCallback on_damage)
+                       const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
+                       BackupFinder find_backup)
     : loop_(loop),
       slots_(slots),
       backups_(backups),
       on_damage_(std::move(on_damage)),
+      find_backup_(std::move(find_backup)),
       listener_(loop, credentials,
                 {.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
                 std::bind_front(&CopyServer::serve_peer, this)) {}
@@ -30,10 +32,12 @@ void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
     return;
   }
   const FrameKey key = request->key;
-  if (const auto backup = backups_.find_readable_backup(key)) {
+  const auto backup = find_backup_(key);
+  auto pieces = slots_.find_frame(key);
+  // A disk that counts as blocked may only be slow.
+  if (backup && (!pieces || backups_.is_readable(backup->attempt))) {
     return backups_.send_backup(*backup, std::move(socket));
   }
-  auto pieces = slots_.find_frame(key);
   if (!pieces) return on_damage_(key);
   if (threads_.size() == kMaxConnectionCount) return;
   const auto thread = threads_.emplace(threads_.end());

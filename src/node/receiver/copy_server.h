@@ -15,9 +15,13 @@ class CopyServer {
   // Called on the loop if a requested frame is in no backup, and in no slot with intact checksums.
   using DamageCallback = std::function<void(FrameKey key)>;
 
+  // As Receiver::find_listed_backup.
+  using BackupFinder = std::function<std::optional<AttemptKey>(FrameKey key)>;
+
   // Throws like Listener. The loop must not run after this object's destruction.
   CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
-             const FrameStore& slots, BackupStore& backups, DamageCallback on_damage);
+             const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
+             BackupFinder find_backup);
 
   std::uint16_t get_port() const { return listener_.get_port(); }
 
@@ -29,6 +33,7 @@ class CopyServer {
   const FrameStore& slots_;
   BackupStore& backups_;
   DamageCallback on_damage_;
+  BackupFinder find_backup_;
   std::list<std::optional<SocketThread>> threads_;
   Listener listener_;
 };

@@ -12,6 +12,7 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
       transport_(transport),
       on_slot_complete_(std::move(callbacks.on_slot_complete)),
       on_slot_damage_(std::move(callbacks.on_slot_damage)),
+      find_backup_(std::move(callbacks.find_backup)),
       backups_(context.loop, std::move(backup_directory), std::move(callbacks.backups)),
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
@@ -21,7 +22,8 @@ const std::string& FrameCopier::start_server(ReplicaIndex replica, const std::st
   const CopyHosts hosts = choose_copy_hosts(
       context_.config, context_.node, context_.replica_directory.get_endpoint(replica), link_host);
   const Endpoint endpoint{hosts.listen_host, context_.node.endpoint.port};
-  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_);
+  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_,
+                  find_backup_);
   server_address_ = format_endpoint({hosts.advertised_host, server_->get_port()});
   log_info("serving_copies", {{"address", server_address_}});
   return server_address_;

@@ -14,6 +14,7 @@ class FrameCopier {
     CopyFetcher::Callback on_slot_complete;
     BackupStore::Callbacks backups;
     CopyServer::DamageCallback on_slot_damage;
+    CopyServer::BackupFinder find_backup;
   };
 
   // `transport` must call complete_assembly, and be destroyed first: it writes to backups' memory.
@@ -45,6 +46,7 @@ class FrameCopier {
   PieceReceiver& transport_;
   CopyFetcher::Callback on_slot_complete_;
   CopyServer::DamageCallback on_slot_damage_;
+  CopyServer::BackupFinder find_backup_;
   BackupStore backups_;
   CopyFetcher fetcher_;
   std::optional<CopyServer> server_;

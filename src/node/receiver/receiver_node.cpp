@@ -200,7 +200,8 @@ class ReceiverNode final : ReceiverOutput {
             [this](FrameKey key) {
               if (!receiver_.discard_corrupt_frame(key)) return;
               log_error("frame_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
-            }};
+            },
+            std::bind_front(&Receiver::find_listed_backup, &receiver_)};
   }
 
   ReplicaLinks::Callbacks make_link_callbacks() {

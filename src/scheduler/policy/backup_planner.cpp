@@ -18,6 +18,20 @@ constexpr std::uint64_t kMinDiskBytesPerMillisecond = 100'000;
 // Each failure doubles a frame's retry delay, up to this many times.
 constexpr int kMaxBackoffExponent = 5;
 
+// A recovery that has lost a whole run lets a later one reuse its ids. So a file that is older than
+// the frame's save belongs to it only if the latest recovery has restored that save.
+bool may_be_backup_of_frame(const ClusterState& state, FrameKey key, AttemptId attempt) {
+  const FrameRecord* frame = state.find_frame(key);
+  if (frame == nullptr) return false;
+  const LogPosition save_position = frame->copies.save_position;
+  const auto is_later_recovery = [&](const PositionGap& gap) {
+    return gap.is_loss_recorded && gap.kept_position >= save_position;
+  };
+  return save_position < to_integer(attempt) ||
+         (save_position <= state.decision_loss.command_position &&
+          std::ranges::none_of(state.decision_loss.gaps, is_later_recovery));
+}
+
 }  // namespace
 
 BackupPlanner::BackupPlanner(const ClusterState& state, const FarmMonitor& farm,
@@ -38,7 +52,9 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
         selector_.record_success(report.receiver_id);
         save_times_[report.receiver_id] = now;
       }
-      propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
+      if (may_be_backup_of_frame(state_, backup.key, backup.attempt)) {
+        propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
+      }
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {
       const auto cause = backup.status == SlotStatus::kFailed ? BackupDiscardCause::kWriteFailed
                                                               : BackupDiscardCause::kFileLost;
@@ -81,6 +97,9 @@ void BackupPlanner::advance_time(TimePoint now, bool is_congested) {
   selector_.update_candidates(now);
   update_plans(now);
   previous_progress_ = std::exchange(progress_, {});
+  const std::uint64_t overflow_count =
+      state_.counters.outcome_counts.at(to_integer(Outcome::kSenderOverflow));
+  has_new_overflow_ = overflow_count > std::exchange(overflow_count_, overflow_count);
   const CopyInventory inventory(state_, farm_, now);
   for (const auto& [key, plan] : plans_) {
     discard_stalled_backups(key, now);
@@ -239,7 +258,11 @@ void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoi
                                  farm_.is_receiver_up(state_, *frame.receiver_id, now);
   const bool is_wait_over =
       plan.first_backup_time <= now - kBackupDelay || (plan.is_piece_missing && !is_owner_fetching);
-  if ((saved_count >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending)) {
+  // Without another host, waiting for a remote backup would stop all building for good.
+  const bool is_blocking =
+      has_new_overflow_ && saved_count > 0 && !is_sending && !selector_.has_remote_candidate(frame);
+  if ((saved_count >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending) ||
+      is_blocking) {
     propose_command_(ReleasePieces{key}, now);
   }
 }
@@ -254,6 +277,18 @@ void BackupPlanner::discard_surplus_backups(FrameKey key, const CopyList& copies
   std::vector<AttemptId> kept_attempts = get_protection(key, is_available, now).attempts;
   if (kept_attempts.size() < kBackupCount) return;
   kept_attempts.resize(kBackupCount);
+  // The copies that remain must not all be on one host, while a file on another may exist.
+  const ReceiverId first_id = frame.copies.find_backup(kept_attempts[0])->holder_id;
+  const auto is_elsewhere = [&](ReceiverId id) { return !are_on_one_host(state_, id, first_id); };
+  bool needs_other_host = !is_elsewhere(frame.copies.find_backup(kept_attempts[1])->holder_id) &&
+                          !(copies.slot_receiver_id && is_elsewhere(*copies.slot_receiver_id));
+  for (const BackupCopy& backup : copies.backups) {
+    // The replacements of a file that is not found may be under a mount point, and be hidden later.
+    if ((backup.state == BackupState::kNotFound && is_in_service(backup.holder_id, now)) ||
+        (is_elsewhere(backup.holder_id) && std::exchange(needs_other_host, false))) {
+      kept_attempts.push_back(backup.attempt);
+    }
+  }
   for (const BackupRecord& backup : std::vector(frame.copies.backups)) {
     const bool is_source =
         frame.attempt != AttemptId{} && frame.copies.source_id == backup.holder_id;
@@ -271,6 +306,16 @@ void BackupPlanner::discard_absent_backup(FrameKey key, const CopyList& copies, 
     if (!is_absent || !is_read_overdue(key, backup.attempt, now) ||
         !farm_.is_receiver_up(state_, backup.holder_id, now) ||
         !copies.has_copy_outside({backup.holder_id})) {
+      continue;
+    }
+    // The new file may be under a mount point, so one from before the failure must remain.
+    const Duration failure_age = now - plans_.at(key).read_failure_times.at(backup.attempt);
+    const auto is_older_file = [&](const BackupCopy& other) {
+      return other.can_be_fetched() &&
+             farm_.get_position_clock().get_age(to_integer(other.attempt), now) >= failure_age;
+    };
+    if (backup.state == BackupState::kNotFound &&
+        std::ranges::none_of(copies.backups, is_older_file)) {
       continue;
     }
     const Protection protection = get_expected_protection(key, now);

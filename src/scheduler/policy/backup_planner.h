@@ -89,6 +89,8 @@ class BackupPlanner {
   std::map<ReceiverId, TimePoint> save_times_;  // Of each holder's latest backup.
   TimePoint check_time_ = kLongAgo;             // Of the latest check.
   bool has_finished_transfer_ = false;
+  std::uint64_t overflow_count_ = UINT64_MAX;  // Of the run's frames, at the latest check.
+  bool has_new_overflow_ = false;
 };
 
 }  // namespace tfb

@@ -194,6 +194,7 @@ void Leader::handle_unserved_attempt(SenderId sender_id, const AttemptKey& unser
 
 void Leader::handle_handover(const HandoverReport& report, TimePoint now) {
   backups_.handle_handover(report, now);
+  losses_.record_claims(report, now);
   for (const ReleaseFrame& release : losses_.record_handover(report, state_)) {
     propose_command(release, now);
   }

@@ -11,6 +11,23 @@ namespace {
 // Covers one lost report. A longer gap may be a pause or a partition of the leader itself.
 constexpr Duration kMaxCountedGap = kHandoverReportPeriod * 5 / 2;
 
+// True if every other copy is known to be unavailable, so that no sender may ever answer.
+bool lacks_source(FrameKey key, const CopyList& copies, const ClusterState& state,
+                  const FarmMonitor& farm, TimePoint now) {
+  const auto is_sender_down = [&](SenderId id) {
+    return farm.get_sender_liveness(id, now) == Liveness::kDown;
+  };
+  const auto may_serve = [&](const BackupCopy& backup) {
+    return backup.can_be_fetched() ||
+           (backup.state == BackupState::kHolderDown &&
+            farm.get_receiver_liveness(state, backup.holder_id, now) != Liveness::kDown);
+  };
+  return state.frames.at(key).attempt != AttemptId{} &&
+         std::ranges::none_of(copies.backups, may_serve) &&
+         (copies.pieces == PieceState::kReleased ||
+          std::ranges::any_of(state.run_senders.at(key.run_id), is_sender_down));
+}
+
 }  // namespace
 
 bool LossMonitor::record_missing_piece(FrameKey key, TimePoint now) {
@@ -51,6 +68,16 @@ std::vector<ReleaseFrame> LossMonitor::record_handover(const HandoverReport& rep
   return releases;
 }
 
+void LossMonitor::record_claims(const HandoverReport& report, TimePoint now) {
+  std::erase_if(claim_times_, [&](const auto& entry) { return !is_claimed(entry.first, now); });
+  for (const SlotReport& slot : report.slots) claim_times_[slot.key] = now;
+}
+
+bool LossMonitor::is_claimed(FrameKey key, TimePoint now) const {
+  const auto entry = claim_times_.find(key);
+  return entry != claim_times_.end() && now - entry->second < kHandoverTimeout;
+}
+
 void LossMonitor::record_event(const LedgerEvent& event) {
   const auto* assignment = std::get_if<FrameAssigned>(&event);
   const bool is_moved = assignment != nullptr && assignment->is_saved && assignment->number != 0;
@@ -78,7 +105,10 @@ HandoverReply create_handover_reply(const HandoverReport& report, const ClusterS
     if (frame == nullptr || !frame->is_saved || inventory.is_in_owner_slot(slot.key, *frame)) {
       continue;
     }
-    reply.frames.push_back({slot.key, losses != nullptr && losses->is_piece_missing(slot.key)});
+    reply.frames.push_back(
+        {slot.key, losses != nullptr && (losses->is_piece_missing(slot.key) ||
+                                         lacks_source(slot.key, inventory.list_copies(slot.key),
+                                                      state, farm, now))});
   }
   for (const auto& [key, attempt] : report.backups) {
     const FrameRecord* frame = state.find_frame(key);

@@ -20,6 +20,9 @@ class LossMonitor {
   // Returns the releases of the frames that the superseded process has finished for their owner.
   std::vector<ReleaseFrame> record_handover(const HandoverReport& report,
                                             const ClusterState& state);
+  void record_claims(const HandoverReport& report, TimePoint now);
+  // True if a superseded process has recently reported that it has the frame.
+  bool is_claimed(FrameKey key, TimePoint now) const;
   void record_event(const LedgerEvent& event);
   bool is_piece_missing(FrameKey key) const;
 
@@ -31,6 +34,7 @@ class LossMonitor {
   };
 
   std::map<FrameKey, Frame> frames_;
+  std::map<FrameKey, TimePoint> claim_times_;
 };
 
 // `state` is committed. `losses` is null on a follower.

@@ -146,7 +146,7 @@ TEST_F(BackupStoreTest, FilesOfAnotherClusterAreNeitherListedNorUsedNorDeleted) 
   store_->find_backup(kBackup);
   expect_lasting_status(SlotStatus::kNotFound);
   EXPECT_THAT(stored_attempts_, IsEmpty());
-  EXPECT_FALSE(store_->find_readable_backup(kBackup.key));
+  EXPECT_FALSE(store_->is_readable(kBackup.attempt));
   store_->delete_backup(kBackup);
   start_store();
   wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
@@ -164,6 +164,14 @@ TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
   disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
   EXPECT_EQ(store_->get_counters().written_count, 1);
+}
+
+TEST_F(BackupStoreTest, FileIsOfferedForDeletionAgainAfterAnError) {
+  write_backup();
+  remove(get_path());
+  create_directories(get_path() / "entry that prevents the deletion");
+  store_->delete_backup(kBackup);
+  wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
 }
 
 }  // namespace

@@ -1,6 +1,11 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
+
+#include <future>
 
 #include "base/checksum.h"
+#include "base/mapped_file.h"
 #include "node/receiver/slot_writer.h"
 #include "support/disk_faults.h"
 #include "support/loop_utilities.h"
@@ -57,6 +62,15 @@ TEST_F(SlotVerificationTest, FrameBufferWithAnUnreadableSectorKeepsItsOtherFrame
   EXPECT_EQ(store_->get_stored_slots()[0].key, (FrameKey{1, 0}));
   EXPECT_THAT(store_->get_damaged_slots(), testing::ElementsAre(1));
   EXPECT_TRUE(exists(directory_.get_path() / "frames.buffer.damaged"));
+}
+
+TEST_F(SlotVerificationTest, QuarantineDirectoryMayBeTheLockedDataDirectory) {
+  std::future<std::filesystem::path> path;
+  const FileDescriptor lock = open_file(directory_.get_path(), O_RDONLY | O_DIRECTORY);
+  ASSERT_EQ(flock(lock.get(), LOCK_EX), 0);
+  path = std::async(std::launch::async,
+                    [&] { return store_->quarantine_slot(1, directory_.get_path()); });
+  EXPECT_EQ(path.wait_for(30s), std::future_status::ready);
 }
 
 }  // namespace

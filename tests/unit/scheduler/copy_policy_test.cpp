@@ -322,5 +322,65 @@ TEST_F(CopyPolicyTest, CancelledMoveDoesNotShortenALaterHandover) {
   EXPECT_FALSE(losses.record_missing_piece(kKey, now_));
 }
 
+TEST_F(CopyPolicyTest, LastBackupOnAnotherHostIsNotGivenUpForLocalOnes) {
+  start_farm(2, 3);
+  save_frames(1);
+  advance_by(6s);
+  silent_ids_ = {ReceiverId{3}, ReceiverId{4}, ReceiverId{5}};
+  advance_by(20s);
+  EXPECT_THAT(list_holders(), testing::Contains(testing::Ge(ReceiverId{3})));
+}
+
+TEST_F(CopyPolicyTest, BackupsThatAreNotFoundStayInTheLogBesideTheirReplacements) {
+  for (const std::size_t receiver_count : {3, 5}) {
+    next_frame_id_ = 0;
+    saved_statuses_.clear();
+    start_farm(receiver_count);
+    save_frames(1);
+    advance_by(6s);
+    for (const BackupCopy& backup : list_copies().backups) {
+      saved_statuses_[backup.attempt] = SlotStatus::kNotFound;
+    }
+    advance_by(20s);
+    EXPECT_EQ(std::ranges::count(list_copies().backups, BackupState::kNotFound, &BackupCopy::state),
+              2);
+    farm_ = FarmMonitor(timing_);
+  }
+}
+
+TEST_F(CopyPolicyTest, SupersededProcessDeliversAFrameWhoseBackupsAreNotFound) {
+  start_farm(3);
+  const std::vector<ReceiverId> holder_ids = back_up_frame();
+  restart_owner_without_frame();
+  const HandoverReport report{{{kKey, {}, SlotStatus::kComplete}}};
+  const LossMonitor losses;
+  EXPECT_FALSE(
+      create_handover_reply(report, state_, farm_, &losses, now_).frames.at(0).is_last_copy);
+  for (const ReceiverId id : holder_ids) saved_statuses_[get_attempt(id)] = SlotStatus::kNotFound;
+  advance_by(50ms);
+  EXPECT_TRUE(
+      create_handover_reply(report, state_, farm_, &losses, now_).frames.at(0).is_last_copy);
+}
+
+TEST_F(CopyPolicyTest, FileFromBeforeARecoveryIsNoBackupOfALaterFrameWithItsIds) {
+  start_farm(2);
+  const AttemptId attempt{state_.position};
+  ASSERT_TRUE(apply_to_state(RecordLoss{state_.position + 100}));
+  save_frames(1);
+  planner_->handle_report(
+      {.receiver_id = ReceiverId{1}, .backups = {{kKey, attempt, SlotStatus::kComplete}}}, now_);
+  EXPECT_THAT(list_holders(), IsEmpty());
+}
+
+TEST_F(CopyPolicyTest, FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows) {
+  start_farm(1, 4);
+  save_frames(1);
+  advance_by(1min);
+  EXPECT_FALSE(get_frame().copies.are_pieces_released);
+  ASSERT_TRUE(apply_to_state(DropFrames{kRunId, {1, 1}, Outcome::kSenderOverflow, {SenderId{0}}}));
+  advance_by(200ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+}
+
 }  // namespace
 }  // namespace tfb

@@ -15,7 +15,10 @@ constexpr ReceiverId kOwner{0};
 // A saved frame whose owner is fetching it again.
 class LossMonitorTest : public testing::Test {
  protected:
-  LossMonitorTest() { state_.frames[kKey] = {kOwner, AttemptId{9}, true}; }
+  LossMonitorTest() {
+    state_.frames[kKey] = {kOwner, AttemptId{9}, true};
+    for (const SenderId id : state_.run.senders) farm_.record_status({id}, now_);
+  }
 
   // Returns true if the frame is lost within `duration`.
   bool report_missing_piece_for(Duration duration) {
