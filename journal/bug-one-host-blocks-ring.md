@@ -12,4 +12,7 @@ loss also where the senders have room.
 **Cost.** The frames of that overflow are still dropped, which release 0.2.0 avoided, and the released
 frames do not survive the loss of that host's disk.
 
+With rings of 20 s, the drops fell from 101 of 101 later frames to 2. `tfb config check` warns of such a
+farm, and `test_one_receiver_host.py` is an expected failure.
+
 **Test.** `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows`.

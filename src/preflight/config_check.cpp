@@ -74,7 +74,25 @@ class ConfigChecker {
            get_payload_bytes_per_s(group.settings);
   }
 
+  bool has_one_receiver_host() const {
+    const std::vector<NodeConfig> receivers = list_nodes(config_, NodeRole::kReceiver);
+    const auto have_one_value = [&](auto get_value) {
+      const std::string first = get_value(receivers.front());
+      return !is_loopback_host(first) &&
+             std::ranges::count(receivers, first, get_value) == std::ssize(receivers);
+    };
+    return !receivers.empty() &&
+           (have_one_value([](const NodeConfig& node) { return node.host; }) ||
+            have_one_value([](const NodeConfig& node) { return node.endpoint.host; }));
+  }
+
   void check_safety() {
+    if (count_nodes(config_, NodeRole::kReceiver) > 1 && has_one_receiver_host()) {
+      add_finding(
+          Severity::kWarning, "durability",
+          "all receivers are on one host: no backup survives its loss, and the senders keep "
+          "a delayed frame until one of them overflows");
+    }
     if (config_.cluster_key_file.empty()) {
       add_finding(Severity::kWarning, "keys",
                   "no cluster_key_file: nodes listen on loopback only, and trust every local user");

@@ -1,0 +1,31 @@
+"""A farm whose receivers are all on one host."""
+
+import subprocess
+
+import pytest
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from test_backups import BackupCluster
+
+HOLD_LIMIT_S = 10
+
+
+class OneHostCluster(BackupCluster):
+    def __init__(self, directory):
+        super().__init__(directory)
+        names = 'names = "receiver-[0-4]"\n'
+        text = self.cluster_file.read_text()
+        self.cluster_file.write_text(text.replace(names, names + 'hosts = "one-host"\n'))
+
+
+def test_config_check_warns(tmp_path):
+    cluster_file = OneHostCluster(tmp_path).cluster_file
+    command = [PROGRAM_DIRECTORY / "tfb", "config", "check", "--config", cluster_file]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "all receivers are on one host" in result.stdout
+
+
+@pytest.mark.xfail(strict=True, reason="the senders keep the frame until one of them overflows")
+def test_senders_release_the_frame_of_a_dead_receiver_within_the_hold_limit(run_with_saved_frame):
+    cluster = run_with_saved_frame(OneHostCluster)
+    cluster.kill_node(cluster.owner)
+    wait_until(lambda: cluster.get_wait()["are_pieces_released"], HOLD_LIMIT_S)
