@@ -7,6 +7,7 @@ the sender restarted. All 10 pieces got `saved`, although they were never sent.
 
 **Fix.** A piece without a payload checksum was never read completely. If `sender.state` also shows that
 its frame may have been released here, and this process has not sent it, it gets `duplicate_piece`.
+The test is repeated when the piece moves to its frame's run, since a repeat may carry a later run id.
 
 **Rejected.** The missing checksum alone is no proof: a restored older copy of the buffer lacks that of
 a piece which was sent later. Its `sender.state` is as old, and so keeps the outcome `saved`.

@@ -296,7 +296,10 @@ void PieceTable::resolve_keys() {
   for (const FrameKey key : list_undecided_keys()) {
     const FrameKey resolved = catalog_.resolve_key(key);
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
-    pieces_.at(key).published.key = resolved;
+    Piece& moved = pieces_.at(key);
+    moved.published.key = resolved;
+    moved.is_unsent_repeat |=
+        moved.published.is_checksum_missing && unavailable_.may_be_released(resolved);
     if (pieces_.contains(resolved)) {
       // The first copy counts, unless the frame is already built from the other.
       const Piece& other = pieces_.at(resolved);

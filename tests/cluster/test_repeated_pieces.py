@@ -3,13 +3,13 @@
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import publish_frames, publish_pieces, start_run, wait_for_outcomes
+from test_sender_buffers import publish_frames, start_run, wait_for_outcomes
 
 import tfb
 
 
-@pytest.mark.parametrize("stop_method", ["terminate", "kill"])
-def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop_method):
+@pytest.mark.parametrize(("stop_method", "run_id"), [("terminate", 1), ("kill", 1), ("kill", 2)])
+def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop_method, run_id):
     producers = start_run(operator_cluster)
     publish_frames(producers, range(4))
     consumers = [tfb.FrameConsumer(operator_cluster.get_data_directory(name)) for name in RECEIVERS]
@@ -21,10 +21,13 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
         return not producers[0].get_held_pieces()
 
     wait_until(are_all_pieces_released)
+    if run_id != 1:  # The repeats belong to run 1, whichever id of the series they carry.
+        operator_cluster.run_json("run", "restart", "--run-id", run_id)
     sender = operator_cluster.nodes[SENDERS[0]]
     getattr(sender, stop_method)()
     sender.wait()
-    publish_pieces(producers[:1], range(4))
+    for frame_id in range(4):
+        assert producers[0].publish_piece(run_id, frame_id, [(0, 1)])
     operator_cluster.start_node(SENDERS[0])
 
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
