@@ -8,6 +8,6 @@ one if the frames came in bursts.
 **Fix.** A sender also fails while every stalled attempt, on at least two receivers, lacks its piece, and no
 frame is saved. A pause of the detector stops the duration and does not reset it.
 
-**Cost.** None.
+The first version needed two receivers at the same moment. **Cost.** None.
 
 **Tests.** `ExclusionTest.SenderWithoutDataPathsIsExcluded` and `DeadSenderIsExcludedIfFramesComeInBursts`.

@@ -92,9 +92,17 @@ CommandResult ClusterControl::stop_run(StopRunRequest request, bool waits_for_ou
 
 RunInfo ClusterControl::wait_until_stopped(RunInfo run) {
   const auto is_stopped = [&](const ClusterStatus& status) {
+    // A continuation inherits the end.
+    const bool is_continued = status.run.first_frame_id >= run.first_frame_id &&
+                              status.run.end_frame_id &&
+                              status.run.end_frame_id <= run.end_frame_id;
+    if (is_continued && status.run.is_active()) run = status.run;
     return status.run.run_id != run.run_id || status.run.state == RunState::kStopped;
   };
-  client_.wait_for_status(deadline_, "the outcomes of the last frames", is_stopped);
+  client_.wait_for_status(deadline_,
+                          "the outcomes of the last frames; if the readouts have ended before "
+                          "--last-frame-id, add --readout-ended",
+                          is_stopped);
   run.state = RunState::kStopped;
   return run;
 }
@@ -115,7 +123,17 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
   const RunInfo& run = status.run;
   request.previous_run_id = run.run_id;
   const std::vector<std::string> names = list_next_senders(status, request);
-  if (run.is_active() && !options.first_frame_id) return continue_run(request);
+  if (run.state == RunState::kRunning && !options.first_frame_id) return continue_run(request);
+  // A change of the senders applies before a planned end. Any other restart follows that end.
+  const bool changes_senders =
+      !change.name_patterns.empty() || !change.excluded_name_patterns.empty();
+  if (run.state == RunState::kStopping && changes_senders && !options.first_frame_id) {
+    try {
+      return continue_run(request);
+    } catch (const OperatorError& error) {
+      if (error.kind != OperatorError::Kind::kRefused || !options.run_id) throw;
+    }
+  }
   if (run.state == RunState::kRunning) {
     request.is_dry_run = true;
     if (CommandResult result = submit_request(request, {}); !result.message.empty()) return result;
@@ -124,7 +142,9 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
   if (!run.is_active() && !options.first_frame_id && !options.run_id) {
     throw OperatorError(OperatorError::Kind::kRefused, "no run is active: use tfb run start");
   }
-  const RunInfo stopped = stop_run({.run_id = run.run_id}, true).run;
+  const RunInfo stopped = run.state == RunState::kStopping
+                              ? wait_until_stopped(run)
+                              : stop_run({.run_id = run.run_id}, true).run;
   const FrameId first_frame_id = options.first_frame_id.value_or(stopped.end_frame_id.value_or(0));
   return submit_start(StartRunRequest{options.run_id.value_or(status.next_run_id),
                                       first_frame_id,

@@ -1,6 +1,5 @@
 #include "scheduler/exclusion_monitor.h"
 
-#include <set>
 #include <utility>
 
 namespace tfb {
@@ -8,44 +7,57 @@ namespace tfb {
 std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
   const Duration elapsed =
       std::min(now - std::exchange(check_time_, now), 2 * timing_.stall_timeout);
-  const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
-  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
   const std::vector<SenderId>& senders = state_.run.senders;
   const std::vector<Evidence> evidence = collect_evidence(now);
   std::erase_if(failures_,
                 [&](const auto& entry) { return !state_.run.contains_sender(entry.first); });
-  std::map<SenderId, Duration> durations;
+  std::size_t up_count = 0;
+  std::size_t failing_count = 0;
   std::size_t working_count = 0;
   bool do_ids_disagree = false;
   for (const SenderId id : senders) {
     const Evidence& found = evidence[to_integer(id)];
-    Failure& failure = failures_[id];
-    if (found.success_time > failure.success_time) {
+    up_count += farm_.is_sender_up(id, now);
+    failing_count += found.is_failing();
+    working_count += found.is_publishing && !found.is_failing();
+    do_ids_disagree |= found.is_publishing && found.omission_time != kNever;
+    if (Failure& failure = failures_[id]; found.success_time > failure.success_time) {
       failure.success_time = found.success_time;
       failure.piece_duration = {};
+      failure.omitted_frame_id.reset();
     }
-    if (found.omission_time != kNever) {
-      const Duration age = now - std::max(found.omission_time, shared_fault_time_);
-      failure.piece_duration =
-          failure.piece_duration == 0ns ? age : failure.piece_duration + elapsed;
-      do_ids_disagree |= found.is_publishing;
-    } else if (found.is_skipping) {
-      failure.piece_duration =
-          std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
-    }
-    if (found.has_cut_paths) failure.path_duration += elapsed;
-    if (has_saved_frame) failure.path_duration = {};
-    if (found.is_failing()) durations[id] = std::max(failure.piece_duration, failure.path_duration);
-    working_count += found.is_publishing && !found.is_failing();
+  }
+  if (2 * failing_count > senders.size() || 2 * up_count < senders.size()) {
+    shared_fault_time_ = now;
+    for (auto& [id, failure] : failures_) failure = {.success_time = failure.success_time};
+    return {};
   }
   // If two halves publish different ids, nothing tells which of them is right.
-  if (durations.empty() || 2 * working_count >= senders.size() + do_ids_disagree) return durations;
-  shared_fault_time_ = now;
-  for (auto& [id, failure] : failures_) failure = {.success_time = failure.success_time};
-  return {};
+  if (2 * working_count < senders.size() + do_ids_disagree) return {};
+  std::map<SenderId, Duration> durations;
+  for (const SenderId id : senders) {
+    const Evidence& found = evidence[to_integer(id)];
+    Failure& failure = failures_[id];
+    if (found.omission_time != kNever) {
+      const Duration age =
+          now - std::max({found.omission_time, shared_fault_time_, farm_.get_restart_time()});
+      failure.piece_duration =
+          failure.piece_duration == 0ns ? age : failure.piece_duration + elapsed;
+      // The last frame before a pause stays overdue for long, and is still only one frame.
+      if (!failure.omitted_frame_id) failure.omitted_frame_id = found.omitted_frame_id;
+      if (failure.omitted_frame_id != found.omitted_frame_id)
+        durations[id] = failure.piece_duration;
+    } else if (found.is_skipping) {
+      durations[id] = failure.piece_duration =
+          std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
+    }
+    if (found.has_cut_paths)
+      durations[id] = std::max(durations[id], failure.path_duration += elapsed);
+  }
+  return durations;
 }
 
-std::vector<ExclusionMonitor::Evidence> ExclusionMonitor::collect_evidence(TimePoint now) const {
+std::vector<ExclusionMonitor::Evidence> ExclusionMonitor::collect_evidence(TimePoint now) {
   std::vector<Evidence> evidence(state_.senders.size());
   for (const SenderId id : state_.run.senders) {
     Evidence& found = evidence.at(to_integer(id));
@@ -85,12 +97,14 @@ void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint
     if (now - time < overdue_age) continue;
     for (const SenderId id : tracker_.list_responsible_senders(entry->second)) {
       Evidence& found = evidence[to_integer(id)];
-      if (time >= found.success_time) found.omission_time = std::min(found.omission_time, time);
+      if (time < found.success_time) continue;
+      found.omission_time = std::min(found.omission_time, time);
+      found.omitted_frame_id = entry->first;
     }
   }
 }
 
-void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) const {
+void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) {
   std::set<ReceiverId> receiver_ids;
   std::size_t attempt_count = 0;
   std::map<SenderId, std::size_t> missing_counts;
@@ -108,14 +122,31 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     ++attempt_count;
     for (const SenderId id : slot->missing_senders) ++missing_counts[id];
   }
+  const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
+  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
+  if (attempt_count > 0) stall_time_ = now;
+  // While every attempt fails, the leader starts only a few, one at a time.
+  const bool is_stalled =
+      now - stall_time_ < timing_.get_drop_age() && !tracker_.get_frames().empty();
   // The fault of a single path may be the receiver's.
   const auto is_usable = [](const ReceiverRecord& receiver) {
     return receiver.is_selected && receiver.accepts_frames() && receiver.is_presumed_up();
   };
-  if (receiver_ids.size() == 1 && std::ranges::count_if(state_.receivers, is_usable) > 1) return;
-  for (const auto& [id, count] : missing_counts) {
-    if (state_.run.contains_sender(id))
-      evidence[to_integer(id)].has_cut_paths = count == attempt_count;
+  const std::size_t min_receiver_count =
+      std::ranges::count_if(state_.receivers, is_usable) > 1 ? 2 : 1;
+  for (const SenderId id : state_.run.senders) {
+    Failure& failure = failures_[id];
+    if (has_saved_frame || missing_counts[id] < attempt_count) {
+      failure.path_duration = {};
+      failure.receiver_ids.clear();
+      continue;
+    }
+    for (const ReceiverId receiver_id : receiver_ids) {
+      if (failure.receiver_ids.size() < min_receiver_count)
+        failure.receiver_ids.insert(receiver_id);
+    }
+    evidence[to_integer(id)].has_cut_paths =
+        is_stalled && failure.receiver_ids.size() >= min_receiver_count;
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "scheduler/policy/farm_monitor.h"
 #include "scheduler/policy/frame_tracker.h"
 
@@ -23,21 +25,24 @@ class ExclusionMonitor {
 
     TimePoint success_time = kLongAgo;  // Of its newest piece that agrees with most senders.
     TimePoint omission_time = kNever;   // Of the oldest overdue frame since then that it blocks.
+    FrameId omitted_frame_id = 0;       // The highest of those frames.
     bool is_publishing = false;         // It is up, and its readout publishes data.
     bool is_skipping = false;
-    bool has_cut_paths = false;  // Every stalled attempt lacks its piece.
+    bool has_cut_paths = false;  // The latest stalled attempts all lacked its piece.
   };
 
   struct Failure {
     TimePoint success_time = kLongAgo;
-    Duration piece_duration{};  // Without a piece for any frame.
-    Duration path_duration{};   // Without a path to the receivers.
+    Duration piece_duration{};                // Without a piece for any frame.
+    std::optional<FrameId> omitted_frame_id;  // At the first check of that time.
+    Duration path_duration{};                 // Without a path to the receivers.
+    std::set<ReceiverId> receiver_ids;        // Up to two that have lacked its pieces meanwhile.
   };
 
   // Indexed by SenderId.
-  std::vector<Evidence> collect_evidence(TimePoint now) const;
+  std::vector<Evidence> collect_evidence(TimePoint now);
   void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
-  void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) const;
+  void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now);
 
   const ClusterState& state_;
   const FrameTracker& tracker_;
@@ -47,6 +52,7 @@ class ExclusionMonitor {
   TimePoint check_time_ = kLongAgo;
   TimePoint shared_fault_time_ = kLongAgo;
   std::uint64_t saved_count_ = 0;
+  TimePoint stall_time_ = kLongAgo;  // When an attempt was last stalled.
 };
 
 }  // namespace tfb

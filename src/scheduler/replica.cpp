@@ -106,7 +106,7 @@ void Replica::handle_node_disconnect(ConnectionId connection, TimePoint now) {
   };
   if (const auto sender = sender_ids_.extract(connection);
       sender && term_ && is_registered(state.senders, sender.mapped())) {
-    farm_.record_sender_disconnect(sender.mapped());
+    farm_.record_sender_disconnect(sender.mapped(), now_);
   }
   const auto receiver_id = committed_.get_views().remove_subscriber(connection);
   if (!receiver_id || !is_registered(state.receivers, *receiver_id)) return;

@@ -141,7 +141,10 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
   // A skip or an overflow drops its frame ahead of the other readouts, whose pieces are then gone.
   const FrameId usual_gap =
       add_frames(position_.estimate_usual_gap(), count_frames_in(timing_.drop_margin));
-  const FrameId drop_limit = reached_id ? add_frames(*reached_id, usual_gap) : UINT64_MAX;
+  // There is no frame rate while every frame is skipped.
+  const FrameId skew_count = std::max<FrameId>(usual_gap, ReadoutPosition::kConfirmationCount);
+  const FrameId drop_limit = reached_id ? add_frames(*reached_id, skew_count) : UINT64_MAX;
+  const std::optional<FrameId> live_id = reached_id ? reached_id : find_live_frame_id(run);
   const std::optional<FrameId> newest_id = position_.get_newest_frame_id();
   const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
   FrameId end = std::max(is_start_open ? *find_final_start().first_frame_id : run.first_frame_id,
@@ -154,20 +157,34 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
     const FrameId gap = first - end;
     if (!implies_all_pieces(outcome)) {
       const bool is_passed = gap <= kOutlierDistance && reached_id > first;
-      if (gap == 0 || is_passed) end = std::max(end, std::min(last + 1, drop_limit));
+      // While the others are down, the remaining readouts alone confirm a jump.
+      const bool is_confirmed = live_id >= first && live_id <= last + 1 &&
+                                *live_id - first + 1 >= ReadoutPosition::kConfirmationCount;
+      if (gap == 0 || is_passed || is_confirmed)
+        end = std::max(end, std::min(last + 1, drop_limit));
       continue;
     }
     // Too high an end only adds drops to the run. Too high a boundary loses the frames up to it.
     const bool is_isolated = first == last && !known.spans.contains({run.run_id, last + 1});
     const bool is_near = gap <= kOutlierDistance;
-    const bool is_current = newest_id >= first;  // The readouts have not gone back since.
+    // The readouts have not gone back since.
+    const bool is_current = newest_id >= first || reached_id >= first;
     // A frame without an outcome can pass to the next run.
     const bool must_stay = !reached_id || state_.history.ranges.find_outcome({run.run_id, first});
     const bool is_plausible =
-        is_isolated ? is_near && is_current && must_stay : is_near || is_current;
+        is_isolated ? is_near && is_current && must_stay : is_current || (is_near && !reached_id);
     if (gap <= usual_gap || is_plausible) end = last + 1;
   }
   return std::min(end, run.end_frame_id.value_or(end));
+}
+
+std::optional<FrameId> RunBoundaries::find_live_frame_id(const RunInfo& run) const {
+  std::vector<SenderId> senders = run.senders;
+  std::erase_if(senders, [&](SenderId id) {
+    return tracker_.get_readout(id).report_time < now_ - timing_.drop_margin;
+  });
+  if (2 * senders.size() < run.senders.size()) return std::nullopt;
+  return tracker_.find_reached_frame_id(senders);
 }
 
 std::optional<FrameId> RunBoundaries::find_last_saved_frame_id(const RunInfo& run) const {

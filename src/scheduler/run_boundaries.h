@@ -45,6 +45,8 @@ class RunBoundaries {
   // The readouts' position in `run`: one past their last id. With `reached_id`, the latest id of
   // the readouts that go on, it takes no frame ahead of them but those that clock skew explains.
   FrameId find_position(const RunInfo& run, std::optional<FrameId> reached_id) const;
+  // The latest id of most senders that still report, if they are at least half of the run's.
+  std::optional<FrameId> find_live_frame_id(const RunInfo& run) const;
   FrameId find_exclusion_boundary(FrameId position,
                                   const std::vector<SenderId>& remaining_senders) const;
   bool has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const;

@@ -99,7 +99,11 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     if (auto refusal = check_silent_senders()) return refusal;
   }
   plan_stop(request.last_frame_id);
-  if (!request.last_frame_id || request.has_readout_ended) {
+  // If a recovery has lost the readouts' position, and no frame has come since, the operator's
+  // holds.
+  const bool is_position_lost =
+      state_.decision_loss.uncertain_end == FrameKey{run.run_id, kMaxFrameId};
+  if (!request.last_frame_id || request.has_readout_ended || is_position_lost) {
     plan_.commands.emplace_back(ReachRunEnd{run.run_id});
   }
   if (request.drop_incomplete_frames) drop_incomplete_frames();
@@ -208,8 +212,11 @@ Refusal RunPlanner::check_silent_senders() {
   std::vector<std::string> names;
   for (const SenderId id : state_.run.senders) {
     const SenderRecord& sender = state_.senders.at(to_integer(id));
-    const bool has_exited = context_.farm.get_sender(id).is_disconnected ||
-                            sender.condition == NodeCondition::kDisconnected;
+    const SenderHealth& health = context_.farm.get_sender(id);
+    const bool has_exited =
+        health.status_time < context_.farm.get_restart_time()
+            ? health.has_exited || sender.condition == NodeCondition::kDisconnected
+            : health.has_exited;
     if (!has_exited && context_.farm.get_sender_liveness(id, context_.now) != Liveness::kUp) {
       names.push_back(sender.profile.name);
     }

@@ -118,7 +118,13 @@ bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now
   const auto reported_count = std::ranges::count_if(state_.run.senders, [&](SenderId id) {
     return tracker_.get_readout(id).report_time >= first_stop_time_ - timing_.batch_period;
   });
-  if (std::cmp_less(2 * reported_count, state_.run.senders.size())) {
+  // Half of the senders suffice only once the others' frames are past saving.
+  const bool is_any_late = std::ranges::any_of(state_.run.senders, [&](SenderId id) {
+    const TimePoint time = tracker_.get_readout(id).report_time;
+    return time < first_stop_time_ - timing_.batch_period &&
+           now - std::max(time, farm_.get_restart_time()) < timing_.get_drop_age();
+  });
+  if (std::cmp_less(2 * reported_count, state_.run.senders.size() + is_any_late)) {
     return now - first_stop_time_ < timing_.get_drop_age();
   }
   latest_stop_time_ = kLongAgo;

@@ -146,3 +146,43 @@ def test_undrain_does_not_claim_a_retired_receiver_to_be_in_service(operator_clu
     assert operator_cluster.run_json("undrain", "receiver-0", exit_status=1)["nodes"] == [
         "receiver-0"
     ]
+
+
+def test_wait_for_a_planned_end_follows_a_continuation(operator_cluster):
+    cluster = operator_cluster
+    cluster.run_json("run", "start", "--wait")
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        producers = open_producers(stack, cluster)
+        publish_frames(producers, range(10))
+        stop = pool.submit(cluster.run_json, "run", "stop", "--last-frame-id", 19, "--wait")
+        cluster.wait_for_status(lambda status: status["run"]["state"] == "stopping")
+        cluster.run_json("run", "restart", "--exclude", "sender-1")
+        restart = pool.submit(cluster.run_json, "run", "restart", "--run-id", 7, "--timeout", 30)
+        time.sleep(0.5)
+        assert not stop.done()
+        publish_frames(producers, range(10, 20))
+        assert stop.result()["run"]["run_id"] == 2
+        assert restart.result()["run"]["run_id"] == 7
+    assert cluster.run_json("run", "report", "--run-id", 2)["saved"] == 10
+
+
+@pytest.mark.xfail(
+    strict=True, reason="nothing tells a pause across the planned end from one before it"
+)
+def test_planned_end_whose_last_ids_no_readout_publishes_is_reached(operator_cluster):
+    operator_cluster.run_json("run", "start", "--wait", "--first-frame-id", 0)
+    with ExitStack() as stack:
+        publish_frames(open_producers(stack, operator_cluster), range(10))
+        operator_cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 3)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="restarted schedulers cannot tell exited senders from cut ones"
+)
+def test_run_stops_without_an_option_if_only_the_schedulers_return(operator_cluster):
+    operator_cluster.run_json("run", "start", "--wait")
+    for name in SCHEDULERS + SENDERS:
+        operator_cluster.kill_node(name)
+    for name in SCHEDULERS:
+        operator_cluster.start_node(name)
+    operator_cluster.run_json("run", "stop", "--timeout", 4)

@@ -55,7 +55,7 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
       std::clamp(status.queue_delay, 0us, to_microseconds(timing_.frame_deadline));
   health.queue_delay = std::max(queue_delay, health.queue_delay - (now - health.status_time));
   health.status_time = now;
-  health.is_disconnected = false;
+  health.is_disconnected = health.has_exited = false;
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
   health.missing_piece_position = status.missing_piece_position;
@@ -105,7 +105,9 @@ void FarmMonitor::record_receiver_disconnect(ReceiverId receiver_id) {
   get_or_add(receivers_, receiver_id).is_disconnected = true;
 }
 
-void FarmMonitor::record_sender_disconnect(SenderId sender_id) {
+void FarmMonitor::record_sender_disconnect(SenderId sender_id, TimePoint now) {
+  get_or_add(senders_, sender_id).has_exited =
+      is_sender_heard(sender_id, get_sender_timeout(), now);
   get_or_add(senders_, sender_id).is_disconnected = true;
 }
 

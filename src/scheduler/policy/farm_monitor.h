@@ -24,7 +24,8 @@ struct SenderHealth {
   TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
   TimePoint registration_time = kLongAgo;
   bool is_disconnected = false;
-  Duration queue_delay{};  // The highest that it has reported, less the time since then.
+  bool has_exited = false;  // It closed its connection at once; that of a cut path times out later.
+  Duration queue_delay{};   // The highest that it has reported, less the time since then.
   // The milestones at which its piece was missing. All senders' counts decay together.
   double missing_count = 0;
   std::uint64_t held_piece_count = 0;
@@ -55,7 +56,7 @@ class FarmMonitor {
   bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now);
   void record_status(const SenderStatus& status, TimePoint now);
   void record_receiver_disconnect(ReceiverId receiver_id);
-  void record_sender_disconnect(SenderId sender_id);
+  void record_sender_disconnect(SenderId sender_id, TimePoint now);
   void record_sender_registration(SenderId sender_id, TimePoint now);
   void record_probe(ReceiverId receiver_id, TimePoint now);
   // After an election or a stall of this replica, silence since stall_start_time proves nothing.

@@ -106,7 +106,7 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     // have dropped the frame if it had known of it at the drop age.
     drop.senders = list_returned_senders(frame);
     if (drop.senders.empty()) drop.senders = {frame.last_sender};
-  } else if (record == nullptr || was_overloaded) {
+  } else if (record == nullptr || was_overloaded || !list_cut_excluded_senders(frame_id).empty()) {
     return create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;
@@ -142,8 +142,32 @@ DropFrames FrameExpiry::create_reported_drop(SenderId sender_id, RunFrames frame
   return drop;
 }
 
+// The measurements of the bottleneck cover only the senders of the latest run.
+std::vector<SenderId> FrameExpiry::list_cut_excluded_senders(FrameId frame_id) const {
+  const ClusterState& state = context_.state;
+  std::vector<SenderId> senders;
+  std::ranges::set_difference(state.get_run(frame_id).senders, state.run.senders,
+                              std::back_inserter(senders));
+  std::erase_if(senders, [&](SenderId sender_id) {
+    const auto awaits_sender = [&](const SlotReport& slot) {
+      return slot.forecast && slot.forecast->is_stalled &&
+             std::ranges::binary_search(slot.missing_senders, sender_id);
+    };
+    return std::ranges::none_of(state.receiver_ids, [&](const auto& entry) {
+      const ReceiverReport& report = context_.farm.get_receiver(entry.second).report;
+      return std::ranges::binary_search(report.disconnected_senders, sender_id) ||
+             std::ranges::any_of(report.slots, awaits_sender);
+    });
+  });
+  return senders;
+}
+
 // A bottleneck that passes no frame at all is a broken path.
 DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const {
+  if (auto senders = list_cut_excluded_senders(key.frame_id); !senders.empty()) {
+    return {
+        key.run_id, {key.frame_id, key.frame_id}, Outcome::kTransferTimeout, std::move(senders)};
+  }
   return {key.run_id,
           {key.frame_id, key.frame_id},
           attempts_.is_stalled(now) ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,

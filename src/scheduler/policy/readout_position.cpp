@@ -1,14 +1,16 @@
 #include "scheduler/policy/readout_position.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
+#include <vector>
 
 namespace tfb {
 
 namespace {
 
 constexpr FrameId kUsualGapFactor = 4;
+// The median of this many steps is not that of a single jump.
+constexpr std::size_t kMinStepCount = 3;
 
 }  // namespace
 
@@ -61,15 +63,15 @@ TimePoint ReadoutPosition::get_first_arrival_time() const {
 }
 
 FrameId ReadoutPosition::estimate_usual_gap() const {
-  if (arrivals_.size() < kConfirmationCount) return kUsualGapFactor;
-  std::array<FrameId, kConfirmationCount - 1> steps{};
-  auto arrival = arrivals_.rbegin();
-  for (FrameId& step : steps) {
-    step = arrival->frame_id - std::next(arrival)->frame_id;
-    ++arrival;
+  std::vector<FrameId> steps;
+  for (std::size_t index = arrivals_.size(); index > 1 && steps.size() < kConfirmationCount;
+       --index) {
+    steps.push_back(arrivals_[index - 1].frame_id - arrivals_[index - 2].frame_id);
   }
+  if (steps.size() < kMinStepCount) return kUsualGapFactor;
   std::ranges::sort(steps);
-  return kUsualGapFactor * std::min(steps[steps.size() / 2], kMaxFrameId / (2 * kUsualGapFactor));
+  return kUsualGapFactor *
+         std::min(steps[(steps.size() - 1) / 2], kMaxFrameId / (2 * kUsualGapFactor));
 }
 
 double ReadoutPosition::estimate_frame_rate_hz(Duration min_duration, TimePoint now) const {

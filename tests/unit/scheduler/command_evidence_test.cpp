@@ -138,7 +138,9 @@ TEST_F(CommandEvidenceTest, StopWaitsForStalledSenders) {
 
 TEST_F(CommandEvidenceTest, StopOfARunWhoseSendersStaySilentNeedsAnOption) {
   for (Source& source : sources_) source.is_up = false;
-  pause_detector(1s);
+  pause_detector(2s);
+  // The connections of a cut path time out.
+  for (const SenderId id : get_run().senders) farm_->record_sender_disconnect(id, now_);
   const CommandResult result = execute_request(StopRunRequest{});
   EXPECT_EQ(result.status, kDeferred);
   EXPECT_THAT(result.node_names, ElementsAre("0", "1", "2"));
@@ -148,7 +150,7 @@ TEST_F(CommandEvidenceTest, StopOfARunWhoseSendersStaySilentNeedsAnOption) {
 
 TEST_F(CommandEvidenceTest, RunWhoseSendersHaveExitedCanBeStopped) {
   for (Source& source : sources_) source.is_up = false;
-  for (const SenderId id : get_run().senders) farm_->record_sender_disconnect(id);
+  for (const SenderId id : get_run().senders) farm_->record_sender_disconnect(id, now_);
   stop_run();
   EXPECT_EQ(get_run().end_frame_id, next_frame_id_);
 }

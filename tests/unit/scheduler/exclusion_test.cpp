@@ -42,6 +42,26 @@ TEST_F(ExclusionTest, EndOfASharedOutageExcludesNobody) {
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
 }
 
+TEST_F(ExclusionTest, BacklogOfAnOutageOfAllSendersDoesNotCountAgainstTheLastToReturn) {
+  start_run(4);
+  enable_auto_exclusion(2s);
+  advance_by(1s);
+  for (Source& source : sources_) source.is_up = false;
+  advance_by(5s);
+  for (const int index : {0, 1, 2}) sources_[index].is_up = true;
+  advance_by(800ms);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, CutDataPathsAreTimedWhileOnlyOneAttemptIsOpen) {
+  start_run(4);
+  enable_auto_exclusion(20s);
+  advance_by(1s);
+  sources_[2].has_cut_paths = true;
+  advance_by(22s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
 TEST_F(ExclusionTest, ReadoutThatSkipsWhileTheOthersAreSilentStays) {
   start_excluding_run(4);
   for (Source& source : sources_) source.is_publishing = false;
@@ -106,6 +126,28 @@ TEST_F(ExclusionTest, PauseOfTheDetectorDoesNotCountAsFailure) {
     pause_detector(10s);
   }
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, OneOmittedFrameBeforeAPauseExcludesNobody) {
+  start_run(4);
+  enable_auto_exclusion(1s);
+  advance_by(1s);
+  sources_[2].is_publishing = false;
+  advance_by(kFramePeriod);
+  pause_detector(3s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, LastDropsOfTheOldRunNameTheSenderWithoutDataPaths) {
+  start_run(4, /*is_start_open=*/false, /*receiver_count=*/400);
+  advance_by(1s);
+  sources_[2].has_cut_paths = true;
+  change_report_ = [](ReceiverReport& report) { report.disconnected_senders = {SenderId{2}}; };
+  advance_by(8s);
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  named_senders_.clear();
+  pause_detector(2s);
+  EXPECT_THAT(named_senders_, ElementsAre(SenderId{2}));
 }
 
 TEST_F(ExclusionTest, ExclusionDoesNotFixAnOpenStartAtItsLowerBound) {

@@ -184,6 +184,41 @@ TEST_F(StrayIdTest, SavedFrameAfterAShortJumpPrecedesTheBoundaryUnlessTheReadout
   EXPECT_EQ(exclude_sender(1).run.first_frame_id, 501);
 }
 
+TEST_F(StrayIdTest, AdjacentStraysThatTheReadoutsHaveLeftDoNotMoveTheBoundary) {
+  start_run(4);
+  advance_by(1s);
+  for (const FrameId id : {1000, 1001}) publish_stray(id, 4);
+  advance_by(1s);
+  EXPECT_EQ(exclude_sender(0).run.first_frame_id, 200);
+}
+
+TEST_F(StrayIdTest, FewIdsThatAreAllFarApartAreInTheRun) {
+  start_run(3, /*is_start_open=*/true);
+  next_frame_id_ = id_step_ = 2000;
+  advance_by(10 * kFramePeriod);
+  EXPECT_EQ(execute_request(StopRunRequest{}).run.end_frame_id, 20'001);
+}
+
+TEST_F(RunTest, JumpWhileHalfOfTheSendersAreDownMovesTheBoundary) {
+  start_run(2);
+  advance_by(1s);
+  sources_[1].is_up = false;
+  next_frame_id_ = 5000;
+  advance_by(4s);
+  EXPECT_NEAR(exclude_sender(1).run.first_frame_id, next_frame_id_, 90);
+}
+
+TEST_F(RunTest, StopKeepsTheFramesAfterAGapWhileHalfOfTheSendersStall) {
+  start_run(4);
+  advance_by(1s);
+  sources_[2].is_up = sources_[3].is_up = false;
+  next_frame_id_ = 300;
+  advance_by(100ms);
+  EXPECT_EQ(submit_command({"stop", StopRunRequest{}}).status, CommandStatus::kNotLeader);
+  sources_[2].is_up = sources_[3].is_up = true;
+  EXPECT_EQ(execute_request(StopRunRequest{}).run.end_frame_id, 310);
+}
+
 TEST_F(StrayIdTest, WrongIdsOfTheExcludedReadoutDoNotMoveTheBoundary) {
   start_run(4);
   advance_by(1s);

@@ -157,6 +157,7 @@ class RunTest : public testing::Test {
   FrameId id_step_ = 1;
   std::size_t frames_per_step_ = 1;
   std::set<FrameId> saved_ids_;
+  std::set<SenderId> named_senders_;  // By drops.
 
  private:
   void run_step() {
@@ -179,6 +180,9 @@ class RunTest : public testing::Test {
           ReleaseFrame{key, get_state().get_receiver(*frame.receiver_id).incarnation}, now_);
     }
     for (const Command& command : leader_->take_commands(SIZE_MAX)) {
+      if (const auto* drop = std::get_if<DropFrames>(&command)) {
+        named_senders_.insert(drop->senders.begin(), drop->senders.end());
+      }
       if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
         farm_->record_probe(probe->receiver_id, now_);
       }
