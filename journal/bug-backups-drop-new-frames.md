@@ -13,5 +13,8 @@ takes several backups only within a quarter of the drop age of wire time.
 
 **Cost.** On slow links, a holder takes its backups one at a time.
 
+The choice of a new frame's receiver still ignores open backups. On a machine with a load of 100, one of
+four runs with slow links dropped one frame, where three had been dropped before.
+
 **Test.** `unserved_copy_test.cpp`; `copy_policy_test.cpp`:
 `SlowLinkHasOneBackupInTransferAheadOfNewFrames`.

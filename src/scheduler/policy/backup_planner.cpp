@@ -122,8 +122,12 @@ void BackupPlanner::update_plans(TimePoint now) {
 // Also records the attempt's progress, from the latest report of its target.
 bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId target_id,
                                TimePoint now) {
-  // A frame's later attempts have a longer timeout, so that slower disks succeed too.
-  const int factor = 1 + std::min(plans_.at(key).stall_count / 2, kMaxBackoffExponent);
+  // A frame's later attempts have a longer timeout, so that slower disks succeed too. No other
+  // receiver can replace the owner's attempt, so its timeout doubles.
+  const int stall_count = plans_.at(key).stall_count;
+  const int factor = attempt == state_.frames.at(key).attempt
+                         ? 1 << std::min(stall_count, kMaxBackoffExponent)
+                         : 1 + std::min(stall_count / 2, kMaxBackoffExponent);
   Progress& progress = progress_[attempt] =
       previous_progress_
           .try_emplace(attempt, Progress{.change_time = now, .timeout_factor = factor})

@@ -382,5 +382,15 @@ TEST_F(CopyPolicyTest, FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows) {
   EXPECT_TRUE(get_frame().copies.are_pieces_released);
 }
 
+TEST_F(CopyPolicyTest, OwnersFetchFromASlowDiskGetsEverMoreTime) {
+  start_farm(3);
+  back_up_frame();
+  restart_owner_without_frame();
+  advance_by(100s);
+  const AttemptId attempt = get_frame().attempt;
+  advance_by(30s);
+  EXPECT_EQ(get_frame().attempt, attempt);
+}
+
 }  // namespace
 }  // namespace tfb
