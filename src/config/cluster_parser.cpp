@@ -33,12 +33,16 @@ Timing parse_timing(TableReader& table) {
   table.reject_unknown_keys(keys);
   for (const auto& [key, value] : values) parse_duration(table, key, *value);
 
-  const auto require_order = [&](const std::string& lower, const std::string& upper) {
-    if (*values.at(lower) < *values.at(upper)) return;
+  const auto require_order = [&](const std::string& lower, const std::string& upper,
+                                 bool is_doubled = false) {
+    if (is_doubled ? 2 * *values.at(lower) <= *values.at(upper)
+                   : *values.at(lower) < *values.at(upper))
+      return;
     const std::vector<std::string> given = table.list_keys();
     table.reject_value(std::count(given.begin(), given.end(), upper) > 0 ? upper : lower,
-                       fmt::format("expected {} ({}) to be below {} ({})", lower,
-                                   Milliseconds(*values.at(lower)).count(), upper,
+                       fmt::format("expected {} ({}) to be {} {} ({})", lower,
+                                   Milliseconds(*values.at(lower)).count(),
+                                   is_doubled ? "at most half of" : "below", upper,
                                    Milliseconds(*values.at(upper)).count()));
   };
   require_order("expiry_margin_ms", "drop_margin_ms");
@@ -46,7 +50,8 @@ Timing parse_timing(TableReader& table) {
   require_order("credit_wait_ms", "frame_deadline_ms");
   require_order("progress_period_ms", "stall_timeout_ms");
   require_order("batch_period_ms", "replica_timeout_ms");
-  require_order("heartbeat_period_ms", "election_timeout_ms");
+  // A replica takes a peer for unreachable after half of the election timeout.
+  require_order("heartbeat_period_ms", "election_timeout_ms", /*is_doubled=*/true);
   return timing;
 }
 

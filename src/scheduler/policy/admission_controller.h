@@ -54,6 +54,10 @@ class AdmissionController {
   bool has_room(std::size_t open_count) const;
   bool has_queue() const;
   bool is_overloaded() const { return get_rate_hz() < offered_rate_hz_; }
+  // The part of the offered rate that the farm carries.
+  double get_carried_share() const {
+    return is_overloaded() ? get_rate_hz() / offered_rate_hz_ : 1;
+  }
   // The mean time that attempts spend in queues.
   Duration get_queue_delay() const;
   // The part of the mean duration that is beyond the base duration.

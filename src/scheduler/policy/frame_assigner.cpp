@@ -226,11 +226,17 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     const bool is_search_bounded = parts_.load.get_frame_rate_hz() >= kMinGroupingRateHz;
     const bool allows_link_test = record == nullptr && (parts_.attempts.get_open_count() == 0 ||
                                                         !parts_.admission.has_queue());
+    // The lead can change its sign within a balance window, so it gets half of one turn's limit.
+    const Duration max_lead =
+        record == nullptr && parts_.admission.has_queue()
+            ? scale_duration(kMaxTurnDuration, parts_.load.get_utilisation() *
+                                                   parts_.admission.get_carried_share() / 2)
+            : 0ns;
     choice = parts_.turns.choose_receiver(
         frame_bytes,
         {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
          scale_duration(available_time, 1 - kSlackShare) - parts_.admission.get_queue_delay(),
-         overhead, is_search_bounded, allows_link_test},
+         overhead, is_search_bounded, allows_link_test, static_cast<VirtualTime>(max_lead.count())},
         now);
     if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr && !choice->is_link_test)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace tfb {
 
@@ -122,9 +123,12 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
         return take_turn({receiver_id, turn, earliest ? earliest->turn : turn, true}, frame_bytes,
                          now);
       }
-      if (duration + host_wait < min_duration) {
+      // Of nearly equal links, one whose receiver is still owed turns must not lose more of them.
+      const Duration penalty =
+          get_entry(receiver_id).deficit > 0 ? monitor_.get_timing().get_lag_timeout() : 0ns;
+      if (duration + host_wait + penalty < min_duration) {
         fastest = {receiver_id, turn, fastest ? fastest->virtual_time : turn};
-        min_duration = duration + host_wait;
+        min_duration = duration + host_wait + penalty;
       }
       if (preference.is_search_bounded && ++slow_count == kAverageSampleCount) break;
       continue;
@@ -138,7 +142,8 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     if (!earliest) earliest = {receiver_id, turn, turn};
     const Choice choice{receiver_id, turn, earliest->turn};
     if (host_wait == 0ns && is_preferred(choice, preference))
-      return take_turn(choice, frame_bytes, now);
+      return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
+                       now);
     if (preference.is_retry() && !reliable && host_wait == 0ns && is_turn_near(choice) &&
         !is_avoided(receiver_id, preference)) {
       reliable = choice;
@@ -152,8 +157,31 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     earliest = on_busy_host;
   }
   if (earliest) return take_turn(*earliest, frame_bytes, now);
-  if (fastest) host_links_.reserve_link(fastest->receiver_id, frame_bytes, now);
+  if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
+}
+
+// With uneven frames, a strict order of turns leaves some links idle while others have a queue. The
+// turns that are passed over stay due, because the virtual time does not advance.
+TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
+                                                   const Preference& preference, TimePoint now) {
+  if (preference.max_lead == 0 || !state_.has_unsaved_frame(first.receiver_id)) return first;
+  Choice best = first;
+  Duration min_duration = predict_duration(first.receiver_id, frame_bytes, preference.overhead);
+  auto next = trusted_.upper_bound({first.turn, first.receiver_id});
+  for (int count = 0; count < kAverageSampleCount && next != trusted_.end(); ++count, ++next) {
+    const auto [turn, receiver_id] = *next;
+    if (turn > first.virtual_time + preference.max_lead) break;
+    const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
+    if (duration < min_duration &&
+        state_.get_receiver(receiver_id).profile.slot_bytes >= frame_bytes &&
+        host_links_.get_wait_time(receiver_id, now) == 0ns && is_trusted(receiver_id, now) &&
+        !is_avoided(receiver_id, preference)) {
+      best = {receiver_id, turn, first.virtual_time};
+      min_duration = duration;
+    }
+  }
+  return best;
 }
 
 // Returns the one that meets `preference`, and of equals the one whose link is idle first.
@@ -215,16 +243,29 @@ bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference)
 
 TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,
                                        TimePoint now) {
-  host_links_.reserve_link(choice.receiver_id, frame_bytes, now);
-  return apply_deficit(choice, now);
+  const Choice adjusted_choice = apply_deficit(choice, now);
+  reserve_link(choice.receiver_id, frame_bytes, now);
+  return adjusted_choice;
+}
+
+void TurnQueue::reserve_link(ReceiverId receiver_id, std::uint64_t frame_bytes, TimePoint now) {
+  host_links_.reserve_link(receiver_id, frame_bytes, now);
+  Entry& entry = get_entry(receiver_id);
+  const std::uint64_t previous_bytes = std::exchange(entry.frame_bytes, frame_bytes);
+  if (previous_bytes > 0 && frame_bytes / kMaxExtrapolationFactor > previous_bytes) {
+    const Duration wire_time = monitor_.get_wire_time(receiver_id, frame_bytes);
+    entry.busy_time = std::max(entry.busy_time, now + scale_duration(wire_time, kLagMargin));
+  }
 }
 
 // The next turn is one stride after choice.turn, so an earlier value makes up for forfeited turns.
 TurnQueue::Choice TurnQueue::apply_deficit(Choice choice, TimePoint now) {
   const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
   Entry& entry = get_entry(choice.receiver_id);
-  if (entry.failure_count > 0 &&
-      now - entry.first_failure_time <= scale_duration(kBalanceWindow, kBalanceTolerance / 2) &&
+  const bool had_failed_path =
+      entry.failure_count > 0 &&
+      now - entry.first_failure_time <= scale_duration(kBalanceWindow, kBalanceTolerance / 2);
+  if ((had_failed_path || now < entry.busy_time) &&
       receiver.get_stride() <= kMaxCompensatedStride) {
     entry.deficit = std::min<VirtualTime>(entry.deficit + choice.turn - receiver.next_turn,
                                           2 * kMaxTurnDuration.count());

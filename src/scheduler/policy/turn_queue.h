@@ -28,6 +28,8 @@ class TurnQueue {
     Duration overhead{};
     bool is_search_bounded = false;  // Only the next few receivers are compared by duration.
     bool allows_link_test = false;   // The farm has bandwidth for an attempt that may be wasted.
+    // How much later than the earliest the turn of a receiver with a shorter queue may be.
+    VirtualTime max_lead = 0;
 
     bool is_retry() const { return report_time != kLongAgo; }
   };
@@ -77,8 +79,10 @@ class TurnQueue {
     bool is_suspect = false;
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
     TimePoint timely_save_time = kLongAgo;
-    bool has_lagged = false;       // In its latest saved attempt.
-    TimePoint skip_time = kNever;  // When it was first predicted too slow since its last attempt.
+    bool has_lagged = false;         // In its latest saved attempt.
+    TimePoint skip_time = kNever;    // When it was first predicted too slow since its last attempt.
+    std::uint64_t frame_bytes = 0;   // Of its latest turn.
+    TimePoint busy_time = kLongAgo;  // Until then, an unusually large frame may occupy its link.
   };
 
   Entry& get_entry(ReceiverId receiver_id);
@@ -89,7 +93,10 @@ class TurnQueue {
   bool is_preferred(const Choice& choice, const Preference& preference);
   Choice choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
                              const Preference& preference, TimePoint now);
+  Choice choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
+                               const Preference& preference, TimePoint now);
   Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
+  void reserve_link(ReceiverId receiver_id, std::uint64_t frame_bytes, TimePoint now);
   Choice apply_deficit(Choice choice, TimePoint now);
   Duration add_overhead(Duration wire_time, Duration overhead) const;
   // Behind the transfers that the receiver already has.

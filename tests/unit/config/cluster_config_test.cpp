@@ -93,6 +93,8 @@ TEST(ClusterConfigTest, ErrorsNameFileLineKeyAndValue) {
       {"= 40", "= 40\nmetrics_port = 65530",
        ":18: metrics_port = 65530: node proc-7 gets port 65536"},
       {"= 40", "= 40\n[timing]\nelection_timeout_ms = 1", ":19: election_timeout_ms = 1: expected"},
+      {"= 40", "= 40\n[timing]\nheartbeat_period_ms = 25",
+       ":19: heartbeat_period_ms = 25: expected heartbeat_period_ms (25) to be at most half of"},
       {"proc-[1-10]", "readout-09", ":13: names = \"readout-09\": node readout-09 repeats"},
       {"proc-[1-10]", "../x", ":13: names = \"../x\": \"../x\" is invalid"},
       {"proc-[1-10]", "p[1-70000]", ":13: names = \"p[1-70000]\": expected at most 65536 entries"},

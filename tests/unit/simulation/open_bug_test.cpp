@@ -1,0 +1,19 @@
+// Bugs that are still open. tests/simulation/test_open_flow_control_bugs.py expects each to fail.
+#include <gtest/gtest.h>
+
+#include "simulation.h"
+
+namespace tfb::simulation {
+namespace {
+
+TEST(OpenBugTest, DISABLED_SmallSharesStayWithinTheirBound) {
+  Scenario scenario{.profile = Profile::kBalance, .frame_period = 804ms, .fault_period = 90s};
+  for (const double weight : {2.6, 2.5, 1.4, 2.4, 2.2, 1.6, 2.4, 3.0})
+    scenario.receivers.push_back({.slot_count = 6, .processing_time = convert_seconds(7 / weight)});
+  // The seed sets the order of the registrations, and thus the first turns.
+  for (std::uint64_t seed = 1; seed <= 200; ++seed)
+    ASSERT_EQ(run_simulation(scenario, seed, TraceLevel::kNone).violation, std::nullopt) << seed;
+}
+
+}  // namespace
+}  // namespace tfb::simulation
