@@ -178,11 +178,15 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
   return std::min(end, run.end_frame_id.value_or(end));
 }
 
+std::vector<SenderId> RunBoundaries::select_reporting_senders(std::vector<SenderId> senders,
+                                                              Duration max_age) const {
+  std::erase_if(senders,
+                [&](SenderId id) { return tracker_.get_readout(id).report_time < now_ - max_age; });
+  return senders;
+}
+
 std::optional<FrameId> RunBoundaries::find_live_frame_id(const RunInfo& run) const {
-  std::vector<SenderId> senders = run.senders;
-  std::erase_if(senders, [&](SenderId id) {
-    return tracker_.get_readout(id).report_time < now_ - timing_.drop_margin;
-  });
+  const std::vector<SenderId> senders = select_reporting_senders(run.senders, timing_.drop_margin);
   if (2 * senders.size() < run.senders.size()) return std::nullopt;
   return tracker_.find_reached_frame_id(senders);
 }
@@ -215,7 +219,11 @@ bool RunBoundaries::has_reached_end() const {
 
 ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId> senders) const {
   RunInfo next = state_.run;
-  const FrameId position = find_position(next, tracker_.find_reached_frame_id(senders));
+  // The latest id of a sender that has just stalled is out of date.
+  const auto current_id =
+      tracker_.find_reached_frame_id(select_reporting_senders(senders, timing_.get_lag_timeout()));
+  const FrameId position =
+      find_position(next, std::max(current_id, tracker_.find_reached_frame_id(senders)));
   if (std::ranges::includes(next.senders, senders)) {
     next.first_frame_id = find_exclusion_boundary(position, senders);
   } else {

@@ -45,6 +45,8 @@ class RunBoundaries {
   // The readouts' position in `run`: one past their last id. With `reached_id`, the latest id of
   // the readouts that go on, it takes no frame ahead of them but those that clock skew explains.
   FrameId find_position(const RunInfo& run, std::optional<FrameId> reached_id) const;
+  std::vector<SenderId> select_reporting_senders(std::vector<SenderId> senders,
+                                                 Duration max_age) const;
   // The latest id of most senders that still report, if they are at least half of the run's.
   std::optional<FrameId> find_live_frame_id(const RunInfo& run) const;
   FrameId find_exclusion_boundary(FrameId position,
