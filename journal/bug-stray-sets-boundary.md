@@ -18,3 +18,6 @@ jump was taken for a stray. It now precedes the boundary, unless the readouts ha
 counts it apart.
 
 **Tests.** `StrayBoundaryTest` and `StrayIdTest.WrongIdsOfTheExcludedReadoutDoNotMoveTheBoundary`.
+
+**Open.** Seeds 8,403,813 and 8,411,015 still put a boundary below an id that has an outcome. In the first, the pieces
+are published far out of order, so a saved frame looks like a stray that the readouts have left. The second was not analysed.
