@@ -11,7 +11,7 @@ packets, which was not confirmed.
 
 **Fix.** Partial. While attempts queue, a first attempt goes to the shortest queue among the turns within a lead,
 which is limited to 2% of a share. Without it, two runs gave 86 and 88%. With a lead of 2% of the offered share, one
-run gave 91%. The lead was then scaled to the share that is carried, to keep P5 in a severe overload. In 120
+run gave 91%. The lead was then scaled to the share that is carried, to keep P5 in a severe overload; that also gave 91%. In 120
 `overloaded` seeds, 9 failed with and without it.
 
 **Cost.** Under overload, up to 32 more receivers are compared for each frame.
