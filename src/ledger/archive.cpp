@@ -153,6 +153,13 @@ std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const LedgerR
   for (const SegmentSummary& segment : reader.list_segments()) {
     if (planner.is_complete()) break;
     if (segment.range.first > index && is_range_lost(directory, {index, segment.range.first})) {
+      if (!list_number_pairs(directory, "salvage").empty()) {
+        throw std::runtime_error(
+            fmt::format("cannot archive: the record with index={} may be in an unreadable "
+                        "*.salvage file of {}; "
+                        "move that file away to give it up",
+                        index, directory.string()));
+      }
       planner.skip_gap();
       index = segment.range.first;
     }

@@ -27,6 +27,7 @@ constexpr Duration kMaxSalvagePeriod = 1h;
 // the end of a gap, as after a snapshot.
 struct QueuedBatch {
   RecordRange range;
+  std::uint64_t replay_start_index = 0;  // See LedgerStore::append_records.
   Bytes payload;
 };
 
@@ -63,12 +64,20 @@ class Ledger::Implementation {
 
   void append_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
     const std::lock_guard lock(mutex_);
+    const bool is_trusted = std::exchange(is_next_append_trusted_, false);
+    if (first_index != appended_end_ && !is_trusted) replay_start_index_ = first_index;
+    appended_end_ = first_index + records.size();
     if (queue_.empty() || queue_.back().range.end != first_index ||
         queue_.back().payload.size() >= kMaxBatchBytes) {
-      queue_.push_back({{first_index, first_index}});
+      queue_.push_back({{first_index, first_index}, replay_start_index_});
     }
     for (const LedgerRecord& record : records) append_encoded(record, queue_.back().payload);
     queue_.back().range.end += records.size();
+  }
+
+  void trust_stored_records() {
+    const std::lock_guard lock(mutex_);
+    is_next_append_trusted_ = true;
   }
 
   std::uint64_t get_durable_record_count() const { return durable_count_; }
@@ -157,7 +166,7 @@ class Ledger::Implementation {
     }
     for (; written_batch_count_ < unsynced_batches_.size(); ++written_batch_count_) {
       const QueuedBatch& batch = unsynced_batches_[written_batch_count_];
-      store_.append_records(batch.range.first, decode_batch(batch));
+      store_.append_records(batch.range.first, decode_batch(batch), batch.replay_start_index);
       const std::lock_guard lock(mutex_);
       written_end_ = std::max(written_end_.load(), batch.range.end);
     }
@@ -298,6 +307,9 @@ class Ledger::Implementation {
   std::condition_variable_any condition_;
   // The log bounds it and unsynced_batches_: no entry is compacted before its records are durable.
   std::deque<QueuedBatch> queue_;
+  std::uint64_t appended_end_ = 0;
+  std::uint64_t replay_start_index_ = 0;
+  bool is_next_append_trusted_ = false;
   std::set<std::uint64_t> damaged_segments_;
   bool is_write_requested_ = false;
 
@@ -323,6 +335,8 @@ void Ledger::append_records(std::uint64_t first_record_index,
                             std::span<const LedgerRecord> records) {
   implementation_->append_records(first_record_index, records);
 }
+
+void Ledger::trust_stored_records() { implementation_->trust_stored_records(); }
 
 std::uint64_t Ledger::get_durable_record_count() const {
   return implementation_->get_durable_record_count();

@@ -46,6 +46,9 @@ class Ledger {
 
   // See ReplicaOutput::append_to_ledger.
   void append_records(std::uint64_t first_record_index, std::span<const LedgerRecord> records);
+  // For the survivor of a forced recovery: no peer is asked about the records before the next
+  // append.
+  void trust_stored_records();
   // For Replica::set_durable_record_count. One atomic load; it never decreases.
   std::uint64_t get_durable_record_count() const;
   // The records that are stored without a gap. Those after a gap can be of an abandoned history.

@@ -59,8 +59,13 @@ LedgerStore::LedgerStore(const fs::path& directory, std::uint64_t segment_record
   read_salvage_files();
 }
 
-void LedgerStore::append_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
-  if (const auto index = find_difference(first_index, records)) {
+void LedgerStore::append_records(std::uint64_t first_index, std::span<const LedgerRecord> records,
+                                 std::uint64_t replay_start_index) {
+  if (auto index = find_difference(first_index, records)) {
+    if (*index == replay_start_index && *index > reader_.get_start_index() &&
+        reader_.find_missing_ranges({*index - 1, *index}).empty()) {
+      --*index;
+    }
     // From the end, so that the difference is found again after a crash.
     while (reader_.find_segment(UINT64_MAX).value().range.first > *index) {
       cut_abandoned_records(reader_.find_segment(UINT64_MAX).value().range.first);

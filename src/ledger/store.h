@@ -21,7 +21,10 @@ class LedgerStore {
   std::uint64_t get_damaged_segment_count() const { return damaged_segment_count_; }
 
   // As write_records, for the end of the log: nothing that is stored after a difference is kept.
-  void append_records(std::uint64_t first_index, std::span<const LedgerRecord> records);
+  // A difference at `replay_start_index`, as after a snapshot, may begin earlier. The record before
+  // it is then removed too, so that the copy of that gap compares the earlier ones with a peer's.
+  void append_records(std::uint64_t first_index, std::span<const LedgerRecord> records,
+                      std::uint64_t replay_start_index = 0);
   // Stores the records that are missing. A stored record that differs is from a history that a
   // forced recovery abandoned: its segment is cut there. The call may be repeated after an error.
   void write_records(std::uint64_t first_index, std::span<const LedgerRecord> records);

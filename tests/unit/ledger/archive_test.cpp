@@ -49,6 +49,10 @@ TEST_F(ArchiveTest, AGapThatNoPeerHasIsArchivedAsAGap) {
   fs::remove(get_ledger_file_path(directory, 100, LedgerFileType::kSegment));
   expect_refusal(8, "lacks the record with index=100");
   mark_ranges_lost(directory, {{100, 200}});
+  const fs::path salvage_path = get_number_pair_path(directory, {0, UINT64_MAX}, "salvage");
+  std::ofstream(salvage_path) << "unread";
+  expect_refusal(8, "*.salvage");
+  fs::remove(salvage_path);
   archive_ledger(data, 8, archive);
   expect_records(data, {230, records.size()});
   EXPECT_THAT(LedgerReader(get_ledger_directory(archive)).find_missing_ranges({0, 230}),

@@ -178,11 +178,41 @@ TEST_F(LedgerFaultTest, ADifferenceRemovesExactlyTheAbandonedRecords) {
   records.resize(1080);
   {
     Ledger ledger(options);
+    ledger.append_records(1000, get_part(records, {1000, 1075}));
+    EXPECT_TRUE(wait_until([&] { return ledger.get_durable_record_count() == 1075; }));
     ledger.append_records(1075, get_part(records, {1075, 1080}));
   }
   const LedgerReader reader(directory);
   EXPECT_EQ(count_missing_records(reader), 0);
   EXPECT_EQ(reader.get_end_index(), 1080);
+}
+
+TEST_F(LedgerFaultTest, AnAbandonedHistoryThatIsLongerThanASnapshotIsReplacedFromItsFork) {
+  write_store(temporary.get_path() / "peer", records, 1000);
+  const LedgerReader peer(temporary.get_path() / "peer");
+  options.peers.emplace_back([&](const LedgerQuery& query) { return peer.read_page(query); });
+  options.absent_gap_timeout = 1h;
+  std::vector<LedgerRecord> abandoned = make_records(3000, 2);
+  std::copy_n(records.begin(), 575, abandoned.begin());
+  for (const std::uint64_t snapshot_count : {2000, 2005}) {
+    fs::remove_all(directory);
+    write_store(directory, abandoned, 1000);
+    Ledger ledger(options);
+    ledger.append_records(snapshot_count, {});
+    ledger.append_records(snapshot_count, get_part(records, {snapshot_count, 3000}));
+    EXPECT_TRUE(wait_until_complete(ledger));
+  }
+}
+
+TEST_F(LedgerFaultTest, AForcedSurvivorKeepsEveryRecordBeforeItsSnapshot) {
+  std::vector<LedgerRecord> abandoned = make_records(3000, 2);
+  std::copy_n(records.begin(), 1075, abandoned.begin());
+  write_store(directory, abandoned, 1000);
+  Ledger ledger(options);
+  ledger.trust_stored_records();
+  ledger.append_records(1075, {});
+  ledger.append_records(1075, get_part(records, {1075, 3000}));
+  EXPECT_TRUE(wait_until_complete(ledger));
 }
 
 TEST_F(LedgerFaultTest, AbandonedRecordsDoNotReturnFromAnUnreadableFile) {
