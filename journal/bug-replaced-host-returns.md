@@ -12,6 +12,11 @@ the other's connection to the peers, so the leader swapped their ids again and a
 another, it probes the dialed process. An answer shows that both run, and the accepted one, which does not have the
 address, is told to exit with status 4. A dead or paused predecessor does not answer, so it ends no successor.
 
+**Failed attempt.** At first any peer gave that verdict. An independent tester, a model, cut off two of five replicas
+and replaced one: after the repair, the other still had its connection to the old process, and ended the successor. A
+connection to a former address now counts for nothing, and the peer or the dialed process must be the leader
+(`test_replica_without_a_leader_does_not_end_a_process_as_duplicate`).
+
 **Rejected.** A scheduler that dials its own address would reach itself where its host name resolves to a loopback
 address.
 

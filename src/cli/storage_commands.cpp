@@ -101,8 +101,7 @@ std::string_view bootstrap_store(const std::filesystem::path& directory) {
 std::string_view recover_store(const std::filesystem::path& directory, bool is_forced) {
   const LoadedLog log = load_log_file(directory);
   if (!log.warning.empty()) fmt::print(stderr, "tfb: warning: {}\n", log.warning);
-  if (log.state.metadata.is_forced_recovery_pending) return "prepared";
-  if (!is_forced) return "unchanged";
+  if (!is_forced) return log.state.metadata.is_forced_recovery_pending ? "prepared" : "unchanged";
   const std::filesystem::path ledger_directory = get_ledger_directory(directory);
   std::uint64_t record_count = 0;
   if (exists(ledger_directory)) {

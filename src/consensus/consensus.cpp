@@ -242,7 +242,7 @@ class Consensus::Implementation : public RaftTransport {
     if (raft_->is_leader()) {
       run_leader_tasks();
     } else {
-      quorum_time_ = clock_.get_time();
+      quorum_time_ = fast_link_time_ = clock_.get_time();
     }
     const bool needs_recovery =
         !is_idle_ && recovery_trigger_.check_recovery_needed(is_electable(), raft_->is_leader());
@@ -262,6 +262,14 @@ class Consensus::Implementation : public RaftTransport {
     }
     if (raft_->get_commit_index() > log_.get_durable_index() + kMaxUnwrittenEntryCount) {
       return step_down(kAbstentionTimeoutCount);
+    }
+    // A queue on a link leaves no gap between its messages, so the followers do not notice it.
+    if (!peers_.has_slow_links()) fast_link_time_ = clock_.get_time();
+    if (clock_.get_time() - fast_link_time_ >= 2 * options_.timing.election_timeout) {
+      // The followers learn of it only after that queue.
+      return step_down(
+          kAbstentionTimeoutCount +
+          static_cast<int>(*peers_.find_quorum_round_trip() / options_.timing.election_timeout));
     }
     advance_membership(*raft_, id_, peers_, log_);
     raft_->send_heartbeats();
@@ -326,18 +334,23 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void send_status() {
-    const PeerStatus status{
-        .last_entry = log_.get_last_entry(),
-        .forced_recovery = log_.get_metadata().forced_recovery,
-        .accepted_proposal = accepted_proposal_,
-        .is_idle = is_idle_,
-        .is_electable = is_electable(),
-        .is_caught_up = is_caught_up(),
-        .has_pending_writes = log_.has_pending_writes(),
-        .acknowledgement_bound = restart_record_.acknowledgement_bound,
-        .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries,
-        .lineage = log_.get_committed_lineage()};
-    for (const PeerReplica& peer : peers_.get_peers()) send_to_peer(peer, RaftId{}, status);
+    PeerStatus status{.last_entry = log_.get_last_entry(),
+                      .forced_recovery = log_.get_metadata().forced_recovery,
+                      .accepted_proposal = accepted_proposal_,
+                      .is_idle = is_idle_,
+                      .is_electable = is_electable(),
+                      .is_caught_up = is_caught_up(),
+                      .has_pending_writes = log_.has_pending_writes(),
+                      .acknowledgement_bound = restart_record_.acknowledgement_bound,
+                      .earlier_forced_recoveries = log_.get_metadata().earlier_forced_recoveries,
+                      .lineage = log_.get_committed_lineage(),
+                      .send_time = clock_.get_time(),
+                      .quorum_round_trip = peers_.find_quorum_round_trip()};
+    for (const PeerReplica& peer : peers_.get_peers()) {
+      status.echo_time =
+          peer.header.source != RaftId{} ? std::optional(peer.status.send_time) : std::nullopt;
+      send_to_peer(peer, RaftId{}, status);
+    }
   }
 
   void send_to_peer(const PeerReplica& peer, RaftId destination, const MessageBody& body) {
@@ -374,6 +387,7 @@ class Consensus::Implementation : public RaftTransport {
   ProposalId accepted_proposal_;
   Duration heartbeat_time_{};
   Duration quorum_time_{};
+  Duration fast_link_time_{};
   bool was_leader_ = false;
   std::uint64_t last_term_ = 0;
 };

@@ -36,7 +36,10 @@ void write_and_sync(const FileDescriptor& file, ByteView bytes, std::size_t offs
 }  // namespace
 
 LoadedLog load_log_file(const fs::path& data_directory) {
-  const fs::path path = data_directory / kLogName;
+  // A process can end between the two renames that replace a damaged file.
+  const bool is_half_replaced =
+      !fs::exists(data_directory / kLogName) && fs::exists(data_directory / kTemporaryName);
+  const fs::path path = data_directory / (is_half_replaced ? kDamagedName : kLogName);
   if (!fs::exists(path)) return {};
   const FileContent content = read_file_content(path);
   check_readability(path, content);
@@ -118,7 +121,9 @@ void LogFile::finish_checkpoint(bool is_previous_damaged) {
   write_and_sync(file.descriptor, std::exchange(next_file_records_, {}), file.checkpoint_bytes,
                  temporary_path);
   // A copy would lack the unreadable sectors.
-  if (is_previous_damaged) fs::rename(data_directory_ / kLogName, data_directory_ / kDamagedName);
+  if (is_previous_damaged && fs::exists(data_directory_ / kLogName)) {
+    fs::rename(data_directory_ / kLogName, data_directory_ / kDamagedName);
+  }
   fs::rename(temporary_path, data_directory_ / kLogName);
   sync_file_and_directory(file.descriptor.get(), data_directory_ / kLogName);
   std::swap(file_, file);

@@ -10,7 +10,8 @@ constexpr std::size_t kMaxRecoveryCount = 32;
 
 bool lacks_recovery(const CommittedLineage& log, const LogLineage& other) {
   return std::ranges::any_of(other.recoveries, [&](const RecoveryEntry& recovery) {
-    return recovery.term <= log.last_term && recovery.index > log.lineage.unknown_index &&
+    return (recovery.term <= log.last_term || recovery.index <= log.snapshot_index) &&
+           recovery.index > log.lineage.unknown_index &&
            std::ranges::count(log.lineage.recoveries, recovery) == 0;
   });
 }

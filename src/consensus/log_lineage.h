@@ -30,10 +30,12 @@ struct LogLineage {
 struct CommittedLineage {
   LogLineage lineage;
   std::uint64_t last_term = 0;
+  std::uint64_t snapshot_index = 0;
 };
 
-// True if one log lacks a committed recovery of the other, although it has reached its term. That
-// never happens within one history, however old either value is.
+// True if one log lacks a committed recovery of the other, although it has reached its term, or has
+// committed another entry at its index. That never happens within one history, however old either
+// value is.
 bool have_diverged(const CommittedLineage& left, const CommittedLineage& right);
 
 }  // namespace tfb

@@ -33,6 +33,9 @@ struct PeerStatus {
   std::optional<EntryId> acknowledgement_bound;  // See RestartRecord.
   std::vector<ForcedRecovery> earlier_forced_recoveries;
   CommittedLineage lineage;
+  Duration send_time{};                       // On the source's ActiveClock.
+  std::optional<Duration> echo_time;          // The latest send_time from the destination.
+  std::optional<Duration> quorum_round_trip;  // See PeerTable::find_quorum_round_trip.
 };
 
 // Asks an idle replica to take a new id for a recovery in the message's term.

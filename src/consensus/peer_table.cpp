@@ -1,8 +1,17 @@
 #include "consensus/peer_table.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tfb {
+namespace {
+
+// A slow round trip takes this many election timeouts, so that a failover costs less than one
+// commit, and this many of a peer's round trips, so that jitter and a shared cause do not count.
+constexpr int kSlowLinkFactor = 4;
+
+}  // namespace
 
 PeerTable::PeerTable(const ConsensusOptions& options, const ActiveClock& clock)
     : own_index_(options.replica_index),
@@ -25,6 +34,11 @@ void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& messa
   if (const auto* status = std::get_if<PeerStatus>(&message.body)) {
     peer.header = message.header;
     peer.status = *status;
+    // An echo of a later time is from before this process started.
+    const bool is_valid =
+        status->echo_time && *status->echo_time >= 0s && *status->echo_time <= peer.receive_time;
+    peer.round_trip =
+        is_valid ? std::optional(peer.receive_time - *status->echo_time) : std::nullopt;
   }
 }
 
@@ -50,6 +64,26 @@ bool PeerTable::is_id_reachable(RaftId id) const {
 
 bool PeerTable::are_all_reachable() const {
   return std::ranges::all_of(peers_, [&](const PeerReplica& peer) { return is_reachable(peer); });
+}
+
+std::optional<Duration> PeerTable::find_quorum_round_trip() const {
+  std::vector<Duration> round_trips{0s};
+  for (const PeerReplica& peer : peers_) {
+    if (is_reachable(peer) && peer.round_trip) round_trips.push_back(*peer.round_trip);
+  }
+  const std::size_t quorum_size = get_quorum_size(get_replica_count());
+  if (round_trips.size() < quorum_size) return std::nullopt;
+  std::ranges::sort(round_trips);
+  return round_trips[quorum_size - 1];
+}
+
+bool PeerTable::has_slow_links() const {
+  const Duration round_trip = find_quorum_round_trip().value_or(0s);
+  return round_trip > kSlowLinkFactor * election_timeout_ &&
+         std::ranges::any_of(peers_, [&](const PeerReplica& peer) {
+           return is_reachable(peer) && peer.status.is_electable &&
+                  peer.status.quorum_round_trip.value_or(round_trip) < round_trip / kSlowLinkFactor;
+         });
 }
 
 bool PeerTable::has_quorum(const Membership& membership, RaftId own_id) const {

@@ -13,6 +13,7 @@ struct PeerReplica {
   PeerStatus status;
   Duration receive_time = kDistantPast;  // Of the latest message.
   Duration contact_time = kDistantPast;  // Of the latest message with `is_receiving`.
+  std::optional<Duration> round_trip;    // Of a status, by its latest echo.
   std::uint64_t notified_commit_index = 0;
 };
 
@@ -35,6 +36,10 @@ class PeerTable {
   bool is_reachable(const PeerReplica& peer) const;
   bool is_id_reachable(RaftId id) const;
   bool are_all_reachable() const;
+  // The round trip within which a majority of the replicas answers; empty if none is reachable.
+  std::optional<Duration> find_quorum_round_trip() const;
+  // True if this replica needs long to reach a majority, and an electable peer needs much less.
+  bool has_slow_links() const;
   // True if `own_id` is a voter, and a quorum with the reachable voters.
   bool has_quorum(const Membership& membership, RaftId own_id) const;
 

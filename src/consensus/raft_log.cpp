@@ -45,7 +45,7 @@ CommittedLineage RaftLog::get_committed_lineage() const {
   std::uint64_t index = get_last_entry().index;
   while (index > snapshot_.last_entry.index && get_entry(index).type != EntryType::kCommand)
     --index;
-  CommittedLineage committed{lineage_, get_entry_id(index).term};
+  CommittedLineage committed{lineage_, get_entry_id(index).term, snapshot_.last_entry.index};
   committed.lineage.remove_entries_after(index);
   return committed;
 }

@@ -75,6 +75,11 @@ StoredConsensusState make_bootstrap_state() {
 }
 
 void prepare_forced_recovery(StoredConsensusState& state, const ForcedRecoveryOptions& options) {
+  if (state.metadata.is_forced_recovery_pending) {
+    auto& unix_time = state.metadata.forced_recovery.unix_time;
+    unix_time = std::max(unix_time, options.unix_time);
+    return;
+  }
   const EntryId last_entry = state.get_last_entry();
   if (last_entry.index == 0) {
     throw std::runtime_error("cannot force recovery from an empty consensus log");

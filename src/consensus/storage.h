@@ -114,7 +114,8 @@ struct ForcedRecoveryOptions {
 };
 
 // Makes the next start from `state` serve alone, in a much higher term. Entries that only the other
-// replicas have are lost. Throws std::runtime_error if the log is empty or no terms are left.
+// replicas have are lost. A repeat before that start only renews the time. Throws
+// std::runtime_error if the log is empty or no terms are left.
 void prepare_forced_recovery(StoredConsensusState& state,
                              const ForcedRecoveryOptions& options = {});
 

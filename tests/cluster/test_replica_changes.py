@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+from functools import partial
 
 import pytest
 from cluster_harness import get_loopback_prefix, wait_until
@@ -43,6 +44,8 @@ def test_replica_moves_back_to_a_machine_that_has_learned_of_its_replacement(ope
 
 def test_new_position_is_refused_and_the_former_order_still_starts(operator_cluster):
     cluster = operator_cluster
+    index_file = cluster.get_data_directory(SCHEDULERS[0]) / "replica_index"
+    wait_until(index_file.exists)
     for name in SCHEDULERS:
         cluster.kill_node(name)
     reordered_file = cluster.directory / "reordered.toml"
@@ -52,6 +55,12 @@ def test_new_position_is_refused_and_the_former_order_still_starts(operator_clus
     result = cluster.run_command("scheduler", "--name", SCHEDULERS[0], config=reordered_file)
     assert result.returncode == 1
     assert "is scheduler number 3 in the cluster file" in result.stderr
+    # Release 0.2.0 wrote no such file. A start that no peer accepts must not record its index.
+    index_file.unlink()
+    cluster.start_node(SCHEDULERS[0], reordered_file)
+    status_command = partial(cluster.run_command, "status", "--json", config=reordered_file)
+    wait_until(lambda: "has_majority" in status_command().stdout)
+    cluster.kill_node(SCHEDULERS[0])
     for name in SCHEDULERS:
         cluster.start_node(name)
     wait_for_voters(cluster)
@@ -117,10 +126,7 @@ def test_archive_of_root_leaves_the_ledger_to_the_directorys_owner(operator_clus
     assert {path.stat().st_uid for path in directory.rglob("*")} == {SERVICE_USER_ID}
 
 
-@pytest.mark.parametrize("name", [SCHEDULERS[0], SCHEDULERS[2]])
-def test_second_scheduler_with_the_same_name_exits(operator_cluster, name):
-    cluster = operator_cluster
-    original = cluster.nodes[name]
+def write_duplicate_file(cluster, name):
     addresses = [f"{get_loopback_prefix()}.{number}" for number in (11, 12, 13)]
     addresses[SCHEDULERS.index(name)] = f"{get_loopback_prefix()}.30"
     other_file = cluster.directory / "other.toml"
@@ -129,7 +135,14 @@ def test_second_scheduler_with_the_same_name_exits(operator_cluster, name):
         .replace(f'"{get_loopback_prefix()}.[11-13]"', str(addresses))
         .replace('"data/', '"other/')
     )
-    cluster.start_node(name, other_file)
+    return other_file
+
+
+@pytest.mark.parametrize("name", [SCHEDULERS[0], SCHEDULERS[2]])
+def test_second_scheduler_with_the_same_name_exits(operator_cluster, name):
+    cluster = operator_cluster
+    original = cluster.nodes[name]
+    cluster.start_node(name, write_duplicate_file(cluster, name))
     assert cluster.nodes[name].wait(60) == 4
     wait_for_voters(cluster)
     assert original.poll() is None
@@ -152,3 +165,18 @@ def test_log_that_is_older_than_the_archive_is_not_forced_with_that_ledger(opera
     assert result.returncode == 1
     assert "is archived up to index" in result.stderr
     assert (directory / "consensus.log").read_bytes() == old_log
+
+
+def test_replica_without_a_leader_does_not_end_a_process_as_duplicate(operator_cluster):
+    cluster = operator_cluster
+    for name in SCHEDULERS:
+        cluster.kill_node(name, wipes_disk=True)
+    # A recovery needs all three, so these two have no leader, like a minority that is cut off.
+    for name in SCHEDULERS[1:]:
+        cluster.start_node(name)
+    processes = [cluster.nodes[MOVED]]
+    cluster.start_node(MOVED, write_duplicate_file(cluster, MOVED))
+    processes.append(cluster.nodes[MOVED])
+    with pytest.raises(subprocess.TimeoutExpired):
+        processes[1].wait(2)
+    assert processes[0].poll() is None

@@ -4,8 +4,10 @@
 
 namespace tfb {
 
-// The log and the ledger name a replica by its index in the cluster file. Records that index in the
-// file `replica_index`. Throws std::runtime_error if the replica `has_joined` under another one.
-void check_replica_index(const NodeConfig& node, bool has_joined);
+// The log and the ledger name a replica by its index in the cluster file. Throws
+// std::runtime_error if the file `replica_index` has another one.
+void check_replica_index(const NodeConfig& node);
+// Call when the replica has caught up, which shows that its peers accept its index.
+void store_replica_index(const NodeConfig& node);
 
 }  // namespace tfb

@@ -14,7 +14,8 @@ constexpr MessageLimits kLimits{.max_input_bytes = 256 << 20, .max_queued_bytes 
 // Precedes an IdentityMessage. No other message begins with it.
 constexpr std::uint8_t kIdentityPrefix = 0xFF;
 
-// Two processes can have one name. The one that a peer reaches by dialing has the address.
+// Two processes can have one name. The one that a peer reaches by dialing has the address. Peers
+// can differ in that, so the decision needs the leader: it is that peer, or the dialed process.
 struct IdentityMessage {
   enum class Type : std::uint8_t {
     kHello,      // The first on a connection, with the source's token.
@@ -26,6 +27,7 @@ struct IdentityMessage {
 
   Type type{};
   std::uint64_t process_token = 0;
+  bool is_leader = false;  // In kProbeEcho.
 };
 
 void send_identity(MessageConnection& connection, const IdentityMessage& identity) {
@@ -79,6 +81,7 @@ void ReplicaMesh::update_addresses() {
   for (ReplicaIndex peer = 0; peer < links_.size(); ++peer) {
     Link& link = links_[peer];
     if (link.dialer && link.dialer->set_endpoint(context_.replica_directory.get_endpoint(peer))) {
+      link.is_dialed_outdated = true;
       link.dialer->start_dialing();  // A paused process at the old address keeps its connection.
     }
     if (link.dialed) context_.replica_directory.send_addresses(*link.dialed);
@@ -93,6 +96,7 @@ void ReplicaMesh::adopt_socket(ReplicaIndex peer, std::optional<MessageConnectio
   Link& link = links_[peer];
   const bool is_dialed = &connection == &link.dialed;
   (is_dialed ? link.dialed_token : link.accepted_token) = 0;
+  if (is_dialed) link.is_dialed_outdated = false;
   const auto receive_message = [=, this](ByteView message) {
     return message.front() == kIdentityPrefix
                ? receive_identity(links_[peer], is_dialed, message.subspan(1))
@@ -117,9 +121,11 @@ bool ReplicaMesh::receive_identity(Link& link, bool is_dialed, ByteView message)
       send_identity(*link.dialed, {kProbe, link.accepted_token});
     }
   } else if (identity->type == kProbe) {
-    send_identity(*(is_dialed ? link.dialed : link.accepted), {kProbeEcho, token});
+    send_identity(*(is_dialed ? link.dialed : link.accepted),
+                  {kProbeEcho, token, callbacks_.is_leader()});
   } else if (identity->type == kProbeEcho) {
-    if (link.accepted && link.accepted_token == token) {
+    if (link.accepted && link.accepted_token == token && !link.is_dialed_outdated &&
+        (identity->is_leader || callbacks_.is_leader())) {
       send_identity(*link.accepted, {kDuplicate, token});
     }
   } else if (token == process_token_) {

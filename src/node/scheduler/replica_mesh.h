@@ -17,6 +17,7 @@ class ReplicaMesh {
     std::function<void(ReplicaIndex peer)> on_disconnected;
     // That replica reaches another process at the address of this one.
     std::function<void(const std::string& peer_name)> on_duplicate;
+    std::function<bool()> is_leader;
   };
 
   ReplicaMesh(NodeContext& context, Callbacks callbacks);
@@ -37,6 +38,7 @@ class ReplicaMesh {
     std::optional<MessageConnection> accepted;
     std::uint64_t dialed_token = 0;  // Of the process at the other end; 0 until it is known.
     std::uint64_t accepted_token = 0;
+    bool is_dialed_outdated = false;  // The replica has moved since `dialed` was opened.
 
     bool is_connected() const { return dialed || accepted; }
   };

@@ -1,5 +1,6 @@
 #include "node/scheduler/scheduler_node.h"
 
+#include <future>
 #include <set>
 
 #include "base/log.h"
@@ -115,8 +116,8 @@ class SchedulerNode final : ReplicaOutput {
  private:
   StoredConsensusState take_stored_state() {
     StoredConsensusState state = store_.take_loaded_state();
-    check_replica_index(context_.node,
-                        state.get_last_entry() > make_bootstrap_state().get_last_entry());
+    if (state.get_last_entry().index > 0) check_replica_index(context_.node);
+    if (state.metadata.is_forced_recovery_pending) ledger_.trust_stored_records();
     return state;
   }
 
@@ -156,8 +157,11 @@ class SchedulerNode final : ReplicaOutput {
   }
 
   void log_state_change() {
-    if (!std::exchange(was_caught_up_, replica_.is_caught_up()) && was_caught_up_)
+    if (!std::exchange(was_caught_up_, replica_.is_caught_up()) && was_caught_up_) {
       log_info("caught_up");
+      // A slow disk must not stall the replica. After an error, the next start repeats the write.
+      index_write_ = std::async(std::launch::async, store_replica_index, context_.node);
+    }
     const RecoveryWaitReason wait_reason = replica_.get_recovery_wait_reason();
     if (std::exchange(logged_wait_reason_, wait_reason) != wait_reason &&
         wait_reason > RecoveryWaitReason::kSurveying) {
@@ -202,7 +206,8 @@ class SchedulerNode final : ReplicaOutput {
             [this](const std::string& peer_name) {
               log_error("replica_duplicate", {{"reported_by", peer_name}});
               is_moved_ = true;
-            }};
+            },
+            [this] { return replica_.is_leader(); }};
   }
 
   NodeConnections::Callbacks make_node_callbacks() {
@@ -257,6 +262,7 @@ class SchedulerNode final : ReplicaOutput {
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
   RecoveryWaitReason logged_wait_reason_{};
+  std::future<void> index_write_;
   bool has_heard_peer_ = false;
   bool is_moved_ = false;
 };

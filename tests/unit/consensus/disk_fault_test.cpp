@@ -46,6 +46,14 @@ TEST_F(LogFaultTest, TheLogEndsBeforeAnUnreadableSectorAndItsFileIsKeptWhole) {
   EXPECT_EQ(read_file_content(damaged_path_).bytes, original);
 }
 
+TEST_F(LogFaultTest, ACrashWhileADamagedFileIsReplacedLosesNoReadableEntry) {
+  disk_faults.set_unreadable(path_, 2 * DiskFaults::kSectorBytes);
+  DiskStore{directory_};
+  fs::rename(path_, directory_ / "consensus.log.new");
+  EXPECT_EQ(DiskStore(directory_).take_loaded_state().get_last_entry().index, 7);
+  EXPECT_TRUE(fs::exists(path_) && fs::exists(damaged_path_));
+}
+
 TEST_F(LogFaultTest, ADiskThatFailsEveryReadIsAnErrorAndChangesNothing) {
   disk_faults.set_unreadable(path_, 0, fs::file_size(path_));
   EXPECT_THAT([&] { DiskStore{directory_}; }, throws_message("consensus.log: Input/output error"));

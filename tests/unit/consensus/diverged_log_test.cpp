@@ -66,6 +66,33 @@ TEST_P(DivergedLogTest, ItTakesNoPartInARecovery) {
   expect_refusal();
 }
 
+TEST(ContinuedLogTest, ALogThatWentOnWithoutARecoveryIsRefusedOnceItHasASnapshot) {
+  SimulatedCluster cluster({.snapshot_interval_entries = 32});
+  ASSERT_TRUE(cluster.run_until_healthy());
+  cluster.is_submitting = false;
+  cluster.run_for(10ms);
+  const std::vector<std::uint64_t> kept_commands = cluster.committed_commands;
+  const StoredConsensusState copy = cluster.get_replica(0).disk;
+  cluster.is_submitting = true;
+  cluster.run_for(1s);
+  const StoredConsensusState abandoned_disk = cluster.get_replica(2).disk;
+  const auto restart_replica = [&](ReplicaIndex index, const StoredConsensusState& disk) {
+    SimulatedReplica& replica = cluster.get_replica(index);
+    replica.stop_process();
+    replica.disk = disk;
+    replica.restart_record = {};
+    replica.start_process();
+  };
+  for (ReplicaIndex index = 0; index < 3; ++index) restart_replica(index, copy);
+  cluster.committed_commands = kept_commands;
+  ASSERT_TRUE(cluster.run_until_healthy());
+  cluster.run_for(20ms);
+  cluster.is_checking_application = false;
+  restart_replica(2, abandoned_disk);
+  EXPECT_THAT([&] { cluster.run_for(100ms); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("another history")));
+}
+
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutSnapshots, DivergedLogTest, testing::Values(32, 10'000));
 
 }  // namespace

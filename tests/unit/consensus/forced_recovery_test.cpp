@@ -126,6 +126,15 @@ TEST_F(RepeatedRecoveryTest, AReplicaWhoseSnapshotHasADiscardedEntryIsRefused) {
   expect_refusal(1);
 }
 
+TEST(RepeatedCommandTest, ItRenewsOnlyTheTimeOfAPreparedRecovery) {
+  StoredConsensusState state = make_bootstrap_state();
+  prepare_forced_recovery(state, {.unix_time = 1s});
+  StoredConsensusState expected = state;
+  expected.metadata.forced_recovery.unix_time = 2s;
+  prepare_forced_recovery(state, {.unix_time = 2s});
+  EXPECT_TRUE(state == expected);
+}
+
 TEST(ReorderedReplicaTest, ReplicasThatRestartUnderOtherIndexesRecover) {
   SimulatedCluster cluster({});
   ASSERT_TRUE(cluster.run_until_healthy());

@@ -234,7 +234,7 @@ void SimulatedCluster::send_on_link(ReplicaIndex source, ReplicaIndex destinatio
                                     std::function<void()> input) {
   Link& link = links_[{source, destination}];
   if (link.is_cut) return;
-  link.last_arrival_time = std::max(link.last_arrival_time,
+  link.last_arrival_time = std::max(link.last_arrival_time + link.message_duration,
                                     now + options.base_link_delay + draw_delay(options.link_delay));
   schedule_event(link.last_arrival_time - now, [this, destination, input = std::move(input)] {
     get_replica(destination).deliver_input(input);

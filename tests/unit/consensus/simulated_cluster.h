@@ -99,6 +99,10 @@ class SimulatedCluster {
   std::size_t get_election_count() const { return leaders_by_term_.size(); }
   void set_link_cut(ReplicaIndex source, ReplicaIndex destination, bool is_cut);
   void heal_links();
+  // Each message then occupies the link for at least `duration`, so a queue can grow.
+  void set_message_duration(ReplicaIndex source, ReplicaIndex destination, Duration duration) {
+    links_[{source, destination}].message_duration = duration;
+  }
 
   void schedule_event(Duration delay, std::function<void()> event);
   Duration draw_delay(Duration mean);
@@ -122,6 +126,7 @@ class SimulatedCluster {
   struct Link {
     bool is_cut = false;
     TimePoint last_arrival_time;
+    Duration message_duration{};
   };
 
   void run_next_event(TimePoint end_time);
