@@ -41,4 +41,4 @@ An incarnation is a log position, so a lower one in a later view can only mean a
 With a fixed wait of 0.6 s, a loaded host restored before its nodes had connected, and recorded a saved frame as `unknown`. The leader now waits
 up to 3 s for the nodes that the log has as up. Without any timeout, one dead receiver would stop the recovery.
 
-The simulator has no forced recoveries: its checkers follow one ledger that never forks. Real processes and a property test of the plan cover them.
+The simulator's checkers follow one ledger that never forks, so forced recoveries have [their own seeded test](bug-recovery-forgets-runs.md).

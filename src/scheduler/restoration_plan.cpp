@@ -14,6 +14,7 @@ struct SavedFrame {
   std::uint64_t size_bytes = 0;
   LogPosition position = 0;  // At which it was in the slot, or 0 if it was being fetched.
   std::optional<ReleaseResult> result;
+  bool is_size_aligned = true;  // Otherwise it is the payload's.
 };
 
 template <typename Value>
@@ -122,7 +123,9 @@ class RestorationPlanner {
     if (position > evidence_.kept_position) frames = checkpoint->unreleased_frames;
     for (const auto& [key, frame] : frames) {
       if (!is_original_receiver(frame.receiver_id)) continue;
-      saved_frames_.try_emplace(key, SavedFrame{frame.receiver_id, frame.payload_bytes, position});
+      const LogPosition claim_position = needs_new_owner(key, frame.receiver_id) ? 0 : position;
+      saved_frames_.try_emplace(key, SavedFrame{frame.receiver_id, frame.payload_bytes,
+                                                claim_position, std::nullopt, false});
     }
     for (auto entry = events_.upper_bound(position); entry != events_.end(); ++entry) {
       for (const LedgerEvent& event : entry->second) update_owned_frames(event, frames);
@@ -133,8 +136,20 @@ class RestorationPlanner {
     }
     for (const auto& [key, frame] : frames) {
       if (!is_original_receiver(frame.receiver_id))
-        backup_sizes_.try_emplace(key, frame.payload_bytes);
+        backup_sizes_.try_emplace(key, get_max_frame_bytes(frame.payload_bytes));
     }
+  }
+
+  // The owner is absent and may be lost, while a holder can serve the frame at once.
+  bool needs_new_owner(FrameKey key, ReceiverId owner_id) const {
+    return backup_sizes_.contains(key) && find_knowledge(owner_id) == nullptr;
+  }
+
+  // Each piece may need padding.
+  std::uint64_t get_max_frame_bytes(std::uint64_t payload_bytes) const {
+    const std::size_t sender_count =
+        std::max({state_.senders.size(), evidence_.sender_list.names.size(), std::size_t{1}});
+    return get_aligned_size(payload_bytes) + (sender_count - 1) * get_aligned_size(1);
   }
 
   // The lost log may have given a later id to another name.
@@ -397,11 +412,17 @@ class RestorationPlanner {
   }
 
   void restore_saved_frame(FrameKey key, const SavedFrame& frame) {
-    save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes});
+    if (!frame.result && needs_new_owner(key, frame.receiver_id)) {
+      restore_from_backup(key, backup_sizes_.at(key));
+    }
+    const std::uint64_t frame_bytes =
+        frame.is_size_aligned ? frame.size_bytes : get_max_frame_bytes(frame.size_bytes);
+    save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes},
+               std::min(frame_bytes, state_.get_receiver(frame.receiver_id).profile.slot_bytes));
     if (frame.result) {
       release_frame(key, *frame.result);
     } else if (find_knowledge(frame.receiver_id) == nullptr) {
-      restore_from_backup(key, frame.size_bytes);  // No receiver is known to deliver it by itself.
+      restore_from_backup(key, frame_bytes);  // No receiver is known to deliver it by itself.
     }
     // This applies only if a rule has refused the save.
     add_command(SettleFrames{key.run_id, {key.frame_id, key.frame_id}, /*is_saved=*/true});
@@ -423,14 +444,15 @@ class RestorationPlanner {
                               revocation.missing_senders});
   }
 
-  void save_frame(const FrameSaved& save) {
+  // `frame_bytes` applies if the assignment is unknown too.
+  void save_frame(const FrameSaved& save, std::uint64_t frame_bytes = 0) {
     if (state_.history.find_outcome(save.key)) return;
     const FrameRecord* frame = state_.find_frame(save.key);
     if (frame == nullptr || frame->receiver_id != save.receiver_id) {
       revoke_attempt({.key = save.key, .cause = RevocationCause::kRecordsLost});
       assign_frame({.key = save.key,
                     .receiver_id = save.receiver_id,
-                    .frame_bytes = save.payload_bytes,
+                    .frame_bytes = std::max(frame_bytes, save.payload_bytes),
                     .payload_bytes = save.payload_bytes});
       frame = state_.find_frame(save.key);
       if (frame == nullptr) return;

@@ -87,8 +87,9 @@ class Sender::Implementation {
     if (now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare))
       expiry_start_time_ = now + options_.timing.get_lag_timeout();
     advance_time_ = now;
-    selector_.advance_time(now, needs_snapshot_ ? 0 : position_, journal_.get_knowledge(),
-                           get_replica_timeout());
+    // Without a registration, the journal lacks position_, so a recovery may never restore it.
+    selector_.advance_time(now, needs_snapshot_ || !is_registered() ? 0 : position_,
+                           journal_.get_knowledge(), get_replica_timeout());
     const auto replica = selector_.get_current_replica();
     if (now >= expiry_start_time_) table_.expire_pieces(now, replica && is_registered());
     if (now < answer_time_) return;

@@ -39,6 +39,12 @@ void FrameAssigner::remove_frames(RunId run_id, FrameRange range) {
 }
 
 void FrameAssigner::apply_run_change() {
+  // A boundary or a later start removes frames from the state without an outcome.
+  std::erase_if(retried_frames_, [&](const auto& entry) {
+    if (state_.frames.contains(entry.first)) return false;
+    new_frames_.insert(entry);
+    return true;
+  });
   for (const auto& [key, wait] : std::exchange(new_frames_, {})) {
     if (context_.tracker.get_frames().contains(key.frame_id)) {
       new_frames_[state_.get_frame_key(key.frame_id)] = wait;

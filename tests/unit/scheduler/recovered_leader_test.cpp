@@ -29,5 +29,21 @@ TEST_F(RecoveredLeaderTest, AFrameThatIsSettledAsUnknownLeavesEveryTable) {
   EXPECT_EQ(count_assignments(0), 0);
 }
 
+TEST_F(RecoveredLeaderTest, ARevokedFrameBeyondABoundaryIsBuiltInTheNextRun) {
+  start_leader({1});
+  publish_frame(0);
+  leader_->advance_time(now_ += 1ms);
+  const FrameKey key{kRunId, 0};
+  ASSERT_TRUE(leader_->propose_command(
+      RevokeAttempt{key, leader_->get_state().frames.at(key).attempt}, now_));
+  RunInfo next = leader_->get_state().run;
+  ++next.run_id;
+  ASSERT_TRUE(leader_->propose_command(ContinueRun{kRunId, next}, now_));
+  ASSERT_NO_THROW(advance_by(10ms));
+  publish_frame(0);  // The senders report their pieces again after a run change.
+  advance_by(100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
+}
+
 }  // namespace
 }  // namespace tfb

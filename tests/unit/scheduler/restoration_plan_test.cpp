@@ -215,6 +215,20 @@ TEST(RestorationPlan, ACheckpointRestoresTheOutcomesBeforeItsSegment) {
   EXPECT_EQ(log.kept.receivers[0].frames, log.lost.receivers[0].frames);
 }
 
+TEST(RestorationPlan, ACheckpointRestoresTheFrameOfAnAbsentReceiverWithRoomForItsPadding) {
+  DivergedLog log;
+  log.assign_frame(0, 2);
+  log.save_frame(0);
+  log.begin_journal_segment();
+  log.journal.checkpoint.unreleased_frames[{kRunId, 0}] = {ReceiverId{2}, 16};
+  log.add_running_sender();
+  log.force_recovery();
+  const FrameRecord& frame = log.kept.frames.at({kRunId, 0});
+  EXPECT_EQ(frame.receiver_id, ReceiverId{2});
+  EXPECT_EQ(frame.payload_bytes, 16);
+  EXPECT_EQ(frame.frame_bytes, 2 * get_aligned_size(8));
+}
+
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
   for (const bool has_start_in_journal : {true, false}) {
     DivergedLog log;

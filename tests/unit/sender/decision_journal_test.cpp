@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
+#include "base/file_content.h"
 
 namespace tfb {
 namespace {
@@ -27,6 +30,27 @@ TEST(DecisionJournal, HasEveryDecisionAfterItsJournalPositionAlsoAfterARestart) 
     ASSERT_EQ(read_position, position);
   }
   EXPECT_GT(journal.get_knowledge().journal_position, 1);
+}
+
+// The sample is the used part of the second half of a journal that release 0.2.0 has written.
+TEST(DecisionJournal, ReadsASegmentOfRelease020Whole) {
+  const Bytes segment = read_file_content(TFB_SAMPLE_DIRECTORY "/sender-journal-v2.segment").bytes;
+  Bytes memory(kSenderJournalBytes);
+  std::ranges::copy(segment, &memory[kSenderJournalBytes / 2]);
+  const DecisionJournal journal(memory);
+  const JournalSegment read = journal.create_report().segments.at(0);
+  EXPECT_EQ(read.checkpoint.format_version, 2);
+  Decoder decoder(read.decisions, read.checkpoint.format_version);
+  Decisions decisions;
+  std::size_t save_count = 0;
+  while (!decoder.get_remaining_bytes().empty()) {
+    ASSERT_TRUE(decoder.read_value(decisions));
+    for (const LedgerEvent& event : decisions.events) {
+      save_count += std::holds_alternative<FrameSaved>(event) ? 1 : 0;
+    }
+  }
+  EXPECT_GE(save_count, 20);
+  EXPECT_EQ(journal.get_knowledge().position, decisions.position);
 }
 
 }  // namespace

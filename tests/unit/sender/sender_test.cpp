@@ -429,5 +429,17 @@ TEST_F(SenderTest, AnExcludedSenderReportsTheSecondCopyOfAHeldPieceAsADuplicate)
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
 }
 
+TEST_F(SenderTest, AnotherNameAtItsIdDoesNotSupersedeIt) {
+  receive_events({SenderRegistered{SenderId{0}, Incarnation{7}, {"other"}}});
+  receive_message(SenderSnapshot{.position = ++position_,
+                                 .incarnation = Incarnation{7},
+                                 .process_token = kToken + 1,
+                                 .sender_name = "other"});
+  EXPECT_FALSE(sender_->is_superseded());
+  EXPECT_FALSE(sender_->is_registered());
+  receive_message(SenderSnapshot{++position_, Incarnation{1}, kToken});
+  EXPECT_TRUE(sender_->is_registered());
+}
+
 }  // namespace
 }  // namespace tfb

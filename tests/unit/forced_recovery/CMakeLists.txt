@@ -1,0 +1,6 @@
+tfb_add_test(forced_recovery tfb_simulation)
+if(TFB_SANITIZERS)
+  target_compile_definitions(forced_recovery_test PRIVATE TFB_SEED_COUNT=6)
+else()
+  target_compile_definitions(forced_recovery_test PRIVATE TFB_SEED_COUNT=40)
+endif()
