@@ -68,6 +68,8 @@ struct SenderStatus {
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
   // For how long before `latest_piece` the readout has skipped every frame; 0 if that is no skip.
   std::chrono::microseconds skip_duration{};
+  // A status can be overtaken when the sender changes its replica, and then repeats everything.
+  std::uint64_t sequence = 0;
   bool has_unreported_pieces = false;  // A backlog continues in the next status.
   SenderActivity activity{};
   // It has its piece of every unreleased frame that was saved after this position. With

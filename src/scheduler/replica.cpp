@@ -279,7 +279,7 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                        state.senders[index].incarnation != status.incarnation) {
                      return;
                    }
-                   farm_.record_status(status, now_);
+                   if (!farm_.record_status(status, now_)) return;
                    if (is_direct) committed_.get_stream().record_status(status, now_);
                    if (leader == nullptr) return;
                    leader->handle_sender_status(status, now_);

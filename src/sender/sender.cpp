@@ -152,6 +152,7 @@ class Sender::Implementation {
     if (is_empty && now - status_time_ < options_.timing.get_status_period()) return;
     if (has_status_gap(now)) status_gap_time_ = now;
     status_time_ = now;
+    status.sequence = ++status_sequence_;
     status.queue_delay = to_microseconds(output_.get_queue_delay());
     send_report(replica, std::move(status));
   }
@@ -204,6 +205,7 @@ class Sender::Implementation {
   LogPosition position_ = 0;
   LogPosition missing_piece_position_ = 0;
   std::uint64_t term_ = 0;
+  std::uint64_t status_sequence_ = 0;
   std::uint64_t report_gap_count_ = 0;
   std::uint16_t batch_timestamp_ = 0;
   Duration batch_period_{};

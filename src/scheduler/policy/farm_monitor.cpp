@@ -47,9 +47,12 @@ bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, Ti
   return true;
 }
 
-void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
+bool FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   const bool was_up = is_sender_up(status.sender_id, now);
   SenderHealth& health = get_or_add(senders_, status.sender_id);
+  const auto [incarnation, sequence] = health.status_sequence;
+  if (status.incarnation == incarnation && status.sequence < sequence) return false;
+  health.status_sequence = {status.incarnation, status.sequence};
   if (!was_up) health.up_time = now;
   const Duration queue_delay =
       std::clamp(status.queue_delay, 0us, to_microseconds(timing_.frame_deadline));
@@ -59,6 +62,7 @@ void FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
   health.missing_piece_position = status.missing_piece_position;
+  return true;
 }
 
 void FarmMonitor::update_link_classes(const ReceiverReport& previous,

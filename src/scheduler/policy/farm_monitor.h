@@ -21,6 +21,7 @@ struct ReceiverHealth {
 
 struct SenderHealth {
   TimePoint status_time = kLongAgo;
+  std::pair<Incarnation, std::uint64_t> status_sequence{};  // Of the latest status.
   TimePoint up_time = kLongAgo;  // When it last registered or ended a silence.
   TimePoint registration_time = kLongAgo;
   bool is_disconnected = false;
@@ -54,7 +55,8 @@ class FarmMonitor {
 
   // Returns false for a report that is not newer than the stored one.
   bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now);
-  void record_status(const SenderStatus& status, TimePoint now);
+  // Returns false for a status that a later one has overtaken.
+  bool record_status(const SenderStatus& status, TimePoint now);
   void record_receiver_disconnect(ReceiverId receiver_id);
   void record_sender_disconnect(SenderId sender_id, TimePoint now);
   void record_sender_registration(SenderId sender_id, TimePoint now);
