@@ -115,7 +115,9 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
     (is_drop_reason(outcome) ? account.beyond_end_drop_count : account.beyond_end_save_count) +=
         clip_frames(totals.frames);
   }
-  for (auto& [result, totals] : account.progress.releases) clip_frames(totals.frames);
+  for (auto& [result, totals] : account.progress.releases) {
+    account.beyond_end_release_counts[result] = clip_frames(totals.frames);
+  }
   account.has_unreleased_frame_beyond_end = clip_frames(account.unreleased) > 0;
   return account;
 }
@@ -153,6 +155,9 @@ Json describe_run_account(const RunAccount& account,
   report["dropped_by_reason"] = by_reason;
   report["dropped_beyond_end"] = account.beyond_end_drop_count;
   report["saved_beyond_end"] = account.beyond_end_save_count;
+  for (const auto& [result, count] : account.beyond_end_release_counts) {
+    report["released_beyond_end"][get_name(result)] = count;
+  }
   report["total"] = released_count + pending_count + dropped_count;
   report["bytes"] = bytes;
   report["discarded_frames"] = count_discarded_frames(account);
@@ -177,8 +182,12 @@ std::string format_run_account(const Json& report) {
   return fill_template(
              "Run {run_id}, {state}; final: {is_final}; live fraction {live_fraction}\n"
              "Senders: {senders}\n"
-             "Discarded: {discarded_frames} whole frames; pieces: {discarded_pieces}\n\n",
+             "Discarded: {discarded_frames} whole frames; pieces: {discarded_pieces}\n",
              report) +
+         fill_template(report["saved_beyond_end"] == 0
+                           ? "\n"
+                           : "Outside the run: {saved_beyond_end} saved; {released_beyond_end}\n\n",
+                       report) +
          format_objects(rows, {"state", "frames", "bytes"}) + "\n" +
          format_objects(report["blocks"],
                         {"first_frame_id", "last_frame_id", "live_count", "live_fraction"}) +

@@ -15,6 +15,7 @@ struct RunAccount {
   RunProgress progress;  // Without the ids outside the run, such as a stray piece's.
   std::uint64_t beyond_end_drop_count = 0;
   std::uint64_t beyond_end_save_count = 0;
+  std::map<ReleaseResult, std::uint64_t> beyond_end_release_counts;
   bool has_unreleased_frame_beyond_end = false;
   FrameSet unreleased;       // Saved, and waiting for reconstruction.
   FrameSet without_outcome;  // In flight, or recorded only in missing records.

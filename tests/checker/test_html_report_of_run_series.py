@@ -107,6 +107,7 @@ def test_totals_are_those_of_the_run_report(render_ledger):
         make_run(1, "running", 10),
         make_range("frames_dropped", 8, 10, **drop),
         *make_frames(1, 11, "a"),
+        *make_frames(1, 1_000_000, "b"),
         make_range("frame_records_lost", 12, 13, outcome="saved"),
         make_range("frame_records_lost", 14, 14, outcome="unknown"),
         make_range("frames_dropped", 15, 99, **drop),

@@ -68,8 +68,13 @@ void LedgerChecker::check_failure(FrameKey key) {
   }
   // Exits also add up across the receivers that gave the frame back for other causes.
   if (is_exhausted(frame.recent_deliveries) && frame.exhausted_move_count >= exhausted_count) {
-    exhausted_count = frame.exhausted_move_count + 1;
-    wait.begin = frame.recent_deliveries.first_time;
+    // The wait for a second receiver cannot begin before the owner has had the frame.
+    const auto owner_deliveries = frame.deliveries.find(frame.owner_index.value());
+    exhausted_count = std::min(frame.exhausted_move_count + 1, frame.deliveries.size());
+    wait.begin =
+        owner_deliveries != frame.deliveries.end()
+            ? std::max(owner_deliveries->second.first_time, frame.recent_deliveries.first_time)
+            : frame.recent_deliveries.first_time;
   }
   require_property(exhausted_count > 0, "P7: {} fails, but has exhausted no receiver", key);
   if (exhausted_count > 1 || wait.end - wait.begin >= kSecondReceiverWait) return;

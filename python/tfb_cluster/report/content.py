@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
-BIN_S = 0.05  # Samples are reduced as they arrive, so memory does not grow with the frame rate.
+BIN_S = 0.05  # Samples are reduced as they arrive, so the plots do not grow with the frame rate.
 
 
 def get_bin(time_s: float) -> int:

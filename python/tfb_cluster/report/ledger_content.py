@@ -1,7 +1,8 @@
 """Builds the report of one production run from a ledger export, in a single pass."""
 
 import json
-from collections import Counter
+from array import array
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -61,13 +62,14 @@ class _RunReader:
         # The number of saves before the change, the receiver, and its capacity from then on.
         self._capacity_changes: list[tuple[int, str, float]] = []
         self._drops: list[tuple[float, Record]] = []  # With their times.
+        # By release result, or "saved". The run's range is known only at its end.
+        self._frame_ids: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
         self._unknown_outcome_count = 0
         self._unrecorded_save_count = 0
         self._has_unknown_capacity = False
         self._start_us: int | None = None
         self._time_s = 0.0
         self._saved_counts: Counter[str] = Counter()  # By receiver.
-        self._release_counts: Counter[str] = Counter()  # By result.
         self._saved_bytes = 0
         self._missing_record_count = 0
         self._occupied_slots: dict[tuple[int, str], bool] = {}  # By frame and receiver: is saved.
@@ -108,7 +110,6 @@ class _RunReader:
             self._content.duration_s = self._time_s
             return
         if record["type"] == "frame_records_lost":
-            self._release_counts["unknown"] += _count_frames(record)
             if record["outcome"] == "saved":
                 self._unrecorded_save_count += _count_frames(record)
             else:
@@ -120,11 +121,12 @@ class _RunReader:
         elif record["type"] == "attempt_revoked":
             self._set_slot(slot, self._occupied_slots.get(slot, False))
         elif record["type"] == "frame_released":
-            self._release_counts[record["result"]] += 1
+            self._frame_ids[record["result"]].append(record["frame_id"])
             self._set_slot(slot, False)
         elif not record["is_copy"]:
             self._occupied_slots[slot] = True
             self._saved_counts[record["receiver"]] += 1
+            self._frame_ids["saved"].append(record["frame_id"])
             self._has_unknown_capacity |= record["receiver"] not in self._slot_counts
             self._saved_bytes += record["payload_bytes"]
             self._content.add_latency(self._time_s, record["age_us"] / 1000)
@@ -197,19 +199,28 @@ class _RunReader:
 
     def build_content(self) -> Content:
         content = self._content
-        saved_count = self._saved_counts.total() + self._unrecorded_save_count
+        end_id = self._run["end_frame_id"]
+        frame_range = range(self._run["first_frame_id"], 2**64 if end_id is None else end_id)
+        release_counts = Counter(
+            {
+                state: sum(frame_id in frame_range for frame_id in frame_ids)
+                for state, frame_ids in self._frame_ids.items()
+            }
+        )
+        saved_count = release_counts.pop("saved", 0) + self._unrecorded_save_count
+        release_counts["unknown"] += self._unrecorded_save_count + self._unknown_outcome_count
         drop_counts = self._count_drops()
         start = datetime.fromtimestamp((self._start_us or 0) / 1e6, UTC)
         counts = {
             "Saved": saved_count,
-            "Reconstructed": self._release_counts["reconstructed"],
-            "Pending": saved_count + self._unknown_outcome_count - self._release_counts.total(),
-            "Failed": self._release_counts["failed"],
-            "Lost": self._release_counts["lost"],
+            "Reconstructed": release_counts["reconstructed"],
+            "Pending": saved_count + self._unknown_outcome_count - release_counts.total(),
+            "Failed": release_counts["failed"],
+            "Lost": release_counts["lost"],
             "Dropped": drop_counts.total(),
         }
-        if self._release_counts["unknown"]:
-            counts["Unknown"] = self._release_counts["unknown"]
+        if release_counts["unknown"]:
+            counts["Unknown"] = release_counts["unknown"]
         if self._missing_record_count:
             counts["Missing ledger records"] = self._missing_record_count
         content.figures = {

@@ -57,6 +57,9 @@ TEST_F(ReportTest, AFrameSavedBeyondTheEndIsCountedApart) {
   add_event(4s, FrameReleased{{1, 105}, ReceiverId{1}, ReleaseResult::kReconstructed, 10});
   expect_members(describe_run_account(make_account(), {}),
                  R"({"total": 2, "reconstructed": 2, "saved_beyond_end": 1, "is_final": true})");
+  save_frames({107, 107}, ReleaseResult::kLost);
+  const Json report = describe_run_account(make_account(), {});
+  expect_members(report["released_beyond_end"], R"({"reconstructed": 1, "lost": 1})");
 }
 
 TEST_F(ReportTest, AStrayDropIsNotPartOfTheRun) {
