@@ -3,6 +3,7 @@
 import copy
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -25,28 +26,46 @@ KEY = (1, 20)  # A frame before the first fault.
 KEY_FILE_NAME = "run-1-frame-20.tfb"
 
 
-def run_audit(arguments):
+def run_audit(arguments, tmp_path):
+    """Copies the output to `tmp_path`, since a later assertion on the history can fail too."""
+    kept_directory = tmp_path / "audit"
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        output_directory = Path(directory) / "output"
+        output_directory.mkdir()
         command = [sys.executable, "-m", "tfb_audit", "run", *arguments.split()]
-        command += ["--output-directory", directory, "--data-directory", directory]
+        command += ["--output-directory", output_directory, "--data-directory", directory]
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        result = subprocess.run(command, env=environment, capture_output=True, check=False)
-        assert result.stdout, result.stderr.decode()
-        assert json.loads(result.stdout)["violations"] == {}
-        return History([read_record(Path(directory) / "record.json.xz")])
+        try:
+            result = subprocess.run(command, env=environment, capture_output=True, check=False)
+        finally:
+            shutil.copytree(output_directory, kept_directory)
+    (kept_directory / "audit.stdout").write_bytes(result.stdout)
+    (kept_directory / "audit.stderr").write_bytes(result.stderr)
+    message = f"the audit's record is in {kept_directory}"
+    assert result.stdout, f"{message}\n{result.stderr.decode()}"
+    assert json.loads(result.stdout)["violations"] == {}, message
+    return History([read_record(kept_directory / "record.json.xz")]), message
 
 
 @pytest.fixture(scope="module")
-def recorded_history():
-    return run_audit(ARGUMENTS)
+def recorded_audit(tmp_path_factory):
+    return run_audit(ARGUMENTS, tmp_path_factory.mktemp("recorded_history"))
 
 
-def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate():
+@pytest.fixture
+def recorded_history(recorded_audit):
+    history, message = recorded_audit
+    print(message)  # pytest shows it with a failure.
+    return history
+
+
+def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate(tmp_path):
     arguments = (
         "--seed 617 --is-compound --sender-count 6 --receiver-count 140 --period-us 14000"
         " --run-duration-s 14 --sender-packet-rate 5000"
     )
-    assert check_history(run_audit(arguments))["outcomes"] == {"saved": 1000}
+    history, message = run_audit(arguments, tmp_path)
+    assert check_history(history)["outcomes"] == {"saved": 1000}, message
 
 
 def test_every_frame_is_saved_through_overlapping_faults(recorded_history):
