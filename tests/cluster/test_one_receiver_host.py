@@ -1,10 +1,11 @@
 """A farm whose receivers are all on one host."""
 
 import subprocess
+import time
 
-import pytest
-from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from cluster_harness import PROGRAM_DIRECTORY
 from test_backups import BackupCluster
+from test_known_issues import check_known_issue, mark_known_issue
 
 HOLD_LIMIT_S = 10
 
@@ -24,8 +25,13 @@ def test_config_check_warns(tmp_path):
     assert "all receivers are on one host" in result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="the senders keep the frame until one of them overflows")
+@mark_known_issue("the senders keep the frame until one of them overflows")
 def test_senders_release_the_frame_of_a_dead_receiver_within_the_hold_limit(run_with_saved_frame):
     cluster = run_with_saved_frame(OneHostCluster)
     cluster.kill_node(cluster.owner)
-    wait_until(lambda: cluster.get_wait()["are_pieces_released"], HOLD_LIMIT_S)
+    deadline_s = time.monotonic() + HOLD_LIMIT_S
+    while not (is_released := cluster.get_wait()["are_pieces_released"]):
+        if time.monotonic() >= deadline_s:
+            break
+        time.sleep(0.02)
+    check_known_issue(is_released, expected=True, defective=False)

@@ -1,5 +1,6 @@
 // Workers that hold several frames, and exit if one of them is corrupt.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -135,6 +136,20 @@ INSTANTIATE_TEST_SUITE_P(Workers, BatchWorkerTest,
                                          BatchCase{.hung_delivery_number = 1},
                                          BatchCase{.hung_delivery_number = 3},
                                          BatchCase{.min_batch_size = 2, .max_batch_size = 2}));
+
+class FixedBatchKnownIssueTest : public BatchWorkerTest {};
+
+// An expected failure: this worker never finishes a frame alone, so no exit identifies its cause.
+TEST_P(FixedBatchKnownIssueTest, HealthyFrameFailsIfEachDeliveryIsWithACorruptOne) {
+  for (int step = 0; step < 20'000; ++step) run_step();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failed_ids_, testing::Each(testing::Truly(is_corrupt)))
+                              << "healthy frame failed",
+                          "healthy frame failed");
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, FixedBatchKnownIssueTest,
+                         testing::Values(BatchCase{
+                             .max_delivery_count = 1, .min_batch_size = 2, .max_batch_size = 2}));
 
 }  // namespace
 }  // namespace tfb
