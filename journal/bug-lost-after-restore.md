@@ -1,0 +1,55 @@
+# Frames were lost although the senders' restored buffers had them
+
+**Open.** The cause is shown, and no fix was tried.
+
+**Found.** The audit with seed 9408 ended 27 and 308 saved frames as `lost` after restored disks. Its checker
+takes every restore to destroy all copies, so it could not tell whether one had survived.
+
+**Measured.** A model ran the audit twice at 6d040c6, on 4 cores of a loaded machine:
+
+```sh
+python3 -m tfb_audit run --output-directory DIR --seed 9408 --is-restoring --is-lossy --run-count 2 \
+  --run-duration-s 20 --sender-count 6 --receiver-count 80 --period-us 8000
+```
+
+A wrapper of `cp` kept a duplicate of each sender directory that the audit restored. After the run, the
+file id of each duplicate was set to 0, so that a producer could list its held pieces. Their bytes were compared
+with the digest that the readouts had recorded.
+
+| | First run | Second run |
+|---|---|---|
+| Saved frames | 4,899 | 4,904 |
+| `lost` | 31 | 24 |
+| All six pieces were in the restored buffers, with the right digest | 24 | 20 |
+| Published too late for some of the copies | 2 | 1 |
+| Published too late for all of them | 5 | 3 |
+
+Every lost frame belongs to one of two episodes, at 6 s and 30 s. Each wipes 13 receivers, and restores all
+senders from copies that began 0.15 s earlier, while they ran. Every lost frame's owner was wiped, and none had a
+backup or a `pieces_released` record. No frame that was unreleased on a wiped receiver was recovered. Restores of
+receivers and of replicas lost no frame. In the second run, a worker finished one of the 20 frames as its receiver was wiped.
+
+**Cause.** `has_valid_payloads` rejects a buffer whose file id differs from the one that its running sender
+stored. All 12 restored senders of each run logged `buffer_discarded`. The rule is
+[older than the payload checksums](majority-recovery.md#a-copy-is-not-a-snapshot), and
+[the manual](../docs/buffer-format.md) states it. So 44 of the 55 frames had an intact copy, which the senders deleted.
+
+**Possible fix.** Adopt such a buffer like [one of another boot](bug-moved-sender-discards.md): keep the pieces that
+have a payload checksum. A copy is not atomic, so the fix must handle overlapping loans and pieces that were released
+after the copy. Before the checksums, using such copies gave wrong bytes.
+
+**Not shown.**
+
+- The records of the runs with 27 and 308 lost frames were not examined, and the full shape was not run. They have
+  the same seed and faults, so the same cause is likely.
+- The [57 frames of the soak](scale.md) without a worker's record were not examined. They are not `lost` in the ledger, and
+  these runs say nothing about them.
+- The checker still accepts these losses.
+
+**Also seen.** Both runs violate the audit's P7 check in another way: the frame that crashes every worker was
+delivered four times on a receiver without a fault, where the check expects three. It ended `failed` with an intact
+file. The audit's worker crashes by `execv`, so it keeps its process id, and it took its next frame within a millisecond. By
+a reading of the code, the store takes that for [an exit with several frames](bug-healthy-frame-fails-in-batch.md).
+
+**Test.** `test_sender_that_is_restored_from_a_live_copy_keeps_its_intact_pieces` in
+`tests/cluster/test_known_issues.py`, an expected failure. It passes if the sender is stopped before the copy.
