@@ -7,7 +7,6 @@
 #include <set>
 
 #include "net/acceptor.h"
-#include "net/counters.h"
 #include "net/listener.h"
 #include "protocol/messages.h"
 #include "support/cluster_file.h"
@@ -157,13 +156,17 @@ TEST_F(ReplicaLinksTest, APausedReplicaDoesNotKeepTheOthersFromBeingDialed) {
   fail_replica(0);
   stall_replica(1);
   stall_replica(2);
-  const std::uint64_t failed_dial_count = get_network_counters().failed_dial_count;
   wait_until(context_->loop, [&] { return rejected_dial_count_ > 0; });
   run_loop_for(context_->loop, kReceiverRedialPeriod);
   start_replica(0);
   wait_for_links(1);
-  // No handshake has timed out.
-  EXPECT_EQ(get_network_counters().failed_dial_count - failed_dial_count, rejected_dial_count_);
+  // The first connection to the next replica is still open, so its handshake has not timed out.
+  FileDescriptor socket;
+  wait_until(context_->loop, [&] {
+    socket = FileDescriptor(accept4(replicas_[1].socket.get(), nullptr, nullptr, SOCK_NONBLOCK));
+    return socket.is_open();
+  });
+  EXPECT_FALSE(RawPeer(context_->loop, std::move(socket)).is_closed());
 }
 
 TEST_F(ReplicaLinksTest, AMovedReplicaIsDialedWhileItsOldConnectionIsOpen) {
