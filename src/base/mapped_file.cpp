@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <linux/mman.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <future>
+#include <mutex>
 
 #include "base/check.h"
 
@@ -60,16 +62,53 @@ void process_in_parallel(ByteView range, const std::function<void(ByteView)>& pr
   for (auto& result : results) result.get();
 }
 
+// A client may run with a closed standard stream, whose output must never reach a file. The closed
+// ones have placeholders for as long as any thread has a guard.
+class StandardStreamGuard {
+ public:
+  StandardStreamGuard() {
+    static const int error_number = pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); },
+                                                   [] {
+                                                     guard_count = 0;
+                                                     close_placeholders();
+                                                     mutex.unlock();
+                                                   });
+    check_invariant(error_number == 0, "pthread_atfork succeeds");
+    const std::lock_guard lock(mutex);
+    ++guard_count;
+    for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard) {
+      if (fcntl(standard, F_GETFD) < 0) placeholders.at(standard) = open("/", O_PATH | O_CLOEXEC);
+    }
+  }
+  StandardStreamGuard(const StandardStreamGuard&) = delete;
+  StandardStreamGuard& operator=(const StandardStreamGuard&) = delete;
+  ~StandardStreamGuard() {
+    const std::lock_guard lock(mutex);
+    if (--guard_count == 0) close_placeholders();
+  }
+
+ private:
+  static void close_placeholders() {
+    for (int& descriptor : placeholders) {
+      if (descriptor >= 0) close(std::exchange(descriptor, -1));
+    }
+  }
+
+  static inline std::mutex mutex;
+  static inline std::size_t guard_count = 0;
+  static inline std::array placeholders{-1, -1, -1};
+};
+
 }  // namespace
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags) {
   const std::string operation = "cannot open " + path.string();
-  // A client may run with a closed standard stream, whose output must never reach this file.
-  std::vector<FileDescriptor> placeholders;
-  for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard) {
-    if (fcntl(standard, F_GETFD) < 0) placeholders.emplace_back(open("/", O_PATH | O_CLOEXEC));
-  }
-  return FileDescriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0660), operation));
+  const StandardStreamGuard guard;
+  FileDescriptor file(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0660), operation));
+  if (file.get() > STDERR_FILENO) return file;
+  // Another thread of the program has just closed this descriptor.
+  return FileDescriptor(
+      check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1), operation));
 }
 
 void write_at_offset(int descriptor, std::uint64_t offset_bytes, ByteView bytes) {

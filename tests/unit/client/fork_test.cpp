@@ -174,5 +174,21 @@ TEST_F(FrameBufferTest, ClientOpensNoFileAsAStandardStream) {
   }));
 }
 
+TEST_F(FrameBufferTest, NoThreadOpensAFileAsAStandardStream) {
+  EXPECT_TRUE(check_in_child([&] {
+    close(STDOUT_FILENO);
+    const auto open_files = [&] {
+      for (int count = 0; count < 20'000; ++count) {
+        const auto file = open_file(directory.get_path() / kFrameBufferName, O_RDWR);
+        if (file.get() == STDOUT_FILENO || write(STDOUT_FILENO, "", 0) == 0) _exit(1);
+      }
+    };
+    std::vector<std::thread> threads(4);
+    for (std::thread& thread : threads) thread = std::thread(open_files);
+    for (std::thread& thread : threads) thread.join();
+    return fcntl(STDOUT_FILENO, F_GETFD) < 0;
+  }));
+}
+
 }  // namespace
 }  // namespace tfb
