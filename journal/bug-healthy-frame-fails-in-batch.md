@@ -21,7 +21,7 @@ hung worker's frame is ignored instead. Offering in slot order gave the worker t
 and 2 of 48 healthy frames failed, so the order rotates.
 
 **Cost.** A receiver delivers one frame at a time while it has such frames. Workers that hold one frame
-in each process are unaffected. Processes with the same id in different containers count as one. A worker
+in each process are unaffected. So are [threads and containers](bug-abandoned-frame-stalls-receiver.md). A worker
 that never finishes a single frame gives no proof: a healthy frame fails there if each of its
 `4 x max_delivery_count` deliveries on two receivers is beside a corrupt one.
 

@@ -71,18 +71,32 @@ class SlotHolder {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
     write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
+    independent_slot_mask_ &= ~(std::uint64_t{1} << frame.holder_.get_deleter().slot_index);
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
+    if ((independent_slot_mask_ >> index & 1) != 0) record_abandonment(index);
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
+  // The frames of other consumers cannot be the cause, unlike when the process exits.
+  void record_abandonment(SlotIndex index) noexcept {
+    independent_slot_mask_ = 0;
+    if (held_slot_mask_ != 0) return;
+    try {
+      write_integer(buffer_.get_layout().slots[index].worker_process_id,
+                    process_id_ | SlotHeader::kAbandonedAloneFlag);
+    } catch (const std::system_error&) {
+      return;  // The receiver then treats it as an exit.
+    }
+  }
+
   // An event loop does not return to acquire_frame by itself, as a blocked call does.
   void start_watcher() {
     std::vector<DeletionWatcher::OpenFile> files;
@@ -135,6 +149,7 @@ class SlotHolder {
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
     write_integer(slot.worker_process_id, process_id_);
     write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
+    independent_slot_mask_ |= std::uint64_t{1} << index;
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -170,8 +185,10 @@ class SlotHolder {
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
+  // The delivered frames during which this consumer has abandoned no other.
+  std::uint64_t independent_slot_mask_ = 0;
   std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
-  std::uint32_t process_id_ = static_cast<std::uint32_t>(getpid());
+  std::uint32_t process_id_ = owner_.get_random_id() & ~SlotHeader::kAbandonedAloneFlag;
 };
 
 void AcquiredFrame::Deleter::operator()(SlotHolder* holder) const {

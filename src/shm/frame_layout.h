@@ -48,7 +48,10 @@ struct alignas(128) SlotHeader {
   std::array<std::uint8_t, 8> version_1_fields;
   // Indexed by SlotField. Each has its value in the low byte, and a checksum in the others.
   std::array<Shared<std::uint64_t>, to_integer(SlotField::kCount)> fields;
-  Shared<std::uint32_t> worker_process_id;  // Of the latest delivery, as the worker sees it.
+  // Of the latest delivery: any number that the consumers of one process share, and this flag if a
+  // consumer has abandoned the frame and no other with it.
+  static constexpr std::uint32_t kAbandonedAloneFlag = 1U << 31;
+  Shared<std::uint32_t> worker_process_id;
   Shared<std::uint8_t> is_possible_redelivery;
   // The offer is open while kDeliveryCount is below this number.
   Shared<std::uint8_t> offered_delivery_count;
@@ -77,6 +80,8 @@ struct alignas(128) SlotHeader {
            decode_field(SlotField::kIsSealed) != 0;
   }
   bool is_released() const { return load_field(SlotField::kIsReleased) != 0; }
+  std::uint32_t load_process_id() const { return worker_process_id.load() & ~kAbandonedAloneFlag; }
+  bool is_abandoned_alone() const { return (worker_process_id.load() & kAbandonedAloneFlag) != 0; }
   bool has_open_offer() const {
     return offer_token.load() != 0 && load_delivery_count() < offered_delivery_count.load();
   }

@@ -165,7 +165,7 @@ class FrameStore::Implementation {
       const bool is_released = slot.is_released();
       const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
       if (!is_released) mark_slots_of_same_worker(index);
-      const bool is_shared = !is_released && is_worker_shared_[index];
+      const bool is_shared = !is_released && is_worker_shared_[index] && !slot.is_abandoned_alone();
       if (!is_released && !is_shared && lost_count < slot.load_delivery_count()) {
         slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
       }
@@ -263,12 +263,12 @@ class FrameStore::Implementation {
 
   // The frames of one worker may end in separate polls, so the first one marks them all.
   void mark_slots_of_same_worker(SlotIndex lost_index) {
-    const std::uint32_t process_id = get_slot(lost_index).worker_process_id.load();
+    const std::uint32_t process_id = get_slot(lost_index).load_process_id();
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
       const SlotHeader& slot = get_slot(index);
       const auto awaited = awaited_deliveries_[index];
       if (awaited && slot.load_delivery_count() >= *awaited && !slot.is_released() &&
-          slot.worker_process_id.load() == process_id) {
+          slot.load_process_id() == process_id) {
         is_worker_shared_[index] = is_worker_shared_[lost_index] = true;
       }
     }

@@ -51,5 +51,46 @@ TEST_F(FrameBufferTest, LossIsSharedIfTheProcessHeldAnotherFrame) {
   EXPECT_EQ(store.emplace(options).get_stored_slots().at(0).lost_worker_count, 1);
 }
 
+TEST_F(FrameBufferTest, AbandonedFrameIsNotSharedWithAnotherConsumerOfTheProcess) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  const auto held = consumer->acquire_frame(0s);
+  ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s).has_value());
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, false)));
+}
+
+TEST_F(FrameBufferTest, FramesThatOneConsumerAbandonsBeforeOnePollAreShared) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
+  for (auto& frame : frames) frame.reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true), make_loss(1, true)));
+}
+
+TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  ChildProcess([&] {
+    std::array consumers{FrameConsumer(directory.get_path()), FrameConsumer(directory.get_path())};
+    const std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
+    _exit(0);
+  }).wait_for_status();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true), make_loss(1, true)));
+}
+
+TEST_F(FrameBufferTest, ExitsOfContainersWithTheSameProcessIdAreNotShared) {
+  for (SlotIndex index = 0; index < 2; ++index) {
+    offer_frame(index, index);
+    const int status =
+        ChildProcess([&] {
+          if (unshare(CLONE_NEWPID) != 0 && unshare(CLONE_NEWUSER | CLONE_NEWPID) != 0) _exit(2);
+          ChildProcess([&] {
+            const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
+            _exit(0);
+          }).wait_for_status();
+          _exit(0);
+        }).wait_for_status();
+    if (WEXITSTATUS(status) == 2) GTEST_SKIP() << "this process may not create a PID namespace";
+  }
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false), make_loss(1, false)));
+}
+
 }  // namespace
 }  // namespace tfb
