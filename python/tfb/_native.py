@@ -238,7 +238,7 @@ class BufferClient:
         return self._open_handle
 
     def close(self) -> None:
-        """Closes the buffer, once no array, loan or frame of this client is referenced."""
+        """Closes the buffer, once no array, unpublished loan or held frame of it is referenced."""
         self._open_handle = None
 
     def __enter__(self: ClientType) -> ClientType:

@@ -1,10 +1,15 @@
 """Reconstruction, monitoring and recordings. The contracts are those of the C++ headers."""
 
+import contextlib
 import ctypes
+import functools
+import operator
 import os
 import select
 import struct
+import weakref
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 
@@ -44,6 +49,30 @@ class Frame:
         }
 
 
+class _ExitCall(functools.partial[None]):
+    """The bound __exit__ of a with block, which drops it at its end. No traceback refers to it.
+
+    So its finalizer, which runs no Python code, ends the lease if a signal handler raises first.
+    """
+
+    __del__ = property(operator.attrgetter("finalize"))
+    finalize: Callable[[], object] = int  # Until __enter__, which follows the look-up of __exit__.
+
+
+class _ExitMethod:
+    """Binds a method as an _ExitCall."""
+
+    def __init__(self, function: Callable[..., None]) -> None:
+        self._function = function
+
+    def __get__(self, frame: "AcquiredFrame | None", _owner: type) -> Callable[..., None]:
+        if frame is None:
+            return self._function
+        call = _ExitCall(self._function, frame)
+        frame._exit_call = weakref.proxy(call)
+        return call
+
+
 class AcquiredFrame(Frame):
     """A frame whose slot only this worker holds.
 
@@ -52,7 +81,8 @@ class AcquiredFrame(Frame):
     """
 
     def __init__(self, lease: _native.Lease) -> None:
-        self._lease = lease
+        self._lease: _native.Lease | None = lease
+        self._exit_call: Any = None  # A weak proxy of the latest _ExitCall.
         address = lease.pointer.value or 0
         super().__init__(address, lease)
         is_marked = _native.Frame.from_address(address).is_possible_redelivery
@@ -68,16 +98,23 @@ class AcquiredFrame(Frame):
 
     def _end_lease(self, function: Callable[[ctypes.c_void_p, int], int]) -> None:
         lease = self._lease
+        if lease is None:
+            return
         address, lease.pointer.value = lease.pointer.value, None
         try:
             if address and lease.handle.pointer:
                 check_status(function(lease.handle.pointer, address))
         finally:
+            self._lease = None  # A variable that names this frame must not keep the buffer open.
             self.pieces.clear()
 
     def __enter__(self) -> "AcquiredFrame":
+        if self._lease is not None and self._exit_call is not None:
+            with contextlib.suppress(ReferenceError):  # The caller is not a with statement.
+                self._exit_call.finalize = self._lease._finalize
         return self
 
+    @_ExitMethod
     def __exit__(self, exception_type: type | None, *exception: object) -> None:
         if exception_type is None:
             self.release_frame()

@@ -1,6 +1,7 @@
 """Readout. The contracts are those of include/tfb/piece_producer.h."""
 
 import ctypes
+import weakref
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -37,9 +38,26 @@ class PieceLoan:
     """Writable memory for one piece. No view of payload may be written after the publication."""
 
     def __init__(self, lease: _native.Lease, size_bytes: int) -> None:
-        self._lease = lease
-        address = lease.pointer.value or 0
-        self.payload = _native.make_array(address, size_bytes, lease, is_writable=True)
+        self._address, self._size_bytes = lease.pointer.value or 0, size_bytes
+        self._weak_handle = weakref.ref(lease.handle)
+        # Both are None after the publication, so that the loan does not keep the buffer open.
+        self._lease: _native.Lease | None = lease
+        self._payload: ByteArray | None = _native.make_array(
+            self._address, size_bytes, lease, is_writable=True
+        )
+
+    @property
+    def payload(self) -> ByteArray:
+        """Read-only from the publication until the producer is closed."""
+        if self._payload is not None:
+            return self._payload
+        if (handle := self._weak_handle()) is None:
+            raise ValueError("the loan is published, and its PieceProducer is closed")
+        return _native.make_array(self._address, self._size_bytes, handle)
+
+    @payload.setter
+    def payload(self, payload: ByteArray) -> None:  # For operators such as +=.
+        self._payload = payload
 
 
 def _make_id(run_id: int, frame_id: int, tag: int) -> object:
@@ -119,13 +137,14 @@ class PieceProducer(_native.BufferClient):
     ) -> bool:
         """Publishes the loan's payload, or its first size_bytes."""
         lease = loan._lease
-        if not lease.pointer or lease.handle is not self._handle:
+        if lease is None or lease.handle is not self._handle:
             raise ValueError("the loan is published already, or is from another producer")
         piece_id = _make_id(run_id, frame_id, tag)
         size = (
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
         loan.payload.flags.writeable = False
+        loan._lease = loan._payload = None
         address, lease.pointer.value = lease.pointer.value, None
         return check_status(library.tfb_publish_loan(lease.handle.pointer, piece_id, address, size))
 

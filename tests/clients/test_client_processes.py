@@ -1,5 +1,6 @@
 """Python clients that fork, get signals or outlive their buffer, and replays that meet them."""
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -172,6 +173,73 @@ def test_no_interruption_of_a_producer_loses_an_event_a_loan_or_a_held_piece(pro
             assert producer.wait_for_events(5)
             events += producer.poll_events()
         assert [event.is_release for event in events] == [False, True]
+
+
+def test_no_interruption_at_the_end_of_a_with_block_leaves_the_frame_held(directory, start_replay):
+    start_replay("--frame-count", 1000)
+    consumer = tfb.FrameConsumer(directory)
+    results = []  # The frames and the tracebacks stay referenced.
+
+    def leave_block(frame):
+        profile_function = sys.getprofile()
+        sys.setprofile(None)
+        with frame:
+            sys.setprofile(profile_function)
+
+    for point_index in range(1000):
+        frame = consumer.acquire_frame(TIMEOUT_S)
+        pointer = frame._lease.pointer
+        is_complete, result = call_with_interruption(
+            lambda frame=frame: leave_block(frame), point_index
+        )
+        results += [frame, result]
+        assert not pointer
+        if is_complete:
+            break
+    assert point_index > 2
+
+
+def test_exit_stack_releases_a_frame_only_at_its_end(directory, start_replay):
+    replay = start_replay("--frame-count", 1)
+    with contextlib.ExitStack() as stack:
+        frame = tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S)
+        assert isinstance(frame, contextlib.AbstractContextManager) and callable(frame.__exit__)
+        assert stack.enter_context(frame).pieces
+    assert finish_command(replay)[0] == 0
+
+
+def count_mappings(path):
+    return Path("/proc/self/maps").read_text().count(str(path))
+
+
+def test_published_loan_does_not_keep_a_closed_producer_open(producer):
+    loan = producer.loan_buffer(8)
+    loan.payload[:] = 1
+    loan.payload += 1
+    assert producer.publish_loan(1, 0, loan)
+    assert loan.payload.tolist() == [2] * 8 and not loan.payload.flags.writeable
+    path = producer._data_directory / "pieces.buffer"
+    assert count_mappings(path) > 0
+    producer.close()
+    assert count_mappings(path) == 0
+    with pytest.raises(ValueError, match="is closed"):
+        loan.payload.sum()
+
+
+def test_released_frame_does_not_keep_a_closed_consumer_open(directory, start_replay):
+    start_replay("--frame-count", 1)
+    with tfb.FrameConsumer(directory) as consumer, consumer.acquire_frame(TIMEOUT_S) as frame:
+        assert count_mappings(directory / "frames.buffer") > 0
+    assert not frame.pieces and count_mappings(directory / "frames.buffer") == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a forked child keeps the space of a resized buffer in use")
+def test_child_of_a_consumer_without_frames_does_not_keep_the_buffer(directory, start_replay):
+    start_replay("--frame-count", 1)
+    with tfb.FrameConsumer(directory):
+        if (process_id := os.fork()) == 0:
+            os._exit(count_mappings(directory / "frames.buffer"))
+    assert os.waitpid(process_id, 0)[1] == 0
 
 
 def test_samples_of_a_monitor_are_aligned(directory, start_replay):
