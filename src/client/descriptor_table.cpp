@@ -1,7 +1,5 @@
 #include "client/descriptor_table.h"
 
-#include <fmt/format.h>
-
 namespace tfb {
 
 namespace {
@@ -12,24 +10,30 @@ std::uint32_t pop_index(std::vector<std::uint32_t>& stack) {
   return index;
 }
 
-template <typename Visitor>
-void visit_own_segments(const PieceLayout& layout, std::uint32_t index, Visitor visit) {
-  const PieceDescriptor& descriptor = layout.descriptors[index];
-  const std::uint32_t count = descriptor.segment_count.load();
-  if (count > PieceProducer::kMaxSegmentCount ||
-      !layout.visit_segments(descriptor.first_segment_index.load(), count, visit)) {
-    throw std::runtime_error(
-        fmt::format("descriptor {} of {} has a corrupt segment list", index, kPieceBufferName));
-  }
+template <typename T>
+T& extend_to_index(std::vector<T>& entries, std::uint32_t index) {
+  if (index >= entries.size()) entries.resize(index + 1);
+  return entries[index];
 }
 
 }  // namespace
+
+template <typename Visitor>
+void DescriptorTable::visit_segments(std::uint32_t index, Visitor visit) const {
+  std::uint32_t segment_index = descriptors_[index].first_segment_index;
+  for (std::uint32_t count = descriptors_[index].segment_count; count > 0; --count) {
+    visit(segment_index, segments_[segment_index].range);
+    segment_index = segments_[segment_index].next_index;
+  }
+}
 
 DescriptorTable::DescriptorTable(const PieceLayout& layout)
     : layout_(layout),
       stages_(layout.descriptors.size(), Stage::kFree),
       publish_count_(layout.producer->publish_count.load()),
       read_event_count_(layout.sender->event_count.load()) {
+  descriptors_.reserve(layout.descriptors.size());
+  segments_.reserve(layout.segments.size());
   inherit_descriptors();
 }
 
@@ -53,19 +57,41 @@ void DescriptorTable::inherit_descriptors() {
       layout_.publish_ring[(sequence - 1) % layout_.publish_ring.size()].store(index);
       publish_count_ = std::max(publish_count_, sequence);
     }
-    if (layout_.compute_segments_checksum(descriptor) != descriptor.segments_checksum.load()) {
-      clear_segments(index);
-    }
+    PrivateDescriptor& copy = extend_to_index(descriptors_, index);
+    copy = {{descriptor.run_id.load(), descriptor.frame_id.load(), descriptor.tag.load()},
+            sequence,
+            descriptor.kind.load()};
     stages_[index] = Stage::kAwaitingOutcome;
-    visit_own_segments(layout_, index, [&](std::uint32_t segment_index, auto, auto) {
+    std::vector<std::pair<std::uint32_t, Segment>> segments;
+    const auto add_segment = [&](std::uint32_t segment_index, auto offset_bytes, auto size_bytes) {
+      segments.emplace_back(segment_index, Segment{offset_bytes, size_bytes});
+    };
+    if (layout_.read_segments(descriptor, copy.kind, add_segment) !=
+        descriptor.segments_checksum.load()) {
+      copy.kind = DescriptorKind::kDamaged;
+      clear_segments(index);
+      continue;
+    }
+    std::uint32_t* link = &copy.first_segment_index;
+    for (const auto& [segment_index, range] : segments) {
       is_segment_used[segment_index] = true;
-    });
+      link = append_segment(copy, link, segment_index, range);
+    }
   }
   layout_.producer->publish_count.store(publish_count_);
   free_segments_.reserve(is_segment_used.size());
   for (auto index = static_cast<std::uint32_t>(is_segment_used.size()); index-- > 0;) {
     if (!is_segment_used[index]) free_segments_.push_back(index);
   }
+}
+
+std::uint32_t* DescriptorTable::append_segment(PrivateDescriptor& descriptor, std::uint32_t* link,
+                                               std::uint32_t segment_index, Segment range) {
+  PrivateSegment& segment = extend_to_index(segments_, segment_index);
+  segment.range = range;
+  *link = segment_index;
+  ++descriptor.segment_count;
+  return &segment.next_index;
 }
 
 PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kind,
@@ -76,6 +102,9 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
   }
   const std::uint32_t index = pop_index(free_descriptors_);
   PieceDescriptor& descriptor = layout_.descriptors[index];
+  PrivateDescriptor& copy = extend_to_index(descriptors_, index);
+  copy = {id, publish_count_ + 1, kind};
+  std::uint32_t* private_link = &copy.first_segment_index;
   SharedIndex* link = &descriptor.first_segment_index;
   for (const Segment& segment : segments) {
     const std::uint32_t segment_index = pop_index(free_segments_);
@@ -84,6 +113,7 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
     entry.size_bytes.store(segment.size_bytes);
     link->store(segment_index);
     link = &entry.next_index;
+    private_link = append_segment(copy, private_link, segment_index, segment);
   }
   descriptor.segment_count.store(static_cast<std::uint32_t>(segments.size()));
   descriptor.run_id.store(id.run_id);
@@ -102,9 +132,8 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
 }
 
 void DescriptorTable::discard_payload(std::uint32_t index) {
-  visit_own_segments(layout_, index, [&](std::uint32_t segment_index, auto, auto) {
-    free_segments_.push_back(segment_index);
-  });
+  descriptors_[index].kind = DescriptorKind::kDamaged;
+  descriptors_[index].segment_count = 0;
   clear_segments(index);
 }
 
@@ -141,19 +170,19 @@ void DescriptorTable::record_overflow(PieceId id) const {
 std::optional<DescriptorTable::Event> DescriptorTable::poll_event() {
   if (!has_pending_event() || !candidate_index_) return std::nullopt;
   const std::uint32_t index = *candidate_index_;
-  PieceDescriptor& descriptor = layout_.descriptors[index];
+  const PrivateDescriptor& descriptor = descriptors_[index];
   const Outcome outcome = find_new_result(index).value().outcome.value();
-  Event event{{PieceEvent::Kind::kOutcome, get_id(index), outcome}, descriptor.kind.load()};
+  Event event{{PieceEvent::Kind::kOutcome, descriptor.id, outcome}, descriptor.kind};
   if (stages_[index] == Stage::kAwaitingOutcome) {
     stages_[index] = Stage::kAwaitingRelease;
     return event;
   }
   event.event.kind = PieceEvent::Kind::kReleased;
-  visit_own_segments(layout_, index, [&](std::uint32_t segment_index, std::uint64_t offset, auto) {
+  visit_segments(index, [&](std::uint32_t segment_index, Segment range) {
     free_segments_.push_back(segment_index);
-    event.freed_offset_bytes = offset;
+    event.freed_offset_bytes = range.offset_bytes;
   });
-  descriptor.sequence.store(0);
+  layout_.descriptors[index].sequence.store(0);
   stages_[index] = Stage::kFree;
   free_descriptors_.push_back(index);
   return event;
@@ -169,7 +198,7 @@ bool DescriptorTable::has_pending_event() {
 
 std::optional<PieceResult> DescriptorTable::find_new_result(std::uint32_t index) const {
   if (index >= stages_.size() || stages_[index] == Stage::kFree) return std::nullopt;
-  const auto result = layout_.read_result(index, layout_.descriptors[index].sequence.load());
+  const auto result = layout_.read_result(index, descriptors_[index].sequence);
   const bool is_new = result && result->outcome &&
                       (stages_[index] == Stage::kAwaitingOutcome || result->is_released);
   return is_new ? result : std::nullopt;
@@ -191,19 +220,13 @@ std::optional<std::uint32_t> DescriptorTable::pop_candidate_index() {
   return 0;
 }
 
-PieceId DescriptorTable::get_id(std::uint32_t index) const {
-  const PieceDescriptor& descriptor = layout_.descriptors[index];
-  return {descriptor.run_id.load(), descriptor.frame_id.load(), descriptor.tag.load()};
-}
-
 std::vector<DescriptorTable::Entry> DescriptorTable::get_entries() const {
   std::vector<Entry> entries;
   for (std::uint32_t index = 0; index < stages_.size(); ++index) {
     if (stages_[index] == Stage::kFree) continue;
-    entries.push_back({{get_id(index)}, layout_.descriptors[index].kind.load(), index});
-    visit_own_segments(layout_, index, [&](auto, std::uint64_t offset, std::uint64_t size_bytes) {
-      entries.back().piece.segments.push_back({offset, size_bytes});
-    });
+    entries.push_back({{descriptors_[index].id}, descriptors_[index].kind, index});
+    visit_segments(index,
+                   [&](auto, Segment range) { entries.back().piece.segments.push_back(range); });
   }
   return entries;
 }

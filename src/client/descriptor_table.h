@@ -8,6 +8,7 @@ namespace tfb {
 
 // The producer's side of the descriptors, segments and rings of a piece buffer. A process may end
 // at any instruction: its successor rebuilds all private state from the published descriptors.
+// Shared memory can be damaged, so only the constructor reads them back, with their checksums.
 class DescriptorTable {
  public:
   struct Entry {
@@ -28,7 +29,8 @@ class DescriptorTable {
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
                                    std::span<const Segment> segments);
-  // Marks the held piece with this Entry::index as damaged, and frees its segments.
+  // Marks the held piece with this Entry::index as damaged. Its segments stay unused, since
+  // another descriptor of a copy that was not atomic may have them too.
   void discard_payload(std::uint32_t index);
   std::optional<Event> poll_event();
   bool has_pending_event();
@@ -37,10 +39,27 @@ class DescriptorTable {
  private:
   enum class Stage : std::uint8_t { kFree, kAwaitingOutcome, kAwaitingRelease };
 
+  struct PrivateDescriptor {
+    PieceId id;
+    std::uint64_t sequence = 0;
+    DescriptorKind kind{};
+    std::uint32_t segment_count = 0;
+    std::uint32_t first_segment_index = 0;
+  };
+  struct PrivateSegment {
+    Segment range;
+    std::uint32_t next_index = 0;
+  };
+
   void inherit_descriptors();
+  // Calls visit(segment_index, range) for each segment of the descriptor with this index.
+  template <typename Visitor>
+  void visit_segments(std::uint32_t index, Visitor visit) const;
+  // Stores segment_index in `link`, and returns the link for the next segment.
+  std::uint32_t* append_segment(PrivateDescriptor& descriptor, std::uint32_t* link,
+                                std::uint32_t segment_index, Segment range);
   void clear_segments(std::uint32_t index) const;
   void record_overflow(PieceId id) const;
-  PieceId get_id(std::uint32_t index) const;
   // Returns the descriptor's result if it has an event that was not polled.
   std::optional<PieceResult> find_new_result(std::uint32_t index) const;
   std::optional<std::uint32_t> pop_candidate_index();
@@ -48,6 +67,9 @@ class DescriptorTable {
   const PieceLayout& layout_;
   MachineClock clock_;
   std::vector<Stage> stages_;
+  // By index, up to the highest one that was used. Their capacity is reserved.
+  std::vector<PrivateDescriptor> descriptors_;
+  std::vector<PrivateSegment> segments_;
   // Stacks, so that only as many entries are touched as are in use at once.
   std::vector<std::uint32_t> free_descriptors_;
   std::vector<std::uint32_t> free_segments_;

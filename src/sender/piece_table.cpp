@@ -34,9 +34,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
-  const Piece added{
-      .published = published,
-      .is_unsent_repeat = published.is_checksum_missing && unavailable_.may_be_released(key)};
+  const Piece added{.published = published, .is_unsent_repeat = is_unsent_repeat(published)};
   if (outcome) {
     finish_piece(added, *outcome);
     return;
@@ -61,6 +59,11 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
         key.run_id, {key.frame_id, key.frame_id},
         published.kind == PieceKind::kSkipped ? Outcome::kMissingPiece : Outcome::kSenderOverflow);
   }
+}
+
+bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
+  return published.is_checksum_missing && !options_.may_have_restored_buffer &&
+         unavailable_.may_be_released(published.key);
 }
 
 void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
@@ -298,8 +301,7 @@ void PieceTable::resolve_keys() {
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
     Piece& moved = pieces_.at(key);
     moved.published.key = resolved;
-    moved.is_unsent_repeat |=
-        moved.published.is_checksum_missing && unavailable_.may_be_released(resolved);
+    moved.is_unsent_repeat |= is_unsent_repeat(moved.published);
     if (pieces_.contains(resolved)) {
       // The first copy counts, unless the frame is already built from the other.
       const Piece& other = pieces_.at(resolved);

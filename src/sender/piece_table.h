@@ -77,6 +77,7 @@ class PieceTable {
   };
 
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
+  bool is_unsent_repeat(const PublishedPiece& published) const;
   Outcome get_expiry_reason(FrameKey key) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);

@@ -36,7 +36,7 @@ struct SectionOffsets {
         region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)),
         overflow_checksums(round_up(region + region_bytes, 64)),
         clock(round_up(overflow_checksums + kOverflowRingSize * sizeof(SharedWord), kPageBytes)),
-        records(round_up(clock + sizeof(SharedClock) + sizeof(SharedWord), 64)),
+        records(round_up(clock + sizeof(SharedClock) + 3 * sizeof(SharedWord), 64)),
         end(records + count * sizeof(PieceRecord)) {}
 
   std::uint64_t sender, results, event_ring, producer, descriptors, segments, publish_ring, region;
@@ -74,7 +74,10 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   if (!has_records) return;
   overflow_checksums = file.get_array<SharedWord>(offsets.overflow_checksums, kOverflowRingSize);
   clock = file.get_array<SharedClock>(offsets.clock, 1).data();
-  is_state_outdated = file.get_array<SharedWord>(offsets.clock + sizeof(SharedClock), 1).data();
+  const auto words = file.get_array<SharedWord>(offsets.clock + sizeof(SharedClock), 3);
+  is_state_outdated = words.data();
+  state_version = &words[1];
+  last_file_id = &words[2];
   records = file.get_array<PieceRecord>(offsets.records, count);
 }
 
@@ -99,8 +102,12 @@ void PieceLayout::write_result(std::uint32_t index, std::uint64_t sequence,
 
 // A container may have its own boot id, or none, so that is the last resort.
 bool is_from_this_boot(const MappedFile& file) {
-  return file.is_locked_elsewhere(kProducerLockOffset) ||
-         (file.is_on_tmpfs() && PieceLayout(file).sender->file_id.load() == file.get_file_id()) ||
+  const PieceLayout layout(file);
+  const std::uint64_t file_id = file.get_file_id();
+  const bool is_own_file =
+      layout.sender->file_id.load() == file_id ||
+      (layout.last_file_id != nullptr && layout.last_file_id->load() == file_id);
+  return file.is_locked_elsewhere(kProducerLockOffset) || (file.is_on_tmpfs() && is_own_file) ||
          get_buffer_header(file).boot_id == read_boot_id();
 }
 

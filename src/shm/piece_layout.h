@@ -205,6 +205,10 @@ struct PieceLayout {
   SharedClock* clock = nullptr;
   // Set from the creation or adoption of the file until a sender stores its state.
   SharedWord* is_state_outdated = nullptr;
+  // The version of the state file that belongs to this buffer; 0 if it is unknown.
+  SharedWord* state_version = nullptr;
+  // Like SenderState::file_id, but it stays after an orderly exit.
+  SharedWord* last_file_id = nullptr;
   std::span<PieceRecord> records;
 
   // Written by the producer. It may write from `producer` up to `clock`.

@@ -87,7 +87,10 @@ class PieceStore::Implementation {
     if (is_buffer_new) layout_.is_state_outdated->store(1);
     may_have_lost_state = layout_.is_state_outdated->load() != 0 || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
+    may_be_restored =
+        layout_.state_version->exchange(state_file.get_version()) < state_file.get_version();
     layout_.sender->file_id.store(file_.get_file_id());
+    layout_.last_file_id->store(file_.get_file_id());
     layout_.sender->begin_generation();
     scan_descriptors(layout_.producer->publish_count.load());
     // The last process may have ended between a result and its event: make the producer scan.
@@ -217,6 +220,8 @@ class PieceStore::Implementation {
   }
 
   void store_state(ByteView state) {
+    layout_.state_version->store(state_file.get_version() +
+                                 1);  // First, so that it is never behind.
     state_file.store_state(state);
     layout_.is_state_outdated->store(0);
   }
@@ -239,6 +244,7 @@ class PieceStore::Implementation {
 
   StateFile state_file;
   bool may_have_lost_state = false;
+  bool may_be_restored = false;
   std::uint64_t invalid_descriptor_count = 0;
 
  private:
@@ -426,6 +432,7 @@ void PieceStore::notify_producer() { implementation_->notify_producer(); }
 void PieceStore::store_state(ByteView state) { implementation_->store_state(state); }
 Bytes PieceStore::load_state() const { return implementation_->state_file.load_state(); }
 bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
+bool PieceStore::may_be_restored() const { return implementation_->may_be_restored; }
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
 void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }
 std::uint64_t PieceStore::get_invalid_descriptor_count() const {

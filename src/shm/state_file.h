@@ -18,6 +18,8 @@ class StateFile {
 
   void store_state(ByteView state);
   Bytes load_state() const;
+  // Each store_state adds 1.
+  std::uint64_t get_version() const { return version_; }
   bool is_deleted() const { return file_.is_deleted(); }
 
  private:

@@ -1,9 +1,19 @@
 """A readout that repeats frame ids while its sender is down."""
 
+import shutil
+
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import publish_frames, start_run, wait_for_outcomes
+from test_buffer_replacement import stop_node
+from test_sender_buffers import (
+    consume_until_final,
+    open_producer,
+    publish_frames,
+    publish_pieces,
+    start_run,
+    wait_for_outcomes,
+)
 
 import tfb
 
@@ -31,3 +41,28 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
     operator_cluster.start_node(SENDERS[0])
 
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
+
+
+def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(operator_cluster, tmp_path):
+    producers = start_run(operator_cluster)
+    publish_frames(producers, range(1))
+    path = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
+    stop_node(operator_cluster, SENDERS[0])
+    publish_pieces(producers, range(1, 4))
+    shutil.copyfile(path, tmp_path / "backup")
+    operator_cluster.start_node(SENDERS[0])
+    assert wait_for_outcomes(producers[0], 3) == dict.fromkeys(range(1, 4), "saved")
+    assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
+
+    def are_all_pieces_released():
+        producers[0].poll_events()
+        return not producers[0].get_held_pieces()
+
+    wait_until(are_all_pieces_released)
+    producers[0].close()
+    stop_node(operator_cluster, SENDERS[0])
+    shutil.copyfile(tmp_path / "backup", path)
+    operator_cluster.start_node(SENDERS[0])
+
+    producer = open_producer(operator_cluster, SENDERS[0])
+    assert wait_for_outcomes(producer, 4) == dict.fromkeys(range(4), "saved")

@@ -133,7 +133,7 @@ TEST_F(PieceReplacementTest, OtherBootKeepsOnlyThePayloadsThatItCanVerify) {
   // A power loss has kept the pages of the descriptors, and not that of the later payloads.
   std::ranges::fill(producer->get_region().subspan(64), 0);
   producer.reset();
-  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
+  move_buffer_to_other_boot();
 
   EXPECT_TRUE(store.emplace(options).may_have_lost_state());
   std::vector<std::string> accepted_texts;

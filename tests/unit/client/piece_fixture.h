@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shm/buffer_file.h"
 #include "shm/piece_store.h"
 #include "support/temporary_directory.h"
 #include "support/test_utilities.h"
@@ -36,6 +37,14 @@ struct PieceBufferTest : testing::Test {
   void finish_piece(const PublishedPiece& piece, Outcome outcome = Outcome::kSaved) {
     store->report_outcome(piece.handle, outcome);
     store->release_piece(piece.handle);
+  }
+
+  // A file on tmpfs reaches another boot only as a copy.
+  void move_buffer_to_other_boot() const {
+    const std::filesystem::path copy_path = buffer_path.string() + ".copy";
+    copy_file(buffer_path, copy_path);
+    overwrite_file_bytes(copy_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
+    rename(copy_path, buffer_path);
   }
 
   // Each event as "FRAME_ID OUTCOME" or "FRAME_ID released".

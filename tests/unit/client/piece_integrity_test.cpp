@@ -117,6 +117,43 @@ TEST_F(PieceIntegrityTest, NoFlippedBitGivesWrongBytesOrAWrongEvent) {
   EXPECT_GT(accepted_count, 0);
 }
 
+TEST_F(PieceIntegrityTest, NoFlippedBitMakesARunningProducerFreeAnotherLoanOrChangeAnEvent) {
+  const Bytes empty = copy_buffer();
+  for (const ByteView section :
+       {get_object_bytes(layout.descriptors[0]), get_object_bytes(layout.segments[0])}) {
+    for (std::size_t bit = 0; bit < 8 * section.size(); ++bit) {
+      SCOPED_TRACE(bit);
+      restore_buffer(empty);
+      publish_text(0, "frame 0");
+      publish_text(1, "frame 1");
+      const auto pieces = poll_pieces();
+      file.get_bytes()[file.get_offset(section.data()) + bit / 8] ^= 1 << bit % 8;
+      finish_piece(pieces.at(0));
+      ASSERT_THAT(poll_events(), ElementsAre("0 saved", "0 released"));
+      publish_text(2, "frame 2");
+      ASSERT_EQ(read_text(pieces.at(1)), "frame 1");
+    }
+  }
+}
+
+TEST_F(PieceIntegrityTest, OnlyABufferThatIsOlderThanTheStateCountsAsRestored) {
+  store->store_state(get_text_bytes("first"));
+  const Bytes backup = copy_buffer();
+  store->store_state(get_text_bytes("second"));
+  EXPECT_FALSE(store.emplace(options).may_be_restored());
+  restore_buffer(backup);
+  EXPECT_TRUE(store->may_be_restored());
+}
+
+TEST_F(PieceIntegrityTest, SenderWithAnotherBootIdKeepsItsOwnFileOnTmpfsAfterAnOrderlyExit) {
+  store.reset();
+  publish_text(0, "queued");
+  producer.reset();
+  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
+  store.emplace(options);
+  EXPECT_EQ(read_text(poll_pieces().at(0)), "queued");
+}
+
 TEST_F(PieceIntegrityTest, DamagedOverflowRangeDropsNoFrame) {
   for (FrameId id = 0; id <= kDescriptorCount; ++id) publish_text(id, "text");
   layout.producer->overflow_ranges[0].frame_count.store(1 << 30);

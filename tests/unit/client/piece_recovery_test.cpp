@@ -103,7 +103,7 @@ TEST_F(PieceBufferTest, RebootDiscardsUnsyncedPiecesAndKeepsTheState) {
   store->store_state(get_text_bytes("state"));
   store.reset();
   producer.reset();
-  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
+  move_buffer_to_other_boot();
   EXPECT_THAT([&] { PieceProducer(directory.get_path(), 0s); }, throws_message("no node created"));
   store.emplace(options);
   EXPECT_THAT(poll_pieces(), IsEmpty());
