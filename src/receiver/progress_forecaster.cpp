@@ -12,14 +12,17 @@ std::uint64_t ProgressForecaster::RateSample::get_bytes_per_s(TimePoint now) con
 }
 
 void ProgressForecaster::PeakRate::record_rate(std::uint64_t sample_bytes_per_s,
-                                               std::uint64_t sample_frame_bytes, bool is_short) {
+                                               std::uint64_t sample_frame_bytes, bool is_short,
+                                               Duration max_error) {
   // A small frame shows the latency, or the burst that a link allows, instead of its rate.
   const bool is_far_larger = sample_frame_bytes / kMaxExtrapolationFactor > frame_bytes;
   const bool is_far_smaller = frame_bytes / kMaxExtrapolationFactor > sample_frame_bytes;
-  if (is_far_smaller && is_short) return;
+  if (is_far_smaller && is_short && compute_wire_time(sample_frame_bytes, bytes_per_s) < max_error)
+    return;
   if (sample_bytes_per_s <= (is_far_larger ? 0 : bytes_per_s)) return;
   bytes_per_s = sample_bytes_per_s;
-  frame_bytes = std::max(frame_bytes, sample_frame_bytes);
+  frame_bytes =
+      is_far_smaller && is_short ? sample_frame_bytes : std::max(frame_bytes, sample_frame_bytes);
 }
 
 void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, TimePoint now) {
@@ -123,8 +126,8 @@ void ProgressForecaster::sample_link_rate(const std::vector<SlotReport>& slots,
     if (link_bytes_per_s_ > 0 && std::ranges::none_of(slots, &SlotReport::exceeds_declared_rate)) {
       bytes_per_s = std::min(bytes_per_s, link_bytes_per_s_);
     }
-    peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short);
-    recent_peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short);
+    peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short, timing_.stall_timeout);
+    recent_peak_.record_rate(bytes_per_s, newest.frame_bytes, is_short, timing_.stall_timeout);
   }
   link_sample_ = RateSample{now};
 }

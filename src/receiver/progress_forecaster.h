@@ -32,9 +32,10 @@ class ProgressForecaster {
   };
 
   struct PeakRate {
-    // `is_short` is true for a sample of less than stall_timeout.
+    // `is_short` is true for a sample of less than stall_timeout. Such a sample of a far smaller
+    // frame counts only if the present rate predicts at least `max_error` for that frame.
     void record_rate(std::uint64_t sample_bytes_per_s, std::uint64_t sample_frame_bytes,
-                     bool is_short);
+                     bool is_short, Duration max_error);
 
     std::uint64_t bytes_per_s = 0;
     std::uint64_t frame_bytes = 0;  // The largest frame that has raised the rate or been completed.

@@ -285,8 +285,14 @@ void Leader::drop_expired_frames(TimePoint now) {
   for (const DropFrames& drop : expiry_.find_drops(now)) {
     if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;
     const FrameKey key{drop.run_id, drop.range.first};
-    if (const FrameRecord* frame = state_.find_frame(key))
+    if (const FrameRecord* frame = state_.find_frame(key)) {
       attempts_.record_expiry(frame->attempt, now);
+      // No save shows that this attempt lags. Its receiver gets its turn back, and would also get
+      // the next attempt.
+      if (frame->receiver_id && drop.reason == Outcome::kTransferTimeout &&
+          attempts_.is_stalled(now))
+        turns_.begin_backoff(*frame->receiver_id, /*is_own_fault=*/true, now);
+    }
     propose_command(drop, now);
   }
   for (const FrameRange gap : tracker_.take_expired_gaps(now)) {

@@ -98,7 +98,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
                                                             TimePoint now) {
   std::size_t passed_count = 0;
   std::optional<Choice> earliest;
-  std::optional<Choice> reliable;  // The earliest that a retry need not avoid.
+  std::optional<Choice> reliable;  // The earliest that `preference` does not avoid.
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
   std::optional<Choice> on_busy_host;
@@ -141,24 +141,49 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     if (!earliest) earliest = {receiver_id, turn, turn};
     const Choice choice{receiver_id, turn, earliest->turn};
-    if (host_wait == 0ns && is_preferred(choice, preference))
+    const bool is_acceptable = host_wait == 0ns && is_preferred(choice, preference);
+    if (is_acceptable && get_entry(receiver_id).failure_count >= 2)
+      return take_turn(choose_oldest_failure(choice, frame_bytes, preference, now), frame_bytes,
+                       now);
+    if (is_acceptable)
       return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
                        now);
-    if (preference.is_retry() && !reliable && host_wait == 0ns && is_turn_near(choice) &&
+    if (preference.avoids_failures() && !reliable && host_wait == 0ns && is_turn_near(choice) &&
         !is_avoided(receiver_id, preference)) {
       reliable = choice;
     }
     // Revoked turns collect at the head of the queue, where they can fill the whole lookahead.
-    if (passed_count++ >= preference.lookahead_count && (reliable || !preference.is_retry())) break;
+    if (passed_count++ >= preference.lookahead_count && (reliable || !preference.avoids_failures()))
+      break;
   }
   if (reliable && is_avoided(earliest->receiver_id, preference))
     return take_turn(*reliable, frame_bytes, now);
   if (!earliest || (on_busy_host && host_links_.get_wait_time(earliest->receiver_id, now) > 0ns)) {
     earliest = on_busy_host;
   }
-  if (earliest) return take_turn(*earliest, frame_bytes, now);
+  if (earliest)
+    return take_turn(choose_oldest_failure(*earliest, frame_bytes, preference, now), frame_bytes,
+                     now);
   if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
+}
+
+// A failed attempt gives its turn back, so by their turns the same few of the receivers that keep
+// failing would be tried again and again, and a repaired one never.
+TurnQueue::Choice TurnQueue::choose_oldest_failure(Choice choice, std::uint64_t frame_bytes,
+                                                   const Preference& preference, TimePoint now) {
+  if (get_entry(choice.receiver_id).failure_count < 2) return choice;
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    const ReceiverId id{index};
+    if (entries_[index].failure_count >= 2 &&
+        entries_[index].failure_time < get_entry(choice.receiver_id).failure_time &&
+        has_credit(id) && is_trusted(id, now) &&
+        state_.get_receiver(id).profile.slot_bytes >= frame_bytes &&
+        predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration) {
+      choice = {id, get_next_turn(id), choice.virtual_time};
+    }
+  }
+  return choice;
 }
 
 // With uneven frames, a strict order of turns leaves some links idle while others have a queue. The

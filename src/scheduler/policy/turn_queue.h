@@ -32,6 +32,7 @@ class TurnQueue {
     VirtualTime max_lead = 0;
 
     bool is_retry() const { return report_time != kLongAgo; }
+    bool avoids_failures() const { return is_retry() || avoids_repeated_failures; }
   };
 
   TurnQueue(const ClusterState& state, const FarmMonitor& monitor);
@@ -93,6 +94,8 @@ class TurnQueue {
   bool is_preferred(const Choice& choice, const Preference& preference);
   Choice choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
                              const Preference& preference, TimePoint now);
+  Choice choose_oldest_failure(Choice choice, std::uint64_t frame_bytes,
+                               const Preference& preference, TimePoint now);
   Choice choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
                                const Preference& preference, TimePoint now);
   Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);

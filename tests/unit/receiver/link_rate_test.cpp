@@ -59,6 +59,12 @@ TEST_F(LinkRateTest, FramesThatFitABurstDoNotSetTheRateOfLargeOnes) {
   EXPECT_NEAR(forecaster_.get_peak_bytes_per_s(), 1e6, 1e4);
 }
 
+TEST_F(LinkRateTest, SmallerFramesCorrectARateThatMispredictsThem) {
+  run_attempt({.frame_bytes = kFrameBytes}, 100);  // During a fault.
+  run_attempt({.frame_bytes = kFrameBytes / 5}, kFrameBytes);
+  EXPECT_GT(forecaster_.get_peak_bytes_per_s(), 1e7);
+}
+
 TEST_F(LinkRateTest, ARateThatIsTooHighFallsAfterTwoRevocationsInARow) {
   run_attempt({.frame_bytes = kFrameBytes}, kFrameBytes);  // It had waited in the sockets.
   run_attempt({.frame_bytes = kFrameBytes}, 1000, 100ms);

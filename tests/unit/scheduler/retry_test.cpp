@@ -42,6 +42,35 @@ TEST_F(RetryTest, ARetryAvoidsAReceiverWithAStalledAttempt) {
   EXPECT_EQ(turns.choose_receiver(0, {now_}, now_).value().receiver_id, ReceiverId{1});
 }
 
+// In a stalled farm, attempts expire before any timeout revokes them.
+TEST_F(RetryTest, AfterAStallTheLastReceiversThatFailedDoNotGetEveryAttempt) {
+  constexpr std::uint32_t kReceiverCount = 12;
+  start_leader(std::vector<double>(kReceiverCount, 8));
+  publish_frames(40, 50ms);
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index)
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  publish_frames(100, 50ms);
+  const auto assignments = list_commands<AssignFrame>();
+  receivers_missing_a_piece_ = {assignments.back().receiver_id, assignments.end()[-2].receiver_id};
+  publish_frames(60, 50ms);
+  const std::uint64_t saved_count = count_outcomes(Outcome::kSaved);
+  publish_frames(40, 50ms);
+  EXPECT_GE(count_outcomes(Outcome::kSaved) - saved_count, 35);
+}
+
+TEST_F(RetryTest, OfTheFailingReceiversTheOneThatFailedLongestAgoIsTried) {
+  ClusterState state = make_running_cluster(1, {1, 1});
+  TurnQueue turns(state, farm_);
+  for (const ReceiverId id : {ReceiverId{1}, ReceiverId{1}, ReceiverId{0}, ReceiverId{0}})
+    turns.begin_backoff(id, true, now_ += 1s);
+  now_ += 5s;
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+    farm_.record_report({id, state.get_receiver(id).incarnation, 1, kSlotCount}, true, now_);
+    turns.update_receiver(id, now_);
+  }
+  EXPECT_EQ(turns.choose_receiver(0, {}, now_).value().receiver_id, ReceiverId{1});
+}
+
 // Every link needs 700 ms for frame 0, but the small frames have shown a much higher rate.
 TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatIsAsSlowAsItsLast) {
   std::map<AttemptId, TimePoint> end_times;
