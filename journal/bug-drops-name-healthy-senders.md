@@ -17,6 +17,9 @@ tell a path that all senders share from the receivers' links.
 ways: one lucky sender still singled out the others in 35 of 456 drops, and on 25 Gb/s links a real bottleneck was
 missed in 3 of 120 `overloaded` seeds. The comparison now uses the median sender.
 
+**Open.** For that reason, an overload of the receivers' links names all senders instead of the receivers, which breaks P9.
+`test_receiver_link_overload.py` shows it.
+
 **Cost.** `DropFrames` has one more field, in version 3 of the log.
 
 **Tests.** `DropAttributionTest.SilentReceiversAreNamedInsteadOfSenders` and

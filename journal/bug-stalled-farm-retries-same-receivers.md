@@ -14,6 +14,9 @@ earliest turn was also always one of the same few.
 receiver without repeated failures, as a retry does. Of those with repeated failures, the one that failed longest ago
 is tried.
 
+**Failed attempts.** Passing over the earliest of the failing receivers left its turn a stride overdue. Measured from that
+turn, no healthy receiver's turn was near, and retries went to failing ones. Nearness now counts from the virtual time.
+
 **Cost.** Each attempt on a receiver with repeated failures visits all receivers. After a shared outage, some
 receivers are suspects for up to 2 s, or until they save a frame.
 

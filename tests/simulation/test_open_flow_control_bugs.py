@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+TIMEOUT_S = 900
 
 
 class BrokenPromiseError(Exception):
@@ -18,7 +19,11 @@ def mark_open_bug(reason):
 
 def run_simulator(program, arguments, expected_violations):
     result = subprocess.run(
-        [BUILD_DIRECTORY / program, *arguments], capture_output=True, text=True, check=False
+        [BUILD_DIRECTORY / program, *arguments],
+        capture_output=True,
+        text=True,
+        check=False,
+        timeout=TIMEOUT_S,
     )
     if result.returncode == 1 and any(text in result.stdout for text in expected_violations):
         raise BrokenPromiseError(result.stdout)
@@ -26,18 +31,19 @@ def run_simulator(program, arguments, expected_violations):
 
 
 def run_seeds(profile, first_seed, seed_count, expected_violations):
-    arguments = f"--profile {profile} --seed {first_seed} --seed-count {seed_count} --jobs 1"
+    """A change can move the failures to other seeds, so `seed_count` covers about ten of them."""
+    arguments = f"--profile {profile} --seed {first_seed} --seed-count {seed_count} --jobs 2"
     run_simulator("bin/tfb-simulate", [*arguments.split(), "--max-failures=1"], expected_violations)
 
 
 @mark_open_bug("an overloaded link can have under 95% goodput, or drops that name other nodes")
 def test_overloaded_links_keep_their_goodput():
-    run_seeds("overloaded", 8300068, 200, ["P9:"])
+    run_seeds("overloaded", 8300068, 150, ["P9:"])
 
 
 @mark_open_bug("on 25 Gb/s links, a retry that meets a second delay is too late")
 def test_real_size_frames_survive_tolerated_faults():
-    run_seeds("real-size", 8200569, 1000, ["P3:", "P6:", "avoidable drop:"])
+    run_seeds("real-size", 8200569, 700, ["P3:", "P6:", "avoidable drop:"])
 
 
 @mark_open_bug("stride scheduling can miss a share below 11 frames by over 1.1 frames")

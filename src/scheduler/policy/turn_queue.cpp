@@ -258,7 +258,9 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference)
 
 // A receiver takes at most one turn early, or it would get every frame of a failed group.
 bool TurnQueue::is_turn_near(const Choice& choice) const {
-  return choice.turn <= choice.virtual_time + state_.get_receiver(choice.receiver_id).get_stride();
+  // The earliest turn may be a whole stride overdue.
+  return choice.turn <= std::max(choice.virtual_time, state_.virtual_time) +
+                            state_.get_receiver(choice.receiver_id).get_stride();
 }
 
 bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference) {
