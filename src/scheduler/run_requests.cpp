@@ -217,7 +217,12 @@ Refusal RunPlanner::check_silent_senders() {
         health.status_time < context_.farm.get_restart_time()
             ? health.has_exited || sender.condition == NodeCondition::kDisconnected
             : health.has_exited;
-    if (!has_exited && context_.farm.get_sender_liveness(id, context_.now) != Liveness::kUp) {
+    // A sender that the cluster file has moved or removed cannot register before this run stops.
+    const std::vector<SenderProfile>& profiles = context_.options.senders;
+    const bool has_lost_id =
+        to_integer(id) >= profiles.size() || profiles[to_integer(id)].name != sender.profile.name;
+    if (!has_exited && !has_lost_id &&
+        context_.farm.get_sender_liveness(id, context_.now) != Liveness::kUp) {
       names.push_back(sender.profile.name);
     }
   }
