@@ -4,13 +4,25 @@
 
 namespace tfb {
 
+namespace {
+
+// A run that is stopping towards a planned end has not ended yet.
+bool has_run_ended(const RunInfo& run, const OutcomeHistory& history) {
+  return run.end_frame_id && (!run.is_active() || run.end_frame_id == run.first_frame_id ||
+                              history.find_outcome({run.run_id, *run.end_frame_id - 1}));
+}
+
+}  // namespace
+
 void DiscardCounter::record_outcome(const PublishedPiece& piece, Outcome outcome) {
   if (piece.kind != PieceKind::kData) return;
   if (outcome == Outcome::kDuplicatePiece) record_discard(DiscardCause::kDuplicate, piece.key);
-  if (outcome != Outcome::kOutsideRun || run_.state != RunState::kRunning ||
+  if (outcome != Outcome::kOutsideRun || !run_.is_active() || has_run_ended(run_, history_) ||
       !run_.contains_sender(options_.sender_id)) {
     return;
   }
+  // Readouts may publish beyond the end.
+  if (run_.end_frame_id && piece.key.frame_id >= *run_.end_frame_id) return;
   begin_run_if_changed();
   // A readout that publishes without a pause needs time to learn of a new run.
   if (piece.publish_time - options_.timing.frame_deadline < run_start_time_) return;
@@ -23,10 +35,7 @@ void DiscardCounter::record_discard(DiscardCause cause, FrameKey key) {
   begin_run_if_changed();
   ++counts_.at(to_integer(cause));
   // A repeat after the run's last frame is no part of the run, whose report may be final.
-  const bool has_ended =
-      run_.end_frame_id && (!run_.is_active() || run_.end_frame_id == run_.first_frame_id ||
-                            history_.find_outcome({run_.run_id, *run_.end_frame_id - 1}));
-  if (cause == DiscardCause::kDuplicate && has_ended) return;
+  if (cause == DiscardCause::kDuplicate && has_run_ended(run_, history_)) return;
   DiscardTotal& total = report_.totals.at(to_integer(cause));
   total = {total.piece_count + 1, key};
   report_.is_discarding |= cause != DiscardCause::kCorrupt;

@@ -336,6 +336,21 @@ TEST_F(SenderTest, CountsPiecesOutsideTheRunOnceTheReadoutHadTimeToFollowIt) {
   EXPECT_EQ(publish_without_run_id()[to_integer(DiscardCause::kOutsideRun)], 1);
 }
 
+TEST_F(SenderTest, CountsPiecesOutsideTheRunUntilItsPlannedEnd) {
+  const auto publish_without_run_id = [&](FrameId frame_id) {
+    sender_->add_piece({kHandle, {0, frame_id}, PieceKind::kData, 100, now_}, now_);
+    return sender_->get_counters().discard_counts[to_integer(DiscardCause::kOutsideRun)];
+  };
+  advance_by(3s);
+  const RunInfo run{
+      .run_id = 1, .state = RunState::kStopping, .end_frame_id = 100, .senders = {SenderId{0}}};
+  receive_events({FrameSaved{{1, 0}}, RunChanged{run}});
+  EXPECT_EQ(publish_without_run_id(5), 1);
+  EXPECT_EQ(publish_without_run_id(100), 1);
+  receive_events({FrameSaved{{1, 99}}});
+  EXPECT_EQ(publish_without_run_id(6), 1);
+}
+
 TEST_F(SenderTest, ReportsOpenAttemptsAsUnservedAfterTheReleaseOfTheirPieces) {
   constexpr FrameKey kLostKey{1, 6};
   constexpr AttemptId kFetch{12};
