@@ -2,7 +2,7 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pytest
@@ -10,6 +10,17 @@ from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
+
+
+class StopTimeoutError(Exception):
+    """The only failure that the tests of open bugs expect."""
+
+
+def stop_run(cluster, *options):
+    result = cluster.run_command("run", "stop", *options)
+    if result.returncode == 3:
+        raise StopTimeoutError(result.stdout + result.stderr)
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def restart_nodes(cluster, names, down_time_s=0):
@@ -42,9 +53,12 @@ def test_retirement_that_waits_through_an_outage_is_refused(operator_cluster):
         )
         for name in SCHEDULERS:
             cluster.start_node(name)
-        cluster.wait_for_status(lambda status: status["has_majority"])
+        # A slow status command must not use up the 3 s after which the receiver is down.
+        election = pool.submit(cluster.wait_for_status, lambda status: status["has_majority"])
+        wait([election], timeout=1)
         time.sleep(0.3)
         cluster.nodes["receiver-0"].send_signal(signal.SIGCONT)
+        election.result()
         assert command.result()["nodes"] == ["receiver-0"]
 
 
@@ -114,6 +128,13 @@ def test_long_history_survives_a_failover_and_a_restart(operator_cluster):
             publish_frames(producers, [next_id])
             wait_for_outcomes([next_id])
             next_id += 1
+        cluster.wait_for_output(
+            ["run", "report"],
+            lambda report: all(
+                report["dropped_by_reason"][reason] >= 17_000
+                for reason in ("missing_piece", "sender_overflow")
+            ),
+        )
         for names in ([cluster.get_status()["leader"]], SCHEDULERS):
             restart_nodes(cluster, names)
             cluster.wait_for_status(
@@ -167,17 +188,21 @@ def test_wait_for_a_planned_end_follows_a_continuation(operator_cluster):
 
 
 @pytest.mark.xfail(
-    strict=True, reason="nothing tells a pause across the planned end from one before it"
+    strict=True,
+    raises=StopTimeoutError,
+    reason="nothing tells a pause across the planned end from one before it",
 )
 def test_planned_end_whose_last_ids_no_readout_publishes_is_reached(operator_cluster):
     operator_cluster.run_json("run", "start", "--wait", "--first-frame-id", 0)
     with ExitStack() as stack:
         publish_frames(open_producers(stack, operator_cluster), range(10))
-        operator_cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 3)
+        stop_run(operator_cluster, "--last-frame-id", 19, "--wait", "--timeout", 3)
 
 
 @pytest.mark.xfail(
-    strict=True, reason="restarted schedulers cannot tell exited senders from cut ones"
+    strict=True,
+    raises=StopTimeoutError,
+    reason="restarted schedulers cannot tell exited senders from cut ones",
 )
 def test_run_stops_without_an_option_if_only_the_schedulers_return(operator_cluster):
     operator_cluster.run_json("run", "start", "--wait")
@@ -185,4 +210,5 @@ def test_run_stops_without_an_option_if_only_the_schedulers_return(operator_clus
         operator_cluster.kill_node(name)
     for name in SCHEDULERS:
         operator_cluster.start_node(name)
-    operator_cluster.run_json("run", "stop", "--timeout", 4)
+    operator_cluster.wait_for_status(lambda status: status["has_majority"])
+    stop_run(operator_cluster, "--timeout", 4)
