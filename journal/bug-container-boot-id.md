@@ -11,7 +11,8 @@ open, or it is the killed sender's own file on tmpfs. After SIGTERM, a buffer is
 [adopted](bug-moved-sender-discards.md) anyway.
 
 **Cost.** None. No evidence is left for a buffer on a disk whose sender was killed and whose readout
-has exited too: it looks exactly like one after a power loss, and is discarded.
+has exited too: it looks exactly like one after a power loss, and
+[keeps only its sent pieces](bug-lost-after-restore.md).
 
 **Tests.** `OtherBootIdKeepsEveryPieceIfTheMachineCannotHaveRebooted` in
 `tests/unit/client/buffer_replacement_test.cpp`.

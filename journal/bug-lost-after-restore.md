@@ -1,7 +1,5 @@
 # Frames were lost although the senders' restored buffers had them
 
-**Open.** The cause is shown, and no fix was tried.
-
 **Found.** The audit with seed 9408 ended 27 and 308 saved frames as `lost` after restored disks. Its checker
 takes every restore to destroy all copies, so it could not tell whether one had survived.
 
@@ -29,14 +27,18 @@ senders from copies that began 0.15 s earlier, while they ran. Every lost frame'
 backup or a `pieces_released` record. No frame that was unreleased on a wiped receiver was recovered. Restores of
 receivers and of replicas lost no frame. In the second run, a worker finished one of the 20 frames as its receiver was wiped.
 
-**Cause.** `has_valid_payloads` rejects a buffer whose file id differs from the one that its running sender
-stored. All 12 restored senders of each run logged `buffer_discarded`. The rule is
-[older than the payload checksums](majority-recovery.md#a-copy-is-not-a-snapshot), and
-[the manual](../docs/buffer-format.md) states it. So 44 of the 55 frames had an intact copy, which the senders deleted.
+**Cause.** `has_valid_payloads` rejected a buffer whose file id differs from the one that its running sender
+stored. All 12 restored senders of each run logged `buffer_discarded`. The rule was
+[older than the payload checksums](majority-recovery.md#a-copy-is-not-a-snapshot).
+So 44 of the 55 frames had an intact copy, which the senders deleted.
 
-**Possible fix.** Adopt such a buffer like [one of another boot](bug-moved-sender-discards.md): keep the pieces that
-have a payload checksum. A copy is not atomic, so the fix must handle overlapping loans and pieces that were released
-after the copy. Before the checksums, using such copies gave wrong bytes.
+**Fix.** The sender adopts such a buffer like [one of another boot](bug-moved-sender-discards.md): it keeps the pieces
+whose record is intact and has a payload checksum, which every transfer is compared with. A first version kept the
+results of free descriptors. A test that cuts the copy at every changed byte showed that a torn record then gave a new
+piece the checksum of an old one with the same sequence number, so they are cleared. The buffer of a killed sender
+on a disk, with another boot id, was discarded for the same reason, and is adopted too.
+
+**Cost.** None. Pieces of the copy that were never sent are still discarded.
 
 **Not shown.**
 
@@ -48,8 +50,8 @@ after the copy. Before the checksums, using such copies gave wrong bytes.
 
 **Also seen.** Both runs violate the audit's P7 check in another way: the frame that crashes every worker was
 delivered four times on a receiver without a fault, where the check expects three. It ended `failed` with an intact
-file. The audit's worker crashes by `execv`, so it keeps its process id, and it took its next frame within a millisecond. By
-a reading of the code, the store takes that for [an exit with several frames](bug-healthy-frame-fails-in-batch.md).
+file. The audit's worker crashes by `execv`, so it keeps its process id, and it took its next frame within a millisecond. The
+store took that for an exit with several frames. A [random process id](bug-abandoned-frame-stalls-receiver.md) changes at `execv`.
 
-**Test.** `test_sender_that_is_restored_from_a_live_copy_keeps_its_intact_pieces` in
-`tests/cluster/test_known_issues.py`, an expected failure. It passes if the sender is stopped before the copy.
+**Tests.** `tests/cluster/test_adopted_buffers.py`, and
+`NonAtomicCopyOfARunningSenderKeepsItsSentPiecesAndYieldsNoOtherBytes` in `tests/unit/client/piece_integrity_test.cpp`.

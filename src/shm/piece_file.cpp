@@ -50,9 +50,9 @@ void upgrade_piece_buffer(const MappedFile& old_file, BufferHeader header) {
   write_at_offset(file.get_descriptor(), 0, get_object_bytes(header));
 }
 
-// The file is from a sender that had an orderly exit, on another machine or before a reboot. It
-// was never synced, so any of its pages may be old: only a payload with a checksum can be used.
-void adopt_buffer_of_other_boot(const MappedFile& file) {
+// The file is a copy that was not atomic, or is from another boot and was never synced. Its pages
+// may be of different ages, so only a payload with a checksum can be used.
+void adopt_buffer(const MappedFile& file) {
   const PieceLayout layout(file);
   std::size_t discarded_count = 0;
   for (const auto [sequence, index] : find_unreleased_pieces(layout)) {
@@ -69,17 +69,25 @@ void adopt_buffer_of_other_boot(const MappedFile& file) {
     record.publish_time_ns.store(0);  // It is a time of another clock.
     record.id_checksum.store(record.get_expected_id_checksum());
   }
+  // A torn record can have the result of a sequence number that the next producer uses again.
+  for (std::size_t index = 0; index < layout.records.size(); ++index) {
+    SharedWord& result = layout.records[index].result;
+    if (layout.descriptors[index].sequence.load() == 0 && result.load() != 0) result.store(0);
+  }
   if (discarded_count > 0) {
-    log_warning("buffer_discarded",
-                {{"path", file.get_path().string()},
-                 {"piece_count", discarded_count},
-                 {"cause", "these pieces are from another boot, and were never sent"}});
+    log_warning(
+        "buffer_discarded",
+        {{"path", file.get_path().string()},
+         {"piece_count", discarded_count},
+         {"cause",
+          "the file is a copy or from another boot, and has no payload checksum of these pieces"}});
   }
   layout.clock->offset_ns.store(0);
   layout.sender->event_count.store(0);  // As in a new buffer: sender.state may be old too.
   const BootId boot_id = read_boot_id();
   write_at_offset(file.get_descriptor(), offsetof(BufferHeader, boot_id),
                   get_object_bytes(boot_id));
+  layout.sender->file_id.store(0);
 }
 
 // Returns the descriptors of released pieces whose release the producer has not polled.
@@ -152,8 +160,9 @@ void prepare_replacement(const MappedFile& file, const BufferHeader& next) {
 bool prepare_existing_buffer(const MappedFile& file, const BufferHeader& header) {
   const BufferHeader& stored = get_buffer_header(file);
   const PieceLayout layout(file);
-  if (stored.format.version > 1 && layout.sender->file_id.load() == 0 && !is_from_this_boot(file)) {
-    adopt_buffer_of_other_boot(file);
+  if (stored.format.version > 1 && !has_valid_payloads(file) &&
+      !file.is_locked_elsewhere(kProducerLockOffset)) {
+    adopt_buffer(file);
   }
   if (!has_valid_payloads(file)) {
     if (const std::size_t count = find_unreleased_pieces(layout).size(); count > 0) {

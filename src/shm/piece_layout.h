@@ -222,9 +222,8 @@ struct PieceLayout {
 
 bool is_from_this_boot(const MappedFile& file);
 
-// False for a file of another boot, until a sender has adopted it. Also false for a copy that was
-// taken while a sender ran: a piece that was released during the copy can have the payload of a
-// later one.
+// False until a sender has adopted it for a file of another boot, and for a copy that was taken
+// while a sender ran: a piece that was released during the copy can have a later one's payload.
 bool has_valid_payloads(const MappedFile& file);
 
 }  // namespace tfb

@@ -38,12 +38,6 @@ def check_known_issue(actual, *, expected, defective):
     assert actual == expected
 
 
-def check_saved_frames_are_delivered(cluster):
-    frame_ids = consume_until_final(cluster)
-    lost_count = cluster.run_json("run", "report")["lost"]
-    check_known_issue((frame_ids, lost_count), expected=([0, 1, 2, 3], 0), defective=([], 4))
-
-
 def replace_in_cluster_file(cluster, old_text, new_text):
     text = cluster.cluster_file.read_text()
     assert old_text in text
@@ -111,43 +105,6 @@ while True:
         report = json.load(replay.stdout)
     counts = (report["released_frame_count"], report["failed_frame_count"])
     check_known_issue(counts, expected=(1, 1), defective=(0, 2))
-
-
-@mark_known_issue("on a disk, a new boot id after SIGKILL looks like a power loss")
-def test_killed_sender_keeps_its_pieces_in_a_container_with_a_new_boot_id(operator_cluster):
-    cluster = operator_cluster
-    if subprocess.check_output(["stat", "-f", "-c", "%T", cluster.directory]) == b"tmpfs\n":
-        pytest.skip("the defect needs tmp_path on a disk")
-    producers = start_run(cluster)
-    publish_frames(producers, range(4))
-    for name in RECEIVERS:
-        cluster.kill_node(name, wipes_disk=True)
-    producers[0].close()
-    cluster.kill_node(SENDERS[0])
-    (cluster.directory / "boot_id").write_text("another container\n")
-    script = 'mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$@"'
-    container = ("unshare", "--mount", "sh", "-c", script, "sh")
-    options = ("--config", cluster.cluster_file, "--name", SENDERS[0])
-    cluster.start_program(*container, PROGRAM, "sender", *options)
-    for name in RECEIVERS:
-        cluster.start_node(name)
-
-    check_saved_frames_are_delivered(cluster)
-
-
-@mark_known_issue("a sender discards a copy of a running sender's buffer without verifying it")
-def test_sender_that_is_restored_from_a_live_copy_keeps_its_intact_pieces(operator_cluster):
-    cluster = operator_cluster
-    publish_frames(start_run(cluster), range(4))
-    directory, copy = cluster.get_data_directory(SENDERS[0]), cluster.directory / "copy"
-    subprocess.run(["cp", "-a", directory, copy], check=True)
-    for name in [*RECEIVERS, SENDERS[0]]:
-        cluster.kill_node(name, wipes_disk=True)
-    copy.rename(directory)
-    for name in [SENDERS[0], *RECEIVERS]:
-        cluster.start_node(name)
-
-    check_saved_frames_are_delivered(cluster)
 
 
 @mark_known_issue("a producer notices the deletion of its buffer only every 0.1 s")

@@ -163,7 +163,7 @@ TEST_F(PieceReplacementTest, OtherBootIdKeepsEveryPieceIfTheMachineCannotHaveReb
   EXPECT_TRUE(send_piece(poll_pieces().at(1)));
 }
 
-TEST_F(PieceReplacementTest, OtherBootDiscardsTheBufferOfAKilledSenderOnADisk) {
+TEST_F(PieceReplacementTest, OtherBootKeepsOnlyTheSentPiecesOfAKilledSenderOnADisk) {
   const TemporaryDirectory disk_directory(std::filesystem::current_path());
   options.data_directory = disk_directory.get_path();
   buffer_path = options.data_directory / kPieceBufferName;
@@ -171,6 +171,7 @@ TEST_F(PieceReplacementTest, OtherBootDiscardsTheBufferOfAKilledSenderOnADisk) {
   producer.emplace(options.data_directory);
   publish_text(0, "a");
   ASSERT_TRUE(send_piece(poll_pieces().at(0)));
+  publish_text(1, "b");
   store.reset();
   producer.reset();
   const MappedFile file = map_buffer();
@@ -178,7 +179,10 @@ TEST_F(PieceReplacementTest, OtherBootDiscardsTheBufferOfAKilledSenderOnADisk) {
   PieceLayout(file).sender->file_id.store(file.get_file_id());
   overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id), get_text_bytes("other"));
   store.emplace(options);
-  EXPECT_THAT(poll_pieces(), IsEmpty());
+  const auto pieces = poll_pieces();
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_TRUE(send_piece(pieces[0]));
+  EXPECT_EQ(read_text(pieces[0]), "a");
 }
 
 TEST_F(PieceReplacementTest, NoFlippedBitAndProducerRestartGivesAHeldPieceOtherBytes) {

@@ -70,6 +70,40 @@ TEST_F(PieceIntegrityTest, NonAtomicBackupNeverYieldsThePayloadOfALaterPiece) {
   EXPECT_GT(corrupt_count, 0);
 }
 
+TEST_F(PieceIntegrityTest, NonAtomicCopyOfARunningSenderKeepsItsSentPiecesAndYieldsNoOtherBytes) {
+  publish_text(0, "frame 0");
+  publish_text(1, "frame 1");
+  const auto pieces = poll_pieces();
+  for (const PublishedPiece& piece : pieces) send_piece(piece);
+  store->report_outcome(pieces[1].handle, Outcome::kSaved);
+  const Bytes before = copy_buffer();
+  finish_piece(pieces[0]);
+  poll_events();
+  publish_text(2, "frame 2");  // In the descriptor and the memory of frame 0.
+  const Bytes unread = copy_buffer();
+  send_piece(poll_pieces().at(0));
+  const Bytes after = copy_buffer();
+  const std::uint64_t file_id_offset = file.get_offset(&layout.sender->file_id);
+  for (const auto& [first, last] :
+       {std::pair(&before, &unread), {&before, &after}, {&after, &before}}) {
+    Bytes backup = *last;
+    for (std::size_t offset = 0; offset < backup.size(); ++offset) {
+      if (std::exchange(backup[offset], (*first)[offset]) == (*first)[offset]) continue;
+      Bytes copy = backup;
+      copy[file_id_offset] ^= 2;  // As in another file.
+      restore_buffer(copy);
+      publish_text(3, "frame 3");
+      std::vector<FrameId> sent_ids;
+      for (const PublishedPiece& piece : poll_pieces()) {
+        if (!send_piece(piece)) continue;
+        ASSERT_EQ(read_text(piece), "frame " + std::to_string(piece.key.frame_id)) << offset;
+        sent_ids.push_back(piece.key.frame_id);
+      }
+      ASSERT_THAT(sent_ids, testing::IsSupersetOf({1, 3})) << offset;
+    }
+  }
+}
+
 TEST_F(PieceIntegrityTest, NoFlippedBitGivesWrongBytesOrAWrongEvent) {
   for (FrameId id = 0; id < 3; ++id) publish_text(id, "frame " + std::to_string(id));
   const auto pieces = poll_pieces();
@@ -90,8 +124,6 @@ TEST_F(PieceIntegrityTest, NoFlippedBitGivesWrongBytesOrAWrongEvent) {
   for (const ByteView section : sections) {
     for (std::size_t bit = 0; bit < 8 * section.size(); ++bit) {
       const std::uint64_t offset = file.get_offset(section.data()) + bit / 8;
-      if (offset / 8 == file.get_offset(&layout.sender->file_id) / 8)
-        continue;  // Replaces the file.
       SCOPED_TRACE(offset);
       damaged[offset] ^= 1 << bit % 8;
       restore_buffer(damaged);

@@ -76,7 +76,7 @@ TEST_F(PieceBufferTest, CopyOfARunningBufferOpensWithOverlappingLoans) {
   EXPECT_EQ(read_text(pieces[0]) + read_text(pieces[2]), "02");
 }
 
-TEST_F(PieceBufferTest, CopyOfARunningSenderIsDiscardedAndThatOfAStoppedOneIsKept) {
+TEST_F(PieceBufferTest, UnsentPieceIsKeptInACopyOnlyIfItsSenderWasStopped) {
   publish_text(0, "a");
   const auto running_copy = directory.get_path() / "running";
   const auto stopped_copy = directory.get_path() / "stopped";
