@@ -33,10 +33,21 @@ capacity_hz = 1
 """
 
 
-@pytest.mark.parametrize("is_network_up", [True, False])
+@pytest.mark.parametrize(
+    ("is_network_up", "other_address", "expected_host"),
+    [
+        (True, "192.0.2.2", "192.0.2.1"),
+        (False, "192.0.2.2", "this-host"),
+        (True, "127.0.1.1", "this-host"),  # Every node of this file is on this machine.
+    ],
+)
 @run_on_isolated_host
-def test_receiver_beside_a_scheduler_advertises_no_loopback_address(tmp_path, is_network_up):
-    replace_system_file(tmp_path, "/etc/hosts", "127.0.1.1 this-host\n192.0.2.2 other-host\n")
+def test_receiver_beside_a_scheduler_advertises_no_loopback_address(
+    tmp_path, is_network_up, other_address, expected_host
+):
+    replace_system_file(
+        tmp_path, "/etc/hosts", f"127.0.1.1 this-host\n{other_address} other-host\n"
+    )
     if is_network_up:
         subprocess.run(["ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
         subprocess.run(["ip", "route", "add", "192.0.2.0/24", "dev", "lo"], check=True)
@@ -51,5 +62,4 @@ def test_receiver_beside_a_scheduler_advertises_no_loopback_address(tmp_path, is
         command = [program, "receiver", "--config", cluster.cluster_file, "--name", "receiver-0"]
         subprocess.Popen(command, stderr=log)
     wait_until(lambda: "event=registered" in log_file.read_text())
-    expected_host = "192.0.2.1" if is_network_up else "this-host"
     assert f"event=serving_copies address={expected_host}:" in log_file.read_text()

@@ -38,6 +38,8 @@ CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
       config.cluster_key_file.empty() || is_loopback_literal(replica.host)) {
     return {host, host};
   }
+  // Every node finds this machine by the replica's host name.
+  CopyHosts by_name{"0.0.0.0", replica.host};
   std::set<std::string> tried_hosts;
   for (const NodeRole role : kNodeRoles) {
     for (const NodeConfig& peer : list_nodes(config, role)) {
@@ -47,12 +49,11 @@ CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
       try {
         if (const auto source = find_source_host(peer.endpoint.host)) return {*source, *source};
       } catch (const std::runtime_error&) {
-        // The network may not be up yet. Every node finds this machine by the replica's host name.
-        return {"0.0.0.0", replica.host};
+        return by_name;  // The network may not be up yet.
       }
     }
   }
-  return {host, host};
+  return by_name;  // A receiver on another machine may have a cluster file of its own.
 }
 
 }  // namespace tfb

@@ -1,5 +1,7 @@
 #include "scheduler/distribution/decision_stream.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster_fixture.h"
 #include "recorded_output.h"
 
@@ -31,6 +33,32 @@ TEST(DecisionStream, ResumesAcrossTerms) { EXPECT_FALSE(is_snapshot_sent(0)); }
 
 TEST(DecisionStream, SendsASnapshotOnceTheLostDecisionsOfASenderAreRestored) {
   EXPECT_TRUE(is_snapshot_sent(1));
+}
+
+// An expected failure: the target of this move waits in vain for the senders' pieces.
+TEST(DecisionStream, KnownIssueSendersDoNotLearnOfAMoveThatNeedsTheirPieces) {
+  ClusterState state = make_running_cluster(1, {1, 1});
+  const FrameKey key{kRunId, 0};
+  const Incarnation owner = state.receivers[0].incarnation;
+  Effects effects;
+  ASSERT_TRUE(apply_command(state, AssignFrame{key, ReceiverId{0}, owner, 1, 1}, effects));
+  ASSERT_TRUE(apply_command(state, SaveFrame{key, state.frames.at(key).attempt}, effects));
+  ASSERT_TRUE(apply_command(state, RefetchFrame{key, owner}, effects));
+  RecordedOutput output;
+  DecisionStream stream(state, Timing(), output);
+  stream.clear_backlog();
+  stream.add_subscriber(ConnectionId{1}, {SenderId{0}, state.position});
+  effects = {};
+  const BeginMove move{key, ReceiverId{1}, state.receivers[1].incarnation, 1,
+                       ReturnCause::kFetchStalled};
+  ASSERT_TRUE(apply_command(state, move, effects));
+  stream.append_events(effects.events);
+  stream.send_batches(1, TimePoint(1h));
+  const auto decisions =
+      decode<Decisions>(std::get<DecisionBatch>(output.messages.at(0)).decisions);
+  const bool has_assignment =
+      std::holds_alternative<FrameAssigned>(decisions.value().events.back());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_assignment), "has_assignment");
 }
 
 // Returns the times, in microseconds, of a follower's rounds in the last 30 of 200 ms.
