@@ -200,7 +200,6 @@ def test_short_run_with_sparse_ids_contains_all_its_saved_frames(operator_cluste
     check_known_issue(counts, expected=(3, 0), defective=(1, 2))
 
 
-@mark_known_issue("a sender counts no outside_run piece while its run is stopping")
 def test_piece_of_another_run_is_counted_before_a_planned_end(operator_cluster):
     cluster = operator_cluster
     producers = start_run(cluster)
@@ -214,4 +213,4 @@ def test_piece_of_another_run_is_counted_before_a_planned_end(operator_cluster):
     assert consume_until_final(cluster) == list(range(20))
 
     piece_count = cluster.run_json("run", "report")["discarded_pieces"]["outside_run"]
-    check_known_issue(piece_count, expected=1, defective=0)
+    assert piece_count == 1
