@@ -19,5 +19,19 @@ counts it apart.
 
 **Tests.** `StrayBoundaryTest` and `StrayIdTest.WrongIdsOfTheExcludedReadoutDoNotMoveTheBoundary`.
 
-**Open.** Seeds 8,403,813 and 8,411,015 still put a boundary below an id that has an outcome. In the first, the pieces
-are published far out of order, so a saved frame looks like a stray that the readouts have left. The second was not analysed.
+Seed 1,974 failed because the simulator's checker still required a boundary above every drop within 1,024 ids, which
+is this bug: one sender's stray id, dropped in an outage, lay 916 ids ahead. The checker now lets the drop of an id
+that only a stray piece has had lie beyond the boundary. It still forbids saving that id in the next run.
+
+**Open.** A real frame can look like a stray one. The checker once exempted such frames; a review by a model found
+that weaker, and it now exempts only ids that the detector had not generated. `test_open_run_bound_bugs.py` has an
+expected failure for each case:
+
+- The start stays open while the run has a single frame. Settling on it after a timeout would put every real frame
+  outside the run if that id is a high stray one.
+- A saved first frame before a jump of over 1,024 ids lies below the start, and a saved last one after such a jump
+  beyond the end.
+- A frame that was saved far ahead of its turn lies beyond the boundary of a restart. Seed 8,403,813 showed this; later
+  changes have moved that seed off it.
+- If a readout that remains has stalled, the boundary follows it, and ids that the excluded readout has skipped since
+  get an outcome in both runs (seed 8,411,015).

@@ -7,6 +7,13 @@
 
 namespace tfb::simulation {
 
+namespace {
+
+// After it, the operator repeats a planned stop with has_readout_ended.
+constexpr Duration kPlannedEndTimeout = 2s;
+
+}  // namespace
+
 void Detector::start_run() {
   state_ = State::kStarting;
   Random& random = context_.get_random();
@@ -54,12 +61,19 @@ void Detector::stop_run() {
   last_frame_time_ = context_.environment.get_time();
   if (next_frame_.frame_id > context_.scenario.first_frame_id && random.draw_bool(0.5)) {
     request.last_frame_id = next_frame_.frame_id - 1;
-    request.has_readout_ended = true;
+    // Not a draw, which would change the rest of every seed.
+    request.has_readout_ended = next_frame_.frame_id % 2 == 0;
   } else {
     last_frame_time_ += random.draw_duration(0ms, 100ms);  // Frames are in flight at the stop.
   }
   request.drop_incomplete_frames = !context_.scenario.is_tolerated() && random.draw_bool(0.3);
-  repeat_until_done(context_, {"stop run", request}, [this] { wait_until_stopped(); });
+  request_stop(request);
+}
+
+void Detector::request_stop(const StopRunRequest& request) {
+  repeat_until_done(context_, {"stop run", request}, [this, request] {
+    wait_until_stopped(request, context_.environment.get_time());
+  });
 }
 
 void Detector::restart_run(Duration delay) {
@@ -68,10 +82,22 @@ void Detector::restart_run(Duration delay) {
   stop_run();
 }
 
-void Detector::wait_until_stopped() {
+void Detector::wait_until_stopped(StopRunRequest request, Duration request_time) {
   const RunInfo& run = context_.history.runs.at(next_frame_.run_id).info;
-  if (run.state != RunState::kStopped || context_.environment.get_time() <= last_frame_time_) {
-    return context_.environment.schedule_after(10ms, [this] { wait_until_stopped(); });
+  const Duration time = context_.environment.get_time();
+  if (run.state != RunState::kStopped || time <= last_frame_time_) {
+    // A planned end is not reached if most readouts have left out its last ids.
+    if (request.last_frame_id && !request.has_readout_ended &&
+        time - request_time > kPlannedEndTimeout) {
+      ++context_.history.event_counts["planned_end_forced"];
+      request.has_readout_ended = true;
+      return request_stop(request);
+    }
+    return context_.environment.schedule_after(
+        10ms, [=, this] { wait_until_stopped(request, request_time); });
+  }
+  if (request.last_frame_id && !request.has_readout_ended) {
+    ++context_.history.event_counts["planned_end_reached"];
   }
   FrameKey end = next_frame_;
   while (context_.history.frames[end].has_stray_piece) ++end.frame_id;

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster_context.h"
+#include "protocol/operator_command.h"
 
 namespace tfb::simulation {
 
@@ -43,7 +44,8 @@ class Detector {
   void change_senders(RunId run_id);
   void publish_piece(std::size_t sender_index, FrameKey key);
   std::uint64_t get_piece_bytes(std::size_t sender_index, FrameKey key) const;
-  void wait_until_stopped();
+  void request_stop(const StopRunRequest& request);
+  void wait_until_stopped(StopRunRequest request, Duration request_time);
 
   ClusterContext& context_;
   State state_ = State::kStopped;

@@ -30,17 +30,6 @@ bool History::is_in_run(FrameKey key) const {
          key.frame_id < run->second.info.end_frame_id.value_or(UINT64_MAX);
 }
 
-bool History::looks_like_stray(FrameKey key) const {
-  const auto entry = frames.find(key);
-  if (!entry->second.is_generated) return true;
-  const auto is_generated = [](const auto& other) { return other.second.is_generated; };
-  const auto begin = frames.lower_bound({key.run_id, std::max<FrameId>(key.frame_id, 1024) - 1024});
-  const auto end = frames.upper_bound({key.run_id, key.frame_id + 1024});
-  return key.frame_id != runs.at(key.run_id).info.first_frame_id &&
-         std::none_of(begin, entry, is_generated) &&
-         std::none_of(std::next(entry), end, is_generated);
-}
-
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval) {
   return std::ranges::any_of(intervals, [&](const TimeInterval& other) {
     return other.begin <= interval.end && interval.begin <= other.end;

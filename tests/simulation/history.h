@@ -139,8 +139,6 @@ struct History {
   bool is_run_sender(FrameKey key, SenderId sender_id) const;
   // False for a frame id before the run's first, or after the last that its stop committed.
   bool is_in_run(FrameKey key) const;
-  // True for a stray piece's frame, and for the first one after a jump of over 1,024 ids.
-  bool looks_like_stray(FrameKey key) const;
 };
 
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval);

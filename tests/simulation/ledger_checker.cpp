@@ -102,10 +102,6 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
        entry != history_.frames.lower_bound({info.run_id, info.first_frame_id}); ++entry) {
     const FrameHistory& frame = entry->second;
     const bool is_healthy = scenario_.is_tolerated() && frame.is_generated && !frame.is_drop_forced;
-    // A continuation after a single frame cannot tell that frame from a stray one.
-    const bool was_alone = run.parts.begin()->second.end_frame_id == 0 &&
-                           std::ranges::count(run.saved_stray_ids, entry->first.frame_id) > 0;
-    if (was_alone || (frame.is_generated && history_.looks_like_stray(entry->first))) continue;
     require_property(!frame.owner_index && !is_healthy, "P1: the run starts after {}",
                      entry->first);
   }
@@ -133,8 +129,16 @@ void LedgerChecker::check_event(const RunContinued& event) {
   RunHistory& run = history_.runs.at(event.previous_run_id);
   // A drop far beyond the boundary is outside its run, as after a stop: the leader cannot always
   // tell a jump of the ids from a stray piece. FrameHistory::dropping_senders still forbids a save.
-  std::erase_if(run.drops,
-                [&](const auto& entry) { return entry.first > event.run.first_frame_id + 1024; });
+  // So is the drop of a nearer id that only a stray piece has had, which must not move the
+  // boundary.
+  const FrameId boundary = event.run.first_frame_id;
+  std::erase_if(run.drops, [&](const auto& entry) {
+    const auto [first, last] = entry.second.range;
+    const auto frame = history_.frames.find({event.previous_run_id, first});
+    const bool is_stray = first == last && frame != history_.frames.end() &&
+                          frame->second.has_stray_piece && !frame->second.is_generated;
+    return first > boundary + 1024 || (first >= boundary && is_stray);
+  });
   require_property(
       run.info.state == RunState::kRunning && run.info.run_id == event.previous_run_id &&
           !run.parts.contains(event.run.run_id) &&
@@ -220,7 +224,7 @@ void LedgerChecker::check_event(const FrameSaved& event) {
   if (!event.is_copy) {
     check_first_outcome(event.key.run_id, {event.key.frame_id, event.key.frame_id});
     RunHistory& run = history_.runs[event.key.run_id];
-    const bool is_stray = history_.looks_like_stray(event.key);
+    const bool is_stray = !frame.is_generated;
     if (is_stray) run.saved_stray_ids.push_back(event.key.frame_id);
     run.saved_count += !is_stray;
     frame.save_time = environment_.get_time();
