@@ -51,8 +51,13 @@ std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
       durations[id] = failure.piece_duration =
           std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
     }
-    if (found.has_cut_paths)
-      durations[id] = std::max(durations[id], failure.path_duration += elapsed);
+    // The time between two attempts counts only if the second one stalls too.
+    failure.unconfirmed_duration =
+        found.has_cut_paths ? failure.unconfirmed_duration + elapsed : 0ns;
+    if (!found.has_cut_paths) continue;
+    if (stall_time_ == now)
+      failure.path_duration += std::exchange(failure.unconfirmed_duration, {});
+    durations[id] = std::max(durations[id], failure.path_duration);
   }
   return durations;
 }

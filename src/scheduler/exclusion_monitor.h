@@ -36,6 +36,7 @@ class ExclusionMonitor {
     Duration piece_duration{};                // Without a piece for any frame.
     std::optional<FrameId> omitted_frame_id;  // At the first check of that time.
     Duration path_duration{};                 // Without a path to the receivers.
+    Duration unconfirmed_duration{};          // Since the last stalled attempt.
     std::set<ReceiverId> receiver_ids;        // Up to two that have lacked its pieces meanwhile.
   };
 

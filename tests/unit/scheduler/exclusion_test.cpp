@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "run_fixture.h"
 
 namespace tfb {
@@ -136,6 +138,28 @@ TEST_F(ExclusionTest, OneOmittedFrameBeforeAPauseExcludesNobody) {
   advance_by(kFramePeriod);
   pause_detector(3s);
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+// An expected failure: the age of the omitted frames grows during the pause.
+TEST_F(ExclusionTest, KnownIssueShortOmissionBeforeAPauseExcludesTheSender) {
+  start_run(4);
+  enable_auto_exclusion(1s);
+  advance_by(1s);
+  sources_[2].is_publishing = false;
+  advance_by(200ms);
+  pause_detector(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_excluded_senders(), IsEmpty()), "list_excluded_senders");
+}
+
+TEST_F(ExclusionTest, HealedDataPathsStopCountingWhileADeadSenderPreventsAttempts) {
+  start_excluding_run(6);
+  sources_[1].has_cut_paths = true;
+  advance_by(300ms);
+  sources_[2].is_up = false;
+  advance_by(1800ms);
+  sources_[1].has_cut_paths = false;
+  advance_by(5s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
 }
 
 TEST_F(ExclusionTest, LastDropsOfTheOldRunNameTheSenderWithoutDataPaths) {
