@@ -38,6 +38,9 @@ results of free descriptors. A test that cuts the copy at every changed byte sho
 piece the checksum of an old one with the same sequence number, so they are cleared. The buffer of a killed sender
 on a disk, with another boot id, was discarded for the same reason, and is adopted too.
 
+With the fix, one run of the command above, on 3 cores, ended 6 of 4,906 saved frames as `lost`, without any violation.
+Those 6 were not examined.
+
 **Cost.** None. Pieces of the copy that were never sent are still discarded.
 
 **Not shown.**
