@@ -222,7 +222,8 @@ void FrameMover::list_targets(TimePoint now) {
     }
     if (!has_credit(id) && !busy_receivers.contains(id)) full_targets_.push_back(id);
     const auto cancellation = cancellation_times_.find(id);
-    targets_->insert({.has_last_delivery_failed = report.workers.has_last_delivery_failed,
+    targets_->insert({.has_broken_path = !farm_.find_broken_paths(state_, id, now).empty(),
+                      .has_last_delivery_failed = report.workers.has_last_delivery_failed,
                       .is_busy = busy_receivers.contains(id) || !has_credit(id),
                       .cancellation_time = cancellation == cancellation_times_.end()
                                                ? kLongAgo

@@ -43,8 +43,10 @@ class FrameMover {
     Progress progress;
   };
 
-  // In the order of preference. A frame waits for a receiver whose workers are not known to fail.
+  // In the order of preference. A frame waits for a receiver whose network and workers are not
+  // known to fail.
   struct Target {
+    bool has_broken_path = false;  // To a sender. It gets no new frames, so it is rarely busy.
     bool has_last_delivery_failed = false;
     bool is_busy = false;  // It has no credit, or is the target of a move.
     TimePoint cancellation_time;
