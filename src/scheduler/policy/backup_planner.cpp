@@ -262,9 +262,13 @@ void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoi
                                  farm_.is_receiver_up(state_, *frame.receiver_id, now);
   const bool is_wait_over =
       plan.first_backup_time <= now - kBackupDelay || (plan.is_piece_missing && !is_owner_fetching);
-  // Without another host, waiting for a remote backup would stop all building for good.
-  const bool is_blocking =
-      has_new_overflow_ && saved_count > 0 && !is_sending && !selector_.has_remote_candidate(frame);
+  // If no other host can write it, waiting for a remote backup would stop all building for good.
+  const auto is_expected_to_succeed = [&](const BackupRecord& backup) {
+    return !backup.is_saved && !backup.source_id && !selector_.has_failed(backup.holder_id);
+  };
+  const bool is_blocking = has_new_overflow_ && saved_count > 0 &&
+                           std::ranges::none_of(frame.copies.backups, is_expected_to_succeed) &&
+                           !selector_.has_healthy_remote_candidate(frame);
   if ((saved_count >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending) ||
       is_blocking) {
     propose_command_(ReleasePieces{key}, now);
@@ -284,12 +288,14 @@ void BackupPlanner::discard_surplus_backups(FrameKey key, const CopyList& copies
   // The copies that remain must not all be on one host, while a file on another may exist.
   const ReceiverId first_id = frame.copies.find_backup(kept_attempts[0])->holder_id;
   const auto is_elsewhere = [&](ReceiverId id) { return !are_on_one_host(state_, id, first_id); };
-  bool needs_other_host = !is_elsewhere(frame.copies.find_backup(kept_attempts[1])->holder_id) &&
-                          !(copies.slot_receiver_id && is_elsewhere(*copies.slot_receiver_id));
+  // Every record there stays: a silent holder does not show which of them have a file.
+  const bool needs_other_host =
+      !is_elsewhere(frame.copies.find_backup(kept_attempts[1])->holder_id) &&
+      !(copies.slot_receiver_id && is_elsewhere(*copies.slot_receiver_id));
   for (const BackupCopy& backup : copies.backups) {
     // The replacements of a file that is not found may be under a mount point, and be hidden later.
     if ((backup.state == BackupState::kNotFound && is_in_service(backup.holder_id, now)) ||
-        (is_elsewhere(backup.holder_id) && std::exchange(needs_other_host, false))) {
+        (needs_other_host && is_elsewhere(backup.holder_id))) {
       kept_attempts.push_back(backup.attempt);
     }
   }
@@ -312,13 +318,16 @@ void BackupPlanner::discard_absent_backup(FrameKey key, const CopyList& copies, 
         !copies.has_copy_outside({backup.holder_id})) {
       continue;
     }
-    // The new file may be under a mount point, so one from before the failure must remain.
+    // The new file may be under a mount point, so one from before the failure must remain,
+    // unless no backup is readable. Only the newest is then replaced, which keeps the older ones.
+    const bool is_replaceable =
+        !copies.can_fetch_backup() && backup.attempt == copies.backups.back().attempt;
     const Duration failure_age = now - plans_.at(key).read_failure_times.at(backup.attempt);
     const auto is_older_file = [&](const BackupCopy& other) {
       return other.can_be_fetched() &&
              farm_.get_position_clock().get_age(to_integer(other.attempt), now) >= failure_age;
     };
-    if (backup.state == BackupState::kNotFound &&
+    if (backup.state == BackupState::kNotFound && !is_replaceable &&
         std::ranges::none_of(copies.backups, is_older_file)) {
       continue;
     }

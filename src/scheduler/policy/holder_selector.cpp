@@ -52,6 +52,11 @@ bool HolderSelector::has_remote_candidate(const FrameRecord& frame) const {
                              [&](ReceiverId id) { return !is_on_owner_host(id, frame); });
 }
 
+bool HolderSelector::has_healthy_remote_candidate(const FrameRecord& frame) const {
+  return std::ranges::any_of(
+      candidates_, [&](ReceiverId id) { return !is_on_owner_host(id, frame) && !has_failed(id); });
+}
+
 bool HolderSelector::has_eligible_candidate(FrameKey key, bool allows_owner_host) const {
   return std::ranges::any_of(
       candidates_, [&](ReceiverId id) { return is_eligible(id, key, allows_owner_host); });

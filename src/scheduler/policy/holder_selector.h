@@ -20,6 +20,8 @@ class HolderSelector {
   bool has_failed(ReceiverId holder_id) const;
   // True if a receiver on another host than the frame's owner is in service.
   bool has_remote_candidate(const FrameRecord& frame) const;
+  // The same, without the receivers whose latest backup has failed.
+  bool has_healthy_remote_candidate(const FrameRecord& frame) const;
   // Whether or not it has capacity now.
   bool has_eligible_candidate(FrameKey key, bool allows_owner_host) const;
   std::optional<ReceiverId> choose_holder(FrameKey key, bool allows_owner_host,

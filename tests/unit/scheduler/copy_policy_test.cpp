@@ -343,10 +343,68 @@ TEST_F(CopyPolicyTest, BackupsThatAreNotFoundStayInTheLogBesideTheirReplacements
     }
     advance_by(20s);
     EXPECT_EQ(std::ranges::count(list_copies().backups, BackupState::kNotFound, &BackupCopy::state),
-              2);
+              receiver_count == 3 ? 1 : 2);
+    EXPECT_TRUE(list_copies().can_fetch_backup());
     farm_ = FarmMonitor(timing_);
   }
 }
+
+TEST_F(CopyPolicyTest, OnlyPossibleHolderWritesItsAbsentBackupAgain) {
+  start_farm(2);
+  save_frames(1);
+  advance_by(10s);
+  ASSERT_TRUE(get_frame().copies.are_pieces_released);
+  saved_statuses_[get_attempt(ReceiverId{1})] = SlotStatus::kNotFound;
+  advance_by(5s);
+  EXPECT_TRUE(list_copies().can_fetch_backup());
+}
+
+TEST_F(CopyPolicyTest, OldestAbsentBackupStaysWhenALateMountHidesTheReplacement) {
+  start_farm(3);
+  save_frames(1);
+  advance_by(6s);
+  const AttemptId oldest_attempt = list_copies().backups.at(0).attempt;
+  for (int round = 0; round < 2; ++round) {
+    for (const BackupCopy& backup : list_copies().backups) {
+      saved_statuses_[backup.attempt] = SlotStatus::kNotFound;
+    }
+    advance_by(5s);
+    EXPECT_TRUE(list_copies().can_fetch_backup());
+    EXPECT_EQ(list_copies().backups.at(0).attempt, oldest_attempt);
+  }
+}
+
+TEST_F(CopyPolicyTest, AbsentBackupDoesNotDisplaceItsReplacementOnASilentHost) {
+  start_farm(2, 3);
+  save_frames(1);
+  advance_by(6s);
+  saved_statuses_[get_attempt(std::ranges::max(list_holders()))] = SlotStatus::kNotFound;
+  advance_by(5s);
+  const ReceiverId replacement_id = list_holders().back();
+  ASSERT_GE(replacement_id, ReceiverId{3});
+  silent_ids_ = {ReceiverId{3}, ReceiverId{4}, ReceiverId{5}};
+  advance_by(20s);
+  EXPECT_THAT(list_holders(), testing::Contains(replacement_id));
+}
+
+class FailingRemoteHolderTest : public CopyPolicyTest,
+                                public testing::WithParamInterface<SlotStatus> {};
+
+TEST_P(FailingRemoteHolderTest, FrameWithALocalBackupIsReleasedWhenASenderOverflows) {
+  start_farm(2, 2);
+  open_statuses_ = {{ReceiverId{2}, GetParam()}, {ReceiverId{3}, GetParam()}};
+  save_frames(1);
+  advance_by(1min);
+  EXPECT_FALSE(get_frame().copies.are_pieces_released);
+  ASSERT_TRUE(apply_to_state(DropFrames{kRunId, {1, 1}, Outcome::kSenderOverflow, {SenderId{0}}}));
+  advance_by(200ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+}
+
+// A full disk, a broken data link and a blocked disk.
+INSTANTIATE_TEST_SUITE_P(Faults, FailingRemoteHolderTest,
+                         testing::Values(SlotStatus::kFailed, SlotStatus::kBuilding,
+                                         SlotStatus::kWriting));
 
 TEST_F(CopyPolicyTest, SupersededProcessDeliversAFrameWhoseBackupsAreNotFound) {
   start_farm(3);
