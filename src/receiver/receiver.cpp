@@ -100,6 +100,7 @@ class Receiver::Implementation {
 
   void set_worker_status(WorkerStatus status) {
     if (watchdog_.is_worker_absent() != status.is_absent) report_time_ = kLongAgo;
+    table_.set_worker_absent(status.is_absent);
     watchdog_.set_status(std::move(status));
   }
 

@@ -18,6 +18,12 @@ std::uint32_t count_lost_workers(const StoredSlot& stored, std::uint32_t max_del
   return is_exhausted ? max_delivery_count : stored.lost_worker_count;
 }
 
+std::uint32_t count_unobserved_exits(const StoredSlot& stored) {
+  const int held_count = stored.state == StoredSlotState::kHeld ? 1 : 0;
+  return std::max(static_cast<int>(stored.delivery_count - stored.lost_worker_count) - held_count,
+                  0);
+}
+
 }  // namespace
 
 SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
@@ -30,7 +36,8 @@ SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
         .state = state,
         .key = stored.key,
         .is_possible_redelivery = true,
-        .lost_worker_count = count_lost_workers(stored, options.max_delivery_count)};
+        .lost_worker_count = count_lost_workers(stored, options.max_delivery_count),
+        .unobserved_exit_count = count_unobserved_exits(stored)};
   }
 }
 
@@ -122,9 +129,12 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
   slot.lost_worker_count =
       std::max(slot.lost_worker_count, frame.delivery_counts.lost_worker_count);
   slot.refetch_count = std::max(slot.refetch_count, frame.delivery_counts.refetch_count);
+  // A move deletes the slot that counts these, so the log takes them with the fence's confirmation.
+  if (frame.fence != AttemptId{})
+    slot.refetch_count += std::exchange(slot.unobserved_exit_count, 0);
   // The delivery before the first refetch counts too.
-  if (slot.is_refetch_uncounted &&
-      slot.refetch_count + 1 >= get_total_delivery_limit(options_.max_delivery_count)) {
+  if (slot.refetch_count + (slot.is_refetch_uncounted ? 1 : 0) >=
+      get_total_delivery_limit(options_.max_delivery_count)) {
     slot.lost_worker_count = std::max(slot.lost_worker_count, options_.max_delivery_count);
   }
   is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
@@ -231,6 +241,9 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
     if (!slot.is_quarantine_allowed) return;
     slot.state = State::kQuarantining;
     output_.quarantine_slot(slot_index);
+  } else if (slot.is_refetch_uncounted && is_worker_absent_) {
+    // The offer counts, because a frame that ends the receiver leaves no record of its acquisition.
+    slot.redelivery_time = kNever;
   } else if (!must_wait_for_delivery(slot)) {
     if (needs_isolation(slot)) restart_isolation_timeout();
     if (std::exchange(slot.is_refetch_uncounted, false)) {
@@ -274,9 +287,9 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) 
   slot.has_shared_worker |= is_worker_shared;
   // Another frame may have caused the exit, which must not use up this one's last delivery.
   const bool is_ambiguous = is_worker_shared && is_last_delivery(slot);
-  slot.shared_last_delivery_count += is_ambiguous;
+  slot.refetch_count += is_ambiguous;
   const bool is_repeated =
-      is_ambiguous && slot.lost_worker_count + slot.shared_last_delivery_count <
+      is_ambiguous && slot.lost_worker_count + slot.refetch_count <
                           get_total_delivery_limit(options_.max_delivery_count);
   if (!is_repeated) ++slot.lost_worker_count;
   if (!is_exhausted(slot)) slot.redelivery_time = kNever;

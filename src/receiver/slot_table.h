@@ -23,6 +23,8 @@ class SlotTable {
   bool discard_corrupt_frame(FrameKey key);
   void discard_corrupt_slot(SlotIndex slot_index);
 
+  // A refetched frame is not offered while no worker is present.
+  void set_worker_absent(bool is_absent) { is_worker_absent_ = is_absent; }
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
   void begin_redelivery_delays(TimePoint now);
   void end_redelivery_delays(TimePoint now);
@@ -77,11 +79,13 @@ class SlotTable {
     bool is_possible_redelivery = false;
     bool is_refetch_uncounted = false;
     std::uint32_t lost_worker_count = 0;  // As in DeliveryCounts, like the next.
+    // Also counts the other deliveries that only the total limit bounds: shared last deliveries,
+    // and from a fence on, unobserved_exit_count.
     std::uint32_t refetch_count = 0;
-    DeliveryCounts listed_counts;    // In the latest view.
-    bool has_shared_worker = false;  // A worker has exited with this frame and another.
+    std::uint32_t unobserved_exit_count = 0;  // Of workers, while no receiver process ran.
+    DeliveryCounts listed_counts;             // In the latest view.
+    bool has_shared_worker = false;           // A worker has exited with this frame and another.
     bool is_hung = false;
-    std::uint32_t shared_last_delivery_count = 0;
     // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
     std::optional<TimePoint> redelivery_time;
   };
@@ -110,6 +114,7 @@ class SlotTable {
   bool has_view_ = false;
   bool is_handing_over_ = false;
   bool is_changed_ = false;
+  bool is_worker_absent_ = false;
   bool was_isolating_ = false;  // At the last advance_isolation.
   bool is_isolation_overdue_ = false;
   // It rotates, so that a worker which needs several frames does not get the same ones each time.

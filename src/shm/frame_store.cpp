@@ -181,7 +181,7 @@ class FrameStore::Implementation {
 
   WorkerStatus get_worker_status() const {
     WorkerStatus status{.has_unread_signal = worker_notifier_.wait_for_signal(0s)};
-    bool has_lost_worker = false;
+    bool has_waiting_frame = false;
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
       const SlotHeader& slot = get_slot(index);
       if (slot.has_open_offer()) {
@@ -190,12 +190,11 @@ class FrameStore::Implementation {
         status.held_slots.push_back(
             {index, file.find_locking_process(get_process_lock_offset(index))});
       } else if (slot.is_sealed() && !slot.is_released()) {
-        has_lost_worker |=
-            is_worker_shared_[index] || slot.load_field(SlotField::kLostWorkerCount) > 0;
+        has_waiting_frame = true;
       }
     }
-    status.is_absent =
-        (status.has_open_offer || has_lost_worker) && !file.is_locked_elsewhere(kClientLockOffset);
+    status.is_absent = (status.has_open_offer || has_waiting_frame) &&
+                       !file.is_locked_elsewhere(kClientLockOffset);
     return status;
   }
 

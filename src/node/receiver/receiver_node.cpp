@@ -191,6 +191,8 @@ class ReceiverNode final : ReceiverOutput {
   FrameCopier::Callbacks make_copier_callbacks() {
     return {[this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
               store_.seal_slot(assembly.slot_index, assembly.key, pieces);
+              // The offer of a refetched frame depends on a current WorkerStatus::is_absent.
+              if (assembly.is_saved) worker_check_time_ = loop_.get_time();
               slot_writer_.sync_slot(assembly.slot_index, [this, attempt = assembly.attempt] {
                 receiver_.complete_assembly(attempt);
               });

@@ -88,6 +88,13 @@ TEST_F(FrameBufferTest, WorkerIsAbsentWhileAFrameAwaitsItsRedelivery) {
   EXPECT_FALSE(store->get_worker_status().is_absent);
 }
 
+TEST_F(FrameBufferTest, WorkerIsAbsentWhileAFrameAwaitsItsFirstOffer) {
+  seal_frame(0, 10);
+  EXPECT_FALSE(store->get_worker_status().is_absent);
+  consumer.reset();
+  EXPECT_TRUE(store->get_worker_status().is_absent);
+}
+
 TEST_F(FrameBufferTest, WorkerThatExitsWhileTheReceiverIsDownIsNotCounted) {
   offer_frame(0, 10);
   std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);

@@ -155,6 +155,48 @@ TEST_F(ReceiverCopiesTest, FrameThatIsLostWithEveryBufferIsExhaustedAfterTheDeli
   EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
 }
 
+TEST_F(ReceiverCopiesTest, RefetchCountsOnlyOnceAWorkerIsPresent) {
+  start_receiver();
+  receiver_->set_worker_status({.is_absent = true});
+  refetch_frames({{.key = kKey, .attempt = kAttempt, .is_saved = true}});
+  receiver_->advance_time(now_ += 1s);
+  EXPECT_THAT(output_.report.workers.deliveries, IsEmpty());
+  receiver_->set_worker_status({});
+  receiver_->advance_time(now_);
+  receiver_->advance_time(now_ += 1s);
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_EQ(output_.report.workers.deliveries.at(0).counts, (DeliveryCounts{0, 1}));
+}
+
+TEST_F(ReceiverCopiesTest, ExitsWithSeveralFramesAddUpAcrossMoves) {
+  DeliveryCounts counts;
+  int exit_count = 0;
+  for (; exit_count < 30 && output_.report.workers.exhausted_frames.empty(); ++exit_count) {
+    start_receiver();
+    receive_view({{.key = kKey, .attempt = kAttempt, .delivery_counts = counts}});
+    receiver_->complete_assembly(kAttempt);
+    receive_view({{.key = kKey, .is_saved = true, .delivery_counts = counts}});
+    receiver_->record_worker_loss(0, /*is_worker_shared=*/true);
+    receiver_->advance_time(now_);
+    for (const auto& delivery : output_.report.workers.deliveries) counts = delivery.counts;
+  }
+  EXPECT_EQ(exit_count, 12);
+}
+
+TEST_F(ReceiverCopiesTest, ExitsWithTheReceiverAddUpAcrossMoves) {
+  DeliveryCounts counts;
+  int exit_count = 0;
+  for (; exit_count < 30 && output_.report.workers.exhausted_frames.empty(); ++exit_count) {
+    start_receiver({{0, kKey, StoredSlotState::kSealed, 1, 0}});
+    receiver_->set_worker_status({.is_absent = true});
+    receive_view({{.key = kKey, .is_saved = true, .delivery_counts = counts}});
+    EXPECT_THAT(output_.report.workers.deliveries, IsEmpty());
+    receive_view({{.key = kKey, .is_saved = true, .fence = kAttempt, .delivery_counts = counts}});
+    for (const auto& delivery : output_.report.workers.deliveries) counts = delivery.counts;
+  }
+  EXPECT_EQ(exit_count, 12);
+}
+
 TEST_F(ReceiverCopiesTest, FrameBehindOneThatDestroysTheBufferIsNotCounted) {
   start_receiver({}, 2);
   refetch_frames(
