@@ -99,10 +99,11 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     if (auto refusal = check_silent_senders()) return refusal;
   }
   plan_stop(request.last_frame_id);
-  // If a recovery has lost the readouts' position, and no frame has come since, the operator's
-  // holds.
+  // If a recovery has left no frame of the run, and none has come since, the operator's id is the
+  // only evidence of the readouts' position.
   const bool is_position_lost =
-      state_.decision_loss.uncertain_end == FrameKey{run.run_id, kMaxFrameId};
+      state_.decision_loss.uncertain_end == FrameKey{run.run_id, kMaxFrameId} &&
+      boundaries_.find_end_frame_id(run) <= run.first_frame_id;
   if (!request.last_frame_id || request.has_readout_ended || is_position_lost) {
     plan_.commands.emplace_back(ReachRunEnd{run.run_id});
   }

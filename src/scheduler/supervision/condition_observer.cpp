@@ -86,9 +86,13 @@ NodeCondition ConditionObserver::find_sender_condition(SenderId sender_id,
                                                        const SenderTraffic& traffic,
                                                        TimePoint now) const {
   const SenderHealth& health = farm_.get_sender(sender_id);
-  if (health.is_disconnected) return NodeCondition::kDisconnected;
+  const NodeCondition condition = state_.senders[to_integer(sender_id)].condition;
+  // The connection of a cut path times out later. The next leader must not take that for an exit.
+  if (health.is_disconnected && (health.has_exited || condition != NodeCondition::kSilent)) {
+    return NodeCondition::kDisconnected;
+  }
   // An earlier leader may have seen the connection close.
-  if (state_.senders[to_integer(sender_id)].condition == NodeCondition::kDisconnected &&
+  if (condition == NodeCondition::kDisconnected &&
       farm_.get_sender_liveness(sender_id, now) != Liveness::kUp) {
     return NodeCondition::kDisconnected;
   }

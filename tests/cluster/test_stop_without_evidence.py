@@ -1,0 +1,78 @@
+"""A stop gives up no frames on evidence that an election or a recovery has lost."""
+
+import signal
+import time
+from contextlib import ExitStack
+
+import pytest
+from cluster_harness import wait_until
+from operator_cluster import SCHEDULERS, SENDERS
+from test_commands_in_outages import open_producers, publish_frames, restart_nodes
+from test_scheduler_recovery import start_schedulers, wait_for_recovery
+
+
+class EarlyStopError(Exception):
+    """The only failure that the test of the open bug expects."""
+
+
+def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_cluster):
+    cluster = operator_cluster
+    cluster.run_json("run", "start", "--wait")
+    for name in SENDERS:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
+    wait_until(
+        lambda: (
+            len(cluster.select_records("condition_observed", condition="silent", role="sender"))
+            >= len(SENDERS)
+        )
+    )
+    # For the leader, this is like the timeout of a cut path's connections.
+    for name in SENDERS:
+        cluster.kill_node(name)
+    time.sleep(1)
+    restart_nodes(cluster, [cluster.get_status()["leader"]])
+    wait_for_recovery(cluster)
+    assert cluster.run_json("run", "stop", "--timeout", 4, exit_status=3)["nodes"] == list(SENDERS)
+
+
+@pytest.mark.parametrize(
+    "frame_count",
+    [
+        10,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=EarlyStopError,
+                reason="a run without a known frame may have lost all of its records",
+            ),
+        ),
+    ],
+)
+def test_planned_end_survives_a_pause_after_a_forced_recovery(operator_cluster, frame_count):
+    cluster = operator_cluster
+    cluster.run_json("run", "start", "--wait")
+    with ExitStack() as stack:
+        publish_frames(open_producers(stack, cluster), range(frame_count))
+        cluster.wait_for_output(["run", "report"], lambda report: report["saved"] == frame_count)
+    # In this order, no other replica is elected, so the forced one has the newest log.
+    leader = cluster.get_status()["leader"]
+    for name in sorted(SCHEDULERS, key=lambda name: name == leader):
+        cluster.kill_node(name)
+    cluster.remove_restart_records()
+    for name in SENDERS:
+        cluster.kill_node(name)
+    cluster.run_json("replica", "recover", "--name", leader, "--force")
+    start_schedulers(cluster)
+    wait_for_recovery(cluster)
+    for name in SENDERS:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: status["senders"]["up"] == len(SENDERS))
+    result = cluster.run_command("run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 5)
+    if result.returncode == 0:
+        raise EarlyStopError(result.stdout)
+    assert result.returncode == 3, result.stderr
+    with ExitStack() as stack:
+        publish_frames(open_producers(stack, cluster), range(frame_count, 20))
+        cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait")
+    assert cluster.run_json("run", "report")["saved"] == 20
