@@ -222,8 +222,16 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
   // The latest id of a sender that has just stalled is out of date.
   const auto current_id =
       tracker_.find_reached_frame_id(select_reporting_senders(senders, timing_.get_lag_timeout()));
+  // So is that of a stalled readout, but fewer than half of the readouts move no boundary.
+  std::vector<SenderId> publishing_senders = senders;
+  std::erase_if(publishing_senders, [&](SenderId id) {
+    return !next.contains_sender(id) ||
+           tracker_.get_readout(id).publish_time < now_ - timing_.get_lag_timeout();
+  });
+  if (2 * publishing_senders.size() < next.senders.size()) publishing_senders.clear();
   const FrameId position =
-      find_position(next, std::max(current_id, tracker_.find_reached_frame_id(senders)));
+      find_position(next, std::max({current_id, tracker_.find_reached_frame_id(senders),
+                                    tracker_.find_reached_frame_id(publishing_senders)}));
   if (std::ranges::includes(next.senders, senders)) {
     next.first_frame_id = find_exclusion_boundary(position, senders);
   } else {

@@ -15,7 +15,8 @@ constexpr std::uint64_t kSnapshotIndex = 1000;
 class CommittedPrefixTest : public testing::Test {
  protected:
   void append_command(std::uint64_t term, const Command& command) {
-    log_.entries.push_back({term, EntryType::kCommand, encode(CommandBatch{.commands = {command}})});
+    log_.entries.push_back(
+        {term, EntryType::kCommand, encode(CommandBatch{.commands = {command}})});
   }
 
   void append_drops(std::uint64_t term, int count) {

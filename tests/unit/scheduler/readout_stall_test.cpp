@@ -1,0 +1,32 @@
+#include "run_fixture.h"
+
+namespace tfb {
+namespace {
+
+using ReadoutStallTest = RunTest;
+
+TEST_F(ReadoutStallTest, RestartBeginsAboveTheIdsThatTheOtherReadoutHasSkipped) {
+  start_run(2);
+  sources_[0].skip_period = 10;
+  advance_by(1s);
+  sources_[1].is_publishing = false;
+  advance_by(950ms);
+  const ContinueRunRequest request{.previous_run_id = kRunId, .run_id = kRunId + 1};
+  ASSERT_EQ(execute_request(request).status, CommandStatus::kDone);
+  EXPECT_GT(get_run().first_frame_id, next_frame_id_ / 10 * 10);
+}
+
+TEST_F(ReadoutStallTest, InclusionBeginsAheadOfTheReadoutThatPublishes) {
+  start_run(3);
+  advance_by(1s);
+  ASSERT_EQ(exclude_sender(0).status, CommandStatus::kDone);
+  advance_by(2s);
+  sources_[1].is_publishing = false;
+  advance_by(900ms);
+  const ContinueRunRequest request{.previous_run_id = kRunId, .included_patterns = {"0"}};
+  ASSERT_EQ(execute_request(request).status, CommandStatus::kDone);
+  EXPECT_GT(get_run().first_frame_id, next_frame_id_);
+}
+
+}  // namespace
+}  // namespace tfb
