@@ -15,7 +15,7 @@ struct HeldSlot {
 
 // The workers of one frame buffer at one moment.
 struct WorkerStatus {
-  // A slot is offered, or has lost its worker, while no client has the buffer open.
+  // A slot holds a frame for the workers while no client has the buffer open.
   bool is_absent = false;
   bool has_open_offer = false;
   bool has_unread_signal = false;  // No worker has asked for a frame since the latest offer.
@@ -35,7 +35,8 @@ struct DeliveryCounts {
   bool operator==(const DeliveryCounts&) const = default;
 
   std::uint32_t lost_worker_count = 0;
-  std::uint32_t refetch_count = 0;  // The refetches after which it was offered.
+  // Deliveries whose end proves nothing: after a refetch, or with other frames or the receiver.
+  std::uint32_t refetch_count = 0;
 };
 
 struct DeliveryReport {
