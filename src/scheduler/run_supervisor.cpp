@@ -25,6 +25,21 @@ void revoke_blocked_attempts(const ClusterState& state, const FrameTracker& trac
   }
 }
 
+// True if at least half of the readouts have stalled while another has gone on, and can still
+// catch up. The readouts' position then lies in the past.
+bool is_position_stale(const RunInfo& run, const FrameTracker& tracker, const Timing& timing,
+                       TimePoint now) {
+  TimePoint newest_time = kLongAgo;
+  for (const SenderId id : run.senders) {
+    newest_time = std::max(newest_time, tracker.get_readout(id).publish_time);
+  }
+  const auto stalled_count = std::ranges::count_if(run.senders, [&](SenderId id) {
+    const TimePoint time = tracker.get_readout(id).publish_time;
+    return time > now - timing.get_drop_age() && newest_time - time > timing.get_lag_timeout();
+  });
+  return std::cmp_greater_equal(2 * stalled_count, run.senders.size());
+}
+
 }  // namespace
 
 ListSenders make_sender_list(const ReplicaOptions& options) {
@@ -97,14 +112,18 @@ bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint
   if (const auto* stop = std::get_if<StopRunRequest>(&command.request)) {
     return must_defer_stop(*stop, now);
   }
-  if (!std::holds_alternative<ContinueRunRequest>(command.request)) return false;
+  const auto* continuation = std::get_if<ContinueRunRequest>(&command.request);
+  if (continuation == nullptr) return false;
   const auto has_backlog = [&](SenderId id) {
     return farm_.get_sender_liveness(id, now) == Liveness::kUp &&
            tracker_.get_readout(id).report_time < now - farm_.get_sender_timeout();
   };
   const auto backlog_count = std::ranges::count_if(state_.run.senders, has_backlog);
+  // An exclusion does not wait, because it saves the frames that a stalled readout blocks.
   return can_continue_run(state_) &&
          (std::cmp_greater_equal(2 * backlog_count, state_.run.senders.size()) ||
+          (continuation->excluded_patterns.empty() &&
+           is_position_stale(state_.run, tracker_, timing_, now)) ||
           (state_.is_run_start_open && get_boundaries(now).can_start_move_down()));
 }
 

@@ -82,3 +82,12 @@ def test_exclusion_begins_above_the_frames_that_are_dropped(operator_cluster, pr
     wait_for_outcome(producers[0], 60, "missing_piece")
     run = operator_cluster.run_json("run", "restart", "--exclude", SENDERS[0])["run"]
     require_bound(run["first_frame_id"] > 60, run)
+
+
+@mark_open_bug("a stall of all readouts looks like a pause of the detector")
+def test_inclusion_begins_above_the_frames_of_a_stall(operator_cluster, producers):
+    save_frames(producers, range(10))
+    operator_cluster.run_json("run", "restart", "--exclude", SENDERS[1])
+    time.sleep(1)  # The detector takes the frames 10 to 109, which the readout has not published.
+    run = operator_cluster.run_json("run", "restart", "--include", SENDERS[1])["run"]
+    require_bound(run["first_frame_id"] > 109, run)

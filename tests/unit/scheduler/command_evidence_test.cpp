@@ -148,6 +148,22 @@ TEST_F(CommandEvidenceTest, StopOfARunWhoseSendersStaySilentNeedsAnOption) {
             next_frame_id_);
 }
 
+TEST_F(CommandEvidenceTest, InclusionWaitsWhileHalfOfTheReadoutsStall) {
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  advance_by(3s);
+  const ContinueRunRequest request{.previous_run_id = get_run().run_id, .included_patterns = {"2"}};
+  const FrameId first_delayed_id = next_frame_id_;
+  sources_[1].is_publishing = false;
+  advance_by(900ms);
+  ASSERT_EQ(submit_command({"test", request}).status, kDeferred);
+  for (FrameId id = first_delayed_id; id < next_frame_id_; ++id) publish_piece(1, id);
+  sources_[1].is_publishing = true;
+  advance_by(50ms);
+  const CommandResult result = execute_request(request);
+  ASSERT_EQ(result.status, CommandStatus::kDone);
+  EXPECT_GT(result.run.first_frame_id, next_frame_id_);
+}
+
 TEST_F(CommandEvidenceTest, RunWhoseSendersHaveExitedCanBeStopped) {
   for (Source& source : sources_) source.is_up = false;
   for (const SenderId id : get_run().senders) farm_->record_sender_disconnect(id, now_);
