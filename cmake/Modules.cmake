@@ -47,9 +47,10 @@ function(tfb_add_program name source)
 endfunction()
 
 # Builds every .cpp file of the current directory as the GoogleTest program <name>_test.
-# Other arguments are its libraries, and THREADED if the code under test uses threads.
+# Other arguments are its libraries, and THREADED if the code under test uses threads, and
+# SHARD_COUNT to divide its tests among processes that run in parallel.
 function(tfb_add_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test THREADED "" "")
+  cmake_parse_arguments(PARSE_ARGV 1 test THREADED SHARD_COUNT "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE
@@ -57,6 +58,15 @@ function(tfb_add_test name)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   add_test(NAME ${name} COMMAND ${name}_test)
+  if(test_SHARD_COUNT)
+    math(EXPR last_index "${test_SHARD_COUNT} - 1")
+    set(environment GTEST_TOTAL_SHARDS=${test_SHARD_COUNT} GTEST_SHARD_INDEX=)
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT "${environment}0")
+    foreach(index RANGE 1 ${last_index})
+      add_test(NAME ${name}_shard_${index} COMMAND ${name}_test)
+      set_tests_properties(${name}_shard_${index} PROPERTIES ENVIRONMENT "${environment}${index}")
+    endforeach()
+  endif()
   if(test_THREADED)
     set_tests_properties(${name} PROPERTIES LABELS threaded)
     add_dependencies(threaded_tests ${name}_test)

@@ -305,8 +305,8 @@ class RestorationPlanner {
   }
 
   // For a continued run of which the journal has only the catalog's entry and the outcomes.
-  RunInfo infer_run(const JournalCheckpoint& checkpoint, RunId run_id, RunInfo last) const {
-    RunInfo run = run_id == state_.run.run_id ? state_.run : std::move(last);
+  RunInfo infer_run(const JournalCheckpoint& checkpoint, RunId run_id, const RunInfo& last) const {
+    RunInfo run = run_id == state_.run.run_id ? state_.run : last;
     const RunCatalog::Entry& entry = checkpoint.run_catalog.entries.at(run_id);
     const auto span = checkpoint.outcomes.spans.lower_bound({run_id, 0});
     if (entry.previous_run_id != 0) {

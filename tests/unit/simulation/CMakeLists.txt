@@ -1,1 +1,1 @@
-tfb_add_test(simulator tfb_simulation)
+tfb_add_test(simulator SHARD_COUNT 12 tfb_simulation)
