@@ -7,8 +7,7 @@ were dropped because the included readout waited for its run.
 
 **Cause:** As in [restart-repeats-skipped-ids](bug-restart-repeats-skipped-ids.md).
 
-**Fix:** The same. **Still open:** if more than half of the readouts stall, nothing tells their position, and a boundary
-can lie in the past.
+**Fix:** The same. If more than half of the readouts stall, [the restart waits](bug-restart-in-readout-stall.md).
 
 **Cost:** None.
 

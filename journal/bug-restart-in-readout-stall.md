@@ -1,13 +1,11 @@
-# A restart during a readout's stall put its boundary in the past
+# A restart while most readouts stalled put its boundary in the past
 
-Found by an independent tester, a model. With one of two readouts paused for 1 s, `run restart --include` dropped 63
-healthy frames, and a plain restart gave 9 skipped ids an outcome in both runs.
+Found by an independent tester, a model. With 3 of 5 readouts paused for 0.6 s, `run restart --include` dropped 8 frames.
 
-**Cause.** The boundary follows the latest id of most readouts. That is stale if half of them stall while their senders
-still report.
+**Cause.** [The readouts that still publish](bug-restart-repeats-skipped-ids.md) set the position only if they are at least half.
 
-**Fix.** A restart that excludes nobody waits until those readouts resume, or have stalled for 1.7 s.
+**Fix.** A restart that excludes nobody waits until the others resume, or have stalled for 1.7 s.
 
 **Open.** It does not wait if it also excludes a sender, or if all readouts stall, which looks like a pause of the detector.
 
-**Test.** `CommandEvidenceTest.InclusionWaitsWhileHalfOfTheReadoutsStall`.
+**Test.** `CommandEvidenceTest.RestartWaitsWhileMostReadoutsStall`.

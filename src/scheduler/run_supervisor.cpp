@@ -25,7 +25,7 @@ void revoke_blocked_attempts(const ClusterState& state, const FrameTracker& trac
   }
 }
 
-// True if at least half of the readouts have stalled while another has gone on, and can still
+// True if over half of the readouts have stalled while another has gone on, and can still
 // catch up. The readouts' position then lies in the past.
 bool is_position_stale(const RunInfo& run, const FrameTracker& tracker, const Timing& timing,
                        TimePoint now) {
@@ -37,7 +37,7 @@ bool is_position_stale(const RunInfo& run, const FrameTracker& tracker, const Ti
     const TimePoint time = tracker.get_readout(id).publish_time;
     return time > now - timing.get_drop_age() && newest_time - time > timing.get_lag_timeout();
   });
-  return std::cmp_greater_equal(2 * stalled_count, run.senders.size());
+  return std::cmp_greater(2 * stalled_count, run.senders.size());
 }
 
 }  // namespace

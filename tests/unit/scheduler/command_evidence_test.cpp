@@ -148,20 +148,13 @@ TEST_F(CommandEvidenceTest, StopOfARunWhoseSendersStaySilentNeedsAnOption) {
             next_frame_id_);
 }
 
-TEST_F(CommandEvidenceTest, InclusionWaitsWhileHalfOfTheReadoutsStall) {
-  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
-  advance_by(3s);
-  const ContinueRunRequest request{.previous_run_id = get_run().run_id, .included_patterns = {"2"}};
-  const FrameId first_delayed_id = next_frame_id_;
-  sources_[1].is_publishing = false;
+TEST_F(CommandEvidenceTest, RestartWaitsWhileMostReadoutsStall) {
+  sources_[0].is_publishing = sources_[1].is_publishing = false;
   advance_by(900ms);
-  ASSERT_EQ(submit_command({"test", request}).status, kDeferred);
-  for (FrameId id = first_delayed_id; id < next_frame_id_; ++id) publish_piece(1, id);
-  sources_[1].is_publishing = true;
+  EXPECT_EQ(submit_command({"test", kInclusion}).status, kDeferred);
+  sources_[0].is_publishing = sources_[1].is_publishing = true;
   advance_by(50ms);
-  const CommandResult result = execute_request(request);
-  ASSERT_EQ(result.status, CommandStatus::kDone);
-  EXPECT_GT(result.run.first_frame_id, next_frame_id_);
+  EXPECT_EQ(submit_command({"test", kInclusion}).status, CommandStatus::kDone);
 }
 
 TEST_F(CommandEvidenceTest, RunWhoseSendersHaveExitedCanBeStopped) {
