@@ -14,7 +14,6 @@ is not shared. A process identifies itself by a random number instead of its id.
 as another worker hangs.
 
 **Cost.** One `pwrite` for each abandoned frame. A consumer that abandons a frame while it holds another
-still causes isolation, and so does a worker with the library of 0.2.0. A batch that is spread over
-several consumers and abandoned without an exit counts as separate failures.
+still causes isolation, and so does a worker with the library of 0.2.0.
 
-**Tests.** The last four tests in `tests/unit/client/worker_process_test.cpp`.
+**Tests.** The last five tests in `tests/unit/client/worker_process_test.cpp`.

@@ -9,9 +9,11 @@ pieces, which had been saved and released since. Each got `duplicate_piece`.
 **Fix.** The buffer records the version of the state file, in a word that was padding. If it is behind
 at the start, a missing checksum proves nothing, and the piece gets its frame's outcome.
 
-**Cost.** At the first start after a restore or an upgrade, a piece that was repeated while the sender
-was down gets `saved`: nothing tells the two apart. If the sender restarts again before it has
-registered, the restored pieces get `duplicate_piece`.
+**Cost.** At the first start after a restore, a piece that was repeated while the sender was down gets
+`saved`: nothing tells the two apart.
+
+**Still open.** The restored pieces get `duplicate_piece` if `sender.state` is lost too (an expected
+failure), or if the sender restarts again before it has registered.
 
 **Tests.** `tests/cluster/test_repeated_pieces.py`, and
 `OnlyABufferThatIsOlderThanTheStateCountsAsRestored` in `tests/unit/client/piece_integrity_test.cpp`.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
 
@@ -71,24 +73,31 @@ class SlotHolder {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
     write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
-    independent_slot_mask_ &= ~(std::uint64_t{1} << frame.holder_.get_deleter().slot_index);
+    abandonment_counts_[frame.holder_.get_deleter().slot_index].reset();
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
-    if ((independent_slot_mask_ >> index & 1) != 0) record_abandonment(index);
+    if (abandonment_counts_[index]) record_abandonment(index);
+    abandonment_counts_[index].reset();
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
-  // The frames of other consumers cannot be the cause, unlike when the process exits.
+  static std::atomic<std::uint64_t>& get_process_abandonment_count() {
+    static std::atomic<std::uint64_t> count = 0;
+    return count;
+  }
+
+  // The frames of other consumers cannot be the cause, unless the process has abandoned one during
+  // this delivery: an exception that ends the process abandons its frames one at a time.
   void record_abandonment(SlotIndex index) noexcept {
-    independent_slot_mask_ = 0;
-    if (held_slot_mask_ != 0) return;
+    const bool is_first = get_process_abandonment_count()++ == abandonment_counts_[index];
+    if (!is_first || held_slot_mask_ != 0) return;
     try {
       write_integer(buffer_.get_layout().slots[index].worker_process_id,
                     process_id_ | SlotHeader::kAbandonedAloneFlag);
@@ -149,7 +158,7 @@ class SlotHolder {
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
     write_integer(slot.worker_process_id, process_id_);
     write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
-    independent_slot_mask_ |= std::uint64_t{1} << index;
+    abandonment_counts_[index] = get_process_abandonment_count().load();
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -185,8 +194,8 @@ class SlotHolder {
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
-  // The delivered frames during which this consumer has abandoned no other.
-  std::uint64_t independent_slot_mask_ = 0;
+  // For each delivered, unreleased frame: the process's abandonment count at its acquisition.
+  std::array<std::optional<std::uint64_t>, kMaxSlotCount> abandonment_counts_{};
   std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
   std::uint32_t process_id_ = owner_.get_random_id() & ~SlotHeader::kAbandonedAloneFlag;
 };

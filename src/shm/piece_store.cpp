@@ -87,8 +87,10 @@ class PieceStore::Implementation {
     if (is_buffer_new) layout_.is_state_outdated->store(1);
     may_have_lost_state = layout_.is_state_outdated->load() != 0 || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
-    may_be_restored =
-        layout_.state_version->exchange(state_file.get_version()) < state_file.get_version();
+    // Release 0.2.0 writes neither last_file_id nor state_version.
+    const bool has_state_version = is_buffer_new || layout_.last_file_id->load() != 0;
+    const std::uint64_t state_version = layout_.state_version->exchange(state_file.get_version());
+    may_be_restored = has_state_version && state_version < state_file.get_version();
     layout_.sender->file_id.store(file_.get_file_id());
     layout_.last_file_id->store(file_.get_file_id());
     layout_.sender->begin_generation();

@@ -43,7 +43,21 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
 
 
-def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(operator_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "is_state_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only sender.state reveals the restore"
+            ),
+        ),
+    ],
+)
+def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
+    operator_cluster, tmp_path, is_state_lost
+):
     producers = start_run(operator_cluster)
     publish_frames(producers, range(1))
     path = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
@@ -62,6 +76,8 @@ def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(operator_cluster, tm
     producers[0].close()
     stop_node(operator_cluster, SENDERS[0])
     shutil.copyfile(tmp_path / "backup", path)
+    if is_state_lost:
+        path.with_name("sender.state").unlink()
     operator_cluster.start_node(SENDERS[0])
 
     producer = open_producer(operator_cluster, SENDERS[0])

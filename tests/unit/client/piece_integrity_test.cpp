@@ -177,6 +177,15 @@ TEST_F(PieceIntegrityTest, OnlyABufferThatIsOlderThanTheStateCountsAsRestored) {
   EXPECT_TRUE(store->may_be_restored());
 }
 
+TEST_F(PieceIntegrityTest, BufferWithoutAStateVersionDoesNotCountAsRestored) {
+  store->store_state(get_text_bytes("state"));
+  store.reset();
+  // Both words are padding in release 0.2.0.
+  layout.state_version->store(0);
+  layout.last_file_id->store(0);
+  EXPECT_FALSE(store.emplace(options).may_be_restored());
+}
+
 TEST_F(PieceIntegrityTest, SenderWithAnotherBootIdKeepsItsOwnFileOnTmpfsAfterAnOrderlyExit) {
   store.reset();
   publish_text(0, "queued");

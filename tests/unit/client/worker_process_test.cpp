@@ -65,6 +65,16 @@ TEST_F(FrameBufferTest, FramesThatOneConsumerAbandonsBeforeOnePollAreShared) {
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true), make_loss(1, true)));
 }
 
+TEST_F(FrameBufferTest, FramesThatAreAbandonedAfterOneOfAnotherConsumerAreShared) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  FrameConsumer other_consumer(directory.get_path());
+  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
+  frames[0].reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false)));
+  frames[1].reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, true)));
+}
+
 TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   ChildProcess([&] {

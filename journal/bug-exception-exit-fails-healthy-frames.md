@@ -1,0 +1,17 @@
+# An exit by an exception made healthy frames fail
+
+**Found by:** An independent tester, a model.
+
+**How it showed:** An asyncio worker had four tasks with one consumer each. A corrupt frame raised an uncaught
+exception, and 1 to 8 of 64 healthy frames ended `failed`.
+
+**Cause:** The unwinding abandons the frames one consumer at a time, and each counted as [abandoned
+alone](bug-abandoned-frame-stalls-receiver.md).
+
+**Fix:** A frame counts as abandoned alone only if its process has abandoned no other during its delivery.
+
+**Cost:** One atomic operation for each frame. Of two corrupt frames that two threads hold at once, the second gets its
+last delivery in isolation. The first frame that an exiting process abandons still counts as its own failure, even if
+the exception came from elsewhere.
+
+**Tests:** `FramesThatAreAbandonedAfterOneOfAnotherConsumerAreShared` in `tests/unit/client/worker_process_test.cpp`.
