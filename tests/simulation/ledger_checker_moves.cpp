@@ -70,7 +70,10 @@ void LedgerChecker::check_failure(FrameKey key) {
   if (is_exhausted(frame.recent_deliveries) && frame.exhausted_move_count >= exhausted_count) {
     // The wait for a second receiver cannot begin before the owner has had the frame.
     const auto owner_deliveries = frame.deliveries.find(frame.owner_index.value());
-    exhausted_count = std::min(frame.exhausted_move_count + 1, frame.deliveries.size());
+    const std::size_t failing_count = std::ranges::count_if(frame.deliveries, [&](auto& entry) {
+      return entry.second.crash_count > 0 || is_exhausted(entry.second);
+    });
+    exhausted_count = std::min(frame.exhausted_move_count + 1, failing_count);
     wait.begin =
         owner_deliveries != frame.deliveries.end()
             ? std::max(owner_deliveries->second.first_time, frame.recent_deliveries.first_time)

@@ -38,12 +38,12 @@ def run_seeds(profile, first_seed, seed_count, expected_violations):
 
 @mark_open_bug("an overloaded link can have under 95% goodput, or drops that name other nodes")
 def test_overloaded_links_keep_their_goodput():
-    run_seeds("overloaded", 8300068, 150, ["P9:"])
+    run_seeds("overloaded", 8300068, 200, ["P9:"])
 
 
 @mark_open_bug("on 25 Gb/s links, a retry that meets a second delay is too late")
 def test_real_size_frames_survive_tolerated_faults():
-    run_seeds("real-size", 8200569, 700, ["P3:", "P6:", "avoidable drop:"])
+    run_seeds("real-size", 8200569, 1000, ["P3:", "P6:", "avoidable drop:"])
 
 
 @mark_open_bug("stride scheduling can miss a share below 11 frames by over 1.1 frames")

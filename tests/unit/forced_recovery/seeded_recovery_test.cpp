@@ -1,4 +1,5 @@
 // Seeded forced recoveries under load. The final ledger is checked against what the clients saw.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -17,9 +18,10 @@ class RecoveryScenario {
   explicit RecoveryScenario(std::uint64_t seed)
       : cluster_(seed, seed % 2 == 0 ? kSenderJournalBytes : 8 << 10) {}
 
-  void run_phases() {
+  // After the default `registration_wait`, every replica has the registrations of the receivers.
+  void run_phases(Duration registration_wait = 500ms) {
     wait_for_replicas();
-    environment_.run_for(500ms);  // Every replica has the registrations of the receivers.
+    environment_.run_for(registration_wait);
     const bool is_overloaded = random_.draw_bool(0.4);
     if (is_overloaded) set_processing_time(80ms);
     generate_frame();
@@ -243,6 +245,15 @@ TEST(SeededForcedRecovery, TheLedgerAgreesWithTheClientsAndBuildingResumes) {
       ADD_FAILURE() << "seed=" << seed << ": " << error.what();
     }
   }
+}
+
+TEST(SeededForcedRecovery, KnownIssueFrameOfAnOwnerThatTheLogDoesNotKnowIsNotDelivered) {
+  const auto run_seeds = [] {
+    for (const std::uint64_t seed : {130, 144, 230, 234, 259, 270, 282, 362, 389}) {
+      RecoveryScenario(seed).run_phases(0ms);
+    }
+  };
+  EXPECT_THAT(run_seeds, testing::ThrowsMessage<Violation>(testing::HasSubstr("not delivered")));
 }
 
 }  // namespace
