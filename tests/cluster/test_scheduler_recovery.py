@@ -229,6 +229,9 @@ def test_restarted_nodes_reveal_old_disks(operator_cluster, tmp_path, witnesses)
     for name in witnesses + SCHEDULERS:
         cluster.start_node(name)
     wait_for_blocked_recovery(cluster, "log_incomplete")
+    # An election between the kills would leave SCHEDULERS[0] with an older log than the others.
+    for name in SCHEDULERS:
+        cluster.nodes[name].send_signal(signal.SIGSTOP)
     kill_schedulers(cluster)
     for name in set(NODES) - set(witnesses):
         cluster.start_node(name)
