@@ -18,6 +18,10 @@ from test_sender_buffers import (
 import tfb
 
 
+class FalseDuplicateError(Exception):
+    """A piece that was sent and saved has the outcome duplicate_piece."""
+
+
 @pytest.mark.parametrize(("stop_method", "run_id"), [("terminate", 1), ("kill", 1), ("kill", 2)])
 def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop_method, run_id):
     producers = start_run(operator_cluster)
@@ -50,7 +54,9 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only sender.state reveals the restore"
+                strict=True,
+                raises=FalseDuplicateError,
+                reason="only sender.state reveals the restore",
             ),
         ),
     ],
@@ -81,4 +87,7 @@ def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
     operator_cluster.start_node(SENDERS[0])
 
     producer = open_producer(operator_cluster, SENDERS[0])
-    assert wait_for_outcomes(producer, 4) == dict.fromkeys(range(4), "saved")
+    outcomes = wait_for_outcomes(producer, 4)
+    if "duplicate_piece" in outcomes.values():
+        raise FalseDuplicateError(outcomes)
+    assert outcomes == dict.fromkeys(range(4), "saved")

@@ -249,9 +249,8 @@ TEST(SeededForcedRecovery, TheLedgerAgreesWithTheClientsAndBuildingResumes) {
 
 TEST(SeededForcedRecovery, KnownIssueFrameOfAnOwnerThatTheLogDoesNotKnowIsNotDelivered) {
   const auto run_seeds = [] {
-    for (const std::uint64_t seed : {130, 144, 230, 234, 259, 270, 282, 362, 389}) {
-      RecoveryScenario(seed).run_phases(0ms);
-    }
+    // About 2% of the seeds fail, and the first one ends the loop.
+    for (std::uint64_t seed = 130; seed < 900; ++seed) RecoveryScenario(seed).run_phases(0ms);
   };
   EXPECT_THAT(run_seeds, testing::ThrowsMessage<Violation>(testing::HasSubstr("not delivered")));
 }
