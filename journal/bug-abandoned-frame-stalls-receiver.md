@@ -16,4 +16,4 @@ as another worker hangs.
 **Cost.** One `pwrite` for each abandoned frame. A consumer that abandons a frame while it holds another
 still causes isolation, and so does a worker with the library of 0.2.0.
 
-**Tests.** The last five tests in `tests/unit/client/worker_process_test.cpp`.
+**Tests.** Those of abandoned frames and containers in `tests/unit/client/worker_process_test.cpp`.

@@ -10,8 +10,9 @@ alone](bug-abandoned-frame-stalls-receiver.md).
 
 **Fix:** A frame counts as abandoned alone only if its process has abandoned no other during its delivery.
 
-**Cost:** One atomic operation for each frame. Of two corrupt frames that two threads hold at once, the second gets its
-last delivery in isolation. The first frame that an exiting process abandons still counts as its own failure, even if
-the exception came from elsewhere.
+**Cost:** One atomic operation for each frame. The fix is partial
+([a healthy frame can be first](bug-exception-exit-abandons-healthy-frame-first.md)), and
+[a burst of corrupt frames now delays a receiver](bug-corrupt-burst-stalls-receiver.md). It stays, because a saved frame
+that fails is worse than a new frame that is dropped with a reason.
 
 **Tests:** `FramesThatAreAbandonedAfterOneOfAnotherConsumerAreShared` in `tests/unit/client/worker_process_test.cpp`.

@@ -1,5 +1,6 @@
 // Clients in a process that forks, gets signals, or has a closed standard stream.
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <future>
 #include <thread>
@@ -180,7 +181,8 @@ TEST_F(FrameBufferTest, NoThreadOpensAFileAsAStandardStream) {
     const auto open_files = [&] {
       for (int count = 0; count < 20'000; ++count) {
         const auto file = open_file(directory.get_path() / kFrameBufferName, O_RDWR);
-        if (file.get() == STDOUT_FILENO || write(STDOUT_FILENO, "", 0) == 0) _exit(1);
+        // ThreadSanitizer would report a write() to the closed descriptor as a race of this test.
+        if (file.get() == STDOUT_FILENO || syscall(SYS_write, STDOUT_FILENO, "", 0) == 0) _exit(1);
       }
     };
     std::vector<std::thread> threads(4);

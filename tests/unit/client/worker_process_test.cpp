@@ -1,4 +1,5 @@
 // What the receiver learns about the process that holds a slot.
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 
 #include "frame_fixture.h"
@@ -73,6 +74,29 @@ TEST_F(FrameBufferTest, FramesThatAreAbandonedAfterOneOfAnotherConsumerAreShared
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false)));
   frames[1].reset();
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, true)));
+}
+
+TEST_F(FrameBufferTest, KnownIssueHealthyFrameThatAnExitAbandonsFirstIsNotShared) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  ChildProcess([&] {
+    std::array consumers{FrameConsumer(directory.get_path()), FrameConsumer(directory.get_path())};
+    std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
+    for (auto& frame : frames) frame.reset();
+    _exit(1);
+  }).wait_for_status();
+  const auto events = store->poll_events();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(events, ElementsAre(make_loss(0, true), make_loss(1, true))),
+                          "element #0");
+}
+
+TEST_F(FrameBufferTest, KnownIssueCorruptFramesOfTwoThreadsAreShared) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  FrameConsumer other_consumer(directory.get_path());
+  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
+  for (auto& frame : frames) frame.reset();  // The process continues.
+  const auto events = store->poll_events();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(events, ElementsAre(make_loss(0, false), make_loss(1, false))), "element #1");
 }
 
 TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
