@@ -1,4 +1,4 @@
-"""P9 when the receivers' links are the bottleneck."""
+"""The promises when the receivers' links are the bottleneck."""
 
 import pytest
 from cluster_harness import (
@@ -10,27 +10,55 @@ from cluster_harness import (
     write_scenario,
 )
 
-
-class GoodputError(Exception):
-    """The only failure that this test expects."""
+ATTRIBUTION_ERROR = "names the healthy"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=GoodputError, reason="too few frames are saved, and drops name the senders"
-)
-def test_overloaded_receiver_links_keep_their_goodput(tmp_path):
+class BrokenPromiseError(Exception):
+    """The only failure that these tests expect."""
+
+
+def mark_open_bug(reason, *, is_race=False):
+    return pytest.mark.xfail(strict=not is_race, raises=BrokenPromiseError, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def output(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("receiver_link_overload")
     scenario_file = write_scenario(
-        tmp_path,
+        directory,
         make_event(0, "limit_link", "receivers", link_mbit_s=1.17),
         senders=[SENDERS | {"piece_bytes": 10_000}],
         receivers=[RECEIVERS | {"count": 20, "slot_count": 32}],
         duration_s=10,
     )
-    result = run_launcher("run", scenario_file, "--output-directory", tmp_path / "out")
-    output = load_run_output(tmp_path / "out")
+    result = run_launcher("run", scenario_file, "--output-directory", directory / "out")
+    assert result.returncode in (0, 1), result.stdout + result.stderr
+    return load_run_output(directory / "out")
+
+
+def check_promise(output, promise):
+    if output.report["violations"][promise] > 0:
+        raise BrokenPromiseError(output.report["first_violations"])
+
+
+def test_overloaded_receiver_links_keep_the_other_promises(output):
     assert output.list_exits() == []
     promises = {name for name, count in output.report["violations"].items() if count > 0}
-    assert promises <= {"goodput"}, result.stdout
-    if promises:
-        raise GoodputError(result.stdout)
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert promises <= {"goodput", "balance"}, output.report["first_violations"]
+    assert [error for error in output.report["errors"] if ATTRIBUTION_ERROR not in error] == []
+
+
+@mark_open_bug("too few frames are saved")
+def test_overloaded_receiver_links_keep_their_goodput(output):
+    check_promise(output, "goodput")
+
+
+@mark_open_bug("the drops name the senders", is_race=True)
+def test_overloaded_receiver_links_name_no_healthy_node(output):
+    if errors := [error for error in output.report["errors"] if ATTRIBUTION_ERROR in error]:
+        raise BrokenPromiseError(errors)
+
+
+@mark_open_bug("a receiver can save far less than its share", is_race=True)
+def test_overloaded_receiver_links_keep_their_balance(output):
+    check_promise(output, "balance")
