@@ -42,10 +42,14 @@ foreach(seed 1413 7215 13475 22473)
 endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 if(NOT TFB_SANITIZERS)
-  add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed 7 --seed-count
-                                             15 --jobs 2)
-  add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed 5
-                                              --seed-count 4 --jobs 2)
+  add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
+                                             2)
+  add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8
+                                              --jobs 2)
+  add_test(NAME simulation_link_of_several_hosts
+           COMMAND tfb-simulate farm --senders 4 --receivers 80 --rate-hz 25 --piece-bytes 540e6
+                   --sender-load 0.55 --receivers-per-link 4 --separate-hosts --faults leader-kill
+                   sender-pause --duration-s 12)
   add_test(NAME simulation_long_path
            COMMAND tfb-simulate farm --senders 8 --receivers 300 --piece-bytes 4096 --faults
                    sender-delay --duration-s 15)

@@ -30,6 +30,8 @@ inline void add_link_options(CLI::App& command, FarmOptions& farm) {
   command.add_option("--receiver-gbit-s", farm.receiver_gbit_s, "Several rates give mixed links")
       ->check(rate_range);
   command.add_option("--receivers-per-link", farm.receivers_per_link)->check(CLI::Range(1, 1000));
+  command.add_flag("--separate-hosts", farm.has_separate_hosts,
+                   "The receivers of one link have different host addresses");
   command
       .add_option("--declared-ratio", farm.declared_ratio,
                   "Declared link rate over the real one; 0 is undeclared")

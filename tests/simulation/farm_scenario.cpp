@@ -84,6 +84,19 @@ Scenario draw_overloaded_scenario(FarmOptions options, Random& random) {
   return scenario;
 }
 
+Scenario draw_faulty_scenario(Profile profile, FarmOptions options, Random& random) {
+  options.duration_s = 6;
+  if (profile == Profile::kRealSize) {
+    draw_small_shape(options, 80ms, random);
+    // A few seeds are longer than one balance window.
+    options.duration_s = random.draw_bool(0.01) ? 64 : random.draw_real(2, 6);
+  }
+  Scenario scenario = make_farm_scenario(options);
+  scenario.profile = profile;
+  scenario.faults = draw_faults(scenario, random);
+  return scenario;
+}
+
 }  // namespace
 
 Scenario make_farm_scenario(const FarmOptions& options) {
@@ -97,6 +110,7 @@ Scenario make_farm_scenario(const FarmOptions& options) {
       .machines_per_sender =
           static_cast<std::uint32_t>(std::ceil(options.piece_bytes / FarmOptions{}.piece_bytes)),
       .receivers_per_link = options.receivers_per_link,
+      .has_separate_hosts = options.has_separate_hosts,
       .declared_ratio = options.declared_ratio,
       .queue_bytes = options.queue_kib * 1024,
       .senders_per_rack = std::clamp(options.sender_count / 4, 2U, kMaxSendersPerRack),
@@ -129,16 +143,10 @@ Scenario make_farm_scenario(const FarmOptions& options) {
 Scenario draw_farm_scenario(Profile profile, Random& random) {
   FarmOptions options;
   draw_links(options, random);
-  if (profile == Profile::kOverloaded) return draw_overloaded_scenario(options, random);
-  options.duration_s = 6;
-  if (profile == Profile::kRealSize) {
-    draw_small_shape(options, 80ms, random);
-    // A few seeds are longer than one balance window.
-    options.duration_s = random.draw_bool(0.01) ? 64 : random.draw_real(2, 6);
-  }
-  Scenario scenario = make_farm_scenario(options);
-  scenario.profile = profile;
-  scenario.faults = draw_faults(scenario, random);
+  Scenario scenario = profile == Profile::kOverloaded
+                          ? draw_overloaded_scenario(options, random)
+                          : draw_faulty_scenario(profile, options, random);
+  scenario.links->has_separate_hosts = options.receivers_per_link > 1 && random.draw_bool(0.5);
   return scenario;
 }
 
@@ -156,6 +164,7 @@ std::string describe_links(const Scenario& scenario) {
   text += fmt::format(
       " Gb/s, receivers_per_link={}, declared_ratio={}, queue_kib={}, uplink_ratio={}",
       plan.receivers_per_link, plan.declared_ratio, plan.queue_bytes / 1024, plan.uplink_ratio);
+  if (plan.has_separate_hosts) text += ", separate hosts";
   if (const auto& bottleneck = plan.bottleneck) {
     text += fmt::format(", {} {} at capacity_ratio={:.2f}",
                         kBottleneckNames[to_integer(bottleneck->kind)], bottleneck->index,

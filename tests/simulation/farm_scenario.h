@@ -26,6 +26,7 @@ struct FarmOptions {
   std::vector<double> receiver_gbit_s{100};
   // As in LinkPlan.
   std::uint32_t receivers_per_link = 1;
+  bool has_separate_hosts = false;
   double declared_ratio = 1;
   double queue_kib = 4096;
   double uplink_ratio = 0;

@@ -28,6 +28,8 @@ struct LinkPlan {
   // Consecutive receiver links take these rates in rotation.
   std::vector<double> receiver_bytes_per_s;
   std::uint32_t receivers_per_link = 1;
+  // Each receiver of a link has its own host address, so the leader cannot see that they share it.
+  bool has_separate_hosts = false;
   // The rate in a node's configuration divided by its link's real rate. 0 means undeclared.
   double declared_ratio = 1;
   double queue_bytes = 0;

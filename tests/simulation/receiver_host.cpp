@@ -17,8 +17,8 @@ ReceiverHost::ReceiverHost(ClusterContext& context, std::size_t index, std::stri
 
 std::string ReceiverHost::get_address() const {
   const std::optional<LinkPlan>& links = context_.scenario.links;
-  return links ? fmt::format("link-{}:{}", index_ / links->receivers_per_link, get_name())
-               : get_name();
+  if (!links || links->has_separate_hosts) return get_name();
+  return fmt::format("link-{}:{}", index_ / links->receivers_per_link, get_name());
 }
 
 ReceiverProfile ReceiverHost::get_profile() const {

@@ -38,7 +38,7 @@ class ReceiverHost : public Host {
     backups_copy_ = backups_;
   }
 
-  // HOST:PORT. Receivers that share a link have one HOST.
+  // HOST:PORT. Receivers that share a link have one HOST, unless the plan has separate hosts.
   std::string get_address() const;
   void destroy_machine();
   bool is_destroyed() const { return is_destroyed_; }

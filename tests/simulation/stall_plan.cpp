@@ -25,13 +25,12 @@ std::vector<Fault> draw_stalls(const Scenario& scenario, Random& random) {
       faults.push_back({kind, start_time, duration, host, peer, random.draw_duration(30ms, 100ms)});
       continue;
     }
-    // The host runs a third of the time, or its path to one sender stalls about once a second.
+    // The host, or its path to one sender, runs a third of the time.
     const bool is_pause = kind == FaultKind::kPause;
     for (Duration time = start_time; time < start_time + duration;) {
       const Duration stall = random.draw_duration(80ms, 250ms);
       faults.push_back({kind, time, stall, host, is_pause ? Target{} : sender});
-      time +=
-          stall + (is_pause ? random.draw_duration(20ms, 145ms) : random.draw_duration(400ms, 1s));
+      time += stall + random.draw_duration(20ms, 145ms);
     }
   }
   return faults;
