@@ -26,10 +26,10 @@ KEY = (1, 20)  # A frame before the first fault.
 KEY_FILE_NAME = "run-1-frame-20.tfb"
 
 
-def run_audit(arguments, tmp_path):
+def run_audit(arguments, tmp_path, storage_directory="/dev/shm", accepted_promises=()):
     """Copies the output to `tmp_path`, since a later assertion on the history can fail too."""
     kept_directory = tmp_path / "audit"
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+    with tempfile.TemporaryDirectory(dir=storage_directory) as directory:
         output_directory = Path(directory) / "output"
         output_directory.mkdir()
         command = [sys.executable, "-m", "tfb_audit", "run", *arguments.split()]
@@ -43,7 +43,8 @@ def run_audit(arguments, tmp_path):
     (kept_directory / "audit.stderr").write_bytes(result.stderr)
     message = f"the audit's record is in {kept_directory}"
     assert result.stdout, f"{message}\n{result.stderr.decode()}"
-    assert json.loads(result.stdout)["violations"] == {}, message
+    violations = json.loads(result.stdout)["violations"]
+    assert {key: violations[key] for key in violations.keys() - accepted_promises} == {}, message
     return History([read_record(kept_directory / "record.json.xz")]), message
 
 
@@ -66,6 +67,16 @@ def test_recovery_traffic_fits_a_sender_host_with_a_limited_packet_rate(tmp_path
     )
     history, message = run_audit(arguments, tmp_path)
     assert check_history(history)["outcomes"] == {"saved": 1000}, message
+
+
+def test_nodes_with_buffers_on_a_disk_lose_no_frame(tmp_path):
+    """All nodes share one disk with the other tests, and its stalls may delay or drop frames."""
+    timing_promises = {"P1", "P3/P8", "P5", "P6", "P9"}
+    history, message = run_audit(f"{ARGUMENTS} --is-on-disk", tmp_path, tmp_path, timing_promises)
+    report = check_history(history)
+    assert sum(report["outcomes"].values()) == 650, message
+    assert sum(report["releases"].values()) == report["outcomes"]["saved"], message
+    assert "lost" not in report["releases"], message
 
 
 def test_every_frame_is_saved_through_overlapping_faults(recorded_history):

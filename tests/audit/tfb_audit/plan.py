@@ -29,6 +29,7 @@ class Plan:
     is_compound: bool = False
     is_restoring: bool = False
     is_permanent: bool = False
+    is_on_disk: bool = False
     # In the following fields, 0 means none or unlimited.
     ring_duration_s: int = 0
     sender_link_mbit_s: float = 0

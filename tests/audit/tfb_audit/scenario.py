@@ -169,5 +169,6 @@ def build_scenario(plan: Plan) -> Scenario:
         ),
         frame_period_ms=plan.period_us / 1000,
         scheduler_count=plan.scheduler_count,
+        storage="disk" if plan.is_on_disk else "memory",
         events=(*list_limit_events(plan), *events),
     )
