@@ -1,15 +1,20 @@
-# A sender adopts another sender's buffer
+# A sender adopted another sender's buffer
 
 **Found by:** An independent tester, a model.
 
 **How it showed:** An operator restored one sender's `pieces.buffer` on another. After the receiver lost its disk, four
-frames were reconstructed with the first sender's bytes under both sender ids. For a copy of a running sender's file
-this is new since such copies are adopted.
+frames were reconstructed with the first sender's bytes under both sender ids.
 
-**Cause:** The buffer names neither cluster nor sender, and its checksums cover only the bytes.
+**Cause:** Only the directory named its node and cluster, and a buffer's checksums cover only the bytes. `sender.state`,
+`frames.buffer` and `decisions.journal` had the same gap.
 
-**Fix:** None yet. The buffer must name its cluster and sender, and a sender must refuse another one.
+**Fix:** Each of the four files stores a checksum of its directory's `identity`. `open_or_create_buffer` compares it
+before it changes anything, and the node exits with an error. Clients compare it too, or a readout would take the other
+sender's events and publish into its file. A journal is set aside, as a damaged one is. The owner is the name, not the
+position or the host, so reordered and moved senders keep their pieces.
 
-**Cost:** None.
+**Cost:** The field lies in bytes that 0.2.0 leaves zero and ignores, so the format versions stay, and its clients keep
+working. A file that only 0.2.0 has used names no owner, and nothing else in it does: the first node that opens it takes
+it. Deleting `identity` alone no longer lets another node use a directory.
 
-**Tests:** `tests/cluster/test_foreign_piece_buffer.py`, an expected failure.
+**Tests:** `tests/cluster/test_foreign_piece_buffer.py`, `tests/unit/client/file_owner_test.cpp`.

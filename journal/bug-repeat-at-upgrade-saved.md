@@ -8,8 +8,9 @@ start of the new one. Each got `saved`.
 **Cause:** A buffer of 0.2.0 has no state version, and its 0 was taken for [a
 restore](bug-restored-buffer-reports-duplicates.md).
 
-**Fix:** A buffer that no sender of this release has opened does not count as restored.
+**Fix:** The records of such a buffer show which frames had been read, and so which pieces can be repeats.
 
-**Cost:** The sent pieces of a restored copy from 0.2.0 can get `duplicate_piece`.
+**Cost:** None. A buffer of 0.1.0 records no reads, so there a repeat cannot be told from a piece that was in transfer,
+and gets its frame's outcome. The upgrade procedure stops the readouts first.
 
-**Tests:** `BufferWithoutAStateVersionDoesNotCountAsRestored` in `tests/unit/client/piece_integrity_test.cpp`.
+**Tests:** `BufferWithoutAStateVersionStillShowsItsReleasedFrames` in `tests/unit/client/piece_integrity_test.cpp`.

@@ -10,7 +10,7 @@ its frame may have been released here, and this process has not sent it, it gets
 The test is repeated when the piece moves to its frame's run, since a repeat may carry a later run id.
 
 **Rejected.** The missing checksum alone is no proof: a restored older copy of the buffer lacks that of
-a piece which was sent later. Its `sender.state` is as old, and so keeps the outcome `saved`.
+a piece which was sent later. See [that bug](bug-restored-buffer-reports-duplicates.md).
 
 **Cost.** None.
 

@@ -6,14 +6,16 @@ pieces, which had been saved and released since. Each got `duplicate_piece`.
 **Cause.** The [test for a repeated piece](bug-repeated-piece-reported-saved.md) assumed that
 `sender.state` is as old as the buffer.
 
-**Fix.** The buffer records the version of the state file, in a word that was padding. If it is behind
-at the start, a missing checksum proves nothing, and the piece gets its frame's outcome.
+**Fix.** The buffer records the version of the state file. Unless the two agree, the buffer may be a
+restored copy, and its own records decide: a piece can be a repeat only up to the highest frame that a sender
+had read before it. That key is stored in the buffer, and holds until those pieces are released. A state file that is
+behind the buffer counts as lost.
 
-**Cost.** At the first start after a restore, a piece that was repeated while the sender was down gets
-`saved`: nothing tells the two apart.
+**Failed attempt.** The first fix turned the test off for one process if the buffer's version was behind. That
+missed a lost `sender.state`, a copy from 0.2.0 and a second restart.
 
-**Still open.** The restored pieces get `duplicate_piece` if `sender.state` is lost too (an expected
-failure), or if the sender restarts again before it has registered.
+**Cost.** Three words that were padding. While a restore is possible, the repeat of a frame whose record has been reused
+can get `saved`.
 
-**Tests.** `tests/cluster/test_repeated_pieces.py`, and
-`OnlyABufferThatIsOlderThanTheStateCountsAsRestored` in `tests/unit/client/piece_integrity_test.cpp`.
+**Tests.** `tests/cluster/test_repeated_pieces.py`, and `RestoredKeyTest` in
+`tests/unit/client/piece_integrity_test.cpp`.

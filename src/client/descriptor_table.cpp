@@ -1,5 +1,7 @@
 #include "client/descriptor_table.h"
 
+#include <algorithm>
+
 namespace tfb {
 
 namespace {
@@ -38,7 +40,7 @@ DescriptorTable::DescriptorTable(const PieceLayout& layout)
 }
 
 void DescriptorTable::inherit_descriptors() {
-  std::vector<bool> is_segment_used(layout_.segments.size());
+  std::vector<std::uint32_t> held_indexes;
   for (auto index = static_cast<std::uint32_t>(stages_.size()); index-- > 0;) {
     const PieceDescriptor& descriptor = layout_.descriptors[index];
     const std::uint64_t sequence = descriptor.sequence.load();
@@ -62,14 +64,30 @@ void DescriptorTable::inherit_descriptors() {
             sequence,
             descriptor.kind.load()};
     stages_[index] = Stage::kAwaitingOutcome;
+    held_indexes.push_back(index);
+  }
+  layout_.producer->publish_count.store(publish_count_);
+  inherit_segments(std::move(held_indexes));
+}
+
+void DescriptorTable::inherit_segments(std::vector<std::uint32_t> held_indexes) {
+  // In a copy that was not atomic, a released piece can have the segment of a later one.
+  std::ranges::sort(held_indexes, std::greater(),
+                    [&](std::uint32_t index) { return descriptors_[index].sequence; });
+  std::vector<bool> is_segment_used(layout_.segments.size());
+  for (const std::uint32_t index : held_indexes) {
+    const PieceDescriptor& descriptor = layout_.descriptors[index];
+    PrivateDescriptor& copy = descriptors_[index];
+    bool has_used_segment = false;
     std::vector<std::pair<std::uint32_t, Segment>> segments;
     const auto add_segment = [&](std::uint32_t segment_index, auto offset_bytes, auto size_bytes) {
+      has_used_segment = has_used_segment || is_segment_used[segment_index];
       segments.emplace_back(segment_index, Segment{offset_bytes, size_bytes});
     };
     if (layout_.read_segments(descriptor, copy.kind, add_segment) !=
-        descriptor.segments_checksum.load()) {
-      copy.kind = DescriptorKind::kDamaged;
-      clear_segments(index);
+            descriptor.segments_checksum.load() ||
+        has_used_segment) {
+      discard_payload(index);
       continue;
     }
     std::uint32_t* link = &copy.first_segment_index;
@@ -78,7 +96,6 @@ void DescriptorTable::inherit_descriptors() {
       link = append_segment(copy, link, segment_index, range);
     }
   }
-  layout_.producer->publish_count.store(publish_count_);
   free_segments_.reserve(is_segment_used.size());
   for (auto index = static_cast<std::uint32_t>(is_segment_used.size()); index-- > 0;) {
     if (!is_segment_used[index]) free_segments_.push_back(index);

@@ -52,6 +52,7 @@ class DescriptorTable {
   };
 
   void inherit_descriptors();
+  void inherit_segments(std::vector<std::uint32_t> held_indexes);
   // Calls visit(segment_index, range) for each segment of the descriptor with this index.
   template <typename Visitor>
   void visit_segments(std::uint32_t index, Visitor visit) const;

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/file_content.h"
-#include "base/mapped_file.h"
+#include "base/file_owner.h"
 
 namespace tfb {
 
@@ -32,8 +32,9 @@ FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConf
     std::this_thread::sleep_for(2ms);
   }
 
+  // The node's other files store a checksum of this text; see check_file_owner.
   constexpr std::string_view kMagic = "tfb-node 1 ";
-  const std::filesystem::path path = node.data_directory / "identity";
+  const std::filesystem::path path = node.data_directory / kIdentityFileName;
   const std::string expected = fmt::format("{}{} {} of cluster {}\n", kMagic,
                                            get_role_name(node.role), node.name, cluster_id);
   // Its buffer has recorded frames, whose ids a real frame can have too.

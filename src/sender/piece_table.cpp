@@ -62,7 +62,8 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
 }
 
 bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
-  return published.is_checksum_missing && !options_.may_have_restored_buffer &&
+  return published.is_checksum_missing &&
+         (!options_.restored_key || published.key <= *options_.restored_key) &&
          unavailable_.may_be_released(published.key);
 }
 

@@ -44,8 +44,9 @@ struct SenderOptions {
   Bytes stored_state;
   // stored_state may be absent or old, so any frame may be saved already.
   bool may_have_lost_state = false;
-  // The buffer is older than stored_state, so a piece without a checksum may have been sent.
-  bool may_have_restored_buffer = false;
+  // Set if the buffer may be an older copy, whose pieces above this key may have been sent although
+  // they have no checksum.
+  std::optional<FrameKey> restored_key;
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
 };
 

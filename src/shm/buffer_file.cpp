@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "base/file_owner.h"
+
 namespace tfb {
 
 namespace {
@@ -139,16 +141,19 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
-    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over) {
+    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over,
+    std::uint64_t owner_offset) {
   const std::filesystem::path previous_path = get_previous_path(path);
   const bool has_existing_file = exists(path);
   if (has_existing_file) {
-    remove(previous_path);  // Its replacement has either ended, or not begun.
     const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
     check_buffer_format(file, header.format);
+    check_file_owner(file, owner_offset);
+    remove(previous_path);  // Its replacement has either ended, or not begun.
     if (can_keep(file)) {
       MappedFile kept_file(path, O_RDWR, PROT_READ | PROT_WRITE);  // An upgrade changes the size.
       reserve_space(kept_file.get_descriptor(), path, kept_file.get_bytes().size());
+      record_file_owner(kept_file, owner_offset);
       return kept_file;
     }
     remove(path);
@@ -156,9 +161,11 @@ MappedFile open_or_create_buffer(
   if (has_existing_file) wait_for_space(absolute(path).parent_path(), header.file_bytes);
   header.boot_id = read_boot_id();
   create_buffer(path, header, [&](const MappedFile& next) {
+    record_file_owner(next, owner_offset);
     if (!carry_over || !exists(previous_path)) return;
     const MappedFile previous(previous_path, O_RDONLY, PROT_READ);
     check_buffer_format(previous, header.format);
+    check_file_owner(previous, owner_offset);
     carry_over(previous, next);
   });
   remove(previous_path);
@@ -193,6 +200,7 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
       return false;
     }
     check_buffer_format(*file, format);
+    check_file_owner(*file, kOwnerOffset);
     const std::int64_t lock_offset = flags == O_RDONLY ? kMonitorLockOffset : kClientLockOffset;
     return get_buffer_header(*file).format.version == format.version &&
            (is_usable == nullptr || is_usable(*file)) &&

@@ -41,6 +41,9 @@ struct BufferHeader {
   BootId boot_id{};                           // Of the machine, when the file was created.
 };
 
+// Of the field that check_file_owner reads. It lies in the padding after the header.
+inline constexpr std::uint64_t kOwnerOffset = 112;
+
 // Every attached producer and consumer shares the first lock, and every monitor the second.
 inline constexpr std::int64_t kClientLockOffset = 0;
 inline constexpr std::int64_t kMonitorLockOffset = 1;
@@ -57,13 +60,14 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 // For a node: opens the file for writing, with all of its space reserved. An existing file is kept
 // if `can_keep` says so, and is replaced otherwise, also under its clients; `can_keep` may throw
 // instead. It is also given a file of an earlier version, which it may upgrade in place. A new file
-// appears atomically, and is zero after `header`. A file of another format is an error.
+// appears atomically, and is zero after `header`. A file of another format or node is an error.
 // After save_previous_buffer, `carry_over` writes the saved content to the new file before that
 // appears. If it throws, or the process ends, the next call tries again.
 MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
-    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over = {});
+    const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over = {},
+    std::uint64_t owner_offset = kOwnerOffset);
 
 // For `can_keep`, before it returns false: saves the `ranges` of `file` in a sparse copy, because
 // the file system may have no space for the old and the new buffer at once.

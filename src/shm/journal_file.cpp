@@ -4,23 +4,31 @@
 #include <sys/mman.h>
 
 #include "base/file_content.h"
+#include "base/file_owner.h"
 #include "base/log.h"
 
 namespace tfb {
 namespace {
 
 constexpr BufferFormat kFormat{{'T', 'F', 'B', 'J', 'O', 'U', 'R', 'N'}, 1};
+// The records follow the header without padding, and the dimensions are unused.
+constexpr std::uint64_t kJournalOwnerOffset = offsetof(BufferHeader, dimensions);
 
 MappedFile open_journal(const std::filesystem::path& path, std::uint64_t memory_bytes) {
   const BufferHeader header{kFormat, sizeof(BufferHeader) + memory_bytes};
   try {
     replace_unreadable_file(path, get_object_bytes(header));
-    if (exists(path)) check_buffer_format(MappedFile(path, O_RDONLY, PROT_READ), kFormat);
+    if (exists(path)) {
+      const MappedFile file(path, O_RDONLY, PROT_READ);
+      check_buffer_format(file, kFormat);
+      check_file_owner(file, kJournalOwnerOffset);
+    }
   } catch (const std::runtime_error& error) {
     log_warning("journal_damaged", {{"cause", error.what()}});
     rename(path, std::filesystem::path(path.string() + ".damaged"));
   }
-  return open_or_create_buffer(path, header, [](const MappedFile&) { return true; });
+  return open_or_create_buffer(
+      path, header, [](const MappedFile&) { return true; }, {}, kJournalOwnerOffset);
 }
 
 }  // namespace

@@ -10,7 +10,8 @@ class JournalFile {
  public:
   static constexpr const char* kName = "decisions.journal";
 
-  // A node can work without its earlier journal, so one with an invalid header is replaced.
+  // A node can work without its earlier journal, so one with an invalid header or of another node
+  // is renamed and replaced.
   JournalFile(const std::filesystem::path& data_directory, std::uint64_t memory_bytes);
 
   std::span<std::uint8_t> get_memory() const {

@@ -261,6 +261,30 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
   return publications;
 }
 
+std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be_restored) {
+  std::vector<Publication> unsent = find_unreleased_pieces(layout);
+  std::erase_if(unsent, [&](Publication piece) {
+    return layout.read_result(piece.index, piece.sequence) &&
+           layout.records[piece.index].payload_checksum.load() != PieceRecord::kNoChecksum;
+  });
+  if (unsent.empty()) return std::nullopt;
+  SharedRestore& restore = *layout.restore;
+  // The key is stored, because reading the pieces overwrites the records.
+  if (restore.sequence.load() < unsent.back().sequence) {
+    if (!may_be_restored) return std::nullopt;
+    FrameKey key;
+    for (const PieceRecord& record : layout.records) {
+      const std::uint64_t sequence = record.get_verified_sequence();
+      if (sequence == 0 || sequence >= unsent.back().sequence) continue;
+      key = std::max(key, {record.run_id.load(), record.frame_id.load()});
+    }
+    restore.run_id.store(key.run_id);
+    restore.frame_id.store(key.frame_id);
+  }
+  if (may_be_restored) restore.sequence.store(unsent.front().sequence);
+  return FrameKey{restore.run_id.load(), restore.frame_id.load()};
+}
+
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions) {
   const BufferHeader header = make_piece_buffer_header(dimensions);
   replace_unreadable_buffer(path, header);

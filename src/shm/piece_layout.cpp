@@ -7,6 +7,8 @@ namespace tfb {
 namespace {
 
 static_assert(round_up(sizeof(SenderState), 64) == 128, "format version 1 has this section size");
+static_assert(sizeof(SharedClock) + 3 * sizeof(SharedWord) + sizeof(SharedRestore) <= 64,
+              "format version 2 has this section size");
 static_assert(sizeof(PieceDescriptor) == 64, "format version 1 has this descriptor size");
 
 // The low byte of a stored result is the outcome or kNoOutcome, and this flag.
@@ -36,11 +38,12 @@ struct SectionOffsets {
         region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)),
         overflow_checksums(round_up(region + region_bytes, 64)),
         clock(round_up(overflow_checksums + kOverflowRingSize * sizeof(SharedWord), kPageBytes)),
-        records(round_up(clock + sizeof(SharedClock) + 3 * sizeof(SharedWord), 64)),
+        restore(clock + sizeof(SharedClock) + 3 * sizeof(SharedWord)),
+        records(round_up(restore + sizeof(SharedRestore), 64)),
         end(records + count * sizeof(PieceRecord)) {}
 
   std::uint64_t sender, results, event_ring, producer, descriptors, segments, publish_ring, region;
-  std::uint64_t overflow_checksums, clock, records, end;
+  std::uint64_t overflow_checksums, clock, restore, records, end;
 };
 
 }  // namespace
@@ -78,6 +81,7 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   is_state_outdated = words.data();
   state_version = &words[1];
   last_file_id = &words[2];
+  restore = file.get_array<SharedRestore>(offsets.restore, 1).data();
   records = file.get_array<PieceRecord>(offsets.records, count);
 }
 

@@ -133,6 +133,12 @@ struct SharedClock {
   Shared<std::int64_t> poll_time_ns, offset_ns;
 };
 
+// Set when a sender finds that the file may be a restored copy; see find_restored_key.
+struct SharedRestore {
+  SharedWord sequence;  // Of the latest piece that the copy had.
+  SharedWord run_id, frame_id;
+};
+
 struct SegmentEntry {
   SharedWord offset_bytes, size_bytes;
   SharedIndex next_index;
@@ -209,6 +215,7 @@ struct PieceLayout {
   SharedWord* state_version = nullptr;
   // Like SenderState::file_id, but it stays after an orderly exit.
   SharedWord* last_file_id = nullptr;
+  SharedRestore* restore = nullptr;
   std::span<PieceRecord> records;
 
   // Written by the producer. It may write from `producer` up to `clock`.

@@ -84,13 +84,16 @@ class PieceStore::Implementation {
     }
     // The state file is as old as a buffer that had to be replaced.
     const bool is_buffer_new = event_count_ == 0;
-    if (is_buffer_new) layout_.is_state_outdated->store(1);
+    const std::uint64_t state_version = layout_.state_version->load();
+    if (is_buffer_new || state_version > state_file.get_version()) {
+      layout_.is_state_outdated->store(1);
+    }
     may_have_lost_state = layout_.is_state_outdated->load() != 0 || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
-    // Release 0.2.0 writes neither last_file_id nor state_version.
-    const bool has_state_version = is_buffer_new || layout_.last_file_id->load() != 0;
-    const std::uint64_t state_version = layout_.state_version->exchange(state_file.get_version());
-    may_be_restored = has_state_version && state_version < state_file.get_version();
+    // Only a state file of the same version excludes a restore. Release 0.2.0 writes no version.
+    const bool may_be_restored = state_version == 0 || state_version != state_file.get_version();
+    restored_key = find_restored_key(layout_, may_be_restored);
+    layout_.state_version->store(state_file.get_version());
     layout_.sender->file_id.store(file_.get_file_id());
     layout_.last_file_id->store(file_.get_file_id());
     layout_.sender->begin_generation();
@@ -246,7 +249,7 @@ class PieceStore::Implementation {
 
   StateFile state_file;
   bool may_have_lost_state = false;
-  bool may_be_restored = false;
+  std::optional<FrameKey> restored_key;
   std::uint64_t invalid_descriptor_count = 0;
 
  private:
@@ -434,7 +437,9 @@ void PieceStore::notify_producer() { implementation_->notify_producer(); }
 void PieceStore::store_state(ByteView state) { implementation_->store_state(state); }
 Bytes PieceStore::load_state() const { return implementation_->state_file.load_state(); }
 bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
-bool PieceStore::may_be_restored() const { return implementation_->may_be_restored; }
+std::optional<FrameKey> PieceStore::get_restored_key() const {
+  return implementation_->restored_key;
+}
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
 void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }
 std::uint64_t PieceStore::get_invalid_descriptor_count() const {

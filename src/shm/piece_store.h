@@ -68,8 +68,8 @@ class PieceStore {
   Bytes load_state() const;
   // True if the state may be older than what an earlier process has told a producer.
   bool may_have_lost_state() const;
-  // True if the buffer was older than the state at the start, so that it may lack records of reads.
-  bool may_be_restored() const;
+  // For SenderOptions::restored_key.
+  std::optional<FrameKey> get_restored_key() const;
 
   bool has_deleted_files() const;
   // Writes the deleted files again, and tells the producer. Only destruction may follow.

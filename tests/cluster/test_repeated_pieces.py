@@ -18,12 +18,13 @@ from test_sender_buffers import (
 import tfb
 
 
-class FalseDuplicateError(Exception):
-    """A piece that was sent and saved has the outcome duplicate_piece."""
-
-
-@pytest.mark.parametrize(("stop_method", "run_id"), [("terminate", 1), ("kill", 1), ("kill", 2)])
-def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop_method, run_id):
+@pytest.mark.parametrize(
+    ("stop_method", "run_id", "is_state_lost"),
+    [("terminate", 1, False), ("kill", 1, False), ("kill", 2, False), ("kill", 2, True)],
+)
+def test_piece_that_repeats_a_released_one_is_a_duplicate(
+    operator_cluster, stop_method, run_id, is_state_lost
+):
     producers = start_run(operator_cluster)
     publish_frames(producers, range(4))
     consumers = [tfb.FrameConsumer(operator_cluster.get_data_directory(name)) for name in RECEIVERS]
@@ -40,6 +41,8 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
     sender = operator_cluster.nodes[SENDERS[0]]
     getattr(sender, stop_method)()
     sender.wait()
+    if is_state_lost:
+        (operator_cluster.get_data_directory(SENDERS[0]) / "sender.state").unlink()
     for frame_id in range(4):
         assert producers[0].publish_piece(run_id, frame_id, [(0, 1)])
     operator_cluster.start_node(SENDERS[0])
@@ -47,20 +50,7 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(operator_cluster, stop
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
 
 
-@pytest.mark.parametrize(
-    "is_state_lost",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=FalseDuplicateError,
-                reason="only sender.state reveals the restore",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_state_lost", [False, True])
 def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
     operator_cluster, tmp_path, is_state_lost
 ):
@@ -87,7 +77,4 @@ def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
     operator_cluster.start_node(SENDERS[0])
 
     producer = open_producer(operator_cluster, SENDERS[0])
-    outcomes = wait_for_outcomes(producer, 4)
-    if "duplicate_piece" in outcomes.values():
-        raise FalseDuplicateError(outcomes)
-    assert outcomes == dict.fromkeys(range(4), "saved")
+    assert wait_for_outcomes(producer, 4) == dict.fromkeys(range(4), "saved")

@@ -75,7 +75,7 @@ class SenderNode final : SenderOutput {
             .timing = context_.config.timing,
             .stored_state = store_.load_state(),
             .may_have_lost_state = store_.may_have_lost_state(),
-            .may_have_restored_buffer = store_.may_be_restored(),
+            .restored_key = store_.get_restored_key(),
             .journal_memory = journal_file_.get_memory()};
   }
 

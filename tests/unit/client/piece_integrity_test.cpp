@@ -168,22 +168,81 @@ TEST_F(PieceIntegrityTest, NoFlippedBitMakesARunningProducerFreeAnotherLoanOrCha
   }
 }
 
-TEST_F(PieceIntegrityTest, OnlyABufferThatIsOlderThanTheStateCountsAsRestored) {
-  store->store_state(get_text_bytes("first"));
+// Frame 0 is released, and frame 1 is queued.
+struct RestoredKeyTest : PieceIntegrityTest {
+  RestoredKeyTest() {
+    publish_text(0, "frame 0");
+    finish_piece(poll_pieces().at(0));
+    poll_events();
+    store->store_state(get_text_bytes("first"));
+    publish_text(1, "frame 1");
+  }
+
+  std::filesystem::path state_path = directory.get_path() / "sender.state";
+};
+
+TEST_F(RestoredKeyTest, OnlyABufferThatIsOlderThanTheStateCountsAsRestored) {
   const Bytes backup = copy_buffer();
   store->store_state(get_text_bytes("second"));
-  EXPECT_FALSE(store.emplace(options).may_be_restored());
+  EXPECT_EQ(store.emplace(options).get_restored_key(), std::nullopt);
   restore_buffer(backup);
-  EXPECT_TRUE(store->may_be_restored());
+  EXPECT_EQ(store->get_restored_key(), (FrameKey{1, 0}));
 }
 
-TEST_F(PieceIntegrityTest, BufferWithoutAStateVersionDoesNotCountAsRestored) {
-  store->store_state(get_text_bytes("state"));
+TEST_F(RestoredKeyTest, KeyStaysUntilTheRestoredPiecesAreReleased) {
+  store.reset();
+  remove(state_path);
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
+    store->store_state(get_text_bytes("state"));
+    EXPECT_EQ(poll_pieces().size(), 1);  // This overwrites the record of frame 0.
+  }
+  store.emplace(options);
+  finish_piece(poll_pieces().at(0));
+  publish_text(1, "repeat");
+  EXPECT_EQ(store.emplace(options).get_restored_key(), std::nullopt);
+}
+
+TEST_F(RestoredKeyTest, BufferWithoutAStateVersionStillShowsItsReleasedFrames) {
   store.reset();
   // Both words are padding in release 0.2.0.
   layout.state_version->store(0);
   layout.last_file_id->store(0);
-  EXPECT_FALSE(store.emplace(options).may_be_restored());
+  EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
+}
+
+TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {
+  copy_file(state_path, directory.get_path() / "copy");
+  store->store_state(get_text_bytes("second"));
+  EXPECT_FALSE(store.emplace(options).may_have_lost_state());
+  store.reset();
+  rename(directory.get_path() / "copy", state_path);
+  EXPECT_TRUE(store.emplace(options).may_have_lost_state());
+  EXPECT_TRUE(store.emplace(options).may_have_lost_state());
+}
+
+TEST_F(PieceIntegrityTest, SegmentOfTwoDescriptorsOfANonAtomicCopyIsFreedOnce) {
+  const Segment segment{0, 8};
+  std::ignore = producer->publish_piece({1, 0}, {&segment, 1});
+  std::ignore = producer->skip_frame({1, 1});
+  const ByteView descriptor = get_object_bytes(layout.descriptors[0]);
+  const Bytes old_descriptor(descriptor.begin(), descriptor.end());
+  for (const PublishedPiece& piece : poll_pieces()) finish_piece(piece);
+  poll_events();
+  std::ignore = producer->publish_piece({1, 2}, {&segment, 1});  // In the descriptor of frame 1.
+  Bytes backup = copy_buffer();
+  std::ranges::copy(old_descriptor, &backup[file.get_offset(descriptor.data())]);
+  restore_buffer(backup);
+  const PublishedPiece piece = poll_pieces().at(0);
+  EXPECT_TRUE(send_piece(piece));
+  finish_piece(piece);
+  EXPECT_EQ(poll_events().size(), 4);
+
+  publish_text(3, "frame 3");
+  publish_text(4, "frame 4");
+  for (const PublishedPiece& next : poll_pieces()) {
+    EXPECT_EQ(read_text(next), "frame " + std::to_string(next.key.frame_id));
+  }
 }
 
 TEST_F(PieceIntegrityTest, SenderWithAnotherBootIdKeepsItsOwnFileOnTmpfsAfterAnOrderlyExit) {
