@@ -4,17 +4,21 @@
 holder lost its backup directory. No file was written again, and the owner's loss then lost the frame.
 Release 0.2.0 wrote them again.
 
-**Cause.** The log has one record per holder. Since the fix for late mounts, a holder replaced a file
+**Cause.** The log had one record per holder. Since the fix for late mounts, a holder replaced a file
 that it could not find only while an older backup was readable.
 
-**Fix.** If no backup is readable, the newest record is replaced too. The older one stays, so a backup
-exists whether the directories are empty or mounted later. Replacing the oldest was rejected: after a
-mount has hidden the new file, that would give up the last real one. A second record per holder would
-cover every case, but changes the state's format, and was not built.
+**Failed attempt.** If no backup was readable, the newest record was replaced too. With three receivers
+the frame then had one backup, not two. With a single possible holder, a late mount hid the new file, and
+the holder deleted the old one, which the log had forgotten.
 
-**Cost.** With three receivers such a frame has one backup, not two. With a single possible holder, a
-late mount hides the new file and the holder deletes the old one, as in 0.2.0; the frame is lost if the
-owner's slot is lost before the next backup is written.
+**Fix.** A holder can have several records of one frame. It writes a further file once it has found none of
+them for 3 s, and serves whichever is readable. They count as one backup. Beyond four, the second oldest
+is discarded, and only while another copy is available.
 
-**Test.** `copy_policy_test.cpp`: `OnlyPossibleHolderWritesItsAbsentBackupAgain` and the tests before
-and after it; `test_single_holder.py`, with the late mount as an expected failure.
+Writing the file again under its old name was rejected: the senders need an attempt in the ledger, and the
+record would have to stay saved during that attempt.
+
+**Cost.** A view lists up to four files per frame. The stored format is unchanged.
+
+**Test.** `copy_policy_test.cpp`: `OnlyPossibleHolderKeepsTheRecordOfEitherDirectory` and the tests around
+it; `test_single_holder.py`.

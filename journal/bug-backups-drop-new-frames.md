@@ -13,8 +13,9 @@ takes several backups only within a quarter of the drop age of wire time.
 
 **Cost.** On slow links, a holder takes its backups one at a time.
 
-The choice of a new frame's receiver still ignores open backups. On a machine with a load of 100, one of
-four runs with slow links dropped one frame, where three had been dropped before.
+The first fix ignored open backups in the choice of a new frame's receiver. On a machine with a load of 100, one of
+four runs with slow links still dropped one frame. Their bytes now count in the predicted duration.
 
 **Test.** `unserved_copy_test.cpp`; `copy_policy_test.cpp`:
-`SlowLinkHasOneBackupInTransferAheadOfNewFrames`.
+`SlowLinkHasOneBackupInTransferAheadOfNewFrames`; `turn_queue_test.cpp`:
+`PassesOverAReceiverWhoseOpenBackupLeavesTooLittleTime`.

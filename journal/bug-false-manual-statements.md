@@ -26,5 +26,4 @@ run ids, `run restart` and redelivery.
 These are limits that the pages state differently from a promise. They need a change of the code, not of the text.
 
 - A drop as `outside_run`, a restored drop and a drop at a shared limit name no node.
-- At most 8 backups are in transfer, so many frames at once can exceed the 10 s of P7.
 - An idle receiver redials a replica after up to 3 s, and a sender after up to 5.6 s.

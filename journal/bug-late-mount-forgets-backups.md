@@ -6,8 +6,8 @@ the real ones.
 
 **Cause.** A backup that was not found was discarded once two others existed.
 
-**Fix.** It stays in the log while its holder is in service. A holder writes its own replacement only
-while a backup from before the failure is readable.
+**Fix.** It stays in the log while its holder is in service. A replacement that the holder itself writes
+[gets a further record](bug-absent-backup-never-replaced.md).
 
 **Cost.** Such a record counts towards the holder's 256 backups until the frame's release.
 

@@ -15,14 +15,22 @@ free slot, which fetches it.
 **Failed attempt.** At first an absent owner kept its frame even if a holder was present, so the frame waited for a
 `retire`, and its size lacked the padding. Such a frame now goes to another receiver, as before.
 
-**Open.** If no sender's journal has the frame, and it is recorded as `unknown` before its holder returns, the backup
-stays undelivered (`test_backup_of_a_holder_that_missed_the_recovery_is_delivered`, expected to fail). If the log knows
-neither its absent owner nor a receiver with a free slot, the senders release its pieces, and only that owner's slot has
-it. The first form of the seeded test met this in 20 of 900 seeds; in the three that were traced, the survivor was cut
-off before the receivers had registered. The test now waits for them. Both need a way to reopen a frame after
-`frame_records_lost`, which was not attempted.
+**An unknown owner.** If the log knew neither the absent owner nor a receiver with a free slot, the senders released the
+pieces. The first form of the seeded test met this in 20 of 900 seeds: the survivor was cut off before the receivers had
+registered. `RestoreFrame` now saves such a frame without an owner, like that of a retired receiver, and it waits for a slot.
+
+**An absent holder.** If no sender's journal had the frame, it was recorded as `unknown`, and its backup stayed in the
+directory. The state now remembers which frames ended so. A replica tells a holder that reports such a file, which then loads
+it into a free slot, delivers it as a possible redelivery, and deletes it after the release. The run of such a file counts
+as used, so no later frame gets its ids. Reopening the frame in the ledger was rejected: it changes a final report, and the
+log may know neither the run nor its senders.
+
+**Not covered.** The file stays in its directory if its holder was absent through two recoveries, if its run id was used
+again before the holder returned, or if the holder has restarted and the log has lost its first registration, with the token
+of its files. If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
 
 **Cost.** About 12 bytes for each unreleased frame in a checkpoint and in a sender's snapshot, and one map entry in each
-sender.
+sender. Both holders deliver an orphaned backup, and the ledger keeps `unknown` for it. The state has up to 4,096 more ranges.
 
 **Tests.** `SeededForcedRecovery.*`: in 40% of its recoveries, a receiver is absent and loses its slots.
+`TheFrameOfAnUnknownOwnerWaitsForASlot`, `orphaned_backups_test.cpp`, `copies_test.cpp` and `test_absent_holders.py`.

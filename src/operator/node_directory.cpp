@@ -54,6 +54,7 @@ NodeId NodeDirectory::add_unregistered_receiver(const NodeConfig& receiver) {
 std::string NodeDirectory::get_name(NodeId id) const {
   const auto node = nodes_.find(id);
   if (node != nodes_.end()) return node->second.name;
+  if (id == get_node_id(kUnknownReceiverId)) return "unknown";
   return fmt::format("{}#{}", get_role_name(id.role), id.index);
 }
 

@@ -75,6 +75,9 @@ struct AttemptRevoked {
   std::vector<SenderId> missing_senders;
 };
 
+// In place of an owner whose name a recovery has lost. No receiver has this id.
+inline constexpr ReceiverId kUnknownReceiverId{UINT32_MAX};
+
 struct FrameSaved {
   FrameKey key;
   AttemptId attempt{};

@@ -75,6 +75,7 @@ struct SenderStatus {
   // It has its piece of every unreleased frame that was saved after this position. With
   // release_on = "saved", it is UINT64_MAX.
   LogPosition missing_piece_position = 0;
+  bool is_ring_nearly_full = false;  // The readout will soon reach the piece of a saved frame.
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -138,6 +139,7 @@ struct ReceiverReport {
   // The largest frame that this rate is known to hold for. That of a small frame is mostly latency.
   std::uint64_t measured_frame_bytes = kMaxPieceBytes;
   std::vector<FrameKey> unplaced_frames;  // The view lists them, and they have no slot yet.
+  std::string changed_copy_address;       // Empty while the process has its first one.
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -295,8 +297,13 @@ struct HandoverReply {
   std::vector<AttemptId> backups;  // Those that the log lists, and that the successor lacks.
 };
 
-using ReceiverMessage =
-    std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused>;
+// The files of a ReceiverReport whose frames a recovery has lost. Their holder delivers them.
+struct OrphanedBackups {
+  std::vector<AttemptId> attempts;
+};
+
+using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionRequest,
+                                     RegistrationRefused, OrphanedBackups>;
 
 // The longest mean delay between the attempts of a receiver to connect to a replica.
 inline constexpr Duration kReceiverRedialPeriod = 200ms;

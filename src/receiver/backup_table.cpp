@@ -49,6 +49,7 @@ void BackupTable::apply_view(const ReceiverView& view) {
     if (listed != view.backups.end() && listed->key == backup.key) continue;
     if (may_have_file(backup.status) && backup.listed_position < view.loss_position) {
       is_changed_ = std::exchange(backup.is_saved, false) || is_changed_;
+      backup.is_listed = false;
     } else {
       output_.delete_backup({backup.key, attempt});
       backups_.erase(std::prev(next));
@@ -56,8 +57,10 @@ void BackupTable::apply_view(const ReceiverView& view) {
   }
   for (const ListedFrame& listed : view.backups) {
     if (!backups_.contains(listed.attempt)) add_backup(listed);
-    backups_.at(listed.attempt).is_saved = listed.is_saved;
-    backups_.at(listed.attempt).listed_position = view.position;
+    Backup& backup = backups_.at(listed.attempt);
+    backup.is_listed = true;
+    backup.is_saved = listed.is_saved;
+    backup.listed_position = view.position;
   }
 }
 
@@ -85,6 +88,48 @@ void BackupTable::set_status(AttemptId attempt, SlotStatus status) {
   if (entry == backups_.end()) return;
   entry->second.status = status;
   is_changed_ = true;
+}
+
+std::optional<AttemptKey> BackupTable::find_served_backup(FrameKey key) const {
+  // A disk that counts as blocked may only be slow.
+  for (const SlotStatus status :
+       {SlotStatus::kComplete, SlotStatus::kUnreadable, SlotStatus::kNotFound}) {
+    for (const auto& [attempt, backup] : backups_) {
+      if (backup.key == key && backup.status == status &&
+          (backup.is_listed || backup.is_orphaned)) {
+        return AttemptKey{key, attempt};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void BackupTable::mark_orphaned_backups(const std::vector<AttemptId>& attempts) {
+  for (auto& [attempt, backup] : backups_) {
+    backup.is_orphaned |= !backup.is_listed && std::ranges::count(attempts, attempt) > 0;
+  }
+}
+
+bool BackupTable::has_orphaned_backup() const {
+  return std::ranges::any_of(backups_, [](const auto& entry) { return entry.second.is_orphaned; });
+}
+
+std::vector<AttemptKey> BackupTable::list_orphaned_backups() const {
+  std::vector<AttemptKey> orphans;
+  for (const auto& [attempt, backup] : backups_) {
+    if (backup.is_orphaned && backup.status == SlotStatus::kComplete) {
+      orphans.push_back({backup.key, attempt});
+    }
+  }
+  return orphans;
+}
+
+void BackupTable::delete_orphaned_backups(FrameKey key) {
+  std::erase_if(backups_, [&](const auto& entry) {
+    if (entry.second.key != key || !entry.second.is_orphaned) return false;
+    output_.delete_backup({key, entry.first});
+    return true;
+  });
 }
 
 std::vector<AttemptKey> BackupTable::list_required_backups() const {

@@ -45,6 +45,18 @@ class BackupTable {
   // was deleted meanwhile.
   void set_status(AttemptId attempt, SlotStatus status);
 
+  // Returns the file that is served for `key`: a listed or an orphaned one, readable if possible.
+  // Another file may be of another frame with these ids.
+  std::optional<AttemptKey> find_served_backup(FrameKey key) const;
+
+  // See OrphanedBackups.
+  void mark_orphaned_backups(const std::vector<AttemptId>& attempts);
+  bool has_orphaned_backup() const;
+  // Returns the readable ones.
+  std::vector<AttemptKey> list_orphaned_backups() const;
+  // The frame has been delivered, so this deletes all its orphaned files.
+  void delete_orphaned_backups(FrameKey key);
+
   // For a superseded process: the files that its successor may lack.
   std::vector<AttemptKey> list_required_backups() const;
   void apply_handover(const std::vector<AttemptId>& required_attempts);
@@ -59,7 +71,9 @@ class BackupTable {
     SlotStatus status{};
     bool is_saved = false;            // In the latest view.
     LogPosition listed_position = 0;  // The latest at which the log is known to have had it.
-    bool is_required = true;          // In the latest HandoverReply.
+    bool is_listed = false;           // In the latest view.
+    bool is_orphaned = false;
+    bool is_required = true;  // In the latest HandoverReply.
   };
 
   void add_backup(const ListedFrame& listed);

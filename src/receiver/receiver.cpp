@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "protocol/handover_timing.h"
+#include "receiver/orphan_loader.h"
 #include "receiver/progress_forecaster.h"
 #include "receiver/slot_table.h"
 #include "receiver/view_journal.h"
@@ -122,6 +123,11 @@ class Receiver::Implementation {
     if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);
     table_.advance_isolation(watchdog_, now);
+    orphan_loader_.check_delivery(now);
+    if (is_registered() && !is_superseded_ && !is_shutting_down_ &&
+        backups_.has_orphaned_backup()) {
+      orphan_loader_.begin_delivery({options_.profile.name, copy_address_, copy_token_}, now);
+    }
     if (std::exchange(are_connections_changed_, false)) {
       is_repeat_ = false;
       const Duration delay = disconnected_senders_.empty() ? 0ms : kConnectionReportDelay;
@@ -192,7 +198,8 @@ class Receiver::Implementation {
         .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now),
         .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
         .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
-        .unplaced_frames = table_.list_unplaced_frames()});
+        .unplaced_frames = table_.list_unplaced_frames(),
+        .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string()});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -232,7 +239,9 @@ class Receiver::Implementation {
   WorkerWatchdog watchdog_{options_.profile.capacity_hz};
   SlotTable table_;
   BackupTable backups_{options_.sender_count, output_};
+  OrphanLoader orphan_loader_{table_, backups_, output_};
   std::string copy_address_;
+  bool has_changed_copy_address_ = false;
   std::uint64_t copy_token_ = 0;  // It outlasts a recovery that loses the name's registration.
   ReceiverView view_;
   ViewJournal journal_{options_.journal_memory};
@@ -245,7 +254,9 @@ Receiver::Receiver(ReceiverOptions options, ReceiverOutput& output)
 Receiver::~Receiver() = default;
 
 void Receiver::set_copy_address(std::string address) {
-  implementation_->copy_address_ = std::move(address);
+  const std::string previous = std::exchange(implementation_->copy_address_, std::move(address));
+  implementation_->has_changed_copy_address_ |=
+      !previous.empty() && previous != implementation_->copy_address_;
 }
 
 void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
@@ -261,6 +272,8 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
     implementation_->send_to_replicas(KnownPosition{
         request->survey_id, std::max(implementation_->view_.position,
                                      implementation_->journal_.get_knowledge().position)});
+  } else if (const auto* orphans = std::get_if<OrphanedBackups>(&*decoded)) {
+    implementation_->backups_.mark_orphaned_backups(orphans->attempts);
   } else if (std::holds_alternative<RegistrationRefused>(*decoded)) {
     implementation_->receive_refusal();
   } else {
@@ -323,10 +336,7 @@ void Receiver::advance_time(TimePoint now) { implementation_->advance_time(now);
 TimePoint Receiver::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 std::optional<AttemptKey> Receiver::find_listed_backup(FrameKey key) const {
-  const std::vector<ListedFrame>& backups = implementation_->view_.backups;
-  const auto backup = std::ranges::find(backups, key, &ListedFrame::key);
-  if (backup == backups.end()) return std::nullopt;
-  return AttemptKey{key, backup->attempt};
+  return implementation_->backups_.find_served_backup(key);
 }
 
 bool Receiver::is_registered() const { return implementation_->is_registered(); }

@@ -79,7 +79,8 @@ class Receiver {
   Receiver(ReceiverOptions options, ReceiverOutput& output);
   ~Receiver();
 
-  // Where other receivers fetch frames from this one. Call it before the first message.
+  // Where other receivers fetch frames from this one. Call it before the first message, and
+  // after a change.
   void set_copy_address(std::string address);
   void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
@@ -109,7 +110,7 @@ class Receiver {
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  // The frame's backup in the latest view. An unlisted file may be of another frame with these ids.
+  // See BackupTable::find_served_backup.
   std::optional<AttemptKey> find_listed_backup(FrameKey key) const;
   bool is_registered() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.

@@ -44,6 +44,7 @@ SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
 std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey>& keys) {
   std::vector<FrameKey> marked_keys;
   for (Slot& slot : slots_) {
+    if (slot.is_from_backup) continue;
     const bool has_frame =
         get_status(slot.state).value_or(SlotStatus::kComplete) == SlotStatus::kComplete;
     slot.is_orphaned = has_frame && std::ranges::count(keys, slot.key) > 0;
@@ -92,6 +93,43 @@ std::optional<SlotIndex> SlotTable::find_slot(FrameKey key) const {
     if (!empty_index && slots_[index].state == State::kEmpty) empty_index = index;
   }
   return empty_index;
+}
+
+bool SlotTable::begin_load(const AttemptKey& backup, const CopySource& source) {
+  const auto slot = std::ranges::find(slots_, State::kEmpty, &Slot::state);
+  if (slot == slots_.end() || std::ranges::count(slots_, backup.key, &Slot::key) > 0) return false;
+  *slot = {.state = State::kBuilding,
+           .key = backup.key,
+           .attempt = backup.attempt,
+           .is_listed = true,
+           .is_orphaned = true,
+           .is_from_backup = true,
+           .is_quarantine_allowed = true,
+           .is_possible_redelivery = true};
+  is_load_finished_ = false;
+  is_changed_ = true;
+  output_.begin_assembly({.attempt = backup.attempt,
+                          .key = backup.key,
+                          .slot_index = static_cast<SlotIndex>(slot - slots_.begin()),
+                          .frame_bytes = options_.profile.slot_bytes,
+                          .source = source,
+                          .is_saved = true});
+  return true;
+}
+
+SlotTable::LoadState SlotTable::get_load_state() const {
+  if (is_load_finished_) return LoadState::kFinished;
+  const auto slot = std::ranges::find(slots_, true, &Slot::is_from_backup);
+  if (slot == slots_.end()) return LoadState::kAborted;
+  return slot->state == State::kBuilding ? LoadState::kLoading : LoadState::kLoaded;
+}
+
+void SlotTable::cancel_load() {
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (!slots_[index].is_from_backup) continue;
+    output_.cancel_assembly(slots_[index].attempt);
+    finish_frame(index, State::kEmpty);
+  }
 }
 
 void SlotTable::discard_frame(SlotIndex slot_index) {
@@ -269,6 +307,7 @@ void SlotTable::complete_assembly(AttemptId attempt) {
     output_.reach_fault_point(FaultPoint::kBeforeAck);
     slot.state = State::kComplete;
     is_changed_ = true;
+    if (slot.is_from_backup) deliver_frame(static_cast<SlotIndex>(&slot - slots_.data()));
   }
 }
 
@@ -361,6 +400,9 @@ void SlotTable::finish_frame(SlotIndex slot_index, State state) {
   Slot& slot = slots_[slot_index];
   slot.state = state;
   is_changed_ = true;
+  if (state != State::kSealed && std::exchange(slot.is_from_backup, false)) {
+    is_load_finished_ = state != State::kEmpty;
+  }
   // No view follows the release of an orphaned frame.
   const bool was_orphaned = state != State::kSealed && std::exchange(slot.is_orphaned, false);
   if (was_orphaned) slot.is_listed = false;
@@ -469,6 +511,7 @@ std::optional<SlotStatus> SlotTable::get_status(State state) {
 }
 
 std::optional<SlotStatus> SlotTable::get_reported_status(const Slot& slot) {
+  if (slot.is_from_backup) return std::nullopt;
   const auto status = get_status(slot.state);
   return slot.has_redundant_attempt ? status.value_or(SlotStatus::kComplete) : status;
 }

@@ -23,6 +23,14 @@ class SlotTable {
   bool discard_corrupt_frame(FrameKey key);
   void discard_corrupt_slot(SlotIndex slot_index);
 
+  // An empty slot fetches an orphaned backup, and delivers it like an orphaned frame. Returns false
+  // if no slot is empty, or one has the frame. Only one load may be unfinished.
+  bool begin_load(const AttemptKey& backup, const CopySource& source);
+  enum class LoadState : std::uint8_t { kLoading, kLoaded, kFinished, kAborted };
+  // Of the latest load. It is kFinished once the frame is released or quarantined.
+  LoadState get_load_state() const;
+  void cancel_load();
+
   // A refetched frame is not offered while no worker is present.
   void set_worker_absent(bool is_absent) { is_worker_absent_ = is_absent; }
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
@@ -73,7 +81,8 @@ class SlotTable {
     bool has_redundant_attempt = false;
     bool is_listed = false;  // In the latest view or HandoverReply, or orphaned.
     bool is_orphaned = false;
-    bool is_incomplete = false;  // As in ListedFrame, like the next two.
+    bool is_from_backup = false;  // See begin_load.
+    bool is_incomplete = false;   // As in ListedFrame, like the next two.
     bool is_quarantine_allowed = false;
     AttemptId fence{};
     bool is_possible_redelivery = false;
@@ -112,6 +121,7 @@ class SlotTable {
   ReceiverOutput& output_;
   std::vector<Slot> slots_;
   bool has_view_ = false;
+  bool is_load_finished_ = false;
   bool is_handing_over_ = false;
   bool is_changed_ = false;
   bool is_worker_absent_ = false;

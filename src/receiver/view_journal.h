@@ -35,6 +35,8 @@ class ViewJournal {
           {frame.key, frame.is_saved, frame.frame_bytes, frame.attempt != AttemptId{}});
     }
     for (const ListedFrame& backup : view.backups) {
+      // The backups of one frame are adjacent, and the journal has room for one of each.
+      if (!knowledge_.backups.empty() && knowledge_.backups.back().key == backup.key) continue;
       knowledge_.backups.push_back({backup.key, backup.is_saved, backup.frame_bytes});
     }
     records_.begin_segment(encode(knowledge_));

@@ -142,8 +142,10 @@ class RequestPlanner : public RequestPlan {
   }
 
   static bool has_copy(ReceiverId id, const FrameRecord& frame) {
-    const BackupRecord* backup = frame.copies.find_backup(id);
-    return (backup != nullptr && backup->is_saved) ||
+    const auto is_saved_there = [&](const BackupRecord& backup) {
+      return backup.holder_id == id && backup.is_saved;
+    };
+    return std::ranges::any_of(frame.copies.backups, is_saved_there) ||
            (frame.receiver_id == id && frame.is_saved && frame.attempt == AttemptId{});
   }
 

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "scheduler/cluster_summary.h"
+#include "scheduler/orphaned_backups.h"
 
 namespace tfb {
 
@@ -50,6 +51,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           }
                           if (const auto* own = std::get_if<ReceiverReport>(&report)) {
                             restorer_.record_position(connection, own->view_position);
+                            answer_orphaned_backups(connection, *own);
                           }
                           return receive_report(std::move(report), connection);
                         },
@@ -251,6 +253,12 @@ void Replica::answer_handover(ConnectionId connection, const HandoverReport& rep
   HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses, now_);
   add_deferred_frames(report, get_state(), reply);
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
+}
+
+void Replica::answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report) {
+  OrphanedBackups orphans = find_orphaned_backups(report, get_state());
+  if (orphans.attempts.empty() || !has_current_state()) return;
+  output_.send_to_node(connection, encode(ReceiverMessage{std::move(orphans)}));
 }
 
 template <typename Message, typename Registration>

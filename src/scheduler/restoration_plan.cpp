@@ -136,7 +136,7 @@ class RestorationPlanner {
     }
     for (const auto& [key, frame] : frames) {
       if (!is_original_receiver(frame.receiver_id))
-        backup_sizes_.try_emplace(key, get_max_frame_bytes(frame.payload_bytes));
+        backup_sizes_.try_emplace(key, estimate_frame_bytes(frame.payload_bytes));
     }
   }
 
@@ -150,6 +150,17 @@ class RestorationPlanner {
     const std::size_t sender_count =
         std::max({state_.senders.size(), evidence_.sender_list.names.size(), std::size_t{1}});
     return get_aligned_size(payload_bytes) + (sender_count - 1) * get_aligned_size(1);
+  }
+
+  // The frame did fit a slot, which the bound of its padding may exceed.
+  std::uint64_t estimate_frame_bytes(std::uint64_t payload_bytes) const {
+    std::uint64_t slot_bytes = 0;
+    for (const ReceiverRecord& receiver : state_.receivers) {
+      slot_bytes = std::max(slot_bytes, receiver.profile.slot_bytes);
+    }
+    const std::uint64_t max_bytes = get_max_frame_bytes(payload_bytes);
+    return slot_bytes >= get_aligned_size(payload_bytes) ? std::min(max_bytes, slot_bytes)
+                                                         : max_bytes;
   }
 
   // The lost log may have given a later id to another name.
@@ -246,7 +257,8 @@ class RestorationPlanner {
     is_incomplete_ |= frame->receiver_id != receiver_id;
   }
 
-  // A frame without a known owner gets one, which then fetches it from a holder or the senders.
+  // A frame without a known owner gets one, now or when a slot is free, which then fetches it
+  // from a holder or the senders.
   void restore_from_backup(FrameKey key, std::uint64_t size_bytes) {
     for (auto& [receiver_id, free_slot_count] : free_slot_counts_) {
       if (state_.history.find_outcome(key)) return;
@@ -254,6 +266,7 @@ class RestorationPlanner {
       save_frame({.key = key, .receiver_id = receiver_id, .payload_bytes = size_bytes});
       if (state_.history.find_outcome(key)) --free_slot_count;
     }
+    add_command(RestoreFrame{key, size_bytes, size_bytes});
   }
 
   // The decisions before the checkpoint are gone, and only their outcomes are known.

@@ -8,6 +8,12 @@ namespace {
 
 constexpr std::size_t kMaxNamedSenderCount = 4;
 
+// A holder can have several backups of one frame.
+void add_holder_name(const ClusterState& state, ReceiverId id, std::vector<std::string>& names) {
+  const std::string& name = state.get_receiver(id).profile.name;
+  if (std::ranges::count(names, name) == 0) names.push_back(name);
+}
+
 // `down_sender_names` are those of the frame's run.
 WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, FrameKey key,
                            const CopyList& copies,
@@ -19,7 +25,7 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
   for (const BackupCopy& backup : copies.backups) {
     if (backup.state == BackupState::kUnreadable || backup.state == BackupState::kNotFound)
       continue;
-    wait.holder_names.push_back(state.get_receiver(backup.holder_id).profile.name);
+    add_holder_name(state, backup.holder_id, wait.holder_names);
   }
   const bool may_senders_serve =
       copies.pieces == PieceState::kAvailable || copies.pieces == PieceState::kUnverified;
@@ -34,7 +40,7 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
   } else if (!copies.backups.empty() && !wait.has_available_backup && !may_senders_serve) {
     wait.cause = WaitCause::kHolders;
     for (const BackupCopy& backup : copies.backups) {
-      wait.down_node_names.push_back(state.get_receiver(backup.holder_id).profile.name);
+      add_holder_name(state, backup.holder_id, wait.down_node_names);
     }
     if (copies.pieces == PieceState::kSenderDown) {
       wait.down_node_names.insert(wait.down_node_names.end(), down_sender_names.begin(),

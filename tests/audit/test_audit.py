@@ -333,6 +333,20 @@ def test_healthy_frame_may_fail_only_by_six_worker_kills(recorded_history, defec
     assert f"frame {KEY}" in check_history(history)["violations"]["P7"][0]
 
 
+@pytest.mark.parametrize(("copy_delay_s", "is_violation"), [(-0.01, False), (0.01, True)])
+def test_frame_must_survive_a_restore_of_a_copy_that_began_after_its_save(
+    recorded_history, copy_delay_s, is_violation
+):
+    history = copy.deepcopy(recorded_history)
+    frame = history.frames[KEY]
+    history.faults_by_node[frame.owners[0]] = [{"kind": "wipe", "start_s": 20, "end_s": 21}]
+    restore = {"node": "sender-0", "kind": "rollback", "start_s": 20, "end_s": 21}
+    history.faults.append({**restore, "copy_s": frame.outcomes[0]["time_s"] + copy_delay_s})
+    frame.releases[0].update(result="lost", time_s=40)
+    violations = check_history(history)["violations"].get("P7", [])
+    assert any(f"frame {KEY}" in text for text in violations) == is_violation
+
+
 @pytest.mark.parametrize(("sender_wipe_s", "is_violation"), [(29.9, False), (30.1, True)])
 def test_frame_must_survive_a_sender_that_outlives_its_owner_by_10_s(
     recorded_history, sender_wipe_s, is_violation

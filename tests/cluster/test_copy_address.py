@@ -1,11 +1,13 @@
 """The address on which a receiver serves the copies of saved frames."""
 
+import re
 import subprocess
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, wait_until
 from isolated_host import replace_system_file, run_on_isolated_host
 from manual_cluster import ManualCluster
+from test_backups import BackupCluster
 
 CLUSTER_FILE = """
 cluster_id = "copy-address-test"
@@ -63,3 +65,35 @@ def test_receiver_beside_a_scheduler_advertises_no_loopback_address(
         subprocess.Popen(command, stderr=log)
     wait_until(lambda: "event=registered" in log_file.read_text())
     assert f"event=serving_copies address={expected_host}:" in log_file.read_text()
+
+
+@run_on_isolated_host
+def test_backup_is_fetched_after_its_holders_address_has_changed(tmp_path, monkeypatch):
+    def run_ip(arguments):
+        subprocess.run(["ip", *arguments.split()], check=True)
+
+    def set_source_address(address):
+        run_ip(f"address add {address}/32 dev lo")
+        run_ip(f"route replace local 192.0.2.1 dev lo src {address} table local")
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    set_source_address("198.51.100.1")
+    cluster = BackupCluster(tmp_path)
+    text = re.sub(
+        r'addresses = "[\d.]+\.1"', 'addresses = "192.0.2.1"', cluster.cluster_file.read_text()
+    )
+    keys = 'cluster_key_file = "cluster.key"\noperator_key_file = "operator.key"\n'
+    cluster.cluster_file.write_text(keys + text)
+    for key_file in ("cluster.key", "operator.key"):
+        subprocess.run(
+            [PROGRAM_DIRECTORY / "tfb", "key", "generate", tmp_path / key_file], check=True
+        )
+    cluster.save_frame()
+    cluster.destroy_node(cluster.owner)
+    wait_until(lambda: len(cluster.select_records("backup_saved")) >= 2)
+    cluster.destroy_node("sender-0")
+    set_source_address("198.51.100.2")
+    run_ip("address delete 198.51.100.1/32 dev lo")
+    cluster.start_node(cluster.owner)
+    wait_until(lambda: len(cluster.select_records("frame_saved")) == 2)
+    assert cluster.reconstruct_frame()

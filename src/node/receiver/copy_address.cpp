@@ -30,6 +30,14 @@ std::optional<std::string> find_source_host(const std::string& peer_host) {
 
 }  // namespace
 
+bool is_foreign_address(const std::string& host) {
+  const auto address = parse_numeric_address({host, 0});
+  if (!address) return false;
+  const FileDescriptor probe(socket(address->get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return bind(probe.get(), address->get_pointer(), address->get_size()) != 0 &&
+         errno == EADDRNOTAVAIL;
+}
+
 CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
                             const Endpoint& replica, const std::string& link_host) {
   const std::string& host = node.data_source_address.empty() ? link_host : node.data_source_address;

@@ -16,4 +16,7 @@ struct CopyHosts {
 CopyHosts choose_copy_hosts(const ClusterConfig& config, const NodeConfig& node,
                             const Endpoint& replica, const std::string& link_host);
 
+// True if `host` is a numeric address that this machine does not have.
+bool is_foreign_address(const std::string& host);
+
 }  // namespace tfb

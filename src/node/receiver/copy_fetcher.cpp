@@ -6,7 +6,9 @@
 namespace tfb {
 namespace {
 
+// The log may not know the run of an orphaned backup, whose assembly therefore lists no senders.
 void check_senders(const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
+  if (assembly.senders.empty()) return;
   auto expected_ids = assembly.piece_ids.empty() ? assembly.senders : assembly.piece_ids;
   std::ranges::sort(expected_ids);
   if (!std::ranges::equal(pieces, expected_ids, {}, &PieceLocation::sender_id)) {

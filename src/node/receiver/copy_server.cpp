@@ -16,13 +16,19 @@ CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const En
                        const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
                        BackupFinder find_backup)
     : loop_(loop),
+      credentials_(credentials),
       slots_(slots),
       backups_(backups),
       on_damage_(std::move(on_damage)),
-      find_backup_(std::move(find_backup)),
-      listener_(loop, credentials,
-                {.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
-                std::bind_front(&CopyServer::serve_peer, this)) {}
+      find_backup_(std::move(find_backup)) {
+  listen_on(endpoint);
+}
+
+void CopyServer::listen_on(const Endpoint& endpoint) {
+  listener_.emplace(loop_, credentials_,
+                    ListenOptions{.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
+                    std::bind_front(&CopyServer::serve_peer, this));
+}
 
 // A slot may be reused during the transfer. The peer then finds a wrong checksum.
 void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {

@@ -23,19 +23,22 @@ class CopyServer {
              const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
              BackupFinder find_backup);
 
-  std::uint16_t get_port() const { return listener_.get_port(); }
+  // Replaces the listener; running transfers continue. Throws like Listener.
+  void listen_on(const Endpoint& endpoint);
+  std::uint16_t get_port() const { return listener_->get_port(); }
 
  private:
   void serve_peer(FileDescriptor socket, const Peer& peer);
   void verify_slot(FrameKey key) const;
 
   EventLoop& loop_;
+  const Credentials& credentials_;
   const FrameStore& slots_;
   BackupStore& backups_;
   DamageCallback on_damage_;
   BackupFinder find_backup_;
   std::list<std::optional<SocketThread>> threads_;
-  Listener listener_;
+  std::optional<Listener> listener_;
 };
 
 }  // namespace tfb

@@ -18,12 +18,19 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
 
 const std::string& FrameCopier::start_server(ReplicaIndex replica, const std::string& link_host) {
-  if (server_) return server_address_;
+  if (server_ && !is_foreign_address(listen_host_)) return server_address_;
   const CopyHosts hosts = choose_copy_hosts(
       context_.config, context_.node, context_.replica_directory.get_endpoint(replica), link_host);
   const Endpoint endpoint{hosts.listen_host, context_.node.endpoint.port};
-  server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_, on_slot_damage_,
-                  find_backup_);
+  if (!server_) {
+    server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_,
+                    on_slot_damage_, find_backup_);
+  } else if (hosts.listen_host == "0.0.0.0" || is_foreign_address(hosts.listen_host)) {
+    return server_address_;  // The network is down, and the former address may return.
+  } else {
+    server_->listen_on(endpoint);
+  }
+  listen_host_ = hosts.listen_host;
   server_address_ = format_endpoint({hosts.advertised_host, server_->get_port()});
   log_info("serving_copies", {{"address", server_address_}});
   return server_address_;

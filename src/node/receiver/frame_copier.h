@@ -21,8 +21,8 @@ class FrameCopier {
   FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
               std::filesystem::path backup_directory, Callbacks callbacks);
 
-  // Listens, from the first call on, on the address of choose_copy_hosts. Returns HOST:PORT. Throws
-  // like Listener.
+  // Listens, from the first call on, on the address of choose_copy_hosts. A later call chooses
+  // again if the machine has lost that address. Returns HOST:PORT. Throws like Listener.
   const std::string& start_server(ReplicaIndex replica, const std::string& link_host);
 
   // As in ReceiverOutput.
@@ -50,6 +50,7 @@ class FrameCopier {
   BackupStore backups_;
   CopyFetcher fetcher_;
   std::optional<CopyServer> server_;
+  std::string listen_host_;
   std::string server_address_;
 };
 

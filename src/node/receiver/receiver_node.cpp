@@ -190,6 +190,10 @@ class ReceiverNode final : ReceiverOutput {
 
   FrameCopier::Callbacks make_copier_callbacks() {
     return {[this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
+              // Only an orphaned backup can have so many pieces. Its load times out.
+              if (pieces.size() > store_.get_max_piece_count()) {
+                return log_error("backup_not_loaded", {{"piece_count", pieces.size()}});
+              }
               store_.seal_slot(assembly.slot_index, assembly.key, pieces);
               // The offer of a refetched frame depends on a current WorkerStatus::is_absent.
               if (assembly.is_saved) worker_check_time_ = loop_.get_time();

@@ -55,10 +55,11 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
   if (std::exchange(loss_command_count_, loss_command_count) != loss_command_count)
     return clear_backlog();
   Decisions decisions{.position = state_.position, .open_run_id = open_run_id_};
-  bool is_move = false;  // The assignment of a returned frame needs no piece from a sender.
+  bool is_from_owner = false;  // The assignment that follows needs no piece from a sender.
   for (const LedgerEvent& event : events) {
-    if (!is_move && concerns_senders(event)) decisions.events.push_back(event);
-    is_move = std::holds_alternative<FrameReturned>(event);
+    if (!is_from_owner && concerns_senders(event)) decisions.events.push_back(event);
+    const auto* returned = std::get_if<FrameReturned>(&event);
+    is_from_owner = returned != nullptr && returned->cause != ReturnCause::kFetchStalled;
   }
   if (decisions.events.empty() && !has_start_changed) return;
   has_new_decisions_ = true;
@@ -197,8 +198,7 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   }
   for (const auto& [key, frame] : state_.frames) {
     if (frame.is_saved) {
-      // No receiver has the id kMaxReceiverCount.
-      const ReceiverId owner_id = frame.receiver_id.value_or(ReceiverId{kMaxReceiverCount});
+      const ReceiverId owner_id = frame.receiver_id.value_or(kUnknownReceiverId);
       snapshot.owned_frames.emplace_hint(snapshot.owned_frames.end(), key,
                                          OwnedFrame{owner_id, frame.payload_bytes});
     }
@@ -210,15 +210,18 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
                                        state_.get_receiver(backup.holder_id).incarnation,
                                        frame.frame_bytes});
     }
-    if (frame.attempt == AttemptId{}) continue;
-    snapshot.open_attempts.push_back(
-        {.key = key,
-         .attempt = frame.attempt,
-         .receiver_id = *frame.receiver_id,
-         .incarnation = state_.get_receiver(*frame.receiver_id).incarnation,
-         .frame_bytes = frame.frame_bytes,
-         .payload_bytes = frame.payload_bytes,
-         .is_saved = frame.is_saved});
+    const auto move = state_.moves.find(key);
+    const bool is_moving =
+        move != state_.moves.end() && move->second.cause == ReturnCause::kFetchStalled;
+    if (frame.attempt == AttemptId{} && !is_moving) continue;
+    const ReceiverId target_id = is_moving ? move->second.receiver_id : *frame.receiver_id;
+    snapshot.open_attempts.push_back({.key = key,
+                                      .attempt = is_moving ? move->second.attempt : frame.attempt,
+                                      .receiver_id = target_id,
+                                      .incarnation = state_.get_receiver(target_id).incarnation,
+                                      .frame_bytes = frame.frame_bytes,
+                                      .payload_bytes = frame.payload_bytes,
+                                      .is_saved = frame.is_saved});
   }
   return encode(SenderMessage{std::move(snapshot)});
 }

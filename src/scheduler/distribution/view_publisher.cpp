@@ -147,9 +147,11 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
   }
   for (const FrameKey key : receiver.backups) {
     const FrameRecord& frame = state_.frames.at(key);
-    const BackupRecord& backup = *frame.copies.find_backup(*receiver_id);
-    view.backups.push_back({key, backup.attempt, backup.is_saved, frame.frame_bytes});
-    if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
+    for (const BackupRecord& backup : frame.copies.backups) {
+      if (backup.holder_id != receiver_id) continue;
+      view.backups.push_back({key, backup.attempt, backup.is_saved, frame.frame_bytes});
+      if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
+    }
   }
   view.capacity_hz = receiver.capacity_hz;
   view.loss_position = state_.decision_loss.command_position;

@@ -1,5 +1,6 @@
 #include "scheduler/policy/backup_planner.h"
 
+#include <set>
 #include <utility>
 
 #include "protocol/handover_timing.h"
@@ -24,12 +25,9 @@ bool may_be_backup_of_frame(const ClusterState& state, FrameKey key, AttemptId a
   const FrameRecord* frame = state.find_frame(key);
   if (frame == nullptr) return false;
   const LogPosition save_position = frame->copies.save_position;
-  const auto is_later_recovery = [&](const PositionGap& gap) {
-    return gap.is_loss_recorded && gap.kept_position >= save_position;
-  };
   return save_position < to_integer(attempt) ||
          (save_position <= state.decision_loss.command_position &&
-          std::ranges::none_of(state.decision_loss.gaps, is_later_recovery));
+          !state.decision_loss.has_later_loss(save_position));
 }
 
 }  // namespace
@@ -44,6 +42,11 @@ BackupPlanner::BackupPlanner(const ClusterState& state, const FarmMonitor& farm,
       selector_(state, farm, host_links) {}
 
 void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
+  if (!report.changed_copy_address.empty()) {
+    propose_command_(
+        ChangeCopyAddress{report.receiver_id, report.incarnation, report.changed_copy_address},
+        now);
+  }
   for (const SlotReport& backup : report.backups) {
     has_finished_transfer_ = has_finished_transfer_ || (backup.status != SlotStatus::kBuilding &&
                                                         backup.status < SlotStatus::kUnreadable);
@@ -51,6 +54,10 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
       if (propose_command_(SaveBackup{backup.key, backup.attempt}, now)) {
         selector_.record_success(report.receiver_id);
         save_times_[report.receiver_id] = now;
+        ++extra_transfer_count_;
+      }
+      if (to_integer(backup.attempt) < state_.decision_loss.command_position) {
+        propose_command_(RecordLostRun{backup.key.run_id}, now);
       }
       if (may_be_backup_of_frame(state_, backup.key, backup.attempt)) {
         propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
@@ -99,7 +106,13 @@ void BackupPlanner::advance_time(TimePoint now, bool is_congested) {
   previous_progress_ = std::exchange(progress_, {});
   const std::uint64_t overflow_count =
       state_.counters.outcome_counts.at(to_integer(Outcome::kSenderOverflow));
-  has_new_overflow_ = overflow_count > std::exchange(overflow_count_, overflow_count);
+  is_ring_blocked_ = overflow_count > std::exchange(overflow_count_, overflow_count);
+  bool has_sender_queue = false;
+  for (const SenderId id : state_.run.senders) {
+    if (!farm_.is_sender_up(id, now)) continue;
+    is_ring_blocked_ |= farm_.get_sender(id).is_ring_nearly_full;
+    has_sender_queue |= farm_.get_sender(id).queue_delay > farm_.get_timing().batch_period;
+  }
   const CopyInventory inventory(state_, farm_, now);
   for (const auto& [key, plan] : plans_) {
     discard_stalled_backups(key, now);
@@ -110,7 +123,13 @@ void BackupPlanner::advance_time(TimePoint now, bool is_congested) {
     discard_surplus_backups(key, copies, now);
     discard_absent_backup(key, copies, now);
   }
-  if (!plans_.empty()) assign_backups(inventory, is_congested ? 1 : kMaxTransferCount, now);
+  const std::size_t max_count = is_congested ? 1 : kMaxTransferCount;
+  // Most receivers' links stay free for new frames.
+  const std::size_t farm_limit = std::max(state_.receivers.size() / 4, max_count);
+  extra_transfer_count_ = is_congested || has_sender_queue
+                              ? 0
+                              : std::min(extra_transfer_count_, farm_limit - max_count);
+  if (!assign_backups(inventory, max_count, now)) extra_transfer_count_ = 0;
 }
 
 void BackupPlanner::update_plans(TimePoint now) {
@@ -237,12 +256,12 @@ void BackupPlanner::replace_stalled_source(FrameKey key, const CopyList& copies,
 void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
   if (frame.copies.are_pieces_released) return;
-  std::size_t saved_count = 0;
+  std::set<ReceiverId> holder_ids;
   bool has_remote_backup = false;  // It survives the loss of the owner's host.
   Plan& plan = plans_.at(key);
   for (const BackupCopy& backup : copies.backups) {
     if (backup.state != BackupState::kAvailable || backup.holder_id == frame.receiver_id) continue;
-    ++saved_count;
+    holder_ids.insert(backup.holder_id);
     if (backup.is_on_owner_host) continue;
     has_remote_backup = true;
     // An inherited backup counts from its assignment, or each election would restart the wait.
@@ -266,10 +285,10 @@ void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoi
   const auto is_expected_to_succeed = [&](const BackupRecord& backup) {
     return !backup.is_saved && !backup.source_id && !selector_.has_failed(backup.holder_id);
   };
-  const bool is_blocking = has_new_overflow_ && saved_count > 0 &&
+  const bool is_blocking = is_ring_blocked_ && !holder_ids.empty() &&
                            std::ranges::none_of(frame.copies.backups, is_expected_to_succeed) &&
                            !selector_.has_healthy_remote_candidate(frame);
-  if ((saved_count >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending) ||
+  if ((holder_ids.size() >= kBackupCount && has_remote_backup) || (is_wait_over && !is_sending) ||
       is_blocking) {
     propose_command_(ReleasePieces{key}, now);
   }
@@ -307,35 +326,26 @@ void BackupPlanner::discard_surplus_backups(FrameKey key, const CopyList& copies
   }
 }
 
-// If no other receiver can take the replacement, the holder that lacks its file does. That deletes
+// If no other receiver can take the replacement, this makes a holder eligible again. That deletes
 // no file, but the log forgets one, so another receiver must have the frame.
 void BackupPlanner::discard_absent_backup(FrameKey key, const CopyList& copies, TimePoint now) {
+  const FrameCopies& records = state_.frames.at(key).copies;
   for (const BackupCopy& backup : copies.backups) {
-    const bool is_absent =
-        backup.state == BackupState::kNotFound || backup.state == BackupState::kSuperseded;
-    if (!is_absent || !is_read_overdue(key, backup.attempt, now) ||
+    // Of a holder's files, the oldest and the newest are the likeliest to appear again.
+    const auto oldest = std::ranges::find(copies.backups, backup.holder_id, &BackupCopy::holder_id);
+    const bool is_beyond_limit = backup.state == BackupState::kNotFound &&
+                                 backup.attempt != oldest->attempt &&
+                                 !records.can_add_backup(backup.holder_id);
+    if (!(is_beyond_limit || backup.state == BackupState::kSuperseded) ||
+        !is_read_overdue(key, backup.attempt, now) ||
         !farm_.is_receiver_up(state_, backup.holder_id, now) ||
-        !copies.has_copy_outside({backup.holder_id})) {
+        !copies.has_copy_outside({backup.holder_id}) ||
+        (is_beyond_limit && !is_empty_holder(key, backup.holder_id, copies, now))) {
       continue;
     }
-    // The new file may be under a mount point, so one from before the failure must remain,
-    // unless no backup is readable. Only the newest is then replaced, which keeps the older ones.
-    const bool is_replaceable =
-        !copies.can_fetch_backup() && backup.attempt == copies.backups.back().attempt;
-    const Duration failure_age = now - plans_.at(key).read_failure_times.at(backup.attempt);
-    const auto is_older_file = [&](const BackupCopy& other) {
-      return other.can_be_fetched() &&
-             farm_.get_position_clock().get_age(to_integer(other.attempt), now) >= failure_age;
-    };
-    if (backup.state == BackupState::kNotFound && !is_replaceable &&
-        std::ranges::none_of(copies.backups, is_older_file)) {
-      continue;
-    }
-    const Protection protection = get_expected_protection(key, now);
-    const bool has_open_backup =
-        state_.frames.at(key).copies.backups.size() != copies.backups.size();
-    if (has_open_backup || protection.attempts.size() >= kBackupCount ||
-        selector_.has_eligible_candidate(key, protection.allows_owner_host)) {
+    const bool has_open_backup = records.backups.size() != copies.backups.size();
+    if (has_open_backup || get_expected_protection(key, now).attempts.size() >= kBackupCount ||
+        selector_.has_eligible_candidate(key, get_eligibility(key, copies, now))) {
       return;
     }
     propose_command_(DiscardBackup{key, backup.attempt, BackupDiscardCause::kFileLost}, now);
@@ -343,8 +353,28 @@ void BackupPlanner::discard_absent_backup(FrameKey key, const CopyList& copies, 
   }
 }
 
+bool BackupPlanner::is_empty_holder(FrameKey key, ReceiverId holder_id, const CopyList& copies,
+                                    TimePoint now) const {
+  return std::ranges::all_of(copies.backups, [&](const BackupCopy& backup) {
+    return backup.holder_id != holder_id ||
+           (backup.state == BackupState::kNotFound && is_read_overdue(key, backup.attempt, now));
+  });
+}
+
+HolderSelector::Eligibility BackupPlanner::get_eligibility(FrameKey key, const CopyList& copies,
+                                                           TimePoint now) const {
+  HolderSelector::Eligibility eligibility{get_expected_protection(key, now).allows_owner_host};
+  for (const BackupCopy& backup : copies.backups) {
+    if (state_.frames.at(key).copies.can_add_backup(backup.holder_id) &&
+        is_empty_holder(key, backup.holder_id, copies, now)) {
+      eligibility.empty_holder_ids.push_back(backup.holder_id);
+    }
+  }
+  return eligibility;
+}
+
 // Every frame gets its first backup before any gets its second.
-void BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
+bool BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
                                    TimePoint now) {
   std::size_t transfer_count = 0;
   std::multimap<std::size_t, FrameKey> queue;  // By the number of backups that count.
@@ -358,7 +388,10 @@ void BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t m
     }
   }
   for (const auto& [backup_count, key] : queue) {
-    if (backup_count >= kBackupCount || transfer_count >= max_transfer_count) return;
+    if (backup_count >= kBackupCount) break;
+    if (transfer_count >= max_transfer_count + (backup_count == 0 ? extra_transfer_count_ : 0)) {
+      return backup_count == 0;
+    }
     const Plan& plan = plans_.at(key);
     const CopyList copies = inventory.list_copies(key);
     std::vector<Source> sources;
@@ -367,8 +400,7 @@ void BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t m
       sources.emplace(copies.pieces == PieceState::kAvailable ? sources.begin() : sources.end());
     }
     if (sources.empty()) continue;
-    const auto holder_id =
-        selector_.choose_holder(key, get_expected_protection(key, now).allows_owner_host, now);
+    const auto holder_id = selector_.choose_holder(key, get_eligibility(key, copies, now), now);
     // One holder's write error says nothing about the disk of a holder that has had none.
     if (!holder_id || (now < plan.retry_time && selector_.has_failed(*holder_id))) continue;
     if (propose_command_(
@@ -377,6 +409,7 @@ void BackupPlanner::assign_backups(const CopyInventory& inventory, std::size_t m
       queue.emplace(backup_count + 1, key);
     }
   }
+  return false;
 }
 
 // The owner's own backup is lost with its slot, and at least one must be on another host if the
@@ -386,9 +419,10 @@ BackupPlanner::Protection BackupPlanner::get_protection(
   const FrameRecord& frame = state_.frames.at(key);
   Protection protection;
   std::vector<AttemptId> local_attempts;
+  std::set<ReceiverId> holder_ids;
   for (const BackupRecord& backup : frame.copies.backups) {
     if (backup.holder_id == frame.receiver_id || !is_in_service(backup.holder_id, now) ||
-        !is_counted(backup)) {
+        !is_counted(backup) || !holder_ids.insert(backup.holder_id).second) {
       continue;
     }
     const bool is_local =

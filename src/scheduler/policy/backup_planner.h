@@ -67,7 +67,13 @@ class BackupPlanner {
   void release_pieces(FrameKey key, const CopyList& copies, TimePoint now);
   void discard_surplus_backups(FrameKey key, const CopyList& copies, TimePoint now);
   void discard_absent_backup(FrameKey key, const CopyList& copies, TimePoint now);
-  void assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
+  // True if the holder has been unable to find any file of the frame for kBackupDelay.
+  bool is_empty_holder(FrameKey key, ReceiverId holder_id, const CopyList& copies,
+                       TimePoint now) const;
+  HolderSelector::Eligibility get_eligibility(FrameKey key, const CopyList& copies,
+                                              TimePoint now) const;
+  // Returns true if the limit delays the first backup of a frame.
+  bool assign_backups(const CopyInventory& inventory, std::size_t max_transfer_count,
                       TimePoint now);
   Protection get_protection(FrameKey key,
                             const std::function<bool(const BackupRecord&)>& is_counted,
@@ -90,7 +96,9 @@ class BackupPlanner {
   TimePoint check_time_ = kLongAgo;             // Of the latest check.
   bool has_finished_transfer_ = false;
   std::uint64_t overflow_count_ = UINT64_MAX;  // Of the run's frames, at the latest check.
-  bool has_new_overflow_ = false;
+  bool is_ring_blocked_ = false;               // A sender has just overflowed, or is about to.
+  // While the limit delays first backups and the senders have no queue, each save allows one more.
+  std::size_t extra_transfer_count_ = 0;
 };
 
 }  // namespace tfb

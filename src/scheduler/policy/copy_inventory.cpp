@@ -25,7 +25,9 @@ bool are_on_one_host(const ClusterState& state, ReceiverId first_id, ReceiverId 
 std::vector<ReceiverId> CopyList::list_sources() const {
   std::vector<ReceiverId> sources;
   for (const BackupCopy& backup : backups) {
-    if (backup.can_be_fetched()) sources.push_back(backup.holder_id);
+    if (backup.can_be_fetched() && std::ranges::count(sources, backup.holder_id) == 0) {
+      sources.push_back(backup.holder_id);
+    }
   }
   if (slot_receiver_id) sources.push_back(*slot_receiver_id);
   return sources;

@@ -57,18 +57,19 @@ bool HolderSelector::has_healthy_remote_candidate(const FrameRecord& frame) cons
       candidates_, [&](ReceiverId id) { return !is_on_owner_host(id, frame) && !has_failed(id); });
 }
 
-bool HolderSelector::has_eligible_candidate(FrameKey key, bool allows_owner_host) const {
-  return std::ranges::any_of(
-      candidates_, [&](ReceiverId id) { return is_eligible(id, key, allows_owner_host); });
+bool HolderSelector::has_eligible_candidate(FrameKey key, const Eligibility& eligibility) const {
+  return std::ranges::any_of(candidates_,
+                             [&](ReceiverId id) { return is_eligible(id, key, eligibility); });
 }
 
 // Of equals, the receiver whose next turn is latest has an idle link for longest.
-std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key, bool allows_owner_host,
+std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key,
+                                                        const Eligibility& eligibility,
                                                         TimePoint now) const {
   const FrameRecord& frame = state_.frames.at(key);
   std::optional<std::tuple<TimePoint, int, bool, std::size_t, bool, VirtualTime, ReceiverId>> best;
   for (const ReceiverId id : candidates_) {
-    if (!is_eligible(id, key, allows_owner_host) || !has_capacity(id, frame.frame_bytes)) continue;
+    if (!is_eligible(id, key, eligibility) || !has_capacity(id, frame)) continue;
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const bool is_link_busy =
         state_.has_unsaved_frame(id) || host_links_.get_wait_time(id, now) > 0ns;
@@ -80,12 +81,15 @@ std::optional<ReceiverId> HolderSelector::choose_holder(FrameKey key, bool allow
   return best ? std::optional(std::get<ReceiverId>(*best)) : std::nullopt;
 }
 
-bool HolderSelector::is_eligible(ReceiverId holder_id, FrameKey key, bool allows_owner_host) const {
+bool HolderSelector::is_eligible(ReceiverId holder_id, FrameKey key,
+                                 const Eligibility& eligibility) const {
   const FrameRecord& frame = state_.frames.at(key);
   const auto move = state_.moves.find(key);
-  return holder_id != frame.receiver_id && frame.copies.find_backup(holder_id) == nullptr &&
+  return holder_id != frame.receiver_id &&
+         (frame.copies.find_backup(holder_id) == nullptr ||
+          std::ranges::count(eligibility.empty_holder_ids, holder_id) > 0) &&
          (move == state_.moves.end() || move->second.receiver_id != holder_id) &&
-         (allows_owner_host || !is_on_owner_host(holder_id, frame));
+         (eligibility.allows_owner_host || !is_on_owner_host(holder_id, frame));
 }
 
 bool HolderSelector::is_on_owner_host(ReceiverId holder_id, const FrameRecord& frame) const {
@@ -102,10 +106,10 @@ int HolderSelector::count_host_copies(ReceiverId holder_id, const FrameRecord& f
 }
 
 // A link serves its attempts in order, so the backups in transfer delay the holder's next frame.
-bool HolderSelector::has_capacity(ReceiverId holder_id, std::uint64_t frame_bytes) const {
+bool HolderSelector::has_capacity(ReceiverId holder_id, const FrameRecord& added_frame) const {
   const std::vector<FrameKey>& keys = state_.get_receiver(holder_id).backups;
   std::size_t open_count = 0;
-  std::uint64_t open_bytes = frame_bytes;
+  std::uint64_t open_bytes = added_frame.frame_bytes;
   for (const FrameKey key : keys) {
     const FrameRecord& frame = state_.frames.at(key);
     if (frame.copies.find_backup(holder_id)->is_saved) continue;
@@ -113,7 +117,7 @@ bool HolderSelector::has_capacity(ReceiverId holder_id, std::uint64_t frame_byte
     open_bytes += frame.frame_bytes;
   }
   const Duration max_delay = scale_duration(farm_.get_timing().get_drop_age(), kSlackShare);
-  return keys.size() < kMaxBackupCount &&
+  return (keys.size() < kMaxBackupCount || added_frame.copies.find_backup(holder_id) != nullptr) &&
          (open_count == 0 || (open_count < kMaxOpenCount && open_bytes <= kMaxOpenBytes &&
                               farm_.get_wire_time(holder_id, open_bytes) <= max_delay));
 }

@@ -7,6 +7,12 @@ namespace tfb {
 // Chooses the receiver that stores a backup.
 class HolderSelector {
  public:
+  struct Eligibility {
+    bool allows_owner_host = false;
+    // The frame's holders that can find none of its files. Its other holders are not eligible.
+    std::vector<ReceiverId> empty_holder_ids;
+  };
+
   HolderSelector(const ClusterState& state, const FarmMonitor& farm, const HostLinks& host_links)
       : state_(state), farm_(farm), host_links_(host_links) {}
 
@@ -23,8 +29,8 @@ class HolderSelector {
   // The same, without the receivers whose latest backup has failed.
   bool has_healthy_remote_candidate(const FrameRecord& frame) const;
   // Whether or not it has capacity now.
-  bool has_eligible_candidate(FrameKey key, bool allows_owner_host) const;
-  std::optional<ReceiverId> choose_holder(FrameKey key, bool allows_owner_host,
+  bool has_eligible_candidate(FrameKey key, const Eligibility& eligibility) const;
+  std::optional<ReceiverId> choose_holder(FrameKey key, const Eligibility& eligibility,
                                           TimePoint now) const;
 
  private:
@@ -34,10 +40,10 @@ class HolderSelector {
     std::ptrdiff_t name_index = 0;  // In the order of the names.
   };
 
-  bool is_eligible(ReceiverId holder_id, FrameKey key, bool allows_owner_host) const;
+  bool is_eligible(ReceiverId holder_id, FrameKey key, const Eligibility& eligibility) const;
   bool is_on_owner_host(ReceiverId holder_id, const FrameRecord& frame) const;
   int count_host_copies(ReceiverId holder_id, const FrameRecord& frame) const;
-  bool has_capacity(ReceiverId holder_id, std::uint64_t frame_bytes) const;
+  bool has_capacity(ReceiverId holder_id, const FrameRecord& added_frame) const;
   bool is_near_other_holder(ReceiverId holder_id, const FrameRecord& frame) const;
 
   const ClusterState& state_;

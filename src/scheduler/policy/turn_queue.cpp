@@ -361,14 +361,24 @@ Duration TurnQueue::predict_duration(ReceiverId receiver_id, std::uint64_t frame
 }
 
 std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {
-  const std::vector<SlotReport>& slots = monitor_.get_receiver(receiver_id).report.slots;
+  const ReceiverReport& report = monitor_.get_receiver(receiver_id).report;
   std::uint64_t byte_count = 0;
+  const auto add_attempt = [&](const std::vector<SlotReport>& slots, AttemptId attempt,
+                               std::uint64_t frame_bytes) {
+    const auto slot = std::ranges::find(slots, attempt, &SlotReport::attempt);
+    if (slot != slots.end() && slot->status == SlotStatus::kWriting) return;
+    byte_count +=
+        frame_bytes - (slot == slots.end() ? 0 : std::min(slot->received_bytes, frame_bytes));
+  };
   for (const FrameKey key : state_.get_receiver(receiver_id).frames) {
     const FrameRecord& frame = state_.frames.at(key);
     if (frame.attempt == AttemptId{} || frame.is_incomplete()) continue;
-    const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
-    byte_count += frame.frame_bytes -
-                  (slot == slots.end() ? 0 : std::min(slot->received_bytes, frame.frame_bytes));
+    add_attempt(report.slots, frame.attempt, frame.frame_bytes);
+  }
+  for (const FrameKey key : state_.get_receiver(receiver_id).backups) {
+    const FrameRecord& frame = state_.frames.at(key);
+    const BackupRecord& backup = *frame.copies.find_backup(receiver_id);
+    if (!backup.is_saved) add_attempt(report.backups, backup.attempt, frame.frame_bytes);
   }
   return byte_count;
 }

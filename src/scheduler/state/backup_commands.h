@@ -37,6 +37,13 @@ struct RelocateBackup {
   std::string handover_address;
 };
 
+// The receiver's machine has lost the address that it registered.
+struct ChangeCopyAddress {
+  ReceiverId receiver_id{};
+  Incarnation incarnation{};
+  std::string copy_address;
+};
+
 // The senders release the frame's pieces. From then on, receivers are the only sources.
 struct ReleasePieces {
   FrameKey key;

@@ -6,18 +6,23 @@ bool Transition::operator()(const AssignBackup& command) {
   FrameRecord* frame = find_saved_frame(command.key);
   if (frame == nullptr || !has_receiver(command.holder_id) ||
       (command.source_id ? !has_receiver(*command.source_id) : frame->copies.are_pieces_released) ||
-      frame->receiver_id == command.holder_id ||
-      frame->copies.find_backup(command.holder_id) != nullptr ||
+      frame->receiver_id == command.holder_id || !frame->copies.can_add_backup(command.holder_id) ||
       get_receiver(command.holder_id).is_retired ||
-      get_receiver(command.holder_id).backups.size() >= kMaxBackupCount) {
+      (frame->copies.find_backup(command.holder_id) == nullptr &&
+       get_receiver(command.holder_id).backups.size() >= kMaxBackupCount)) {
     return false;
   }
-  const AttemptId attempt{position_};
-  ReceiverRecord& holder = change_receiver(command.holder_id);
-  holder.backups.push_back(command.key);
-  frame->copies.backups.push_back({command.holder_id, attempt, false, command.source_id});
-  return emit_event(BackupAssigned{command.key, attempt, command.holder_id, holder.incarnation,
-                                   frame->frame_bytes, command.source_id});
+  return add_backup(command.key,
+                    {command.holder_id, AttemptId{position_}, false, command.source_id});
+}
+
+bool Transition::add_backup(FrameKey key, const BackupRecord& backup) {
+  FrameRecord& frame = state_.frames.at(key);
+  ReceiverRecord& holder = change_receiver(backup.holder_id);
+  if (frame.copies.find_backup(backup.holder_id) == nullptr) holder.backups.push_back(key);
+  frame.copies.backups.push_back(backup);
+  return emit_event(BackupAssigned{key, backup.attempt, backup.holder_id, holder.incarnation,
+                                   frame.frame_bytes, backup.source_id});
 }
 
 bool Transition::operator()(const SaveBackup& command) {
@@ -37,15 +42,11 @@ bool Transition::operator()(const RestoreBackup& command) {
   FrameRecord* frame = find_saved_frame(key);
   if (frame == nullptr || to_integer(attempt) >= state_.decision_loss.command_position ||
       to_integer(holder_id) >= state_.decision_loss.receiver_count ||
-      frame->copies.find_backup(holder_id) != nullptr ||
-      frame->copies.find_backup(attempt) != nullptr || get_receiver(holder_id).is_retired) {
+      !frame->copies.can_add_backup(holder_id) || frame->copies.find_backup(attempt) != nullptr ||
+      get_receiver(holder_id).is_retired) {
     return false;
   }
-  ReceiverRecord& holder = change_receiver(holder_id);
-  holder.backups.push_back(key);
-  frame->copies.backups.push_back({holder_id, attempt, false, holder_id});
-  emit_event(
-      BackupAssigned{key, attempt, holder_id, holder.incarnation, frame->frame_bytes, holder_id});
+  add_backup(key, {holder_id, attempt, false, holder_id});
   return (*this)(SaveBackup{key, attempt});
 }
 
@@ -55,10 +56,11 @@ bool Transition::operator()(const DiscardBackup& command) {
   auto& backups = frame->copies.backups;
   const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
   if (backup == backups.end()) return false;
-  emit_event(BackupDiscarded{command.key, command.attempt, backup->holder_id, command.cause});
-  std::erase(change_receiver(backup->holder_id).backups, command.key);
+  const ReceiverId holder_id = backup->holder_id;
   backups.erase(backup);
-  return true;
+  ReceiverRecord& holder = change_receiver(holder_id);
+  if (frame->copies.find_backup(holder_id) == nullptr) std::erase(holder.backups, command.key);
+  return emit_event(BackupDiscarded{command.key, command.attempt, holder_id, command.cause});
 }
 
 bool Transition::operator()(const RelocateBackup& command) {
@@ -69,6 +71,17 @@ bool Transition::operator()(const RelocateBackup& command) {
   return backup != backups.end() && backup->is_saved &&
          std::exchange(backup->handover_address, command.handover_address) !=
              command.handover_address;
+}
+
+// An open attempt keeps the former address. It stalls, and the leader replaces it.
+bool Transition::operator()(const ChangeCopyAddress& command) {
+  if (!has_incarnation(command.receiver_id, command.incarnation) ||
+      command.copy_address.size() > kMaxAddressBytes ||
+      command.copy_address == get_receiver(command.receiver_id).copy_address) {
+    return false;
+  }
+  change_receiver(command.receiver_id).copy_address = command.copy_address;
+  return true;
 }
 
 bool Transition::operator()(const ReleasePieces& command) {
@@ -118,9 +131,11 @@ std::optional<ReceiverId> Transition::choose_source(const FrameRecord& frame) {
 // A saved backup is a file, which outlives the holder's process.
 void Transition::discard_backups(ReceiverId holder_id, BackupDiscardCause cause) {
   for (const FrameKey key : std::vector(get_receiver(holder_id).backups)) {
-    const BackupRecord& backup = *state_.frames.at(key).copies.find_backup(holder_id);
-    if (backup.is_saved && cause == BackupDiscardCause::kHolderRestarted) continue;
-    (*this)(DiscardBackup{key, backup.attempt, cause});
+    for (const BackupRecord& backup : std::vector(state_.frames.at(key).copies.backups)) {
+      const bool is_kept = backup.is_saved && cause == BackupDiscardCause::kHolderRestarted;
+      if (backup.holder_id != holder_id || is_kept) continue;
+      (*this)(DiscardBackup{key, backup.attempt, cause});
+    }
   }
 }
 

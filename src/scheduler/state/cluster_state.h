@@ -88,11 +88,13 @@ struct ClusterState {
   CopySource get_copy_source(FrameKey key, ReceiverId id) const {
     const ReceiverRecord& receiver = get_receiver(id);
     const FrameRecord& frame = frames.at(key);
-    const BackupRecord* backup = frame.copies.find_backup(id);
-    const bool has_slot = frame.receiver_id == id && frame.attempt == AttemptId{};
-    const bool is_relocated = !has_slot && backup != nullptr && !backup->handover_address.empty();
-    return {receiver.profile.name, is_relocated ? backup->handover_address : receiver.copy_address,
-            receiver.copy_token};
+    CopySource source{receiver.profile.name, receiver.copy_address, receiver.copy_token};
+    if (frame.receiver_id == id && frame.attempt == AttemptId{}) return source;
+    for (const BackupRecord& backup : frame.copies.backups) {
+      if (backup.holder_id != id || backup.handover_address.empty()) continue;
+      source.address = backup.handover_address;
+    }
+    return source;
   }
   // False if the log has not reached `known_position`, or has skipped it.
   bool has_position(LogPosition known_position) const {

@@ -112,15 +112,14 @@ struct ReachRunEnd {
   RunId run_id = 0;
 };
 
-using Command =
-    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
-                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
-                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
-                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
-                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
-                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
-                 RestoreOwner, RelocateBackup, ReachRunEnd, RecordDeliveries>;
+using Command = std::variant<
+    BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame, RevokeAttempt,
+    SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver, ProbeReceiver, RunChanged,
+    ReceiverChanged, OperatorCommandLogged, ConditionObserved, MoveReplica, CompleteFrame,
+    ListSenders, ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces,
+    ChangeSource, AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
+    DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner,
+    RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame, RecordLostRun, ChangeCopyAddress>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

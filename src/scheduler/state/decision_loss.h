@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/ids.h"
+#include "protocol/outcome_ranges.h"
 
 namespace tfb {
 
@@ -21,6 +21,8 @@ struct PositionGap {
 };
 
 struct DecisionLoss {
+  static constexpr std::size_t kVersion2FieldCount = 6;
+
   // Also finds a position whose decisions have been restored.
   const PositionGap* find_original_gap(LogPosition position) const {
     const auto gap = std::ranges::lower_bound(gaps, position, {}, &PositionGap::last);
@@ -29,6 +31,12 @@ struct DecisionLoss {
   const PositionGap* find_gap(LogPosition position) const {
     const PositionGap* gap = find_original_gap(position);
     return gap != nullptr && position > gap->before ? gap : nullptr;
+  }
+  // True if a recovery is known to have lost decisions while the log had `position` or a later one.
+  bool has_later_loss(LogPosition position) const {
+    return std::ranges::any_of(gaps, [&](const PositionGap& gap) {
+      return gap.is_loss_recorded && gap.kept_position >= position;
+    });
   }
   // Every sender has its piece, so the lost decisions ended before it.
   void record_new_frame(FrameKey key) {
@@ -44,6 +52,9 @@ struct DecisionLoss {
   std::uint64_t command_count = 0;   // Of RecordLoss.
   LogPosition command_position = 0;  // Of the latest RecordLoss.
   std::size_t receiver_count = 0;    // Registered before it.
+  // Frames that have ended without a known release, so they may never have been delivered. A
+  // snapshot of version 2 has none, so no rule may depend on them.
+  OutcomeRanges unrecorded_frames;
 };
 
 // Precedes and follows the commands that restore lost decisions.
@@ -62,6 +73,18 @@ struct SettleFrames {
   RunId run_id = 0;
   FrameRange range;
   bool is_saved = false;  // Otherwise nobody knows.
+};
+
+// Lost decisions have saved a frame, and no known receiver can own it yet. It waits for a slot.
+struct RestoreFrame {
+  FrameKey key;
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t payload_bytes = 0;
+};
+
+// A backup file shows that lost decisions have started this run.
+struct RecordLostRun {
+  RunId run_id = 0;
 };
 
 // Lost decisions have copied a saved frame into a slot of `receiver_id`.

@@ -21,13 +21,23 @@ struct BackupRecord {
 };
 
 struct FrameCopies {
+  // A holder that cannot find its file writes another, and either directory may be mounted later.
+  static constexpr std::ptrdiff_t kMaxCountPerHolder = 4;
+
+  // Returns the holder's newest.
   const BackupRecord* find_backup(ReceiverId holder_id) const {
-    const auto backup = std::ranges::find(backups, holder_id, &BackupRecord::holder_id);
-    return backup == backups.end() ? nullptr : &*backup;
+    const auto backup =
+        std::ranges::find(backups.rbegin(), backups.rend(), holder_id, &BackupRecord::holder_id);
+    return backup == backups.rend() ? nullptr : &*backup;
   }
   const BackupRecord* find_backup(AttemptId attempt) const {
     const auto backup = std::ranges::find(backups, attempt, &BackupRecord::attempt);
     return backup == backups.end() ? nullptr : &*backup;
+  }
+  bool can_add_backup(ReceiverId holder_id) const {
+    const BackupRecord* newest = find_backup(holder_id);
+    return (newest == nullptr || newest->is_saved) &&
+           std::ranges::count(backups, holder_id, &BackupRecord::holder_id) < kMaxCountPerHolder;
   }
 
   LogPosition save_position = 0;  // Of the frame's outcome.
@@ -35,7 +45,7 @@ struct FrameCopies {
   ReceiverId retired_owner_id{};  // While the frame has no owner.
   bool are_pieces_released = false;
   std::optional<ReceiverId> source_id;  // Of the owner's open attempt. Empty: the senders.
-  std::vector<BackupRecord> backups;    // Oldest first; at most one for each holder.
+  std::vector<BackupRecord> backups;    // Oldest first. Only a holder's newest can be open.
 };
 
 }  // namespace tfb

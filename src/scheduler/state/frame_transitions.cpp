@@ -70,16 +70,17 @@ bool Transition::operator()(const SaveFrame& command) {
   frame->attempt = {};
   change_receiver(*frame->receiver_id);
   frame->copies.slot_position = position_;
-  const bool is_copy = std::exchange(frame->is_saved, true);
-  if (!is_copy) {
-    frame->copies.save_position = position_;
-    record_outcome({command.key.run_id, {command.key.frame_id, command.key.frame_id}},
-                   Outcome::kSaved);
-    if (command.key.run_id == state_.run.run_id)
-      state_.counters.saved_bytes += frame->payload_bytes;
-  }
+  const bool is_copy = frame->is_saved;
+  if (!is_copy) record_first_save(command.key, *frame);
   return emit_event(FrameSaved{command.key, command.attempt, *frame->receiver_id,
                                frame->payload_bytes, is_copy, command.age});
+}
+
+void Transition::record_first_save(FrameKey key, FrameRecord& frame) {
+  frame.is_saved = true;
+  frame.copies.save_position = position_;
+  record_outcome({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kSaved);
+  if (key.run_id == state_.run.run_id) state_.counters.saved_bytes += frame.payload_bytes;
 }
 
 // The range may span a series of runs. A run needs no piece of a sender that it excludes.

@@ -5,6 +5,8 @@ namespace {
 
 // A node that misses more elections than this can return with lost decisions unnoticed.
 constexpr std::size_t kMaxGapCount = 1024;
+// The backups of further frames stay in their directories.
+constexpr std::size_t kMaxUnrecordedSpanCount = 4096;
 
 }  // namespace
 
@@ -18,10 +20,7 @@ bool Transition::operator()(const RecordLoss& command) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
   }
-  // The next start of a run bounds the catalog again.
-  for (const RunId run_id : command.used_run_ids) {
-    if (!state_.run_catalog.has_started(run_id)) state_.run_catalog.entries.try_emplace(run_id);
-  }
+  for (const RunId run_id : command.used_run_ids) (*this)(RecordLostRun{run_id});
   if (command.is_uncertain) {
     loss.uncertain_position = position_;
     loss.uncertain_end = {state_.run.run_id, kMaxFrameId};
@@ -35,6 +34,30 @@ bool Transition::operator()(const SettleFrames& command) {
   const auto holes = state_.history.ranges.find_holes(command.run_id, command.range);
   for (const FrameRange hole : holes) settle_range({command.run_id, hole}, outcome);
   return !holes.empty();
+}
+
+bool Transition::operator()(const RecordLostRun& command) {
+  if (state_.run_catalog.has_started(command.run_id)) return false;
+  // The next start of a run bounds the catalog again.
+  state_.run_catalog.entries.try_emplace(command.run_id);
+  add_unrecorded_frames({command.run_id, {0, kMaxFrameId}});
+  return true;
+}
+
+bool Transition::operator()(const RestoreFrame& command) {
+  const FrameKey key = command.key;
+  const RunInfo* run = find_active_run(key.run_id);
+  if (run == nullptr || !run->contains_frame(key) || state_.history.find_outcome(key) ||
+      command.payload_bytes == kUnknownBytes) {
+    return false;
+  }
+  FrameRecord& frame = state_.frames[key];
+  end_attempt(key, RevocationCause::kRecordsLost, {});
+  frame.frame_bytes = command.frame_bytes;
+  frame.payload_bytes = command.payload_bytes;
+  frame.copies.retired_owner_id = kUnknownReceiverId;
+  record_first_save(key, frame);
+  return emit_event(FrameSaved{key, AttemptId{position_}, kUnknownReceiverId, frame.payload_bytes});
 }
 
 bool Transition::operator()(const RestoreOwner& command) {
@@ -78,6 +101,12 @@ bool Transition::may_have_lost_outcomes(RunFrames frames) const {
          state_.frames.upper_bound({frames.run_id, frames.range.last});
 }
 
+void Transition::add_unrecorded_frames(RunFrames frames) {
+  OutcomeRanges& ranges = state_.decision_loss.unrecorded_frames;
+  ranges.fill_range(frames.run_id, frames.range, Outcome::kUnknown);
+  while (ranges.spans.size() > kMaxUnrecordedSpanCount) ranges.spans.erase(ranges.spans.begin());
+}
+
 // None of `frames` has an outcome.
 void Transition::settle_range(RunFrames frames, Outcome outcome) {
   for (const FrameKey key : list_unsaved_frames(frames.run_id, frames.range.first)) {
@@ -86,6 +115,7 @@ void Transition::settle_range(RunFrames frames, Outcome outcome) {
     state_.frames.erase(key);
   }
   record_outcome(frames, outcome);
+  add_unrecorded_frames(frames);
   if (outcome == Outcome::kSaved && frames.run_id == state_.run.run_id) {
     state_.counters.release_counts[to_integer(ReleaseResult::kUnknown)] +=
         frames.range.last - frames.range.first + 1;

@@ -44,6 +44,9 @@ void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult 
       frame.copies.save_position < state_.decision_loss.uncertain_position) {
     result = ReleaseResult::kUnknown;
   }
+  if (result == ReleaseResult::kUnknown) {
+    add_unrecorded_frames({key.run_id, {key.frame_id, key.frame_id}});
+  }
   emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
   count_releases(key.run_id, result, 1);
   if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);

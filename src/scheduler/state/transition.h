@@ -39,6 +39,7 @@ class Transition {
   bool operator()(const RestoreBackup& command);
   bool operator()(const DiscardBackup& command);
   bool operator()(const RelocateBackup& command);
+  bool operator()(const ChangeCopyAddress& command);
   bool operator()(const ReleasePieces& command);
   bool operator()(const ChangeSource& command);
   bool operator()(const AbandonFrame& command);
@@ -52,6 +53,8 @@ class Transition {
   bool operator()(const RecordLoss& command);
   bool operator()(const SettleFrames& command);
   bool operator()(const RestoreOwner& command);
+  bool operator()(const RestoreFrame& command);
+  bool operator()(const RecordLostRun& command);
 
  private:
   bool emit_event(LedgerEvent event) {
@@ -79,11 +82,13 @@ class Transition {
   bool begin_refetch(FrameKey key, FrameRecord& frame, std::optional<ReceiverId> source_id);
   void release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result);
   static std::optional<ReceiverId> choose_source(const FrameRecord& frame);
+  bool add_backup(FrameKey key, const BackupRecord& backup);
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void add_receiver(const ReceiverProfile& profile);
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;
   void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
   void end_attempts(ReceiverId receiver_id, RevocationCause cause);
+  void record_first_save(FrameKey key, FrameRecord& frame);
   void record_outcome(RunFrames frames, Outcome outcome);
   void drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders,
                   std::optional<ReceiverId> receiver_id = {});
@@ -101,6 +106,7 @@ class Transition {
   void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
   void skip_positions(LogPosition last_position);
   bool may_have_lost_outcomes(RunFrames frames) const;
+  void add_unrecorded_frames(RunFrames frames);
   void settle_range(RunFrames frames, Outcome outcome);
 
   ClusterState& state_;

@@ -174,7 +174,7 @@ class FrameChecker:
             for r in frame.piece_releases
             if any(
                 f["start_s"] <= r["time_s"] and frame.time_s <= f["end_s"]
-                for f in self.piece_losses
+                for f in self.list_piece_losses(frame)
             )
         ]
         if released and frame.pieces["release_ms"]:
@@ -199,6 +199,11 @@ class FrameChecker:
             for delivery, end_s in zip(deliveries, end_times_s, strict=True)
         )
 
+    def list_piece_losses(self, frame: Frame) -> list[dict]:
+        """A restored buffer has the pieces that had been sent when its copy began."""
+        save_s = frame.outcomes[0]["time_s"] + self.history.skew_s
+        return [fault for fault in self.piece_losses if fault.get("copy_s", save_s) <= save_s]
+
     def are_all_copies_lost(self, frame: Frame) -> bool:
         """The owner's copy and every backup are gone, and without a backup, the senders' too."""
         history = self.history
@@ -215,7 +220,8 @@ class FrameChecker:
             return all(list_loss_times(record["receiver"]) for record in frame.backups)
         deadline_s = min(interval[1], max(owner_losses_s) + BACKUP_DEADLINE_S) + history.skew_s
         return any(
-            f["start_s"] <= deadline_s and f["end_s"] >= interval[0] for f in self.piece_losses
+            f["start_s"] <= deadline_s and f["end_s"] >= interval[0]
+            for f in self.list_piece_losses(frame)
         )
 
     def has_exhausted_deliveries(self, frame: Frame) -> bool:

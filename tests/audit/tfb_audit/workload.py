@@ -68,6 +68,8 @@ def describe_fault(fault: Fault, manifest: Manifest) -> list[dict]:
         kind = PERMANENT_KINDS.get(kind, kind)
     end_s = manifest.cleanup_s if fault.end_s is None else fault.end_s
     times = {"start_s": round(fault.start_s, 3), "end_s": round(end_s, 3)}
+    if event.action == Action.ROLLBACK:  # The copy of the disk began no earlier.
+        times["copy_s"] = round(event.at_s - event.copy_age_s, 3)
     return [{"node": target.get_node().name, "kind": kind, **times} for target in targets]
 
 

@@ -247,12 +247,14 @@ TEST(SeededForcedRecovery, TheLedgerAgreesWithTheClientsAndBuildingResumes) {
   }
 }
 
-TEST(SeededForcedRecovery, KnownIssueFrameOfAnOwnerThatTheLogDoesNotKnowIsNotDelivered) {
-  const auto run_seeds = [] {
-    // About 2% of the seeds fail, and the first one ends the loop.
-    for (std::uint64_t seed = 130; seed < 900; ++seed) RecoveryScenario(seed).run_phases(0ms);
-  };
-  EXPECT_THAT(run_seeds, testing::ThrowsMessage<Violation>(testing::HasSubstr("not delivered")));
+TEST(SeededForcedRecovery, FrameOfAnOwnerThatTheLogDoesNotKnowIsDelivered) {
+  for (std::uint64_t seed = 130; seed < 130 + TFB_SEED_COUNT; ++seed) {
+    try {
+      RecoveryScenario(seed).run_phases(0ms);
+    } catch (const std::exception& error) {
+      ADD_FAILURE() << "seed=" << seed << ": " << error.what();
+    }
+  }
 }
 
 }  // namespace

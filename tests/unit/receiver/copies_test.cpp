@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "receiver/orphan_loader.h"
 #include "receiver/receiver.h"
 
 namespace tfb {
@@ -34,12 +35,13 @@ struct CopyOutput : ReceiverOutput {
   void list_backups(std::uint64_t /*copy_token*/) override {}
   void find_backup(const AttemptKey& /*backup*/) override {}
   void begin_backup(const Assembly& assembly) override { assemblies.push_back(assembly); }
-  void delete_backup(const AttemptKey& /*backup*/) override {}
+  void delete_backup(const AttemptKey& /*backup*/) override { ++deletion_count; }
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   ReceiverReport report;
   std::vector<Assembly> assemblies;
   int offer_count = 0;
+  int deletion_count = 0;
   int quarantine_count = 0;
 };
 
@@ -75,6 +77,15 @@ class ReceiverCopiesTest : public testing::Test {
     receive_view(frames);
   }
 
+  void add_orphaned_backup() {
+    view_.loss_position = view_.position = 100;
+    receive_view({});
+    receiver_->add_stored_backup({kKey, kAttempt});
+    receiver_->advance_time(now_);
+    ASSERT_THAT(output_.assemblies, IsEmpty());
+    receive_message(OrphanedBackups{{kAttempt}});
+  }
+
   TimePoint now_{1h};
   ReceiverView view_{.incarnation = Incarnation{1}, .process_token = kToken};
   CopyOutput output_;
@@ -96,6 +107,53 @@ TEST_F(ReceiverCopiesTest, PiecesKeepTheirIdsIfTheClusterFileHasAnotherOrderThan
     EXPECT_THAT(assembly.senders, ElementsAre(SenderId{1}, SenderId{2}));
     EXPECT_THAT(assembly.piece_ids, ElementsAre(SenderId{1}, SenderId{0}));
     EXPECT_TRUE(assembly.is_saved);
+  }
+}
+
+TEST_F(ReceiverCopiesTest, OrphanedBackupIsDeliveredOnceAndDeletedAfterItsRelease) {
+  start_receiver();
+  add_orphaned_backup();
+  ASSERT_EQ(output_.assemblies.size(), 1);
+  EXPECT_EQ(output_.report.credit_limit, 0);
+  EXPECT_THAT(output_.report.slots, IsEmpty());
+  EXPECT_EQ(receiver_->find_listed_backup(kKey).value().attempt, kAttempt);
+  receive_view({});
+  receiver_->complete_assembly(kAttempt);
+  now_ += 1h;
+  receive_view({});
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_EQ(output_.deletion_count, 0);
+  receiver_->release_slot(0);
+  receive_message(OrphanedBackups{{kAttempt}});
+  EXPECT_EQ(output_.deletion_count, 1);
+  EXPECT_EQ(output_.assemblies.size(), 1);
+  EXPECT_EQ(output_.report.credit_limit, 1);
+}
+
+TEST_F(ReceiverCopiesTest, OrphanedBackupThatCannotBeLoadedFreesItsSlotAndStays) {
+  start_receiver();
+  add_orphaned_backup();
+  now_ += OrphanLoader::kStallTimeout;
+  receive_message(OrphanedBackups{{kAttempt}});
+  EXPECT_EQ(output_.report.credit_limit, 1);
+  now_ += OrphanLoader::kRetryDelay;
+  receive_view({});
+  ASSERT_EQ(output_.assemblies.size(), 2);
+  receiver_->complete_assembly(kAttempt);
+  receiver_->discard_corrupt_slot(0);
+  receive_view({});
+  EXPECT_EQ(output_.report.credit_limit, 1);
+  EXPECT_EQ(output_.deletion_count, 0);
+}
+
+TEST_F(ReceiverCopiesTest, HolderServesTheReadableOneOfTwoListedFiles) {
+  start_receiver();
+  const std::array attempts{kAttempt, AttemptId{12}};
+  receive_view({}, {{kKey, attempts[0], true}, {kKey, attempts[1], true}});
+  for (const std::size_t index : {0, 1}) {
+    receiver_->set_backup_status(attempts.at(index), SlotStatus::kComplete);
+    receiver_->set_backup_status(attempts.at(1 - index), SlotStatus::kNotFound);
+    EXPECT_EQ(receiver_->find_listed_backup(kKey).value().attempt, attempts.at(index));
   }
 }
 

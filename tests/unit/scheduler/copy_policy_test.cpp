@@ -68,7 +68,10 @@ class CopyPolicyTest : public testing::Test {
   void advance_by(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 50ms) {
       farm_.record_position(state_.position, now_);
-      farm_.record_status({.missing_piece_position = missing_piece_position_}, now_);
+      farm_.record_status({.queue_delay = sender_queue_delay_,
+                           .missing_piece_position = missing_piece_position_,
+                           .is_ring_nearly_full = is_ring_nearly_full_},
+                          now_);
       for (const auto& [name, id] : state_.receiver_ids) {
         if (!silent_ids_.contains(id)) send_report(id);
       }
@@ -106,6 +109,9 @@ class CopyPolicyTest : public testing::Test {
   std::uint64_t link_bytes_per_s_ = 0;
   std::vector<FrameKey> unplaced_frames_;
   LogPosition missing_piece_position_ = 0;
+  std::chrono::microseconds sender_queue_delay_{};
+  bool is_ring_nearly_full_ = false;
+  Duration transfer_duration_{};
   HandoverReport handover_;
 
  private:
@@ -114,15 +120,24 @@ class CopyPolicyTest : public testing::Test {
     report.unplaced_frames = unplaced_frames_;
     report.link_bytes_per_s = link_bytes_per_s_;
     for (const FrameKey key : state_.get_receiver(id).backups) {
-      const BackupRecord& backup = *get_frame(key).copies.find_backup(id);
-      if (saved_statuses_.contains(backup.attempt)) {
-        report.backups.push_back({key, backup.attempt, saved_statuses_.at(backup.attempt)});
-      } else if (!backup.is_saved) {
-        report.backups.push_back({key, backup.attempt, advance_write(id)});
+      for (const BackupRecord& backup : get_frame(key).copies.backups) {
+        if (backup.holder_id != id) continue;
+        if (saved_statuses_.contains(backup.attempt)) {
+          report.backups.push_back({key, backup.attempt, saved_statuses_.at(backup.attempt)});
+        } else if (!backup.is_saved) {
+          report.backups.push_back(
+              {key, backup.attempt,
+               is_in_transfer(backup.attempt) ? SlotStatus::kBuilding : advance_write(id)});
+        }
       }
     }
     farm_.record_report(report, true, now_);
     planner_->handle_report(report, now_);
+  }
+
+  bool is_in_transfer(AttemptId attempt) {
+    return now_ - transfer_start_times_.try_emplace(attempt, now_).first->second <
+           transfer_duration_;
   }
 
   SlotStatus advance_write(ReceiverId id) {
@@ -135,6 +150,7 @@ class CopyPolicyTest : public testing::Test {
   }
 
   std::map<ReceiverId, TimePoint> write_start_times_;
+  std::map<AttemptId, TimePoint> transfer_start_times_;
   std::uint64_t sequence_ = 0;
 };
 
@@ -343,8 +359,8 @@ TEST_F(CopyPolicyTest, BackupsThatAreNotFoundStayInTheLogBesideTheirReplacements
     }
     advance_by(20s);
     EXPECT_EQ(std::ranges::count(list_copies().backups, BackupState::kNotFound, &BackupCopy::state),
-              receiver_count == 3 ? 1 : 2);
-    EXPECT_TRUE(list_copies().can_fetch_backup());
+              2);
+    EXPECT_THAT(list_copies().list_sources(), SizeIs(3)) << "two holders and the owner";
     farm_ = FarmMonitor(timing_);
   }
 }
@@ -357,6 +373,115 @@ TEST_F(CopyPolicyTest, OnlyPossibleHolderWritesItsAbsentBackupAgain) {
   saved_statuses_[get_attempt(ReceiverId{1})] = SlotStatus::kNotFound;
   advance_by(5s);
   EXPECT_TRUE(list_copies().can_fetch_backup());
+}
+
+TEST_F(CopyPolicyTest, OnlyPossibleHolderKeepsTheRecordOfEitherDirectory) {
+  start_farm(2);
+  save_frames(1);
+  advance_by(10s);
+  const AttemptId first_attempt = get_attempt(ReceiverId{1});
+  saved_statuses_[first_attempt] = SlotStatus::kNotFound;
+  advance_by(5s);
+  const AttemptId second_attempt = get_attempt(ReceiverId{1});
+  ASSERT_NE(second_attempt, first_attempt);
+  silent_ids_.insert(kOwner);
+  for (const AttemptId hidden_attempt : {second_attempt, first_attempt}) {
+    saved_statuses_ = {{hidden_attempt, SlotStatus::kNotFound}};
+    advance_by(20s);
+    EXPECT_THAT(list_copies().list_sources(), ElementsAre(ReceiverId{1}));
+  }
+  EXPECT_THAT(get_wait().holder_names, SizeIs(1));
+  ASSERT_TRUE(apply_to_state(ReceiverChanged{ReceiverId{1}, true, true, 1}));
+  EXPECT_THAT(get_frame().copies.backups, IsEmpty());
+  EXPECT_THAT(state_.receivers[1].backups, IsEmpty());
+}
+
+TEST_F(CopyPolicyTest, HolderThatLosesItsDirectoryAgainAndAgainHasFewRecords) {
+  start_farm(2);
+  save_frames(1);
+  advance_by(10s);
+  const AttemptId first_attempt = get_attempt(ReceiverId{1});
+  for (int round = 0; round < 10; ++round) {
+    const AttemptId attempt = get_attempt(ReceiverId{1});
+    saved_statuses_[attempt] = SlotStatus::kNotFound;
+    advance_by(5s);
+    EXPECT_TRUE(list_copies().can_fetch_backup());
+    EXPECT_NE(get_frame().copies.find_backup(attempt), nullptr);
+    EXPECT_NE(get_frame().copies.find_backup(first_attempt), nullptr);
+  }
+  EXPECT_THAT(list_holders(), SizeIs(FrameCopies::kMaxCountPerHolder));
+}
+
+TEST_F(CopyPolicyTest, TwoFilesOfOneHolderCountAsOneBackup) {
+  start_farm(3);
+  silent_ids_.insert(ReceiverId{2});
+  save_frames(1);
+  advance_by(10s);
+  saved_statuses_[get_attempt(ReceiverId{1})] = SlotStatus::kNotFound;
+  advance_by(5s);
+  saved_statuses_.clear();
+  silent_ids_.clear();
+  advance_by(5s);
+  EXPECT_THAT(list_holders(), ElementsAre(ReceiverId{1}, ReceiverId{2}));
+}
+
+TEST_F(CopyPolicyTest, FramesOfAWholeRackHaveABackupWithinTenSeconds) {
+  start_farm(400);
+  transfer_duration_ = 250ms;
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    save_frames(4, ReceiverId{index});
+    silent_ids_.insert(ReceiverId{index});
+  }
+  advance_by(10s);
+  EXPECT_EQ(
+      std::ranges::count_if(state_.frames,
+                            [&](const auto& entry) { return list_holders(entry.first).empty(); }),
+      0);
+}
+
+TEST_F(CopyPolicyTest, SendersWithAQueueGetNoMoreBackupsThanTheLimit) {
+  start_farm(100);
+  transfer_duration_ = 250ms;
+  sender_queue_delay_ = 100ms;
+  save_frames(kMaxSlotCount);
+  silent_ids_.insert(kOwner);
+  for (int step = 0; step < 120; ++step) {
+    advance_by(50ms);
+    std::size_t open_count = 0;
+    for (const auto& [key, frame] : state_.frames) {
+      open_count += std::ranges::count(frame.copies.backups, false, &BackupRecord::is_saved);
+    }
+    ASSERT_LE(open_count, BackupPlanner::kMaxTransferCount);
+  }
+}
+
+TEST_F(CopyPolicyTest, NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup) {
+  start_farm(2, 2);
+  silent_ids_ = {ReceiverId{2}, ReceiverId{3}};
+  save_frames(2);
+  advance_by(20s);
+  ASSERT_FALSE(get_frame().copies.are_pieces_released);
+  is_ring_nearly_full_ = true;
+  advance_by(200ms);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+  silent_ids_.clear();
+  advance_by(5s);
+  save_frames(1);
+  silent_ids_.insert(kOwner);
+  open_statuses_ = {{ReceiverId{2}, SlotStatus::kWriting}, {ReceiverId{3}, SlotStatus::kWriting}};
+  advance_by(kBackupDelay + 1s);
+  ASSERT_THAT(list_holders({kRunId, 2}), ElementsAre(ReceiverId{1}));
+  EXPECT_FALSE(get_frame({kRunId, 2}).copies.are_pieces_released);
+}
+
+TEST_F(CopyPolicyTest, RunOfAFileFromBeforeARecoveryCountsAsUsed) {
+  start_farm(2);
+  const AttemptId attempt{state_.position + 1};
+  ASSERT_TRUE(apply_to_state(RecordLoss{state_.position + 100}));
+  planner_->handle_report({.receiver_id = ReceiverId{1},
+                           .backups = {{{kRunId + 1, 0}, attempt, SlotStatus::kComplete}}},
+                          now_);
+  EXPECT_EQ(state_.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
 }
 
 TEST_F(CopyPolicyTest, OldestAbsentBackupStaysWhenALateMountHidesTheReplacement) {

@@ -1,7 +1,5 @@
 #include "scheduler/distribution/decision_stream.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster_fixture.h"
 #include "recorded_output.h"
 
@@ -35,8 +33,7 @@ TEST(DecisionStream, SendsASnapshotOnceTheLostDecisionsOfASenderAreRestored) {
   EXPECT_TRUE(is_snapshot_sent(1));
 }
 
-// An expected failure: the target of this move waits in vain for the senders' pieces.
-TEST(DecisionStream, KnownIssueSendersDoNotLearnOfAMoveThatNeedsTheirPieces) {
+TEST(DecisionStream, SendersLearnOfAMoveThatNeedsTheirPieces) {
   ClusterState state = make_running_cluster(1, {1, 1});
   const FrameKey key{kRunId, 0};
   const Incarnation owner = state.receivers[0].incarnation;
@@ -48,6 +45,7 @@ TEST(DecisionStream, KnownIssueSendersDoNotLearnOfAMoveThatNeedsTheirPieces) {
   DecisionStream stream(state, Timing(), output);
   stream.clear_backlog();
   stream.add_subscriber(ConnectionId{1}, {SenderId{0}, state.position});
+  stream.add_subscriber(ConnectionId{2}, {SenderId{0}, 0});
   effects = {};
   const BeginMove move{key, ReceiverId{1}, state.receivers[1].incarnation, 1,
                        ReturnCause::kFetchStalled};
@@ -56,9 +54,13 @@ TEST(DecisionStream, KnownIssueSendersDoNotLearnOfAMoveThatNeedsTheirPieces) {
   stream.send_batches(1, TimePoint(1h));
   const auto decisions =
       decode<Decisions>(std::get<DecisionBatch>(output.messages.at(0)).decisions);
-  const bool has_assignment =
-      std::holds_alternative<FrameAssigned>(decisions.value().events.back());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_assignment), "has_assignment");
+  for (const FrameAssigned& assignment :
+       {std::get<FrameAssigned>(decisions.value().events.back()),
+        std::get<SenderSnapshot>(output.messages.at(1)).open_attempts.at(0)}) {
+    EXPECT_EQ(assignment.attempt, state.moves.at(key).attempt);
+    EXPECT_EQ(assignment.receiver_id, move.receiver_id);
+    EXPECT_EQ(assignment.incarnation, move.incarnation);
+  }
 }
 
 // Returns the times, in microseconds, of a follower's rounds in the last 30 of 200 ms.

@@ -229,6 +229,21 @@ TEST(RestorationPlan, ACheckpointRestoresTheFrameOfAnAbsentReceiverWithRoomForIt
   EXPECT_EQ(frame.frame_bytes, 2 * get_aligned_size(8));
 }
 
+TEST(RestorationPlan, TheFrameOfAnUnknownOwnerWaitsForASlot) {
+  DivergedLog log;
+  log.commit_command(make_registration(kReceiverCount));
+  log.assign_frame(0, kReceiverCount);
+  log.save_frame(0);
+  log.add_running_sender();
+  log.force_recovery();
+  const FrameRecord* frame = log.kept.find_frame({kRunId, 0});
+  ASSERT_NE(frame, nullptr);
+  EXPECT_TRUE(frame->is_saved && !frame->receiver_id && !frame->copies.are_pieces_released);
+  EXPECT_GE(frame->frame_bytes, 128);
+  EXPECT_EQ(log.find_outcome(0), Outcome::kSaved);
+  EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 0);
+}
+
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
   for (const bool has_start_in_journal : {true, false}) {
     DivergedLog log;

@@ -22,6 +22,28 @@ TEST(TurnQueueTest, ARecentReportEarnsAtMostOneEarlyTurn) {
   EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{0});
 }
 
+TEST(TurnQueueTest, PassesOverAReceiverWhoseOpenBackupLeavesTooLittleTime) {
+  ClusterState state = make_running_cluster(1, {1, 1, 1});
+  const FrameKey key{kRunId, 0};
+  Effects effects;
+  ASSERT_TRUE(apply_command(
+      state, AssignFrame{key, ReceiverId{2}, state.receivers[2].incarnation, 1, 1, 800, 800},
+      effects));
+  ASSERT_TRUE(apply_command(state, SaveFrame{key, state.frames.at(key).attempt}, effects));
+  ASSERT_TRUE(apply_command(state, AssignBackup{key, ReceiverId{0}}, effects));
+  FarmMonitor farm{Timing{}};
+  TurnQueue turns(state, farm);
+  const TimePoint now{1h};
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+    ReceiverReport report{id, state.get_receiver(id).incarnation, 1, kSlotCount};
+    report.link_bytes_per_s = 1000;
+    farm.record_report(report, true, now);
+    turns.update_receiver(id, now);
+  }
+  const TurnQueue::Preference preference{.lookahead_count = 4, .max_duration = 1200ms};
+  EXPECT_EQ(turns.choose_receiver(800, preference, now).value().receiver_id, ReceiverId{1});
+}
+
 // Two hosts with two receivers each, whose turns are in the order of their ids. A frame needs 100
 // ms.
 class SharedHostTest : public testing::Test {
