@@ -24,6 +24,7 @@ bool names_bottleneck(const History& history, const Target& nodes, const FramesD
     return index >= nodes.first_index && index < nodes.first_index + nodes.count;
   };
   if (nodes.role == TargetRole::kReceivers) {
+    if (drop.reason == Outcome::kNoBandwidth && !drop.senders.empty()) return false;
     return drop.receiver_id && is_in_bottleneck(history.receiver_indexes.at(*drop.receiver_id));
   }
   return !drop.senders.empty() && std::ranges::all_of(drop.senders, [&](SenderId sender_id) {

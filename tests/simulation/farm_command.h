@@ -55,10 +55,12 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
       {"sender-link", BottleneckKind::kSenderLink},
       {"sender-uplink", BottleneckKind::kSenderUplink},
       {"receiver-uplink", BottleneckKind::kReceiverUplink},
+      {"receiver-links", BottleneckKind::kReceiverLinks},
       {"packet-rate", BottleneckKind::kPacketRate}};
   struct Arguments {
     FarmOptions farm;
     Bottleneck bottleneck;
+    double bottleneck_start_s = to_seconds(bottleneck.start_time);
     std::string bottleneck_name;
     std::vector<std::string> fault_names;
   };
@@ -75,13 +77,16 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
   command.add_option("--fault-interval-s", arguments->farm.fault_interval_s)
       ->check(CLI::Range(0.0, 3600.0));
   auto* bottleneck =
-      command.add_option("--bottleneck", arguments->bottleneck_name, "Limited from second 3 to 13")
+      command.add_option("--bottleneck", arguments->bottleneck_name, "Limited for 10 s")
           ->check(CLI::IsMember(bottlenecks))
           ->excludes("--duration-s");
   command
       .add_option("--capacity-ratio", arguments->bottleneck.capacity_ratio,
                   "Capacity of the bottleneck over its load")
       ->check(CLI::Range(0.01, 100.0))
+      ->needs(bottleneck);
+  command.add_option("--bottleneck-start-s", arguments->bottleneck_start_s)
+      ->check(CLI::Range(0.0, 5.0))
       ->needs(bottleneck);
   command.callback([arguments, &result] {
     result = arguments->farm;
@@ -90,6 +95,7 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
     }
     if (arguments->bottleneck_name.empty()) return;
     result->bottleneck = arguments->bottleneck;
+    result->bottleneck->start_time = convert_seconds(arguments->bottleneck_start_s);
     result->bottleneck->kind = bottlenecks.at(arguments->bottleneck_name);
   });
 }

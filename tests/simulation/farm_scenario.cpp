@@ -151,9 +151,9 @@ Scenario draw_farm_scenario(Profile profile, Random& random) {
 }
 
 std::string describe_links(const Scenario& scenario) {
-  constexpr std::string_view kBottleneckNames[] = {"link of sender", "uplink of sender rack",
-                                                   "uplink of receiver rack",
-                                                   "packet rate of sender"};
+  constexpr std::string_view kBottleneckNames[] = {
+      "link of sender", "uplink of sender rack", "uplink of receiver rack", "packet rate of sender",
+      "links of all receivers from"};
   const LinkPlan& plan = *scenario.links;
   std::string text = fmt::format("frames of {:.4g} MB, sender links {:.4g} Gb/s, receiver links",
                                  scenario.get_mean_frame_bytes() / 1e6,

@@ -10,6 +10,7 @@ enum class BottleneckKind : std::uint8_t {
   kSenderUplink,    // Of one rack of senders.
   kReceiverUplink,  // Of one rack of receivers.
   kPacketRate,      // Of one sender's host, both directions together.
+  kReceiverLinks,   // The ingress of every receiver.
 };
 
 // One resource whose capacity is limited for a time.

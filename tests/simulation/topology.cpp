@@ -51,6 +51,8 @@ Target get_bottleneck_nodes(const Scenario& scenario) {
       return list_racks(scenario, TargetRole::kSenders).at(bottleneck.index);
     case BottleneckKind::kReceiverUplink:
       return list_racks(scenario, TargetRole::kReceivers).at(bottleneck.index);
+    case BottleneckKind::kReceiverLinks:
+      return {TargetRole::kReceivers, 0, count_nodes(scenario, TargetRole::kReceivers)};
     default:
       return {TargetRole::kSenders, bottleneck.index};
   }
@@ -77,6 +79,11 @@ void Topology::connect_hosts(const ClusterContext& context) {
   if (!plan.bottleneck) return;
   const BottleneckKind kind = plan.bottleneck->kind;
   const std::vector<Host*> hosts = list_hosts(context, get_bottleneck_nodes(scenario_));
+  if (kind == BottleneckKind::kReceiverLinks) {
+    for (std::size_t index = 0; index < hosts.size(); index += plan.receivers_per_link)
+      add_bottleneck_link(hosts[index]->links.ingress.front());
+    return;
+  }
   if (kind == BottleneckKind::kPacketRate) {
     add_packet_limit(*hosts.front());
   } else if (kind != BottleneckKind::kSenderLink && plan.uplink_ratio == 0) {
@@ -84,25 +91,41 @@ void Topology::connect_hosts(const ClusterContext& context) {
   }
   const HostLinks& links = hosts.front()->links;
   const auto& path = kind == BottleneckKind::kReceiverUplink ? links.ingress : links.egress;
-  bottleneck_link_ = kind == BottleneckKind::kSenderLink ? path.front() : path.back();
+  add_bottleneck_link(kind == BottleneckKind::kSenderLink ? path.front() : path.back());
+}
+
+// A few frames precede schedule_bottleneck.
+void Topology::add_bottleneck_link(Link* link) {
+  bottleneck_links_.emplace_back(link, link->get_bytes_per_s());
+  if (scenario_.links->bottleneck->start_time == 0s)
+    link->set_bytes_per_s(get_bottleneck_bytes_per_s());
 }
 
 void Topology::schedule_bottleneck() {
-  if (bottleneck_link_ == nullptr) return;
-  const Bottleneck& bottleneck = *scenario_.links->bottleneck;
-  const auto schedule_rate = [this](Duration delay, double bytes_per_s) {
-    environment_.schedule_after(delay,
-                                [=, this] { bottleneck_link_->set_bytes_per_s(bytes_per_s); });
+  const auto schedule_rate = [this](Link* link, Duration delay, double bytes_per_s) {
+    environment_.schedule_after(delay, [=] { link->set_bytes_per_s(bytes_per_s); });
   };
-  double required_bytes_per_s = get_required_bytes_per_s(get_bottleneck_nodes(scenario_));
+  for (const auto& [link, normal_bytes_per_s] : bottleneck_links_) {
+    const Bottleneck& bottleneck = *scenario_.links->bottleneck;
+    schedule_rate(link, bottleneck.start_time, get_bottleneck_bytes_per_s());
+    schedule_rate(link, bottleneck.start_time + bottleneck.duration, normal_bytes_per_s);
+  }
+}
+
+// Of each of its links.
+double Topology::get_bottleneck_bytes_per_s() const {
+  const Bottleneck& bottleneck = *scenario_.links->bottleneck;
+  const Target nodes = get_bottleneck_nodes(scenario_);
+  double required_bytes_per_s = get_required_bytes_per_s(nodes);
   if (bottleneck.kind == BottleneckKind::kPacketRate) {
     // The last packet of a piece is half empty on average.
     const double piece_bytes = scenario_.get_mean_piece_bytes();
     required_bytes_per_s *=
         std::max(piece_bytes + kPacketPayloadBytes / 2, kPacketPayloadBytes) / piece_bytes;
+  } else if (bottleneck.kind == BottleneckKind::kReceiverLinks) {
+    required_bytes_per_s /= std::ceil(1.0 * nodes.count / scenario_.links->receivers_per_link);
   }
-  schedule_rate(bottleneck.start_time, bottleneck.capacity_ratio * required_bytes_per_s);
-  schedule_rate(bottleneck.start_time + bottleneck.duration, bottleneck_link_->get_bytes_per_s());
+  return bottleneck.capacity_ratio * required_bytes_per_s;
 }
 
 void Topology::add_duplex_link(const std::vector<Host*>& hosts, double bytes_per_s,

@@ -24,12 +24,14 @@ class Topology {
   void add_duplex_link(const std::vector<Host*>& hosts, double bytes_per_s, bool is_uplink);
   void add_uplinks(const ClusterContext& context, TargetRole role);
   void add_packet_limit(Host& host);
+  void add_bottleneck_link(Link* link);
+  double get_bottleneck_bytes_per_s() const;
   double get_required_bytes_per_s(const Target& nodes) const;
 
   Environment& environment_;
   const Scenario& scenario_;
   std::deque<Link> links_;
-  Link* bottleneck_link_ = nullptr;
+  std::vector<std::pair<Link*, double>> bottleneck_links_;  // With their normal rates.
 };
 
 }  // namespace tfb::simulation
