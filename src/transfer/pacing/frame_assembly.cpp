@@ -16,6 +16,12 @@ bool FrameAssembly::is_missing(SenderId sender_id) const {
          !states_[index].is_complete;
 }
 
+TimePoint FrameAssembly::get_input_time(SenderId sender_id) const {
+  const std::size_t index = find_index(sender_id);
+  return index < states_.size() && assembly_.senders[index] == sender_id ? states_[index].input_time
+                                                                         : kLongAgo;
+}
+
 std::optional<std::uint64_t> FrameAssembly::allocate_piece(SenderId sender_id,
                                                            std::uint64_t size_bytes) {
   const std::size_t index = find_index(sender_id);

@@ -22,6 +22,8 @@ class FrameAssembly {
   const Assembly& get_assembly() const { return assembly_; }
   // True if the sender belongs to the frame and its piece is not yet verified.
   bool is_missing(SenderId sender_id) const;
+  // Of the latest bytes of its piece; kLongAgo if the sender does not belong to the frame.
+  TimePoint get_input_time(SenderId sender_id) const;
   std::size_t get_missing_count() const { return missing_count_; }
 
   // The next four require is_missing(sender_id). This one returns the piece's offset in the slot,

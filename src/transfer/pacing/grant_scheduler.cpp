@@ -29,6 +29,13 @@ void GrantScheduler::remove_frame(AttemptId attempt, TimePoint now) {
   update_estimator(now);
   if (frames_.size() == 1 && frame->assembly->get_missing_count() == 0) estimator_.record_idle();
   removed_bytes_ += frame->assembly->get_received_bytes();
+  for (auto later = frame + 1; later != frames_.end(); ++later) {
+    const std::vector<SenderId>& senders = later->assembly->get_assembly().senders;
+    for (std::size_t index = 0; index < senders.size(); ++index) {
+      TimePoint& input_time = later->pieces[index].earlier_input_time;
+      input_time = std::max(input_time, frame->assembly->get_input_time(senders[index]));
+    }
+  }
   release_interval(frames_, frame, now);
 }
 
@@ -167,7 +174,16 @@ TimePoint GrantScheduler::get_overdue_time(const Frame& frame, std::size_t index
                           .get_due_delay(progress.received_bytes)
                     : piece.first_delay);
   }
-  return std::max(due_time, progress.input_time) + kOverdueDelay;
+  return std::max(due_time, get_input_time(frame, index)) + kOverdueDelay;
+}
+
+// A connection carries its pieces one after another, so those of earlier frames count too.
+TimePoint GrantScheduler::get_input_time(const Frame& frame, std::size_t index) const {
+  const SenderId sender_id = frame.assembly->get_assembly().senders[index];
+  TimePoint input_time = frame.pieces[index].earlier_input_time;
+  for (const Frame* other = frames_.data(); other <= &frame; ++other)
+    input_time = std::max(input_time, other->assembly->get_input_time(sender_id));
+  return input_time;
 }
 
 // Granted and not yet received. Until its header arrives, a piece is taken to have the mean size.

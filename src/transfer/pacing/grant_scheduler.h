@@ -51,7 +51,8 @@ class GrantScheduler {
   struct Piece {
     std::uint64_t granted_bytes = 0;
     TimePoint grant_time = kLongAgo;
-    Duration first_delay{};  // The latest for its first byte, whatever its size.
+    TimePoint earlier_input_time = kLongAgo;  // On its connection, for frames that have ended.
+    Duration first_delay{};                   // The latest for its first byte, whatever its size.
   };
   struct Frame {
     const FrameAssembly* assembly;
@@ -63,6 +64,7 @@ class GrantScheduler {
 
   std::size_t find_frame(AttemptId attempt) const;
   TimePoint get_overdue_time(const Frame& frame, std::size_t index) const;
+  TimePoint get_input_time(const Frame& frame, std::size_t index) const;
   static std::uint64_t get_outstanding_bytes(const Frame& frame, std::size_t index);
   std::uint64_t count_bytes_in_flight(TimePoint now) const;
   bool is_behind_earlier_piece(const Frame& frame, SenderId sender_id, TimePoint now) const;

@@ -112,6 +112,19 @@ TEST_F(GrantSchedulerTest, TellsOverduePiecesFromThoseThatAreNotYetDue) {
               SizeIs(1));
 }
 
+TEST_F(GrantSchedulerTest, APieceIsNotOverdueWhileItsConnectionDeliversAnEarlierOne) {
+  FrameAssembly& first = add_frame();
+  add_frame();
+  now_ += 3 * kLink.get_wire_time(kSenderCount * kPieceBytes);
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), SizeIs(kSenderCount));
+  for (std::uint32_t id = 1; id < kSenderCount; ++id) receive_piece(first, SenderId(id));
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), ElementsAre(SenderId{0}));
+  scheduler_.remove_frame(AttemptId{1}, now_);
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_), ElementsAre(SenderId{0}));
+  EXPECT_THAT(scheduler_.list_overdue_senders(AttemptId{2}, now_ + kOverdueDelay),
+              SizeIs(kSenderCount));
+}
+
 TEST_F(GrantSchedulerTest, ToleratesRandomLossAndHoldsGrantsLongerAfterEachCongestion) {
   build_frame(2);
   EXPECT_FALSE(scheduler_.requires_grants());
