@@ -36,7 +36,7 @@ constexpr CauseText kCauseTexts[] = {
     {"receiver", "receiver_down", "Its connections closed: the process ended, or was cut off."},
     {"network", "connections_reset", "The sender stayed up, but its connections were reset."},
     {"network", "no_bandwidth",
-     "A link or a CPU cannot carry the load: of the named senders, or else one that many nodes "
+     "A link or a CPU cannot carry the load: of the named nodes, or else one that many nodes "
      "share."},
     {"network", "broken_path", "Both ends are up, but pieces do not arrive."},
     {"network", "slow_transfer", "Pieces arrive too slowly. Check the receiver's link and load."},

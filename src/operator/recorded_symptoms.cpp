@@ -198,6 +198,7 @@ class SymptomReader {
                                                    ? std::optional(get_node_id(*event.receiver_id))
                                                    : std::nullopt);
       case Outcome::kNoBandwidth:
+        if (event.receiver_id) nodes.push_back(get_node_id(*event.receiver_id));
         return add_symptom(FaultCause::kNoBandwidth, nodes);
       case Outcome::kOutsideRun:
         return add_symptom(FaultCause::kRunStartedLate, {});

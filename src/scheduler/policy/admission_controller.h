@@ -58,6 +58,10 @@ class AdmissionController {
   double get_carried_share() const {
     return is_overloaded() ? get_rate_hz() / offered_rate_hz_ : 1;
   }
+  // What the farm carries. Without a queue, it is at least the offered rate.
+  double get_rate_hz() const;
+  // Of an attempt without a queue.
+  Duration get_base_duration() const { return convert_seconds(get_base_duration_s()); }
   // The mean time that attempts spend in queues.
   Duration get_queue_delay() const;
   // The part of the mean duration that is beyond the base duration.
@@ -81,7 +85,6 @@ class AdmissionController {
   double get_base_duration_s() const;
   double get_allowance_s() const;
   double get_target_duration_s() const;
-  double get_rate_hz() const;
 
   FlowEstimate estimate_;
   double drop_age_s_;

@@ -371,6 +371,33 @@ bool AttemptMonitor::is_silent(const Attempt& attempt, TimePoint now) const {
          now - context_.timing.get_lag_timeout();
 }
 
+// Behind such links, any sender can be the last. A base duration that is short, or that spares a
+// sender, may be latency instead, which occupies no link.
+void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now) {
+  // The base duration is the least that was seen, so it understates a link's time. One link that
+  // all frames pass would give the same duration, but only to one attempt at a time.
+  const Duration base_duration = admission_.get_base_duration();
+  const double busy_link_count = admission_.get_rate_hz() * to_seconds(base_duration);
+  const bool exceeds_links =
+      busy_link_count > kLagMargin && busy_link_count / admission_.get_carried_share() >=
+                                          (1 - kSlackShare) * static_cast<double>(link_count);
+  // Bytes that wait in the sockets for a delayed view raise the measured rates, so the result holds
+  // until the overload ends.
+  const bool is_saturated = find_saturated_receiver(now) ||
+                            (exceeds_links && base_duration > context_.timing.get_lag_timeout());
+  if (!is_saturated || open_count_ == 0 || senders_.is_any_undelayed()) return;
+  saturation_time_ = now;
+  saturated_receiver_ = attempts_.begin()->second.receiver_id;
+}
+
+std::optional<ReceiverId> AttemptMonitor::find_saturated_receiver(TimePoint now) const {
+  if (now - saturation_time_ > context_.timing.get_drop_age() || is_stalled(now) ||
+      !senders_.list_down_senders(now).empty()) {
+    return std::nullopt;
+  }
+  return saturated_receiver_;
+}
+
 std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) const {
   return find_silent_receiver(now) ? senders_.list_down_senders(now)
                                    : senders_.list_bottleneck_senders(now);

@@ -62,6 +62,11 @@ class AttemptMonitor {
   std::optional<ReceiverId> find_silent_receiver(TimePoint now) const {
     return is_stalled(now) ? silent_receiver_ : std::nullopt;
   }
+  // Call while the farm is overloaded, with HostLinks::count_usable_links.
+  void check_link_saturation(std::size_t link_count, TimePoint now);
+  // If the receivers' links have held up the frames that are now dropped: the receiver that had the
+  // oldest attempt.
+  std::optional<ReceiverId> find_saturated_receiver(TimePoint now) const;
   const SenderMonitor& get_senders() const { return senders_; }
 
  private:
@@ -144,6 +149,8 @@ class AttemptMonitor {
   TimePoint save_time_;               // The time without a leader does not count.
   TimePoint report_time_ = kLongAgo;  // Of the latest progress or save of any attempt.
   std::optional<ReceiverId> silent_receiver_;
+  TimePoint saturation_time_ = kLongAgo;  // When the receivers' links were last the bottleneck.
+  ReceiverId saturated_receiver_{};
   TimePoint check_time_;
   Duration outage_duration_{};
   TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.

@@ -238,11 +238,17 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
             ? scale_duration(kMaxTurnDuration, parts_.load.get_utilisation() *
                                                    parts_.admission.get_carried_share() / 2)
             : 0ns;
+    std::optional<double> attempts_per_hz;
+    if (parts_.admission.get_estimate().has_met_limit && parts_.load.get_frame_rate_hz() > 0) {
+      attempts_per_hz = static_cast<double>(parts_.attempts.get_open_count()) *
+                        parts_.load.get_utilisation() / parts_.load.get_frame_rate_hz();
+    }
     choice = parts_.turns.choose_receiver(
         frame_bytes,
         {wait.report_time, is_old, parts_.prober.get_lookahead_count(),
          scale_duration(available_time, 1 - kSlackShare) - parts_.admission.get_queue_delay(),
-         overhead, is_search_bounded, allows_link_test, static_cast<VirtualTime>(max_lead.count())},
+         overhead, is_search_bounded, allows_link_test, static_cast<VirtualTime>(max_lead.count()),
+         attempts_per_hz},
         now);
     if (choice) parts_.prober.record_turn();
     if (choice && record == nullptr && !choice->is_link_test)

@@ -168,6 +168,8 @@ DropFrames FrameExpiry::create_bandwidth_drop(FrameKey key, TimePoint now) const
     return {
         key.run_id, {key.frame_id, key.frame_id}, Outcome::kTransferTimeout, std::move(senders)};
   }
+  if (const auto receiver_id = attempts_.find_saturated_receiver(now))
+    return {key.run_id, {key.frame_id, key.frame_id}, Outcome::kNoBandwidth, {}, receiver_id};
   return {key.run_id,
           {key.frame_id, key.frame_id},
           attempts_.is_stalled(now) ? Outcome::kTransferTimeout : Outcome::kNoBandwidth,

@@ -1,6 +1,7 @@
 #include "scheduler/policy/host_links.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/overloaded.h"
 
@@ -54,6 +55,18 @@ void HostLinks::record_event(const LedgerEvent& event, TimePoint now) {
 Duration HostLinks::get_wait_time(ReceiverId receiver_id, TimePoint now) const {
   const Link* const link = find_link(receiver_id);
   return link != nullptr ? std::max(link->idle_time, now) - now : 0ns;
+}
+
+std::size_t HostLinks::count_usable_links(TimePoint now) const {
+  std::set<const Link*> usable_links;
+  for (std::uint32_t index = 0; index < receiver_links_.size(); ++index) {
+    const ReceiverRecord& receiver = state_.get_receiver(ReceiverId{index});
+    if (receiver_links_[index] && receiver.is_selected && receiver.accepts_frames() &&
+        farm_.is_receiver_up(state_, ReceiverId{index}, now)) {
+      usable_links.insert(&(*receiver_links_[index])->second);
+    }
+  }
+  return usable_links.size();
 }
 
 // Returns null for a receiver that is alone on its host: it puts its own transfers in sequence.

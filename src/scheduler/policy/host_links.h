@@ -22,6 +22,8 @@ class HostLinks {
 
   // Until the reservation ends; 0 if no other receiver shares the link.
   Duration get_wait_time(ReceiverId receiver_id, TimePoint now) const;
+  // The links on which a receiver is up and accepts frames. It visits every receiver.
+  std::size_t count_usable_links(TimePoint now) const;
   std::size_t get_host_count() const { return links_.size(); }
 
  private:

@@ -248,6 +248,8 @@ void Leader::advance_time(TimePoint now) {
     admission_.set_offered_rate(load_.estimate_offered_rate_hz());
     turns_.set_spare_retry_count(attempts_.count_spare_retries());
     turns_.update_suspects(now);
+    if (admission_.is_overloaded())
+      attempts_.check_link_saturation(turns_.get_host_links().count_usable_links(now), now);
     for (const ReceiverId id : prober_.select_receivers(now))
       propose_command(ProbeReceiver{id}, now);
   }

@@ -32,6 +32,12 @@ void SenderMonitor::hold_slowest_senders(bool is_held) {
     held_senders_ = list_slowest_senders();
 }
 
+bool SenderMonitor::is_any_undelayed() const {
+  const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
+  const auto [fastest, slowest] = std::ranges::minmax(context_.state.run.senders, {}, get_count);
+  return get_count(fastest) < kSlackShare * (1 - queue_share_) * get_count(slowest);
+}
+
 std::vector<SenderId> SenderMonitor::list_down_senders(TimePoint now) const {
   std::vector<SenderId> senders = context_.state.run.senders;
   std::erase_if(senders, [&](SenderId id) { return context_.farm.is_sender_up(id, now); });

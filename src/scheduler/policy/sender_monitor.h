@@ -29,6 +29,8 @@ class SenderMonitor {
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
+  // True if the pieces of some sender arrive much sooner than even an attempt without a queue ends.
+  bool is_any_undelayed() const;
   std::vector<SenderId> list_down_senders(TimePoint now) const;
   // Those that are down, or else the slowest. All senders stand for a limit that they share.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;

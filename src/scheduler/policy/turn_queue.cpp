@@ -102,6 +102,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
   std::optional<Choice> on_busy_host;
+  std::optional<Choice> crowded;
   std::size_t waiting_count = 0;
   int slow_count = 0;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
@@ -114,6 +115,11 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     ++next;
     if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
+    if (is_crowded(receiver_id, preference)) {
+      if (!crowded || count_open_attempts(receiver_id) < count_open_attempts(crowded->receiver_id))
+        crowded = {receiver_id, turn, crowded ? crowded->virtual_time : turn};
+      continue;
+    }
     const Duration host_wait =
         preference.is_search_bounded ? 0ns : host_links_.get_wait_time(receiver_id, now);
     if (const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
@@ -164,6 +170,7 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   if (earliest)
     return take_turn(choose_oldest_failure(*earliest, frame_bytes, preference, now), frame_bytes,
                      now);
+  if (!fastest) fastest = crowded;
   if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
 }
@@ -201,7 +208,7 @@ TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uin
     if (duration < min_duration &&
         state_.get_receiver(receiver_id).profile.slot_bytes >= frame_bytes &&
         host_links_.get_wait_time(receiver_id, now) == 0ns && is_trusted(receiver_id, now) &&
-        !is_avoided(receiver_id, preference)) {
+        !is_avoided(receiver_id, preference) && !is_crowded(receiver_id, preference)) {
       best = {receiver_id, turn, first.virtual_time};
       min_duration = duration;
     }
@@ -241,6 +248,21 @@ bool TurnQueue::is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_byt
   return !is_declared_too_slow &&
          (preference.max_duration >= scale_duration(timing.get_drop_age(), kSlackShare) ||
           !has_fast_receiver(frame_bytes, preference, receiver_id));
+}
+
+std::size_t TurnQueue::count_open_attempts(ReceiverId receiver_id) const {
+  return std::ranges::count_if(state_.get_receiver(receiver_id).frames, [&](FrameKey key) {
+    const FrameRecord& frame = state_.frames.at(key);
+    return !frame.is_saved && !frame.is_incomplete();
+  });
+}
+
+// The predictions favor a receiver whose measured rate is too high. Its attempts would expire in
+// its queue, and give it their turns back.
+bool TurnQueue::is_crowded(ReceiverId receiver_id, const Preference& preference) const {
+  return preference.attempts_per_hz &&
+         static_cast<double>(count_open_attempts(receiver_id)) >=
+             *preference.attempts_per_hz * state_.get_receiver(receiver_id).capacity_hz + 1;
 }
 
 bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference) {

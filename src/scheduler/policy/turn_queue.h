@@ -30,6 +30,9 @@ class TurnQueue {
     bool allows_link_test = false;   // The farm has bandwidth for an attempt that may be wasted.
     // How much later than the earliest the turn of a receiver with a shorter queue may be.
     VirtualTime max_lead = 0;
+    // The open attempts over the farm's capacity. A receiver that has one more than its share of
+    // them is chosen last.
+    std::optional<double> attempts_per_hz;
 
     bool is_retry() const { return report_time != kLongAgo; }
     bool avoids_failures() const { return is_retry() || avoids_repeated_failures; }
@@ -87,6 +90,8 @@ class TurnQueue {
   };
 
   Entry& get_entry(ReceiverId receiver_id);
+  std::size_t count_open_attempts(ReceiverId receiver_id) const;
+  bool is_crowded(ReceiverId receiver_id, const Preference& preference) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference);
   bool is_turn_near(const Choice& choice) const;
   bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,

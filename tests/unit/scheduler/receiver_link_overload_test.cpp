@@ -1,0 +1,91 @@
+// The links of all receivers together carry less than is offered.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr std::size_t kReceiverCount = 20;
+constexpr std::uint32_t kLargeSlotCount = 32;
+constexpr Duration kWireTime = 290ms;
+
+class ReceiverLinkOverloadTest : public LeaderTest {
+ protected:
+  // Offers 100 frames per second. Each link builds its frames one after another.
+  void run_overload(Duration duration) {
+    ClusterState state = make_running_cluster(kSenderCount, std::vector(kReceiverCount, 16.0));
+    for (std::size_t index = 0; index < kReceiverCount; ++index) {
+      state.receivers[index].copy_address = "10.0.0." + std::to_string(index) + ":1";
+      state.receivers[index].profile.slot_count = kLargeSlotCount;
+    }
+    leader_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
+    edit_report_ = [this](ReceiverReport& report) { advance_link(report); };
+    advance_by(100ms);
+    publish_frames(duration / 10ms, 10ms);
+  }
+
+  std::optional<ReceiverId> overestimated_receiver_;
+  std::vector<SenderId> missing_senders_{SenderId{0}, SenderId{1}, SenderId{2}};
+
+ private:
+  void advance_link(ReceiverReport& report) {
+    report.credit_limit += kLargeSlotCount - kSlotCount;
+    Duration end_delay{};
+    for (SlotReport& slot : report.slots) {
+      if (slot.status != SlotStatus::kComplete) continue;
+      Duration& rest = remaining_times_.try_emplace(slot.attempt, kWireTime).first->second;
+      if (end_delay == 0ns) rest -= std::min<Duration>(rest, 1ms);
+      end_delay += rest;
+      frame_bytes_ = leader_->get_state().frames.at(slot.key).frame_bytes;
+      if (rest == 0ns) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = missing_senders_;
+      // Sender 0 is missing twice as long as the others.
+      if (now_.time_since_epoch() % 2ms == 0ms) slot.missing_senders.resize(1);
+      const bool is_overestimated = report.receiver_id == overestimated_receiver_;
+      slot.forecast = {false, 20ms, to_microseconds(is_overestimated ? 20ms : end_delay)};
+    }
+    const Duration wire_time = report.receiver_id == overestimated_receiver_ ? 1ms : kWireTime;
+    report.peak_bytes_per_s = frame_bytes_ * 1s / wire_time;
+    report.measured_frame_bytes = frame_bytes_;
+  }
+
+  std::map<AttemptId, Duration> remaining_times_;
+  std::uint64_t frame_bytes_ = 0;
+};
+
+TEST_F(ReceiverLinkOverloadTest, DropsNameAReceiverAndNoSender) {
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    ASSERT_THAT(drop.senders, IsEmpty());
+    ASSERT_TRUE(drop.receiver_id);
+  }
+}
+
+TEST_F(ReceiverLinkOverloadTest, LinksThatPassTheOtherPiecesAtOnceAreNotNamed) {
+  missing_senders_.resize(1);
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    ASSERT_EQ(drop.senders, missing_senders_);
+    ASSERT_FALSE(drop.receiver_id);
+  }
+}
+
+TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {
+  overestimated_receiver_ = ReceiverId{3};
+  run_overload(20s);
+  std::size_t save_count = 0;
+  std::map<FrameKey, ReceiverId> receivers;
+  for (const AssignFrame& assignment : list_commands<AssignFrame>())
+    receivers[assignment.key] = assignment.receiver_id;
+  for (const SaveFrame& save : list_commands<SaveFrame>())
+    save_count += receivers.at(save.key) == overestimated_receiver_;
+  const double share = static_cast<double>(count_outcomes(Outcome::kSaved)) / kReceiverCount;
+  EXPECT_NEAR(static_cast<double>(save_count), share, kBalanceTolerance * share);
+}
+
+}  // namespace
+}  // namespace tfb
