@@ -143,14 +143,21 @@ def check_unsigned(name: str, value: int) -> int:
     return value
 
 
-def wait_for_success(call: Callable[[int], Any], timeout_s: float | None) -> bool:
-    """Repeats call(timeout_ns) until it returns TFB_OK. None means no timeout."""
+def wait_for_success(
+    call: Callable[[int], Any], timeout_s: float | None, *, ends_at_signal: bool = False
+) -> bool:
+    """Repeats call(timeout_ns) until it returns TFB_OK. None means no timeout.
+
+    With ends_at_signal, a call that fails before its timeout_ns is the last one.
+    """
     deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
     while True:
-        remaining_s = max(deadline_s - time.monotonic(), 0)
-        if check_status(call(int(min(remaining_s, _MAX_NATIVE_WAIT_S) * 1e9))):
+        start_time_ns = time.monotonic_ns()
+        timeout_ns = int(min(max(deadline_s - time.monotonic(), 0), _MAX_NATIVE_WAIT_S) * 1e9)
+        if check_status(call(timeout_ns)):
             return True
-        if time.monotonic() >= deadline_s:
+        is_interrupted = time.monotonic_ns() - start_time_ns < timeout_ns
+        if time.monotonic() >= deadline_s or (ends_at_signal and is_interrupted):
             return False
 
 
@@ -175,6 +182,9 @@ class _Owner:
 
 class Handle(_Owner):
     """Closes a native object when the last reference ends, so that no array outlives its memory."""
+
+    # Pass the handle itself to a native call: a signal handler may drop every other reference.
+    _as_parameter_ = property(operator.attrgetter("pointer"))
 
 
 class Lease(_Owner):

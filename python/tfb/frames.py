@@ -105,7 +105,8 @@ class AcquiredFrame(Frame):
             if address and lease.handle.pointer:
                 check_status(function(lease.handle.pointer, address))
         finally:
-            self._lease = None  # A variable that names this frame must not keep the buffer open.
+            # Neither a variable that names this frame nor a traceback may keep the buffer open.
+            self._lease = lease = None
             self.pieces.clear()
 
     def __enter__(self) -> "AcquiredFrame":
@@ -137,13 +138,11 @@ class FrameConsumer(_native.BufferClient):
     def get_region(self) -> ByteArray:
         address, size = ctypes.c_size_t(), ctypes.c_size_t()
         outputs = ctypes.byref(address), ctypes.byref(size)
-        self._wait_for_buffer(
-            lambda _: library.tfb_map_consumer_region(self._handle.pointer, *outputs)
-        )
+        self._wait_for_buffer(lambda _: library.tfb_map_consumer_region(self._handle, *outputs))
         return _native.make_array(address.value, size.value, self._handle)
 
     def prefault_region(self) -> None:
-        self._wait_for_buffer(lambda _: library.tfb_prefault_consumer_region(self._handle.pointer))
+        self._wait_for_buffer(lambda _: library.tfb_prefault_consumer_region(self._handle))
 
     def acquire_frame(self, timeout_s: float | None = None) -> AcquiredFrame | None:
         """An exception from a signal handler loses no frame, and counts as no delivery."""
@@ -152,7 +151,7 @@ class FrameConsumer(_native.BufferClient):
         pointer = self._next_lease.pointer
 
         def acquire_now() -> int:
-            return int(library.tfb_acquire_frame(self._handle.pointer, 0, ctypes.byref(pointer)))
+            return int(library.tfb_acquire_frame(self._handle, 0, ctypes.byref(pointer)))
 
         # Python runs signal handlers during this wait, before any frame is taken.
         def wait_and_acquire(timeout_ns: int) -> int:
@@ -172,7 +171,7 @@ class FrameConsumer(_native.BufferClient):
         return frame
 
     def get_event_descriptor(self) -> int:
-        descriptor = int(library.tfb_get_consumer_descriptor(self._handle.pointer))
+        descriptor = int(library.tfb_get_consumer_descriptor(self._handle))
         check_status(descriptor)
         return descriptor
 
@@ -194,7 +193,7 @@ class FrameMonitor(_native.BufferClient):
         address = ctypes.c_size_t()
         output = ctypes.byref(address)
         _native.wait_for_success(
-            lambda timeout_ns: library.tfb_sample_frame(self._handle.pointer, timeout_ns, output),
+            lambda timeout_ns: library.tfb_sample_frame(self._handle, timeout_ns, output),
             timeout_s,
         )
         return Frame(address.value, None) if address else None

@@ -56,7 +56,11 @@ class PieceLoan:
         return _native.make_array(self._address, self._size_bytes, handle)
 
     @payload.setter
-    def payload(self, payload: ByteArray) -> None:  # For operators such as +=.
+    def payload(self, payload: ByteArray) -> None:
+        """Accepts only the loan's own memory, such as the result of an operator like +=."""
+        interface = getattr(payload, "__array_interface__", None)
+        if not interface or interface["data"][0] != self._address or interface["strides"]:
+            raise AttributeError("payload cannot be replaced: assign to payload[:] instead")
         self._payload = payload
 
 
@@ -95,16 +99,16 @@ class PieceProducer(_native.BufferClient):
 
     def get_region(self) -> ByteArray:
         size = ctypes.c_size_t()
-        address = library.tfb_get_producer_region(self._handle.pointer, ctypes.byref(size))
+        address = library.tfb_get_producer_region(self._handle, ctypes.byref(size))
         return _native.make_array(address, size.value, self._handle, is_writable=True)
 
     def prefault_region(self) -> None:
-        check_status(library.tfb_prefault_producer_region(self._handle.pointer))
+        check_status(library.tfb_prefault_producer_region(self._handle))
 
     def get_held_pieces(self) -> list[HeldPiece]:
         pieces, count = ctypes.POINTER(_native.HeldPiece)(), ctypes.c_size_t()
         outputs = ctypes.byref(pieces), ctypes.byref(count)
-        check_status(library.tfb_get_held_pieces(self._handle.pointer, *outputs))
+        check_status(library.tfb_get_held_pieces(self._handle, *outputs))
         return [_convert_held_piece(pieces[index]) for index in range(count.value)]
 
     def publish_piece(
@@ -115,17 +119,18 @@ class PieceProducer(_native.BufferClient):
             words[2 * index] = check_unsigned("offset_bytes", offset_bytes)
             words[2 * index + 1] = check_unsigned("size_bytes", size_bytes)
         piece_id = _make_id(run_id, frame_id, tag)
-        return check_status(
-            library.tfb_publish_piece(self._handle.pointer, piece_id, words, len(segments))
-        )
+        return check_status(library.tfb_publish_piece(self._handle, piece_id, words, len(segments)))
 
     def loan_buffer(self, size_bytes: int) -> PieceLoan | None:
         """Returns None if the region has no free range of size_bytes."""
         size_bytes = check_unsigned("size_bytes", size_bytes)
         lease = _native.Lease(self._handle, library.tfb_cancel_loan)
-        output = ctypes.byref(lease.pointer)
-        status = library.tfb_loan_buffer(lease.handle.pointer, size_bytes, output)
-        return PieceLoan(lease, size_bytes) if check_status(status) else None
+        try:
+            output = ctypes.byref(lease.pointer)
+            status = library.tfb_loan_buffer(lease.handle.pointer, size_bytes, output)
+            return PieceLoan(lease, size_bytes) if check_status(status) else None
+        finally:
+            del lease  # A traceback must not keep the buffer open.
 
     def publish_loan(
         self,
@@ -136,25 +141,25 @@ class PieceProducer(_native.BufferClient):
         size_bytes: int | None = None,
     ) -> bool:
         """Publishes the loan's payload, or its first size_bytes."""
-        lease = loan._lease
-        if lease is None or lease.handle is not self._handle:
+        # No local variable names the lease, since a traceback would then keep the buffer open.
+        if loan._lease is None or loan._lease.handle is not self._handle:
             raise ValueError("the loan is published already, or is from another producer")
         piece_id = _make_id(run_id, frame_id, tag)
         size = (
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
         loan.payload.flags.writeable = False
-        loan._lease = loan._payload = None
-        address, lease.pointer.value = lease.pointer.value, None
-        return check_status(library.tfb_publish_loan(lease.handle.pointer, piece_id, address, size))
+        pointer = loan._lease.pointer
+        address, pointer.value, loan._lease, loan._payload = pointer.value, None, None, None
+        return check_status(library.tfb_publish_loan(self._handle, piece_id, address, size))
 
     def skip_frame(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
         piece_id = _make_id(run_id, frame_id, tag)
-        return check_status(library.tfb_skip_frame(self._handle.pointer, piece_id))
+        return check_status(library.tfb_skip_frame(self._handle, piece_id))
 
     def report_overflow(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
         piece_id = _make_id(run_id, frame_id, tag)
-        return check_status(library.tfb_report_overflow(self._handle.pointer, piece_id))
+        return check_status(library.tfb_report_overflow(self._handle, piece_id))
 
     def poll_events(self) -> list[PieceEvent]:
         """Returns all pending events. An exception from a signal handler loses none."""
@@ -163,7 +168,7 @@ class PieceProducer(_native.BufferClient):
             if not polled or polled[-1].outcome != _NO_OUTCOME:
                 polled.append(_native.PieceEvent(outcome=_NO_OUTCOME))
             output = ctypes.byref(polled[-1])
-            if not check_status(library.tfb_poll_event(self._handle.pointer, output)):
+            if not check_status(library.tfb_poll_event(self._handle, output)):
                 break
         events = list(map(_convert_event, polled[:-1]))
         del polled[:-1]
@@ -174,23 +179,24 @@ class PieceProducer(_native.BufferClient):
 
     def wait_for_events(self, timeout_s: float | None = None) -> bool:
         return self._has_polled_events() or _native.wait_for_success(
-            lambda timeout_ns: library.tfb_wait_for_events(self._handle.pointer, timeout_ns),
+            lambda timeout_ns: library.tfb_wait_for_events(self._handle, timeout_ns),
             timeout_s,
+            ends_at_signal=True,
         )
 
     def prepare_to_wait(self) -> bool:
         return not self._has_polled_events() and check_status(
-            library.tfb_prepare_to_wait(self._handle.pointer)
+            library.tfb_prepare_to_wait(self._handle)
         )
 
     def get_event_descriptor(self) -> int:
-        return int(library.tfb_get_producer_descriptor(self._handle.pointer))
+        return int(library.tfb_get_producer_descriptor(self._handle))
 
     def get_run(self) -> RunAnnouncement:
         run = _native.Run()
-        library.tfb_get_run(self._handle.pointer, ctypes.byref(run))
+        library.tfb_get_run(self._handle, ctypes.byref(run))
         end_frame_id = run.end_frame_id if run.has_end_frame_id else None
         return RunAnnouncement(run.run_id, run.first_frame_id, end_frame_id, bool(run.is_active))
 
     def is_sender_running(self) -> bool:
-        return check_status(library.tfb_check_sender_running(self._handle.pointer))
+        return check_status(library.tfb_check_sender_running(self._handle))

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <span>
 #include <sstream>
 
@@ -74,6 +75,7 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   try {
     tfb::reserve_standard_descriptors();
+    std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then a write error like a full disk.
     return tfb::run_command_line(argument_count, arguments);
   } catch (const tfb::ConfigError& error) {
     return tfb::report_error(error, tfb::ExitStatus::kBadInput);

@@ -63,6 +63,8 @@ void DescriptorTable::inherit_descriptors() {
     copy = {{descriptor.run_id.load(), descriptor.frame_id.load(), descriptor.tag.load()},
             sequence,
             descriptor.kind.load()};
+    const auto result = layout_.read_result(index, sequence);
+    copy.needs_memory = !result || !result->is_released;
     stages_[index] = Stage::kAwaitingOutcome;
     held_indexes.push_back(index);
   }
@@ -197,7 +199,7 @@ std::optional<DescriptorTable::Event> DescriptorTable::poll_event() {
   event.event.kind = PieceEvent::Kind::kReleased;
   visit_segments(index, [&](std::uint32_t segment_index, Segment range) {
     free_segments_.push_back(segment_index);
-    event.freed_offset_bytes = range.offset_bytes;
+    if (descriptor.needs_memory) event.freed_offset_bytes = range.offset_bytes;
   });
   layout_.descriptors[index].sequence.store(0);
   stages_[index] = Stage::kFree;
@@ -241,7 +243,8 @@ std::vector<DescriptorTable::Entry> DescriptorTable::get_entries() const {
   std::vector<Entry> entries;
   for (std::uint32_t index = 0; index < stages_.size(); ++index) {
     if (stages_[index] == Stage::kFree) continue;
-    entries.push_back({{descriptors_[index].id}, descriptors_[index].kind, index});
+    const PrivateDescriptor& descriptor = descriptors_[index];
+    entries.push_back({{descriptor.id}, descriptor.kind, index, descriptor.needs_memory});
     visit_segments(index,
                    [&](auto, Segment range) { entries.back().piece.segments.push_back(range); });
   }

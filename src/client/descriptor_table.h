@@ -15,11 +15,12 @@ class DescriptorTable {
     HeldPiece piece;
     DescriptorKind kind{};
     std::uint32_t index = 0;
+    bool needs_memory = true;  // False if the sender had released it before this table existed.
   };
   struct Event {
     PieceEvent event;
     DescriptorKind kind{};
-    // The offset of the last segment, in the release of a piece that has any.
+    // The offset of the last segment, in the release of a piece that has any and needed memory.
     std::optional<std::uint64_t> freed_offset_bytes;
   };
 
@@ -45,6 +46,7 @@ class DescriptorTable {
     DescriptorKind kind{};
     std::uint32_t segment_count = 0;
     std::uint32_t first_segment_index = 0;
+    bool needs_memory = true;
   };
   struct PrivateSegment {
     Segment range;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <thread>
+#include <unordered_set>
 
 #include "base/checksum.h"
 #include "client/frame_buffer_mapping.h"
@@ -21,7 +22,7 @@ class FrameMonitor::Implementation {
     const TimePoint deadline = get_deadline_after(timeout);
     while (buffer_.try_open(deadline)) {
       for (const Candidate& candidate : find_candidates()) {
-        visited_checksums_[candidate.slot_index] = candidate.header.checksum;
+        if (!mark_visited(candidate.header.checksum)) continue;
         if (is_selected(candidate.header) && copy_frame(candidate)) {
           return FrameView{candidate.header.run_id, candidate.header.frame_id, pieces_};
         }
@@ -51,12 +52,25 @@ class FrameMonitor::Implementation {
       const SlotHeader& slot = buffer_.get_layout().slots[index];
       const Candidate candidate{slot.offer_sequence.load(), index, slot.load_frame_header()};
       if (candidate.offer_sequence != 0 && candidate.offer_sequence == slot.offer_sequence.load() &&
-          candidate.header.checksum != visited_checksums_[index]) {
+          !visited_checksums_.contains(candidate.header.checksum)) {
         candidates.push_back(candidate);
       }
     }
     std::ranges::sort(candidates, {}, &Candidate::offer_sequence);
     return candidates;
+  }
+
+  // Returns false if the frame is marked already.
+  bool mark_visited(std::uint64_t checksum) {
+    const auto slots = buffer_.get_layout().slots;
+    if (visited_checksums_.size() > 2 * slots.size()) {
+      std::unordered_set<std::uint64_t> stored_checksums;
+      for (const SlotHeader& slot : slots) {
+        stored_checksums.insert(visited_checksums_.extract(slot.load_frame_header().checksum));
+      }
+      visited_checksums_ = std::move(stored_checksums);
+    }
+    return visited_checksums_.insert(checksum).second;
   }
 
   bool is_selected(const FrameHeader& header) const {
@@ -83,8 +97,8 @@ class FrameMonitor::Implementation {
 
   double fraction_;
   FrameBufferMapping buffer_;
-  // The table checksum last seen in each slot.
-  std::array<std::uint64_t, kMaxSlotCount> visited_checksums_{};
+  // Of the frames' piece tables. A frame can change its slot, and stays here while it has any.
+  std::unordered_set<std::uint64_t> visited_checksums_;
   std::vector<PieceView> pieces_;
   std::vector<Block> blocks_;
 };

@@ -75,7 +75,8 @@ class PieceProducer::Implementation {
                  {notifier.get_path(), notifier.get_descriptor()}},
                 notifier) {
     layout.producer->is_updating.store(0);
-    for (const auto& [piece, kind, index] : table.get_entries()) {
+    for (const auto& [piece, kind, index, needs_memory] : table.get_entries()) {
+      if (!needs_memory) continue;
       if (kind == DescriptorKind::kSegments && !piece.segments.empty()) ++segmented_piece_count;
       if (kind != DescriptorKind::kLoan) continue;
       if (piece.segments.size() != 1) {

@@ -11,6 +11,9 @@ class RecordingReader::Implementation {
  public:
   explicit Implementation(const std::filesystem::path& path) : file_(path, O_RDONLY, PROT_READ) {
     const RecordingHeader expected;
+    if (!is_readable(std::min(sizeof(expected), file_.get_bytes().size()))) {
+      throw std::runtime_error(fmt::format("{}: the header cannot be read", path.string()));
+    }
     if (file_.get_bytes().size() < sizeof(expected) || get_header().magic != expected.magic) {
       throw std::runtime_error(fmt::format("{} is not a tfb recording", path.string()));
     }
@@ -18,16 +21,17 @@ class RecordingReader::Implementation {
       throw std::runtime_error(fmt::format("{} has recording version {}: expected {}",
                                            path.string(), get_header().version, expected.version));
     }
+    offset_bytes_ = sizeof(expected);
   }
 
   std::optional<FrameView> read_frame() {
     const ByteView rest = file_.get_bytes().subspan(offset_bytes_);
     if (rest.empty()) return std::nullopt;
-    if (rest.size() < sizeof(FrameHeader)) throw make_error("is truncated");
+    require_bytes(sizeof(FrameHeader));
     const FrameHeader header = file_.get_array<FrameHeader>(offset_bytes_, 1)[0];
     if (header.piece_count > kMaxSenderCount) throw make_error("has a corrupt header");
     const std::uint64_t table_bytes = get_table_bytes(header.piece_count);
-    if (rest.size() < table_bytes) throw make_error("is truncated");
+    require_bytes(table_bytes);
 
     auto pieces = read_piece_table(
         header, file_.get_array<PieceEntry>(offset_bytes_ + sizeof(header), header.piece_count),
@@ -40,7 +44,7 @@ class RecordingReader::Implementation {
       }
       frame_bytes += get_aligned_size(piece.payload.size());
     }
-    if (rest.size() < frame_bytes) throw make_error("is truncated");
+    require_bytes(frame_bytes);
     if (const PieceView* piece = find_corrupt_piece(*pieces)) {
       throw make_error(fmt::format("has a wrong checksum for sender_id={}", piece->sender_id));
     }
@@ -52,13 +56,29 @@ class RecordingReader::Implementation {
  private:
   const RecordingHeader& get_header() const { return file_.get_array<RecordingHeader>(0, 1)[0]; }
 
+  // Loads the pages of the next `size_bytes`, whose access would raise SIGBUS after a read error.
+  bool is_readable(std::uint64_t size_bytes) const {
+    const ByteView bytes = file_.get_bytes().first(offset_bytes_ + size_bytes);
+    try {
+      MappedFile::prefault_range(bytes.subspan(offset_bytes_ / kPageBytes * kPageBytes));
+      return true;
+    } catch (const std::system_error&) {
+      return false;
+    }
+  }
+
+  void require_bytes(std::uint64_t size_bytes) const {
+    if (file_.get_bytes().size() - offset_bytes_ < size_bytes) throw make_error("is truncated");
+    if (!is_readable(size_bytes)) throw make_error("cannot be read");
+  }
+
   std::runtime_error make_error(std::string_view problem) const {
     return std::runtime_error(fmt::format("{}: the frame at offset {} {}",
                                           file_.get_path().string(), offset_bytes_, problem));
   }
 
   MappedFile file_;
-  std::uint64_t offset_bytes_ = sizeof(RecordingHeader);
+  std::uint64_t offset_bytes_ = 0;
   std::vector<PieceView> pieces_;
 };
 

@@ -139,6 +139,16 @@ def test_monitor_and_record_sample_frames_that_no_worker_took(tmp_path, director
     assert path.read_bytes() == SAMPLE.read_bytes()
 
 
+def test_record_ends_at_a_complete_frame_at_a_file_size_limit(tmp_path, directory, start_command):
+    start_command("replay", SAMPLE)
+    path = tmp_path / "copy.tfb"
+    limit = f"--fsize={SAMPLE.stat().st_size - 1}"
+    command = ["prlimit", limit, TFB, "record", path, "--data-directory", directory]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+    assert (result.returncode, "File too large" in result.stderr) == (1, True)
+    assert read_frames(path) == SAMPLE_FRAMES[:1]
+
+
 def test_replay_times_out_and_can_be_repeated(directory, start_command):
     for _ in range(2):
         status, report = finish_command(start_command("replay", SAMPLE, "--timeout", "0"))

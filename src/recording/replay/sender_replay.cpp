@@ -31,7 +31,7 @@ class ReplayReadout {
   RunAnnouncement wait_for_run(TimePoint deadline) {
     while (true) {
       const RunAnnouncement run = producer_.get_run();
-      if (run.is_active && !run.end_frame_id) return run;
+      if (run.is_active && run.end_frame_id != run.first_frame_id) return run;
       if (!wait_for_events(deadline)) {
         throw std::system_error(
             std::make_error_code(std::errc::timed_out),

@@ -25,6 +25,19 @@ TEST_F(FrameBufferTest, MonitorSamplesEachSavedFrameOnceAndHoldsNoSlot) {
   EXPECT_FALSE(monitor.sample_frame(0s));
 }
 
+TEST_F(FrameBufferTest, MonitorDoesNotRepeatAFrameThatChangesItsSlot) {
+  FrameMonitor monitor(directory.get_path());
+  offer_frame(2, 10);
+  EXPECT_EQ(read_text(monitor.sample_frame(0s).value()), "frame 10");
+  options.sender_count += 1;
+  const SlotIndex slot_index = store.emplace(options).get_stored_slots().at(0).slot_index;
+  ASSERT_NE(slot_index, 2);
+  store->offer_slot(slot_index, false);
+  offer_frame(2, 11);
+  EXPECT_EQ(read_text(monitor.sample_frame(1s).value()), "frame 11");
+  EXPECT_FALSE(monitor.sample_frame(0s));
+}
+
 TEST_F(FrameBufferTest, MonitorPassesOverAnOverwrittenFrame) {
   offer_frame(0, 10);
   store->get_slot_memory(0)[64] ^= 1;

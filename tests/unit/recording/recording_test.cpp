@@ -68,6 +68,22 @@ TEST_F(RecordingTest, NoFlippedBitYieldsAWrongFrame) {
   EXPECT_EQ(error_count, 2 * (12 + 2 * (32 + 2 * 32) + 14));
 }
 
+// A page that was cut off after the file was mapped faults like an unreadable sector.
+TEST_F(RecordingTest, UnreadablePageIsAnErrorAfterTheCompleteFrames) {
+  const std::uint64_t offset_bytes = file_size(path);
+  const std::string payload(3 * kPageBytes, 'x');
+  writer.write_frame({7, 102, std::vector{make_piece(0, payload)}});
+  RecordingReader reader(path);
+  RecordingReader reader_without_frames(path);
+  resize_file(path, kPageBytes);
+  EXPECT_EQ(reader.read_frame().value().frame_id, 100);
+  EXPECT_EQ(reader.read_frame().value().frame_id, 101);
+  EXPECT_THAT([&] { reader.read_frame(); },
+              throws_message("offset " + std::to_string(offset_bytes) + " cannot be read"));
+  resize_file(path, 0);
+  EXPECT_THAT([&] { reader_without_frames.read_frame(); }, throws_message("cannot be read"));
+}
+
 TEST_F(RecordingTest, TruncationIsAnErrorAfterTheCompleteFrames) {
   constexpr std::uint64_t kSecondFrameOffset = 256;
   for (auto size_bytes = file_size(path) - 1; size_bytes > kSecondFrameOffset; --size_bytes) {
