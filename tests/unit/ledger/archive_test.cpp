@@ -85,6 +85,15 @@ TEST_F(ArchiveTest, FreesTheArchivedSegmentsOfADiskThatTakesNoNewFile) {
   EXPECT_EQ(LedgerReader(directory).list_segments().front().range.first, 200U);
 }
 
+TEST_F(ArchiveTest, FullDiskWithoutAWholeArchivedSegmentLeavesNoCopyThatBlocksARepeat) {
+  fs::remove_all(directory);
+  write_store(directory, records, 300);
+  fs::create_symlink("/dev/full", directory / "00000000000000000230.names");
+  expect_refusal(8, "fill no whole segment");
+  expect_records(data, {0, 450});
+  EXPECT_EQ(archive_ledger(data, 9, archive), (RecordRange{0, 400}));
+}
+
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
 
 TEST_F(ArchiveTest, RefusesToReplaceALedger) {
