@@ -9,6 +9,7 @@
 #include "consensus/leader_tasks.h"
 #include "consensus/log_applier.h"
 #include "consensus/recovery.h"
+#include "consensus/stall_meter.h"
 
 namespace tfb {
 namespace {
@@ -31,6 +32,7 @@ class Consensus::Implementation : public RaftTransport {
         output_(output),
         application_(application),
         clock_(now, 2 * options.timing.heartbeat_period),
+        stall_meter_(options.timing, now),
         random_(options.random_seed),
         log_(std::move(stored), output),
         applier_(options_, log_, application),
@@ -117,6 +119,11 @@ class Consensus::Implementation : public RaftTransport {
     return is_electable() ? std::optional(options_.replica_index) : std::nullopt;
   }
 
+  Duration get_leader_stall_time() {
+    const auto leader = get_leader_index();
+    return leader && !raft_->is_leader() ? peers_.get_peer(*leader).stall_time : 0s;
+  }
+
   bool has_current_state() const { return applier_.has_current_state(); }
   bool is_caught_up() const { return applier_.is_caught_up(); }
 
@@ -152,6 +159,8 @@ class Consensus::Implementation : public RaftTransport {
  private:
   void begin_input(TimePoint now) {
     clock_.advance_to(now);
+    stall_meter_.advance_to(now);
+    if (applier_.is_snapshot_imminent()) stall_meter_.ignore_next_step();
     if (!std::exchange(has_started_, true)) start_from_stored_state();
     apply_committed_entries();
   }
@@ -360,7 +369,8 @@ class Consensus::Implementation : public RaftTransport {
                                get_term(),
                                raft_->is_leader(),
                                peers_.is_receiving_from(peer),
-                               get_busy_time()};
+                               get_busy_time(),
+                               std::min(stall_meter_.get_estimate(), kMaxBusyTime)};
     Bytes message = encode(header);  // A ConsensusMessage, without a copy of the body.
     append_encoded(body, message);
     output_.send_consensus_message(peer.index, message);
@@ -370,6 +380,7 @@ class Consensus::Implementation : public RaftTransport {
   ConsensusOutput& output_;
   const ReplicatedApplication& application_;
   ActiveClock clock_;
+  StallMeter stall_meter_;
   std::mt19937_64 random_;
   RaftLog log_;
   LogApplier applier_;
@@ -421,6 +432,9 @@ std::uint64_t Consensus::get_forced_recovery_term() const {
 }
 std::optional<ReplicaIndex> Consensus::get_leader_index() const {
   return implementation_->get_leader_index();
+}
+Duration Consensus::get_leader_stall_time() const {
+  return implementation_->get_leader_stall_time();
 }
 bool Consensus::has_current_state() const { return implementation_->has_current_state(); }
 bool Consensus::is_caught_up() const { return implementation_->is_caught_up(); }

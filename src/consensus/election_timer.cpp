@@ -22,7 +22,8 @@ void ElectionTimer::record_message(const MessageHeader& header, std::uint64_t ow
     if (header.term != leader_term_) contact_time_ = kDistantPast;
     leader_id_ = header.source;
     leader_term_ = header.term;
-    contact_time_ = std::max(contact_time_, clock_.get_time() + header.busy_time);
+    contact_time_ =
+        std::max(contact_time_, clock_.get_time() + std::max(header.busy_time, header.stall_time));
     set_campaign_time(contact_time_ + options_.timing.election_timeout + get_stagger_delay());
   } else if (header.source != leader_id_ || header.term >= leader_term_) {
     // If this is the leader's replica, it has restarted or stepped down.

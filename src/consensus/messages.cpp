@@ -59,8 +59,9 @@ std::optional<ConsensusMessage> decode_consensus_message(ByteView bytes, Replica
           },
       },
       message->body);
-  if (!is_body_valid || message->header.busy_time < 0s ||
-      message->header.busy_time > kMaxBusyTime || term >= kTermLimit || source == RaftId{} ||
+  const auto is_valid_time = [](Duration time) { return time >= 0s && time <= kMaxBusyTime; };
+  if (!is_body_valid || !is_valid_time(message->header.busy_time) ||
+      !is_valid_time(message->header.stall_time) || term >= kTermLimit || source == RaftId{} ||
       get_replica_index(source) != peer) {
     return std::nullopt;
   }

@@ -88,6 +88,7 @@ struct MessageHeader {
   bool is_leader = false;
   bool is_receiving = false;  // The source recently received a message from this replica.
   Duration busy_time{};       // A leader may be silent for this long beyond the election timeout.
+  Duration stall_time{};      // The source's StallMeter estimate. It extends each of its timeouts.
 };
 
 struct ConsensusMessage {

@@ -30,6 +30,7 @@ PeerReplica& PeerTable::get_peer(ReplicaIndex index) {
 void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& message) {
   PeerReplica& peer = get_peer(index);
   peer.receive_time = clock_.get_time();
+  peer.stall_time = message.header.stall_time;
   if (message.header.is_receiving) peer.contact_time = peer.receive_time;
   if (const auto* status = std::get_if<PeerStatus>(&message.body)) {
     peer.header = message.header;
@@ -48,12 +49,12 @@ void PeerTable::record_disconnection(ReplicaIndex index) {
 }
 
 bool PeerTable::is_receiving_from(const PeerReplica& peer) const {
-  return clock_.get_time() - peer.receive_time < election_timeout_ / 2;
+  return clock_.get_time() - peer.receive_time < election_timeout_ / 2 + peer.stall_time;
 }
 
 bool PeerTable::is_reachable(const PeerReplica& peer) const {
   return peer.header.source != RaftId{} &&
-         clock_.get_time() - peer.contact_time < election_timeout_;
+         clock_.get_time() - peer.contact_time < election_timeout_ + peer.stall_time;
 }
 
 bool PeerTable::is_id_reachable(RaftId id) const {

@@ -13,6 +13,7 @@ struct PeerReplica {
   PeerStatus status;
   Duration receive_time = kDistantPast;  // Of the latest message.
   Duration contact_time = kDistantPast;  // Of the latest message with `is_receiving`.
+  Duration stall_time{};                 // Of the latest message.
   std::optional<Duration> round_trip;    // Of a status, by its latest echo.
   std::uint64_t notified_commit_index = 0;
 };

@@ -193,6 +193,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
     term_->advance_time(now, unix_time);
   }
   const auto leader_index = consensus_.get_leader_index();
+  link_.set_leader_stall_time(consensus_.get_leader_stall_time());
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
                      now);
   survey_.probe_receivers(!leader_index && get_state().run.is_active(), node_message_time_, now);

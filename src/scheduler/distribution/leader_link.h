@@ -49,13 +49,17 @@ class LeaderLink {
   ForwardReceipt create_receipt(ReplicaIndex follower, std::uint64_t sequence,
                                 LogPosition applied_position);
   std::uint64_t get_gap_count() const { return gap_count_; }
+  // See Consensus::get_leader_stall_time.
+  void set_leader_stall_time(Duration time) { leader_stall_time_ = time; }
   void advance_time(std::optional<ReplicaIndex> leader, TimePoint now);
   TimePoint get_next_deadline() const;
   // The age of the oldest request that has no receipt yet, or 0.
   Duration get_round_trip_time(TimePoint now) const {
     return requests_.empty() ? 0ns : now - requests_.front().time;
   }
-  bool is_working(TimePoint now) const { return now - receipt_time_ < timing_.replica_timeout; }
+  bool is_working(TimePoint now) const {
+    return now - receipt_time_ < timing_.replica_timeout + leader_stall_time_;
+  }
 
  private:
   struct Follower {
@@ -77,6 +81,7 @@ class LeaderLink {
   std::uint64_t sequence_ = 0;
   std::uint64_t gap_count_ = 0;
   bool has_urgent_report_ = false;
+  Duration leader_stall_time_{};
   TimePoint request_time_ = kLongAgo;
   TimePoint receipt_time_ = kLongAgo;
   LogPosition required_position_ = 0;  // A follower that stays below it is lagging.
