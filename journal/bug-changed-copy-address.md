@@ -1,6 +1,6 @@
 # A receiver kept serving copies on an address that it had lost
 
-**Symptom.** A model found it by reading. A receiver without a configured address reconnects after its machine's address
+**Symptom.** An independent tester, a model, found it. A receiver without a configured address reconnects after its machine's address
 has changed. Its backups then counted as available, but nobody could fetch them until it restarted.
 
 **Cause.** The copy server chose its address once, and only a registration told the log.

@@ -39,7 +39,12 @@ piece the checksum of an old one with the same sequence number, so they are clea
 on a disk, with another boot id, was discarded for the same reason, and is adopted too.
 
 With the fix, one run of the command above, on 3 cores, ended 6 of 4,906 saved frames as `lost`, without any violation.
-Those 6 were not examined.
+The records of that run were not kept, so a model repeated it twice, and each run lost 5 frames. All 10 were published
+31 to 111 ms after the copies had begun. In the second run, the restored buffers were duplicated again, and searched for the
+descriptors and records of its 5 frames: none of the six buffers had any of them, so no copy had survived.
+
+The audit's checker now takes a sender's restore to destroy only the pieces of frames that were saved after the copy began.
+Both runs pass with that rule.
 
 **Cost.** None. Pieces of the copy that were never sent are still discarded.
 
@@ -49,12 +54,13 @@ Those 6 were not examined.
   the same seed and faults, so the same cause is likely.
 - The [57 frames of the soak](scale.md) without a worker's record were not examined. They are not `lost` in the ledger, and
   these runs say nothing about them.
-- The checker still accepts these losses.
+- A frame that is saved while the copies are taken may be in all of them, and the checker accepts its loss.
 
 **Also seen.** Both runs violate the audit's P7 check in another way: the frame that crashes every worker was
 delivered four times on a receiver without a fault, where the check expects three. It ended `failed` with an intact
 file. The audit's worker crashes by `execv`, so it keeps its process id, and it took its next frame within a millisecond. The
 store took that for an exit with several frames. A [random process id](bug-abandoned-frame-stalls-receiver.md) changes at `execv`.
 
-**Tests.** `tests/cluster/test_adopted_buffers.py`, and
+**Tests.** `test_frame_must_survive_a_restore_of_a_copy_that_began_after_its_save` in `tests/audit/test_audit.py`,
+`tests/cluster/test_adopted_buffers.py`, and
 `NonAtomicCopyOfARunningSenderKeepsItsSentPiecesAndYieldsNoOtherBytes` in `tests/unit/client/piece_integrity_test.cpp`.

@@ -5,14 +5,18 @@ senders waited for a backup on another host, and every frame was dropped once th
 
 **Cause.** The [rule for hosts](bug-backups-on-owner-host.md) had no end if no other host existed.
 
-**Fix.** Without another host in service, a sender's overflow releases the frames that have a local
-backup. Releasing after a fixed time would drop nothing, but would expose saved frames to that host's
-loss also where the senders have room.
+**Fix.** Without another host in service, the senders release the frames that have a local backup when a ring
+is nearly full, or at an overflow. A sender infers the former from the offsets of its pieces: since the oldest held one, they
+have passed three quarters of the region, and wrapped at most once. The overflow alone, the first fix, still dropped 2 frames.
 
-**Cost.** The frames of that overflow are still dropped, which release 0.2.0 avoided, and the released
-frames do not survive the loss of that host's disk.
+Releasing after a fixed time would suit every ring, but would expose saved frames to that host's loss also where the
+senders have room, as they do with loans.
 
-With rings of 20 s, the drops fell from 101 of 101 later frames to 2. `tfb config check` warns of such a
-farm, and `test_one_receiver_host.py` is an expected failure.
+**Cost.** One map entry per held piece. The released frames do not survive the loss of that host's disk.
 
-**Test.** `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows`.
+**Open.** A sender cannot see a ring that is smaller than three quarters of its buffer.
+Such a ring still drops the frames of one overflow, which release 0.2.0 avoided. `tfb config check` warns of such a farm.
+
+**Test.** `ring_monitor_test.cpp`; `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows` and
+`NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup`; `test_one_receiver_host.py`, with the small ring as an
+expected failure.

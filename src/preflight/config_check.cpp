@@ -91,7 +91,7 @@ class ConfigChecker {
       add_finding(
           Severity::kWarning, "durability",
           "all receivers are on one host: no backup survives its loss, and the senders keep "
-          "a delayed frame until one of them overflows");
+          "a delayed frame until a ring or buffer is nearly full");
     }
     if (config_.cluster_key_file.empty()) {
       add_finding(Severity::kWarning, "keys",

@@ -154,6 +154,7 @@ class Sender::Implementation {
     status_time_ = now;
     status.sequence = ++status_sequence_;
     status.queue_delay = to_microseconds(output_.get_queue_delay());
+    status.is_ring_nearly_full = output_.is_ring_nearly_full();
     send_report(replica, std::move(status));
   }
 

@@ -26,6 +26,8 @@ class SenderOutput {
   virtual void end_transfer(AttemptId attempt) = 0;
   // The longest time for which bytes that are due have been waiting for this host's link or CPU.
   virtual Duration get_queue_delay() const { return {}; }
+  // See RingMonitor.
+  virtual bool is_ring_nearly_full() const { return false; }
   // Called once for each handle in this process, before release_piece.
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;
   virtual void release_piece(PieceHandle piece) = 0;

@@ -313,6 +313,9 @@ class PieceStore::Implementation {
     published.is_corrupt = !kind;
     published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
+    if (!piece.segments.empty()) {
+      published.offset_bytes = ByteView(piece.segments[0]).data() - layout_.region.data();
+    }
     held_segment_count_ += piece.segments.size();
     piece.key = published.key;
     write_record(index, published.publish_time);

@@ -3,9 +3,11 @@
 import subprocess
 import time
 
-from cluster_harness import PROGRAM_DIRECTORY
+from cluster_harness import PROGRAM_DIRECTORY, wait_until
 from test_backups import BackupCluster
 from test_known_issues import check_known_issue, mark_known_issue
+
+import tfb
 
 HOLD_LIMIT_S = 10
 
@@ -25,7 +27,20 @@ def test_config_check_warns(tmp_path):
     assert "all receivers are on one host" in result.stdout
 
 
-@mark_known_issue("the senders keep the frame until one of them overflows")
+def test_senders_release_the_frame_of_a_dead_receiver_before_a_ring_wraps(run_with_saved_frame):
+    cluster = run_with_saved_frame(OneHostCluster)
+    cluster.kill_node(cluster.owner)
+    wait_until(lambda: len(cluster.select_records("backup_saved")) >= 2)
+    assert not cluster.get_wait()["are_pieces_released"]
+    with tfb.PieceProducer(cluster.directory / "buffers/sender-0") as producer:
+        loans = [producer.loan_buffer(550_000) for _ in range(2)]  # They follow the first piece.
+        for frame_id, loan in enumerate(loans, 1):
+            producer.publish_loan(1, frame_id, loan)
+    wait_until(lambda: cluster.get_wait()["are_pieces_released"])
+    assert not cluster.select_records("frames_dropped", reason="sender_overflow")
+
+
+@mark_known_issue("a sender cannot see a ring that is smaller than its buffer")
 def test_senders_release_the_frame_of_a_dead_receiver_within_the_hold_limit(run_with_saved_frame):
     cluster = run_with_saved_frame(OneHostCluster)
     cluster.kill_node(cluster.owner)

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/replica_links.h"
 #include "node/sender/sender_metrics.h"
+#include "sender/ring_monitor.h"
 #include "shm/journal_file.h"
 
 namespace tfb {
@@ -98,6 +99,7 @@ class SenderNode final : SenderOutput {
     const TimePoint now = loop_.get_time();
     for (std::uint32_t count = 0; count <= context_.node.settings.max_piece_count; ++count) {
       if (const auto piece = store_.poll_piece(now)) {
+        ring_.add_piece(*piece);
         sender_.add_piece(*piece, now);
       } else if (const auto range = store_.poll_overflow_range()) {
         sender_.add_overflow_range(range->run_id, range->frames);
@@ -117,10 +119,14 @@ class SenderNode final : SenderOutput {
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
   Duration get_queue_delay() const override { return transport_.get_backlog().longest_wait; }
+  bool is_ring_nearly_full() const override { return ring_.is_nearly_full(); }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
     store_.report_outcome(piece, outcome);
   }
-  void release_piece(PieceHandle piece) override { store_.release_piece(piece); }
+  void release_piece(PieceHandle piece) override {
+    ring_.remove_piece(piece);
+    store_.release_piece(piece);
+  }
   void announce_run(const RunInfo& run) override {
     store_.announce_run(run, static_cast<SenderId>(context_.node.index));
   }
@@ -129,6 +135,7 @@ class SenderNode final : SenderOutput {
   NodeContext& context_;
   EventLoop& loop_;
   PieceStore store_;
+  RingMonitor ring_{context_.node.settings.buffer_bytes};
   PieceSender transport_;
   JournalFile journal_file_{context_.node.data_directory, kSenderJournalBytes};
   ReplicaLinks links_;

@@ -43,8 +43,7 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
                            .attempt = move.attempt,
                            .frame_bytes = frame.frame_bytes,
                            .fence = move.attempt});
-    const bool is_fetched = move.cause == ReturnCause::kFetchStalled;
-    describe_attempt(state, is_fetched ? frame.copies.source_id : frame.receiver_id,
+    describe_attempt(state, move.source ? move.source->holder_id : frame.receiver_id,
                      view.frames.back());
   }
 }

@@ -5,13 +5,21 @@
 
 namespace tfb {
 
-// Opens an attempt by which `receiver_id` fetches a saved frame from its owner. It needs credit.
+// Where a move copies from, if not from the owner's slot.
+struct MoveSource {
+  std::optional<ReceiverId> holder_id;  // Empty: the senders.
+};
+
+// Opens an attempt by which `receiver_id` fetches a saved frame. It needs credit.
 struct BeginMove {
+  static constexpr std::size_t kVersion2FieldCount = 5;
+
   FrameKey key;
   ReceiverId receiver_id{};
   Incarnation incarnation{};
   std::uint64_t credit_limit = 0;
   ReturnCause cause{};
+  std::optional<MoveSource> source;  // With kFetchStalled, that of the owner's attempt applies.
 };
 
 // The attempt is complete, and the owner has confirmed it: the frame changes its owner.
@@ -52,9 +60,13 @@ struct SetWorkerFault {
 // Invariant: the frame is saved and has an owner, whose incarnation, like that of `receiver_id`,
 // is older than `attempt`.
 struct FrameMove {
+  static constexpr std::size_t kVersion2FieldCount = 3;
+  bool is_from_senders() const { return source && !source->holder_id; }
+
   ReceiverId receiver_id{};
   AttemptId attempt{};
   ReturnCause cause{};
+  std::optional<MoveSource> source;
 };
 
 // Of an unreleased frame whose deliveries have failed.

@@ -116,9 +116,11 @@ void Transition::settle_range(RunFrames frames, Outcome outcome) {
   }
   record_outcome(frames, outcome);
   add_unrecorded_frames(frames);
-  if (outcome == Outcome::kSaved && frames.run_id == state_.run.run_id) {
-    state_.counters.release_counts[to_integer(ReleaseResult::kUnknown)] +=
-        frames.range.last - frames.range.first + 1;
+  const std::uint64_t frame_count = frames.range.last - frames.range.first + 1;
+  if (outcome == Outcome::kSaved) {
+    count_releases(frames.run_id, ReleaseResult::kUnknown, frame_count);
+  } else {  // The run's counters have it as an outcome.
+    state_.total_release_counts[to_integer(ReleaseResult::kUnknown)] += frame_count;
   }
   emit_event(FrameRecordsLost{frames.run_id, frames.range, outcome});
 }

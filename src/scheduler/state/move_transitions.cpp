@@ -8,7 +8,8 @@ bool Transition::operator()(const BeginMove& command) {
   if (frame == nullptr || !frame->is_saved || (frame->attempt != AttemptId{}) != is_fetching ||
       !frame->receiver_id || frame->receiver_id == command.receiver_id ||
       state_.moves.contains(command.key) || state_.deferrals.contains(command.key) ||
-      !has_incarnation(command.receiver_id, command.incarnation)) {
+      !has_incarnation(command.receiver_id, command.incarnation) ||
+      (command.source && command.source->holder_id && !has_receiver(*command.source->holder_id))) {
     return false;
   }
   const ReceiverRecord& target = get_receiver(command.receiver_id);
@@ -20,7 +21,8 @@ bool Transition::operator()(const BeginMove& command) {
   end_attempt(command.key, RevocationCause::kSourceChanged, {});
   const std::uint64_t number = ++change_receiver(command.receiver_id).assignment_count;
   change_receiver(*frame->receiver_id);
-  state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause};
+  state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause,
+                               is_fetching ? MoveSource{frame->copies.source_id} : command.source};
   emit_event(FrameReturned{command.key, *frame->receiver_id, command.cause});
   return emit_event(FrameAssigned{command.key, AttemptId{position_}, command.receiver_id,
                                   command.incarnation, number, command.credit_limit,

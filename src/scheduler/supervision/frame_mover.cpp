@@ -72,6 +72,8 @@ void FrameMover::advance_time(TimePoint now) {
       if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kQueued);
     }
   }
+  std::erase_if(cancellation_counts_,
+                [&](const auto& entry) { return state_.get_receiver(entry.first).frames.empty(); });
   for (const auto& [key, cause] : waiting_frames) {
     const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
     if (cause == ReturnCause::kExhausted) {
@@ -117,6 +119,7 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
   }
   if (now - progress.time < timing_.frame_deadline) return;
   cancellation_times_[move.receiver_id] = now;
+  ++cancellation_counts_[owner_id];
   propose_command_(CancelMove{key, move.attempt}, now);
 }
 
@@ -173,14 +176,29 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
   is_target_awaited_ = is_target_awaited_ || best->is_busy;
   if (best->is_busy) return;
   const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
-  if (!propose_command_(
-          BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause}, now)) {
+  if (!propose_command_(BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit,
+                                  cause, choose_source(key, owner_id, now)},
+                        now)) {
     return;
   }
   moving_owners_.insert(owner_id);
   auto node = targets_->extract(best);
   node.value().is_busy = true;
   targets_->insert(std::move(node));
+}
+
+// The owner's data link may have failed, while its reports still confirm the move.
+std::optional<MoveSource> FrameMover::choose_source(FrameKey key, ReceiverId owner_id,
+                                                    TimePoint now) const {
+  const auto count = cancellation_counts_.find(owner_id);
+  if (count == cancellation_counts_.end()) return std::nullopt;
+  const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
+  std::vector<std::optional<MoveSource>> sources{std::nullopt};
+  for (const ReceiverId id : copies.list_sources()) {
+    if (id != owner_id) sources.emplace_back(MoveSource{id});
+  }
+  if (copies.pieces == PieceState::kAvailable) sources.emplace_back(MoveSource{});
+  return sources[count->second % sources.size()];
 }
 
 bool FrameMover::is_waiting(FrameKey key, ReceiverId owner_id) const {

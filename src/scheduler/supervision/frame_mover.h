@@ -62,6 +62,7 @@ class FrameMover {
                         TimePoint now) const;
   void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
   void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
+  std::optional<MoveSource> choose_source(FrameKey key, ReceiverId owner_id, TimePoint now) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_waiting(FrameKey key, ReceiverId owner_id) const;
   const FrameFailures& get_failures(FrameKey key) const;
@@ -75,6 +76,8 @@ class FrameMover {
   std::map<FrameKey, Fetch> fetches_;
   std::map<FrameKey, TimePoint> exhaustion_times_;
   std::map<ReceiverId, TimePoint> cancellation_times_;
+  // By owner, while it has frames. Each cancellation selects the next source.
+  std::map<ReceiverId, std::size_t> cancellation_counts_;
 
   // These are as of the latest advance_time.
   bool is_target_awaited_ = false;

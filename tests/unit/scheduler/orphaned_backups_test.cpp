@@ -36,6 +36,13 @@ TEST_F(OrphanedBackupsTest, FrameWaitsUntilItsRecordsAreSettledAsLost) {
   EXPECT_FALSE(is_orphaned({kRunId, 6}));
 }
 
+TEST_F(OrphanedBackupsTest, FramesWithLostRecordsCountAsUnknownForTheAlert) {
+  apply_to_state(SettleFrames{kRunId, {0, 5}, /*is_saved=*/true});
+  apply_to_state(SettleFrames{kRunId, {0, 7}});
+  EXPECT_EQ(state_.total_release_counts[to_integer(ReleaseResult::kUnknown)], 8);
+  EXPECT_EQ(state_.counters.release_counts[to_integer(ReleaseResult::kUnknown)], 6);
+}
+
 TEST_F(OrphanedBackupsTest, FrameBeyondThePresumedEndOfTheRunIsOrphaned) {
   apply_to_state(RunChanged{{.run_id = kRunId, .state = RunState::kStopping, .end_frame_id = 0}});
   EXPECT_TRUE(is_orphaned({kRunId, 3}));

@@ -65,5 +65,29 @@ TEST_F(StalledFetchTest, FrameStaysIfTheSourceMayBeTheCause) {
   EXPECT_EQ(get_frame().attempt, reports_[0].slots[0].attempt);
 }
 
+TEST_F(StalledFetchTest, MoveFromAnUnreachableOwnerTriesTheBackupAndTheSenders) {
+  ASSERT_TRUE(try_apply(SaveFrame{kKey, get_frame().attempt}));
+  ASSERT_TRUE(try_apply(AssignBackup{kKey, ReceiverId{1}}));
+  ASSERT_TRUE(try_apply(SaveBackup{kKey, AttemptId{state_.position}}));
+  ASSERT_TRUE(
+      try_apply(SetWorkerFault{ReceiverId{0}, reports_[0].incarnation, WorkerFault::kFailing}));
+  reports_[0].slots.clear();
+  reports_[0].workers.queued_frames = {kKey};
+  reports_[1].credit_limit = UINT64_MAX;
+  advance_by(500ms);
+  EXPECT_FALSE(state_.moves.at(kKey).source);
+  advance_by(Timing().frame_deadline);
+  EXPECT_EQ(state_.moves.at(kKey).source.value().holder_id, ReceiverId{1});
+  advance_by(Timing().frame_deadline);
+  const FrameMove move = state_.moves.at(kKey);
+  EXPECT_TRUE(move.is_from_senders());
+  reports_[1].slots = {{kKey, move.attempt, SlotStatus::kComplete}};
+  advance_by(100ms);
+  EXPECT_EQ(get_frame().receiver_id, ReceiverId{0}) << "the owner has not confirmed the move";
+  reports_[0].workers.confirmed_fences = {move.attempt};
+  advance_by(100ms);
+  EXPECT_EQ(get_frame().receiver_id, ReceiverId{1});
+}
+
 }  // namespace
 }  // namespace tfb
