@@ -58,6 +58,10 @@ std::uint64_t get_unacknowledged_bytes(int socket) {
   return static_cast<std::uint64_t>(byte_count);
 }
 
+Duration get_acknowledgement_age(int socket) {
+  return std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_ack_recv);
+}
+
 // The kernel charges a packet to its socket until the network device has sent it.
 SocketBacklog read_socket_backlog(int socket) {
   const std::uint64_t byte_count = get_unacknowledged_bytes(socket);

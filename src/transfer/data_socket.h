@@ -19,6 +19,8 @@ void enable_reset_on_close(int socket);
 
 // Bytes that were written and that the peer's kernel has not acknowledged.
 std::uint64_t get_unacknowledged_bytes(int socket);
+// The time since the peer's last acknowledgement, in steps of up to 10 ms.
+Duration get_acknowledgement_age(int socket);
 SocketBacklog read_socket_backlog(int socket);
 
 // Several retransmission timeouts in a row: a new connection is faster than the next one.

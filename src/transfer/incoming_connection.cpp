@@ -78,6 +78,11 @@ bool IncomingConnection::has_unacknowledged_feedback() const {
   return get_unacknowledged_bytes(socket_.get()) > 0;
 }
 
+bool IncomingConnection::has_answered(Duration duration) const {
+  return !has_unacknowledged_feedback() ||
+         get_acknowledgement_age(socket_.get()) + kOverdueDelay < duration;
+}
+
 void IncomingConnection::poll_partial_chunk() {
   if (low_water_bytes_ > 1 && !is_job_pending_) handle_events(EPOLLIN);
 }

@@ -53,6 +53,8 @@ class IncomingConnection final : private Job {
   void abandon_attempt(AttemptId attempt);
   void send_feedback(const Feedback& feedback);
   bool has_unacknowledged_feedback() const;
+  // True if the sender's host has acknowledged all feedback, or any within the last `duration`.
+  bool has_answered(Duration duration) const;
   // Makes process_input read what has arrived below the socket's low-water mark.
   void poll_partial_chunk();
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "transfer/path_repair.h"
+#include "transfer/path_tester.h"
 
 namespace tfb {
 
@@ -36,11 +37,17 @@ class PieceReceiver::Implementation {
                  }},
         connections_(context_),
         repair_(context_, connections_),
+        tester_(loop, connections_, options_.senders.size(),
+                [this] {
+                  is_path_test_finished_ = true;
+                  schedule_round();
+                }),
         socket_watch_(loop, context_.socket_loop.get_descriptor(), EPOLLIN,
                       [this](std::uint32_t) { schedule_round(); }),
         round_timer_(loop, [this] { run_round(); }) {}
 
   void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) {
+    tester_.set_receiver_id(receiver_id);
     connections_.connect_to_senders(credentials_, options_,
                                     {receiver_id, incarnation, {}, describe_link(options_)},
                                     [this] { schedule_round(); });
@@ -100,6 +107,11 @@ class PieceReceiver::Implementation {
     schedule_round();
   }
 
+  void test_paths() {
+    is_path_test_finished_ = false;
+    tester_.test_all_paths();
+  }
+
   PieceReceiverCounters get_counters() const {
     PieceReceiverCounters counters = context_.counters;
     counters.requires_grants = context_.grants.requires_grants();
@@ -121,13 +133,17 @@ class PieceReceiver::Implementation {
     connections_.process_input();
     send_grants();
     const SenderConnections::Events events = connections_.take_events();
-    for (const auto& [sender_id, event] : events) repair_.record_connection_event(sender_id, event);
+    for (const auto& [sender_id, event] : events) {
+      repair_.record_connection_event(sender_id, event);
+      if (event == ConnectionEvent::kUnreachable) tester_.test_some_paths();
+    }
     if (is_check_due || !events.empty()) {
       for (const auto& entry : context_.assemblies) repair_.probe_overdue_senders(*entry.second);
       check_time_ = std::min(now + kOverdueDelay, context_.grants.get_next_overdue_time(now));
     }
     plan_next_round(had_input);
     for (const auto& [sender_id, event] : events) callbacks_.on_connection_event(sender_id, event);
+    if (std::exchange(is_path_test_finished_, false)) callbacks_.on_paths_tested();
     report_assembly_events();
   }
 
@@ -212,6 +228,8 @@ class PieceReceiver::Implementation {
   ReceiverContext context_;
   SenderConnections connections_;
   PathRepair repair_;
+  PathTester tester_;
+  bool is_path_test_finished_ = false;
   Watch socket_watch_;
   Timer round_timer_;
   TimePoint check_time_;
@@ -248,6 +266,8 @@ void PieceReceiver::resume_assembly(AttemptId attempt) {
 void PieceReceiver::cancel_assembly(AttemptId attempt) {
   implementation_->cancel_assembly(attempt);
 }
+
+void PieceReceiver::test_paths() { implementation_->test_paths(); }
 
 PieceReceiverCounters PieceReceiver::get_counters() const {
   return implementation_->get_counters();

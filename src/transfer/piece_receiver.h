@@ -48,6 +48,8 @@ struct PieceReceiverCallbacks {
       on_assembly_complete;
   // Optional. The attempt's first piece is verified, and on_assembly_complete has not been called.
   std::function<void(AttemptId attempt)> on_first_piece;
+  // Needed for test_paths. It follows the connection events of that test.
+  std::function<void()> on_paths_tested{};
 };
 
 struct PieceReceiverCounters {
@@ -81,6 +83,8 @@ class PieceReceiver {
   void resume_assembly(AttemptId attempt);
   // Ignores an unknown attempt. No callback for the attempt follows.
   void cancel_assembly(AttemptId attempt);
+  // Makes each connection prove that it works. One that does not becomes unreachable.
+  void test_paths();
 
   PieceReceiverCounters get_counters() const;
 

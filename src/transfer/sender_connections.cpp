@@ -91,6 +91,12 @@ void SenderConnections::set_grant_mode(bool requires_grants) {
   }
 }
 
+void SenderConnections::repeat_grant_mode(SenderId sender_id) {
+  if (IncomingConnection* const connection = find_connection(sender_id)) {
+    connection->send_feedback({FeedbackKind::kGrantMode, {}, requires_grants_});
+  }
+}
+
 void SenderConnections::schedule_input(SenderId sender_id) {
   Entry& entry = entries_[to_integer(sender_id)];
   if (!std::exchange(entry.is_scheduled, true)) scheduled_.push_back(sender_id);

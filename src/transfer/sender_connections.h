@@ -28,6 +28,8 @@ class SenderConnections {
   void replace_connection(SenderId sender_id);
   // Tells the senders of a change.
   void set_grant_mode(bool requires_grants);
+  // Changes nothing at the sender, but its host must acknowledge it.
+  void repeat_grant_mode(SenderId sender_id);
 
   void schedule_input(SenderId sender_id);
   void schedule_early_input();

@@ -51,6 +51,29 @@ class RepairTest : public TransferTest {
   std::uint64_t count_probes() const { return receiver_->get_counters().probe_count; }
 };
 
+TEST_F(RepairTest, IdlePathsAreTestedAfterAnotherHasFailed) {
+  start_cluster(2 * kProbeBudget);
+  for (std::size_t index = 0; index < senders_.size(); ++index)
+    block_input(find_socket(index, true));
+  TestFrame& frame = create_frame({100});
+  begin_frame(frame);
+  wait_until([&] { return count_probes() > 0; });
+  run_loop_for(2 * kOverdueDelay);
+  receiver_->cancel_assembly(frame.assembly.attempt);
+  wait_until([&] {
+    return std::set(unreachable_senders_.begin(), unreachable_senders_.end()).size() ==
+           senders_.size();
+  });
+}
+
+TEST_F(RepairTest, PathTestReplacesOnlyTheConnectionsThatDoNotAnswer) {
+  start_cluster(40);
+  block_input(find_socket(33, true));
+  receiver_->test_paths();
+  wait_until([&] { return path_test_count_ == 1; });
+  EXPECT_THAT(unreachable_senders_, ElementsAre(SenderId{33}));
+}
+
 TEST_F(RepairTest, ProbesFewOfManyLateSendersHoweverLongTheyTake) {
   start_cluster(10);
   begin_small_frame();

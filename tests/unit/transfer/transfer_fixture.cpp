@@ -71,6 +71,7 @@ void TransferTest::start_receiver(PieceReceiverOptions options, Incarnation inca
   callbacks.on_assembly_complete = [this](const Assembly& assembly, const auto& locations) {
     EXPECT_FALSE(std::exchange(frames_.at(assembly.attempt).locations, locations));
   };
+  callbacks.on_paths_tested = [this] { ++path_test_count_; };
   connected_senders_.clear();
   receiver_ = std::make_unique<PieceReceiver>(loop_, receiver_credentials_, options, callbacks);
   receiver_->connect_to_senders(kReceiverId, incarnation);

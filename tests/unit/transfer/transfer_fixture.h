@@ -63,6 +63,7 @@ class TransferTest : public testing::Test {
   std::unique_ptr<PieceReceiver> receiver_;
   std::set<SenderId> connected_senders_;
   std::vector<SenderId> unreachable_senders_;  // One per event.
+  std::size_t path_test_count_ = 0;
 };
 
 }  // namespace tfb
