@@ -5,10 +5,9 @@ Found by an independent tester, a model. The readouts paused at id 199 during a 
 
 **Cause.** While a recovery had left the readouts' position uncertain, the command implied `--readout-ended`.
 
-**Fix.** It does so only if no frame of the run is known.
+**Fix.** It never does. Implying it only for a run without a known frame was tried first, but a run that had no frame yet
+looks like one that has lost all of its records.
 
 **Cost.** If the recovery has lost the last frames of readouts that have ended, the stop needs `--readout-ended`.
 
-**Open.** A run that had no frame yet looks like one that has lost all of its records, so it still stops early.
-
-**Test.** `test_planned_end_survives_a_pause_after_a_forced_recovery`, which is expected to fail without frames.
+**Test.** `test_planned_end_survives_a_pause_after_a_forced_recovery`.

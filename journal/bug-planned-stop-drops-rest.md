@@ -12,8 +12,6 @@ Two heuristics were rejected, because each drops real frames of a detector that 
 since the command", and "the operator waits". Silence cannot tell a pause from an end, so the operator says
 it, with `--readout-ended`.
 
-After a recovery that lost the readouts' position, the operator's id counts as reached until the next frame.
-
 **Cost.** A script that gives a last id which no readout publishes needs `--readout-ended`. The state has one
 more field, and the log one more command.
 

@@ -15,5 +15,5 @@ saved strays from the first demand only.
 **Cost.** A stop whose id the readouts have already passed fails, and must be repeated without it.
 
 **Tests.** `PlannedStopTest.EndBelowASavedFrameIsRefused`, `StrayIdTest.SavedStrayDoesNotMoveTheEnd` and
-`SavedStrayDoesNotPreventAStopAtTheLastFrame`, `ReportTest.AFrameSavedBeyondTheEndIsCountedApart`, and both
-seeds in `ctest`.
+`SavedStrayDoesNotPreventAStopAtTheLastFrame`, `ReportTest.AFrameSavedBeyondTheEndIsCountedApart`, both
+seeds in `ctest`, and the two `RunSeriesTest.SavedStrayOfTheOnlyRemainingSender` tests, which do not depend on a seed.

@@ -5,6 +5,6 @@ counted as strays.
 
 **Cause.** The usual gap was known only after 16 frames.
 
-**Fix.** Four frames give it. With fewer, such frames are still reported as saved beyond the end.
+**Fix.** Four frames give it, or three at equal steps. Fewer [cannot be told from strays](bug-stray-sets-boundary.md).
 
-**Test.** `StrayIdTest.FewIdsThatAreAllFarApartAreInTheRun`.
+**Tests.** `StrayIdTest.FewIdsThatAreAllFarApartAreInTheRun` and `RunSeriesTest.ThreeFramesAtEqualFarStepsAreInTheRun`.

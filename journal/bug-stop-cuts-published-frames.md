@@ -6,11 +6,11 @@ and the report was clean.
 **Cause.** The end came from the reports that the leader happened to have.
 
 **Fix.** The stop waits until half of the senders have sent a status in the request's round or later, with no
-backlog left. Senders that are paused or cut off hold it up until the command's timeout. For senders that have
+backlog left. Senders that are paused or cut off hold it up for half of its timeout. For senders that have
 exited, or with `--drop-incomplete`, it waits only the drop age: by then no piece from before the request can be
 saved, and such a run must remain stoppable.
 
-**Cost.** A stop can take one more round trip of the client, about 50 ms. If most senders have exited, the run ends
-at the last frame that the leader knows.
+**Cost.** A stop can take one more round trip of the client, about 50 ms. If most senders stay down, the end is
+[provisional](bug-stop-waits-for-exited-senders.md).
 
 **Tests.** `CommandEvidenceTest.StopWaitsForStalledSenders`.

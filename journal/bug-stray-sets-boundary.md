@@ -14,8 +14,7 @@ Two first attempts failed in the simulator. Readouts that only overflow have no 
 no latest piece, so the boundary fell below ids that were already dropped. And a saved frame just after a short
 jump was taken for a stray. It now precedes the boundary, unless the readouts have gone back since.
 
-**Cost.** A dropped id beyond the boundary gets an outcome in the next run too. The report of the first run
-counts it apart.
+**Cost.** See [outcomes-in-two-runs](bug-outcomes-in-two-runs.md) for the ids beyond the boundary.
 
 **Tests.** `StrayBoundaryTest` and `StrayIdTest.WrongIdsOfTheExcludedReadoutDoNotMoveTheBoundary`.
 
@@ -23,15 +22,17 @@ Seed 1,974 failed because the simulator's checker still required a boundary abov
 is this bug: one sender's stray id, dropped in an outage, lay 916 ids ahead. The checker now lets the drop of an id
 that only a stray piece has had lie beyond the boundary. It still forbids saving that id in the next run.
 
-**Open.** A real frame can look like a stray one. The checker once exempted such frames; a review by a model found
-that weaker, and it now exempts only ids that the detector had not generated. `test_open_run_bound_bugs.py` has an
-expected failure for each case:
+**Open, and no fix is possible.** The schedulers see only the ids that the readouts publish, and when. Each row has two
+histories that are equal in that, and that need opposite answers. `test_open_run_bound_bugs.py` has an expected failure for
+the first history of each, and the named test requires the answer to the second.
 
-- The start stays open while the run has a single frame. Settling on it after a timeout would put every real frame
-  outside the run if that id is a high stray one.
-- A saved first frame before a jump of over 1,024 ids lies below the start, and a saved last one after such a jump
-  beyond the end.
-- A frame that was saved far ahead of its turn lies beyond the boundary of a restart. Seed 8,403,813 showed this; later
-  changes have moved that seed off it.
-- If a readout that remains has stalled, the boundary follows it, and ids that the excluded readout has skipped since
-  get an outcome in both runs (seed 8,411,015).
+| The readouts publish | If it is real | If it is not | Test of the latter |
+|---|---|---|---|
+| 0, 1, 2, then X far ahead, and the run is stopped | The run ends at X + 1 | X is a stray, which must not set the end. Since `total` is the number of the run's ids, that would add X drops | `SavedStrayDoesNotMoveTheEnd` |
+| 77, then 5000 and its successors | The run starts at 77 | 77 is a stray, which must add no drops | `StrayDoesNotSetTheStart` |
+| One id X, and then nothing | The start is X after 1.7 s | X is a stray above the real ids, which the senders would discard as outside the run | The same |
+| Nothing for a time, before `--include` | They all stall, so the boundary is above the ids of that time | The detector pauses with its counter, so such a boundary leaves the sender out for as long again | `InclusionAfterAPauseBeginsAtTheNextFrame` |
+
+In the first three, the chosen answer loses nothing: the frame is delivered, and the report has it in `saved_beyond_end` and
+`released_beyond_end`. The other answer loses frames, or reports up to 2^64 that never existed. For the same reason, the
+simulator's checker lets the end lie below a saved id that the detector has not generated, and only below such an id.

@@ -83,7 +83,7 @@ ExitStatus show_run_report(const QueryOptions& options) {
   LedgerAccess access(options);
   LedgerSession& ledger = access.get_ledger();
   const RunInfo run = ledger.find_run(options.run_id);
-  RunAccount account = make_run_account(run, ledger.summarize_run(run.run_id));
+  RunAccount account = read_run_account(ledger, run);
   if (options.prints_csv) {
     options.print_report(describe_frame_ranges(account), format_frame_ranges_as_csv);
     return access.check_answer();

@@ -81,13 +81,27 @@ CommandResult ClusterControl::start_run(const RunStartOptions& options, bool wai
 CommandResult ClusterControl::stop_run(StopRunRequest request, bool waits_for_outcomes) {
   // With a fixed id, a delayed or repeated request cannot stop the next run.
   if (!request.run_id) request.run_id = client_.fetch_leader_status(deadline_).run.run_id;
-  CommandResult result = submit_request(request, {});
+  CommandResult result = submit_stop(request);
   if (!result.message.empty()) return result;
   if (waits_for_outcomes) result.run = wait_until_stopped(result.run);
   result.message = result.run.run_id == 0
                        ? "no run has been started"
                        : fmt::format("run {} is {}", result.run.run_id, get_name(result.run.state));
+  if (!result.node_names.empty())
+    result.message += "; its end is provisional until these senders return";
   return result;
+}
+
+// Silent senders get half of the time to return. The rest is for the outcomes.
+CommandResult ClusterControl::submit_stop(StopRunRequest request) {
+  const TimePoint now = get_current_time();
+  try {
+    return submit_request(request, {}, now + (deadline_ - now) / 2);
+  } catch (const OperatorError& error) {
+    if (error.kind != OperatorError::Kind::kUnavailable) throw;
+  }
+  request.accepts_provisional_end = true;
+  return submit_request(request, {});
 }
 
 RunInfo ClusterControl::wait_until_stopped(RunInfo run) {
@@ -230,8 +244,10 @@ CommandResult ClusterControl::replace_replica(const std::string& name) {
                         fmt::format("{} is now at {}", name, address));
 }
 
-CommandResult ClusterControl::submit_request(Request request, std::string message) {
-  CommandResult result = client_.submit_command({description_, std::move(request)}, deadline_);
+CommandResult ClusterControl::submit_request(Request request, std::string message,
+                                             TimePoint deadline) {
+  CommandResult result =
+      client_.submit_command({description_, std::move(request)}, std::min(deadline, deadline_));
   if (result.status == CommandStatus::kRefused) {
     throw OperatorError(OperatorError::Kind::kRefused, result.message, result.node_names);
   }

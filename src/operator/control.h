@@ -40,7 +40,8 @@ class ClusterControl {
   using Request = decltype(OperatorCommand::request);
 
   // `message` describes a success, unless the leader has its own.
-  CommandResult submit_request(Request request, std::string message);
+  CommandResult submit_request(Request request, std::string message, TimePoint deadline = kNever);
+  CommandResult submit_stop(StopRunRequest request);
   CommandResult submit_start(const Request& request, bool waits_for_nodes);
   CommandResult continue_run(const ContinueRunRequest& request);
   RunInfo wait_until_stopped(RunInfo run);

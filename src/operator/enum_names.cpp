@@ -54,12 +54,12 @@ std::string get_name(NodeCondition condition) {
 
 std::string get_type_name(const LedgerEvent& event) {
   static constexpr const char* kNames[] = {
-      "leader_elected",    "sender_registered", "receiver_registered", "run_changed",
-      "frame_assigned",    "attempt_revoked",   "frame_saved",         "frames_dropped",
-      "frame_released",    "receiver_changed",  "operator_command",    "condition_observed",
-      "senders_listed",    "run_continued",     "backup_assigned",     "backup_saved",
-      "backup_discarded",  "pieces_released",   "frame_returned",      "pieces_discarded",
-      "frame_records_lost"};
+      "leader_elected",     "sender_registered", "receiver_registered", "run_changed",
+      "frame_assigned",     "attempt_revoked",   "frame_saved",         "frames_dropped",
+      "frame_released",     "receiver_changed",  "operator_command",    "condition_observed",
+      "senders_listed",     "run_continued",     "backup_assigned",     "backup_saved",
+      "backup_discarded",   "pieces_released",   "frame_returned",      "pieces_discarded",
+      "frame_records_lost", "frames_inherited",  "run_end_changed"};
   static_assert(std::size(kNames) == std::variant_size_v<LedgerEvent>, "name each record type");
   return kNames[event.index()];
 }

@@ -65,6 +65,11 @@ class EventReader {
                         event.is_automatic ? ", because of auto_exclude_after_s" : "")};
   }
 
+  Event operator()(const RunEndChanged& event) {
+    return {fmt::format("the end of run {} is {}", event.run_id,
+                        event.is_provisional ? "provisional" : "final")};
+  }
+
   Event operator()(const ReceiverChanged& event) {
     std::string message = fmt::format("in service at {:.4g} frames/s", event.capacity_hz);
     if (event.is_draining) message = "draining";

@@ -8,6 +8,7 @@
 #include "operator/json_text.h"
 #include "operator/record_json.h"
 #include "operator/text.h"
+#include "protocol/outcome_ranges.h"
 
 namespace tfb {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 std::optional<Outcome> get_outcome(const LedgerRecord& record) {
   if (const auto* dropped = std::get_if<FramesDropped>(&record.event)) return dropped->reason;
   if (const auto* loss = std::get_if<FrameRecordsLost>(&record.event)) return loss->outcome;
+  if (const auto* frames = std::get_if<FramesInherited>(&record.event)) return frames->outcome;
   const auto* saved = std::get_if<FrameSaved>(&record.event);
   return saved != nullptr && !saved->is_copy ? std::optional(Outcome::kSaved) : std::nullopt;
 }
@@ -28,6 +30,10 @@ Json describe_outcome(const LedgerRecord& record, const NodeDirectory& nodes, Fr
             {"outcome", get_name(get_outcome(record).value())},
             {"time", format_unix_time(record.unix_time)}};
   if (std::holds_alternative<FrameRecordsLost>(record.event)) return json;
+  if (const auto* frames = std::get_if<FramesInherited>(&record.event)) {
+    json["previous_run_id"] = frames->previous_run_id;
+    return json;
+  }
   if (const auto* saved = std::get_if<FrameSaved>(&record.event)) {
     json["receiver"] = nodes.get_name(saved->receiver_id);
     json["payload_bytes"] = saved->payload_bytes;
@@ -82,9 +88,11 @@ Json describe_outcomes(LedgerSession& ledger, const NodeDirectory& nodes,
   filter.types = name.empty() || name == "saved" ? get_type_mask<FrameSaved>() : 0;
   if (name != "saved") filter.types |= get_type_mask<FramesDropped>();
   if (name != "dropped") filter.types |= get_type_mask<FrameRecordsLost>();
+  filter.types |= get_type_mask<FramesInherited>();
   const auto is_selected = [&](const LedgerRecord& record) {
     const auto outcome = get_outcome(record);
-    return outcome && (name.empty() || name == "dropped" || name == get_name(*outcome));
+    return outcome && (name.empty() || (name == "dropped" && is_drop_reason(*outcome)) ||
+                       name == get_name(*outcome));
   };
   std::vector<IndexedRecord> records =
       selection.selects_oldest ? ledger.find_first_records(filter, selection.limit + 1, is_selected)

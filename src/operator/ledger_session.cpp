@@ -160,7 +160,7 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
                                  run.run_id == found->run_id;
           if (run_id ? run.run_id == run_id : is_latest) found = run;
         }
-        return !run_id || !found || found->is_active();
+        return true;  // A provisional end can move after the stop.
       });
   if (found) return *found;
   throw OperatorError(

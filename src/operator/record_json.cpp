@@ -60,6 +60,17 @@ struct FieldWriter {
     json["is_automatic"] = event.is_automatic;
   }
 
+  void operator()(const FramesInherited& event) {
+    add_range_fields(event.run_id, event.range);
+    json["outcome"] = get_name(event.outcome);
+    json["previous_run_id"] = event.previous_run_id;
+  }
+
+  void operator()(const RunEndChanged& event) {
+    json["run_id"] = event.run_id;
+    json["is_provisional"] = event.is_provisional;
+  }
+
   void operator()(const SendersListed& event) {
     for (const ListedSender& sender : event.senders) json["senders"].push_back(sender.name);
   }

@@ -82,7 +82,60 @@ Json compute_live_fraction(const RunAccount& account) {
   return whole_run.empty() ? 0 : whole_run.front()["live_count"].get<double>() / frame_count;
 }
 
+FrameSet intersect_frames(const FrameSet& left, const FrameSet& right) {
+  return subtract_frames(left, subtract_frames(left, right));
+}
+
+// Adds the releases of the `saved` frames, which runs before `run_id` in its series have recorded.
+void add_inherited_releases(LedgerSession& ledger, RunId run_id,
+                            std::map<RunId, RunId> previous_run_ids, FrameSet saved,
+                            RunProgress& progress) {
+  while (!saved.empty() && previous_run_ids.contains(run_id)) {
+    run_id = previous_run_ids.extract(run_id).mapped();
+    RunProgress earlier = ledger.summarize_run(run_id);
+    for (const auto& [result, totals] : earlier.releases) {
+      for (const FrameRange range : intersect_frames(saved, totals.frames))
+        add_frames(progress.releases[result].frames, range);
+    }
+    saved = subtract_frames(saved, earlier.outcomes[Outcome::kSaved].frames);
+  }
+  // Their records are archived.
+  for (const FrameRange range : saved)
+    add_frames(progress.releases[ReleaseResult::kUnknown].frames, range);
+}
+
 }  // namespace
+
+RunAccount read_run_account(LedgerSession& ledger, const RunInfo& run) {
+  RunProgress progress = ledger.summarize_run(run.run_id);
+  const FrameId end_frame_id = make_run_account(run, progress).end_frame_id;
+  bool is_end_provisional = false;
+  std::map<RunId, RunId> previous_run_ids;
+  FrameSet saved;
+  const auto read_record = [&](const IndexedRecord& entry) {
+    if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
+      if (change->run_id == run.run_id) is_end_provisional = change->is_provisional;
+      return true;
+    }
+    const auto& frames = std::get<FramesInherited>(entry.record.event);
+    previous_run_ids[frames.run_id] = frames.previous_run_id;
+    const FrameId first = std::max(frames.range.first, run.first_frame_id);
+    const FrameId end = std::min(frames.range.last + 1, end_frame_id);
+    if (frames.run_id != run.run_id || first >= end) return true;
+    add_frames(frames.outcome == Outcome::kUnknown
+                   ? progress.releases[ReleaseResult::kUnknown].frames
+                   : progress.outcomes[frames.outcome].frames,
+               {first, end - 1});
+    if (frames.outcome == Outcome::kSaved) add_frames(saved, {first, end - 1});
+    return true;
+  };
+  ledger.visit_records({.types = get_type_mask<FramesInherited, RunEndChanged>()}, read_record);
+  add_inherited_releases(ledger, run.run_id, std::move(previous_run_ids), std::move(saved),
+                         progress);
+  RunAccount account = make_run_account(run, std::move(progress));
+  account.is_end_provisional = is_end_provisional;
+  return account;
+}
 
 RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
   for (const Outcome outcome : list_frame_outcomes()) progress.outcomes.try_emplace(outcome);
@@ -129,7 +182,8 @@ Json describe_run_account(const RunAccount& account,
   const FrameTotals& saved = account.progress.outcomes.at(Outcome::kSaved);
   Json report = describe_run(account.run);
   report["is_final"] = account.run.state == RunState::kStopped && pending_count == 0 &&
-                       !account.has_unreleased_frame_beyond_end;
+                       !account.has_unreleased_frame_beyond_end && !account.is_end_provisional;
+  report["is_end_provisional"] = account.is_end_provisional;
   report["total"] = 0;
   std::uint64_t released_count = 0;
   report["saved"] = count_frames(saved.frames);
@@ -184,6 +238,9 @@ std::string format_run_account(const Json& report) {
              "Senders: {senders}\n"
              "Discarded: {discarded_frames} whole frames; pieces: {discarded_pieces}\n",
              report) +
+         (report["is_end_provisional"] == true
+              ? "The end is provisional until the run's senders return.\n"
+              : "") +
          fill_template(report["saved_beyond_end"] == 0
                            ? "\n"
                            : "Outside the run: {saved_beyond_end} saved; {released_beyond_end}\n\n",

@@ -3,6 +3,7 @@
 
 #include "ledger/run_progress.h"
 #include "operator/json.h"
+#include "operator/ledger_session.h"
 #include "protocol/discards.h"
 
 namespace tfb {
@@ -12,6 +13,7 @@ struct RunAccount {
   RunInfo run;
   // The run's end, or while it has none, the end of what is certain to belong to it.
   FrameId end_frame_id = 0;
+  bool is_end_provisional = false;
   RunProgress progress;  // Without the ids outside the run, such as a stray piece's.
   std::uint64_t beyond_end_drop_count = 0;
   std::uint64_t beyond_end_save_count = 0;
@@ -23,6 +25,8 @@ struct RunAccount {
 };
 
 RunAccount make_run_account(const RunInfo& run, RunProgress progress);
+// Also counts the frames that `run` has inherited. Their bytes stay with the earlier run.
+RunAccount read_run_account(LedgerSession& ledger, const RunInfo& run);
 
 // By default, a block has the lowest power of ten of frames, from 1,000, that gives at most 100
 // blocks. Throws std::invalid_argument if `block_frame_count` gives more than 100,000.

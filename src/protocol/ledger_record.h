@@ -220,12 +220,28 @@ struct FrameRecordsLost {
   Outcome outcome{};  // kSaved if a node knows that much, and otherwise kUnknown.
 };
 
+// The frames in `range` had their outcome before `run_id` took over their ids, and get no other.
+// Their remaining records have the id of an earlier run of the series.
+struct FramesInherited {
+  RunId run_id = 0;
+  FrameRange range;
+  Outcome outcome{};
+  RunId previous_run_id = 0;
+};
+
+// The end of a run is provisional if most of its senders were down at the stop. Their readouts may
+// have published more, so the end can still move up, by dropped frames.
+struct RunEndChanged {
+  RunId run_id = 0;
+  bool is_provisional = false;
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
                  BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
-                 PiecesDiscarded, FrameRecordsLost>;
+                 PiecesDiscarded, FrameRecordsLost, FramesInherited, RunEndChanged>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

@@ -75,7 +75,8 @@ struct SenderStatus {
   // It has its piece of every unreleased frame that was saved after this position. With
   // release_on = "saved", it is UINT64_MAX.
   LogPosition missing_piece_position = 0;
-  bool is_ring_nearly_full = false;  // The readout will soon reach the piece of a saved frame.
+  bool is_ring_nearly_full = false;       // The readout will soon reach the piece of a saved frame.
+  bool is_latest_piece_isolated = false;  // Its id does not closely follow the previous piece's.
 };
 
 enum class SlotStatus : std::uint8_t {

@@ -44,6 +44,8 @@ struct StopRunRequest {
   std::optional<RunId> run_id;
   // The readouts will publish no more, so the ids up to `last_frame_id` are not awaited.
   bool has_readout_ended = false;
+  // If most senders are silent, stop at a provisional end instead of waiting for them.
+  bool accepts_provisional_end = false;
 };
 
 struct DrainRequest {

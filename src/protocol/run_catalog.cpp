@@ -1,8 +1,21 @@
 #include "protocol/run_catalog.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tfb {
+
+bool RunCatalog::SeriesPrefix::contains_run(RunId run_id) const {
+  return std::ranges::any_of(
+      run_ids, [&](RunIdRange range) { return range.first <= run_id && run_id <= range.last; });
+}
+
+void RunCatalog::SeriesPrefix::append_run(RunId run_id, RunId successor_id) {
+  if (std::exchange(next_run_id, successor_id) != run_id) run_ids.clear();
+  if (run_ids.empty() || run_ids.back().last + 1 != run_id) run_ids.push_back({run_id});
+  run_ids.back().last = run_id;
+  if (run_ids.size() > kMaxRunCount) run_ids.erase(run_ids.begin() + 1);
+}
 
 void RunCatalog::record_change(const RunInfo& run) {
   const auto stopping = std::ranges::find(stopping_runs, run.run_id, &RunInfo::run_id);
@@ -13,13 +26,19 @@ void RunCatalog::record_change(const RunInfo& run) {
   if (run.state != RunState::kRunning || run.run_id == 0) return;
   entries.try_emplace(run.run_id);
   // The lowest id goes first, so that one which was typed too high never locks out the others.
-  while (entries.size() > kMaxRunCount &&
-         find_last_of_series(entries.begin()->first) != run.run_id) {
-    forgotten_run_id = entries.begin()->first;
-    const Entry removed = entries.begin()->second;
+  while (entries.size() > kMaxRunCount) {
+    RunId removed_id = entries.begin()->first;
+    if (find_last_of_series(removed_id) == run.run_id) {
+      const std::vector<RunId> series = list_series(run.run_id);
+      if (series.size() <= kMaxRunCount) break;
+      removed_id = series[0];
+      series_prefix.append_run(removed_id, series[1]);
+    }
+    forgotten_run_id = std::max(forgotten_run_id, removed_id);
+    const Entry removed = entries.at(removed_id);
     if (removed.previous_run_id != 0) entries.at(removed.previous_run_id).next_run_id = 0;
     if (removed.next_run_id != 0) entries.at(removed.next_run_id).previous_run_id = 0;
-    entries.erase(entries.begin());
+    entries.erase(removed_id);
   }
 }
 
@@ -89,7 +108,13 @@ RunId RunCatalog::find_last_automatic_run(RunId run_id) const {
 
 FrameKey RunCatalog::resolve_key(FrameKey stamped) const {
   auto entry = entries.find(stamped.run_id);
-  if (entry == entries.end()) return stamped;
+  if (entry == entries.end()) {
+    entry = entries.find(series_prefix.next_run_id);
+    if (entry == entries.end() || stamped.frame_id < entry->second.boundary ||
+        !series_prefix.contains_run(stamped.run_id)) {
+      return stamped;
+    }
+  }
   while (entry->second.next_run_id != 0) entry = entries.find(entry->second.next_run_id);
   while (entry->second.previous_run_id != 0 && stamped.frame_id < entry->second.boundary) {
     entry = entries.find(entry->second.previous_run_id);
@@ -104,7 +129,10 @@ std::vector<RunFrames> RunCatalog::resolve_range(RunId stamped_run_id, FrameRang
     RunFrames& part =
         parts.emplace_back(RunFrames{resolve_key({stamped_run_id, range.first}).run_id, range});
     if (part.run_id == last_run_id) break;
-    range.first = entries.at(entries.at(part.run_id).next_run_id).boundary;
+    const auto entry = entries.find(part.run_id);
+    const RunId next_run_id =
+        entry != entries.end() ? entry->second.next_run_id : series_prefix.next_run_id;
+    range.first = entries.at(next_run_id).boundary;
     part.range.last = range.first - 1;
   }
   return parts;

@@ -4,6 +4,9 @@
 
 namespace tfb {
 
+// A single frame id that is further above the previous one is taken for a stray one.
+inline constexpr FrameId kMaxFrameIdStep = 1024;
+
 struct RunFrames {
   RunId run_id = 0;
   FrameRange range{0, kMaxFrameId};
@@ -13,7 +16,8 @@ struct RunFrames {
 // frame ids from a boundary on; such runs form a series. A readout may stamp a piece with any run
 // id of the series, because the frame id alone selects the run.
 struct RunCatalog {
-  // Bounds a sender's snapshot. It also limits the length of a series.
+  static constexpr std::size_t kVersion2FieldCount = 3;
+  // Bounds a sender's snapshot.
   static constexpr std::size_t kMaxRunCount = 1024;
 
   struct Entry {
@@ -21,6 +25,20 @@ struct RunCatalog {
     RunId next_run_id = 0;
     FrameId boundary = 0;       // The lower frame ids belong to previous_run_id.
     bool is_automatic = false;  // No operator has asked for this continuation.
+  };
+
+  struct RunIdRange {
+    RunId first = 0;
+    RunId last = 0;
+  };
+
+  // The oldest runs of a series that has outgrown `entries`. Readouts may still stamp their ids.
+  struct SeriesPrefix {
+    bool contains_run(RunId run_id) const;
+    void append_run(RunId run_id, RunId successor_id);
+
+    std::vector<RunIdRange> run_ids;  // The first range, and the latest ones.
+    RunId next_run_id = 0;            // The oldest run of the series in `entries`.
   };
 
   // Call with each new state of a run.
@@ -33,6 +51,8 @@ struct RunCatalog {
   bool has_started(RunId run_id) const {
     return run_id <= forgotten_run_id || entries.contains(run_id);
   }
+  // The runs that still have frames without an outcome must keep their entries.
+  bool can_record_continuation() const { return stopping_runs.size() + 1 < kMaxRunCount; }
   // Returns the next one after `previous_run_id`.
   RunId find_unused_run_id(RunId previous_run_id) const;
   // Also removes the forgotten runs from `run_ids`, which bounds it.
@@ -52,6 +72,7 @@ struct RunCatalog {
   RunId forgotten_run_id = 0;  // The highest id that was removed from `entries`.
   // The continued runs that still have frames without an outcome, oldest first.
   std::vector<RunInfo> stopping_runs;
+  SeriesPrefix series_prefix;
 };
 
 }  // namespace tfb

@@ -39,15 +39,22 @@ std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
     const Evidence& found = evidence[to_integer(id)];
     Failure& failure = failures_[id];
     if (found.omission_time != kNever) {
-      const Duration age =
-          now - std::max({found.omission_time, shared_fault_time_, farm_.get_restart_time()});
-      failure.piece_duration =
-          failure.piece_duration == 0ns ? age : failure.piece_duration + elapsed;
-      // The last frame before a pause stays overdue for long, and is still only one frame.
+      const TimePoint start_time =
+          std::max({found.omission_time, shared_fault_time_, farm_.get_restart_time()});
+      if (failure.piece_duration == 0ns) {
+        failure.first_omission_time = start_time;
+        failure.piece_duration = now - start_time;
+      } else {
+        failure.piece_duration += elapsed;
+      }
+      // The last frames before a pause stay overdue for long, and count only for their own time.
+      const Duration omission_span =
+          found.latest_omission_time + timing_.get_lag_timeout() - failure.first_omission_time;
       if (!failure.omitted_frame_id) failure.omitted_frame_id = found.omitted_frame_id;
       if (failure.omitted_frame_id != found.omitted_frame_id)
-        durations[id] = failure.piece_duration;
+        durations[id] = std::min(failure.piece_duration, omission_span);
     } else if (found.is_skipping) {
+      if (failure.piece_duration == 0ns) failure.first_omission_time = now;
       durations[id] = failure.piece_duration =
           std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
     }
@@ -99,10 +106,12 @@ void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint
   const Duration overdue_age = timing_.get_drop_age() / 2;
   for (auto entry = first; entry != frames.end(); ++entry) {
     const TimePoint time = entry->second.first_piece_time;
-    if (now - time < overdue_age) continue;
+    if (now - time < timing_.get_lag_timeout()) continue;
     for (const SenderId id : tracker_.list_responsible_senders(entry->second)) {
       Evidence& found = evidence[to_integer(id)];
       if (time < found.success_time) continue;
+      found.latest_omission_time = std::max(found.latest_omission_time, time);
+      if (now - time < overdue_age) continue;
       found.omission_time = std::min(found.omission_time, time);
       found.omitted_frame_id = entry->first;
     }

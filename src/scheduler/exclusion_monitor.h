@@ -26,7 +26,8 @@ class ExclusionMonitor {
     TimePoint success_time = kLongAgo;  // Of its newest piece that agrees with most senders.
     TimePoint omission_time = kNever;   // Of the oldest overdue frame since then that it blocks.
     FrameId omitted_frame_id = 0;       // The highest of those frames.
-    bool is_publishing = false;         // It is up, and its readout publishes data.
+    TimePoint latest_omission_time = kLongAgo;  // Of the newest frame for which it lags.
+    bool is_publishing = false;                 // It is up, and its readout publishes data.
     bool is_skipping = false;
     bool has_cut_paths = false;  // The latest stalled attempts all lacked its piece.
   };
@@ -35,9 +36,10 @@ class ExclusionMonitor {
     TimePoint success_time = kLongAgo;
     Duration piece_duration{};                // Without a piece for any frame.
     std::optional<FrameId> omitted_frame_id;  // At the first check of that time.
-    Duration path_duration{};                 // Without a path to the receivers.
-    Duration unconfirmed_duration{};          // Since the last stalled attempt.
-    std::set<ReceiverId> receiver_ids;        // Up to two that have lacked its pieces meanwhile.
+    TimePoint first_omission_time;
+    Duration path_duration{};           // Without a path to the receivers.
+    Duration unconfirmed_duration{};    // Since the last stalled attempt.
+    std::set<ReceiverId> receiver_ids;  // Up to two that have lacked its pieces meanwhile.
   };
 
   // Indexed by SenderId.

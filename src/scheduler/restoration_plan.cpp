@@ -221,6 +221,7 @@ class RestorationPlanner {
             [&](const FrameRecordsLost& loss) {
               settle_frames({loss.run_id, loss.range}, loss.outcome);
             },
+            [&](const FramesInherited& frames) { add_command(frames); },
             [&](const RunContinued& change) {
               continue_run({change.previous_run_id, change.run, change.is_automatic});
             },

@@ -246,6 +246,55 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
   return {state_.run.run_id, std::move(next)};
 }
 
+// A drop of a wrong id does not stand: it would cost the real frame with that id.
+std::vector<FramesInherited> RunBoundaries::list_inherited_frames(const RunInfo& next) const {
+  const RunId run_id = state_.run.run_id;
+  const FrameId published_end = find_published_end(next);
+  const auto& spans = state_.history.ranges.spans;
+  std::vector<FramesInherited> inherited;
+  for (auto entry = spans.lower_bound({run_id, 0});
+       entry != spans.end() && entry->first.run_id == run_id; ++entry) {
+    const auto [last, outcome] = entry->second;
+    const FrameId first = std::max(entry->first.frame_id, next.first_frame_id);
+    const FrameId end = is_drop_reason(outcome) ? std::min(last + 1, published_end) : last + 1;
+    if (first < end) inherited.push_back({next.run_id, {first, end - 1}, outcome, run_id});
+  }
+  return inherited;
+}
+
+// One past the ids beyond the boundary that are taken for real ones: those that a readout of `next`
+// has reached, or any readout that has gone on while all of those stall.
+FrameId RunBoundaries::find_published_end(const RunInfo& next) const {
+  TimePoint newest_time = kLongAgo;
+  for (const SenderId id : state_.run.senders) {
+    if (next.contains_sender(id))
+      newest_time = std::max(newest_time, tracker_.get_readout(id).publish_time);
+  }
+  const FrameId max_end = add_frames(next.first_frame_id, kOutlierDistance);
+  FrameId end = next.first_frame_id;
+  for (const SenderId id : state_.run.senders) {
+    const FrameTracker::Readout& readout = tracker_.get_readout(id);
+    if (readout.publish_time == kLongAgo) continue;
+    const bool has_gone_on = readout.publish_time - timing_.get_lag_timeout() > newest_time;
+    if (next.contains_sender(id) || has_gone_on)
+      end = std::max(end, std::min(add_frames(readout.latest_frame_id, 1), max_end));
+  }
+  return end;
+}
+
+std::optional<FrameId> RunBoundaries::find_confirmed_end(TimePoint time) const {
+  const RunInfo& run = state_.run;
+  std::vector<SenderId> senders = select_reporting_senders(run.senders, now_ - time);
+  if (2 * senders.size() < run.senders.size()) return std::nullopt;
+  std::erase_if(senders, [&](SenderId id) {
+    const FrameTracker::Readout& readout = tracker_.get_readout(id);
+    return readout.is_latest_piece_isolated &&
+           readout.latest_frame_id >= add_frames(*run.end_frame_id, kOutlierDistance);
+  });
+  const std::optional<FrameId> reached_id = tracker_.find_reached_frame_id(senders);
+  return reached_id && *reached_id <= kMaxFrameId ? *reached_id + 1 : 0;
+}
+
 // The next run takes over the frames that wait for an excluded sender, if they have half of their
 // time left for the transfer. They get half of the free slots at most, so they displace no new
 // frame. The attempts that wait for the excluded sender yield their slots.

@@ -32,7 +32,13 @@ class RunBoundaries {
   // Returns the command that continues the latest run with `senders`.
   ContinueRun plan_continuation(RunId run_id, std::vector<SenderId> senders) const;
 
+  // The outcomes that `next`, which is about to continue the latest run, must not decide again.
+  std::vector<FramesInherited> list_inherited_frames(const RunInfo& next) const;
+  // For a provisional end. Returns nullopt until half of the senders have reported since `time`.
+  std::optional<FrameId> find_confirmed_end(TimePoint time) const;
+
  private:
+  FrameId find_published_end(const RunInfo& next) const;
   // For a run that has no more frames to come.
   SetRunStart find_final_start() const;
   SetRunStart make_start(std::optional<FrameId> frame_id) const;

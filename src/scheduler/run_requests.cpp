@@ -62,15 +62,15 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
       request.run_id.value_or(state_.run_catalog.find_unused_run_id(current.run_id));
   if (auto refusal = check_run_id(run_id)) return refusal;
   if (auto refusal = check_senders(senders)) return refusal;
-  if (state_.run_catalog.list_series(current.run_id).size() == RunCatalog::kMaxRunCount) {
-    return fmt::format("{} runs have continued each other: stop this one, and start the next",
-                       RunCatalog::kMaxRunCount);
+  if (state_.run_catalog.stopping_runs.size() + 2 >= RunCatalog::kMaxRunCount) {
+    return fmt::format("{} continued runs still have frames without an outcome",
+                       state_.run_catalog.stopping_runs.size());
   }
   std::vector<SenderId> included;
   std::ranges::set_difference(senders, current.senders, std::back_inserter(included));
   if (auto refusal = check_inclusion(included, request.allow_unready_receivers)) return refusal;
   if (request.is_dry_run) return std::nullopt;
-  plan_.commands = prepare_continuation(context_.leader, context_.options.consensus.timing, run_id,
+  plan_.commands = prepare_continuation(context_.leader, context_.farm, request.run_id,
                                         std::move(senders), /*is_automatic=*/false, context_.now);
   if (!plan_.commands.empty()) return std::nullopt;
   plan_.node_names.clear();
@@ -89,22 +89,20 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     plan_.message = fmt::format("run {} is not active; run {} is unchanged", run_id, run.run_id);
     return std::nullopt;
   }
-  if (!run.is_active()) return std::nullopt;
+  if (!run.is_active()) {
+    if (request.drop_incomplete_frames) plan_.commands.emplace_back(ConfirmRunEnd{run.run_id});
+    return std::nullopt;
+  }
   if (request.last_frame_id > kMaxFrameId) {
     return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
   }
   if (request.last_frame_id) {
     if (auto refusal = check_last_frame_id(*request.last_frame_id)) return refusal;
   } else if (!request.drop_incomplete_frames && !state_.is_run_end_reached) {
-    if (auto refusal = check_silent_senders()) return refusal;
+    if (auto refusal = check_silent_senders(request.accepts_provisional_end)) return refusal;
   }
   plan_stop(request.last_frame_id);
-  // If a recovery has left no frame of the run, and none has come since, the operator's id is the
-  // only evidence of the readouts' position.
-  const bool is_position_lost =
-      state_.decision_loss.uncertain_end == FrameKey{run.run_id, kMaxFrameId} &&
-      boundaries_.find_end_frame_id(run) <= run.first_frame_id;
-  if (!request.last_frame_id || request.has_readout_ended || is_position_lost) {
+  if (!request.last_frame_id || request.has_readout_ended) {
     plan_.commands.emplace_back(ReachRunEnd{run.run_id});
   }
   if (request.drop_incomplete_frames) drop_incomplete_frames();
@@ -208,9 +206,12 @@ Refusal RunPlanner::require_nodes(NodeNames names, const char* cause, bool is_op
   return names[Liveness::kUnknown].empty() ? Refusal(cause) : plan_.defer_request(cause);
 }
 
-// Senders that are paused or cut off still take pieces, which the run would leave out.
-Refusal RunPlanner::check_silent_senders() {
+// The readouts of senders that are down still publish pieces, which the end would leave out. Those
+// of a sender that is paused or cut off are worth waiting for.
+Refusal RunPlanner::check_silent_senders(bool accepts_provisional_end) {
+  std::vector<SenderId> down_senders;
   std::vector<std::string> names;
+  std::size_t silent_count = 0;
   for (const SenderId id : state_.run.senders) {
     const SenderRecord& sender = state_.senders.at(to_integer(id));
     const SenderHealth& health = context_.farm.get_sender(id);
@@ -222,16 +223,27 @@ Refusal RunPlanner::check_silent_senders() {
     const std::vector<SenderProfile>& profiles = context_.options.senders;
     const bool has_lost_id =
         to_integer(id) >= profiles.size() || profiles[to_integer(id)].name != sender.profile.name;
-    if (!has_exited && !has_lost_id &&
-        context_.farm.get_sender_liveness(id, context_.now) != Liveness::kUp) {
-      names.push_back(sender.profile.name);
-    }
+    // One that has exited just now has told its readout's position before.
+    if (has_lost_id ||
+        context_.farm.is_sender_heard(id, context_.farm.get_sender_timeout(), context_.now))
+      continue;
+    down_senders.push_back(id);
+    names.push_back(sender.profile.name);
+    silent_count += !has_exited;
   }
-  if (2 * names.size() <= state_.run.senders.size()) return std::nullopt;
+  if (2 * down_senders.size() <= state_.run.senders.size()) return std::nullopt;
+  if (2 * silent_count > state_.run.senders.size() && !accepts_provisional_end) {
+    plan_.node_names = std::move(names);
+    return plan_.defer_request("the last frame is unknown while these senders are silent");
+  }
+  // Without a first frame, the readouts' latest ids do not tell which frames they have published.
+  if (state_.is_run_start_open &&
+      boundaries_.find_end_frame_id(state_.run) <= state_.run.first_frame_id) {
+    return std::nullopt;
+  }
   plan_.node_names = std::move(names);
-  return plan_.defer_request(
-      "the last frame is unknown; give --last-frame-id, or --drop-incomplete to end at the newest "
-      "known one, while these senders are silent");
+  plan_.commands.emplace_back(OpenRunEnd{state_.run.run_id, std::move(down_senders)});
+  return std::nullopt;
 }
 
 Refusal RunPlanner::check_last_frame_id(FrameId last_frame_id) const {

@@ -27,7 +27,7 @@ class RunPlanner {
   Liveness get_readiness(ReceiverId id, const std::vector<SenderId>& senders) const;
   // Names the nodes that are not up. The request is deferred while one of them is unknown.
   Refusal require_nodes(NodeNames names, const char* cause, bool is_optional = false);
-  Refusal check_silent_senders();
+  Refusal check_silent_senders(bool accepts_provisional_end);
   Refusal check_last_frame_id(FrameId last_frame_id) const;
   // Oldest first.
   std::vector<RunInfo> list_active_runs() const;

@@ -40,6 +40,34 @@ bool is_position_stale(const RunInfo& run, const FrameTracker& tracker, const Ti
   return std::cmp_greater(2 * stalled_count, run.senders.size());
 }
 
+// An inclusion takes effect only after a delay, in which a failed sender would block every frame.
+// Returns the continuation that excludes it at once, if `next` replaces senders in such a state.
+std::optional<ContinueRun> plan_early_exclusion(const Leader& leader, const FarmMonitor& farm,
+                                                const RunBoundaries& boundaries,
+                                                const RunInfo& next, TimePoint now) {
+  const ClusterState& state = leader.get_state();
+  std::vector<SenderId> remaining;
+  std::ranges::set_intersection(state.run.senders, next.senders, std::back_inserter(remaining));
+  if (remaining.empty() || remaining == state.run.senders || remaining == next.senders)
+    return std::nullopt;
+  const auto has_failed = [&](SenderId id) {
+    return !next.contains_sender(id) && (farm.get_sender_liveness(id, now) != Liveness::kUp ||
+                                         leader.get_tracker().get_readout(id).skip_duration > 0ns);
+  };
+  const auto is_waiting = [&](const auto& entry) {
+    return now - entry.second.first_piece_time > farm.get_timing().get_lag_timeout();
+  };
+  if (std::ranges::none_of(state.run.senders, has_failed) &&
+      std::ranges::none_of(leader.get_tracker().get_frames(), is_waiting)) {
+    return std::nullopt;
+  }
+  RunId run_id = state.run_catalog.find_unused_run_id(state.run.run_id);
+  if (run_id == next.run_id) run_id = state.run_catalog.find_unused_run_id(run_id);
+  ContinueRun exclusion = boundaries.plan_continuation(run_id, std::move(remaining));
+  exclusion.run.first_frame_id = std::min(exclusion.run.first_frame_id, next.first_frame_id);
+  return exclusion;
+}
+
 }  // namespace
 
 ListSenders make_sender_list(const ReplicaOptions& options) {
@@ -52,23 +80,47 @@ bool can_continue_run(const ClusterState& state) {
   return state.run.is_active() && !state.is_run_end_reached;
 }
 
-std::vector<Command> prepare_continuation(Leader& leader, const Timing& timing, RunId run_id,
+std::vector<Command> prepare_continuation(Leader& leader, const FarmMonitor& farm,
+                                          std::optional<RunId> requested_run_id,
                                           std::vector<SenderId> senders, bool is_automatic,
                                           TimePoint now) {
   const ClusterState& state = leader.get_state();
-  const RunBoundaries boundaries(state, leader.get_tracker(), timing, now);
+  const RunBoundaries boundaries(state, leader.get_tracker(), farm.get_timing(), now);
   const bool was_start_open = state.is_run_start_open;
   const FrameId lower_bound = state.run.first_frame_id;
   if (was_start_open) leader.propose_command(boundaries.find_continued_start(senders), now);
+  const RunId run_id =
+      requested_run_id.value_or(state.run_catalog.find_unused_run_id(state.run.run_id));
   ContinueRun continuation = boundaries.plan_continuation(run_id, std::move(senders));
   continuation.is_automatic = is_automatic;
   const FrameId boundary = continuation.run.first_frame_id;
   if (state.run.end_frame_id && boundary >= *state.run.end_frame_id) return {};
-  std::vector<Command> commands;
-  revoke_blocked_attempts(state, leader.get_tracker(), continuation.run, commands);
-  commands.emplace_back(std::move(continuation));
   // A run without frames passes its open start on.
-  if (was_start_open && boundary == lower_bound) commands.emplace_back(SetRunStart{run_id});
+  const bool stays_open = was_start_open && boundary == lower_bound;
+  std::optional<ContinueRun> exclusion =
+      stays_open ? std::nullopt
+                 : plan_early_exclusion(leader, farm, boundaries, continuation.run, now);
+  if (exclusion && !requested_run_id) std::swap(exclusion->run.run_id, continuation.run.run_id);
+  const ContinueRun& first = exclusion ? *exclusion : continuation;
+  std::vector<FramesInherited> inherited = boundaries.list_inherited_frames(first.run);
+  if (stays_open) {
+    std::erase_if(inherited, [](const auto& frames) { return is_drop_reason(frames.outcome); });
+  }
+  std::vector<Command> commands;
+  revoke_blocked_attempts(state, leader.get_tracker(), first.run, commands);
+  commands.emplace_back(first);
+  commands.insert(commands.end(), inherited.begin(), inherited.end());
+  if (exclusion) {
+    continuation.previous_run_id = exclusion->run.run_id;
+    commands.emplace_back(continuation);
+    for (const FramesInherited& frames : inherited) {
+      if (frames.range.last < boundary) continue;
+      const FrameRange range{std::max(frames.range.first, boundary), frames.range.last};
+      commands.emplace_back(
+          FramesInherited{continuation.run.run_id, range, frames.outcome, frames.run_id});
+    }
+  }
+  if (stays_open) commands.emplace_back(SetRunStart{run_id});
   return commands;
 }
 
@@ -98,6 +150,7 @@ void RunSupervisor::advance_time(TimePoint now) {
   if (const auto& runs = state_.run_catalog.stopping_runs; !runs.empty()) {
     leader_.propose_command(RunChanged{{runs.front().run_id, RunState::kStopped}}, now);
   }
+  confirm_provisional_end(now);
   if (now < check_time_ || !can_continue_run(state_)) return;
   check_time_ = now + timing_.stall_timeout;
   if (state_.run.state == RunState::kStopping && get_boundaries(now).has_reached_end()) {
@@ -150,6 +203,17 @@ bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now
   return false;
 }
 
+void RunSupervisor::confirm_provisional_end(TimePoint now) {
+  if (state_.run.is_active() || state_.provisional_runs.empty()) {
+    provisional_time_ = kNever;
+    return;
+  }
+  provisional_time_ = std::min(provisional_time_, now);
+  if (const auto end = get_boundaries(now).find_confirmed_end(provisional_time_)) {
+    leader_.propose_command(ConfirmRunEnd{state_.run.run_id, *end}, now);
+  }
+}
+
 void RunSupervisor::exclude_failed_senders(TimePoint now) {
   std::vector<SenderId> remaining = state_.run.senders;
   for (const auto& [sender_id, duration] : exclusions_.update_failures(now)) {
@@ -160,9 +224,9 @@ void RunSupervisor::exclude_failed_senders(TimePoint now) {
     }
   }
   if (remaining == state_.run.senders) return;
-  const RunId run_id = state_.run_catalog.find_unused_run_id(state_.run.run_id);
-  for (const Command& command : prepare_continuation(leader_, timing_, run_id, std::move(remaining),
-                                                     /*is_automatic=*/true, now)) {
+  for (const Command& command :
+       prepare_continuation(leader_, farm_, std::nullopt, std::move(remaining),
+                            /*is_automatic=*/true, now)) {
     leader_.propose_command(command, now);
   }
 }

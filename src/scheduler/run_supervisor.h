@@ -8,7 +8,8 @@
 namespace tfb {
 
 // The run control that a leader does by itself: it records the senders of its cluster file, fixes
-// an open start, notices a planned end, finishes continued runs, and applies auto_exclude_after_s.
+// an open start, notices a planned end, confirms a provisional one, finishes continued runs, and
+// applies auto_exclude_after_s.
 class RunSupervisor {
  public:
   RunSupervisor(Leader& leader, const FarmMonitor& farm, const ReplicaOptions& options,
@@ -22,6 +23,7 @@ class RunSupervisor {
 
  private:
   bool must_defer_stop(const StopRunRequest& request, TimePoint now);
+  void confirm_provisional_end(TimePoint now);
   void exclude_failed_senders(TimePoint now);
   RunBoundaries get_boundaries(TimePoint now) const { return {state_, tracker_, timing_, now}; }
 
@@ -36,6 +38,7 @@ class RunSupervisor {
   TimePoint check_time_ = kLongAgo;
   TimePoint first_stop_time_ = kLongAgo;  // When the deferred stop was first requested.
   TimePoint latest_stop_time_ = kLongAgo;
+  TimePoint provisional_time_ = kNever;  // Since when the run is stopped at a provisional end.
 };
 
 // The senders of the cluster file.
@@ -44,9 +47,12 @@ ListSenders make_sender_list(const ReplicaOptions& options);
 // True if the latest run is running, or has not reached its planned end.
 bool can_continue_run(const ClusterState& state);
 
-// Returns the commands that continue the latest run as `run_id`, with `senders`, or none if it ends
-// before the boundary. It first proposes an open start, on which the boundary depends.
-std::vector<Command> prepare_continuation(Leader& leader, const Timing& timing, RunId run_id,
+// Returns the commands that continue the latest run with `senders`, or none if it ends before the
+// boundary. It first proposes an open start, on which the boundary depends. If `senders` replace
+// one that blocks the frames, a run without either comes first. The last run gets
+// `requested_run_id`.
+std::vector<Command> prepare_continuation(Leader& leader, const FarmMonitor& farm,
+                                          std::optional<RunId> requested_run_id,
                                           std::vector<SenderId> senders, bool is_automatic,
                                           TimePoint now);
 

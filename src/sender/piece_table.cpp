@@ -24,6 +24,8 @@ PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
 void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const FrameKey key = catalog_.resolve_key(published.key);
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
+  is_latest_piece_isolated_ =
+      !latest_piece_ || key.frame_id - latest_piece_->key.frame_id > kMaxFrameIdStep;
   latest_piece_ = published;
   // An overflow is the readout's own failure only if no piece waits for the rest of the cluster.
   const bool is_blocked = counters_.held_bytes > 0 || pieces_.size() > undecided_.size();
@@ -72,6 +74,7 @@ void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
   if (!latest_piece_) latest_piece_ = {.publish_time = kLongAgo};
   latest_piece_->key = {stamped_run_id, frames.last};
   latest_piece_->kind = PieceKind::kOverflow;
+  is_latest_piece_isolated_ = frames.first == frames.last;
   for (const auto& [run_id, range] : catalog_.resolve_range(stamped_run_id, frames)) {
     // A repeated piece that overflowed must not drop the frame of its first copy.
     OutcomeRanges held;
@@ -155,6 +158,9 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const FrameRecordsLost& loss) {
                    drop_pieces({loss.run_id, loss.range, loss.outcome});
                  },
+                 [&](const FramesInherited& frames) {
+                   drop_pieces({frames.run_id, frames.range, frames.outcome});
+                 },
                  [&](const FrameReleased& release) { remove_piece(release.key, Outcome::kSaved); },
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
                  [&](const BackupSaved& backup) { end_backup(backup.attempt); },
@@ -179,7 +185,7 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   catalog_ = snapshot.run_catalog.is_consistent() ? snapshot.run_catalog : RunCatalog{};
   excluded_run_ids_ = snapshot.excluded_run_ids;
   catalog_.record_change({snapshot.run.run_id, RunState::kRunning});  // Version 1 has no catalog.
-  resolve_keys();
+  resolve_keys(snapshot.unreleased_frames);
   unserved_attempts_.clear();
   std::map<FrameKey, AttemptId> open_attempts;
   for (const FrameAssigned& open : snapshot.open_attempts) open_attempts[open.key] = open.attempt;
@@ -295,10 +301,17 @@ void PieceTable::apply_run_change(const RunInfo& run, TimePoint now) {
 }
 
 // Moves the pieces and the unavailable frames to the runs that they now belong to.
-void PieceTable::resolve_keys() {
+void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
+  // A frame that a later run has inherited keeps the key that it was saved with.
+  std::map<FrameKey, FrameKey> inherited_keys;
+  for (const FrameKey key : saved_keys) {
+    if (const FrameKey resolved = catalog_.resolve_key(key); resolved != key)
+      inherited_keys[resolved] = key;
+  }
   if (unavailable_.resolve_keys(catalog_)) store_state();
   for (const FrameKey key : list_undecided_keys()) {
-    const FrameKey resolved = catalog_.resolve_key(key);
+    FrameKey resolved = catalog_.resolve_key(key);
+    if (inherited_keys.contains(resolved)) resolved = inherited_keys.at(resolved);
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
     Piece& moved = pieces_.at(key);
     moved.published.key = resolved;
@@ -404,6 +417,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.latest_piece = {
         .frame_id = latest_piece_->key.frame_id,
         .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
+    status.is_latest_piece_isolated = is_latest_piece_isolated_;
     status.skip_duration = to_microseconds(std::max(latest_piece_->publish_time - data_time_, 0ns));
   }
   status.held_piece_count = pieces_.size();

@@ -88,7 +88,7 @@ class PieceTable {
   void drop_pieces(const FramesDropped& drop);
   void change_run(const RunInfo& run);
   void apply_run_change(const RunInfo& run, TimePoint now);
-  void resolve_keys();
+  void resolve_keys(const std::vector<FrameKey>& saved_keys = {});
   void announce_run();
   bool is_run_sender(FrameKey key) const;
   void repeat_overdue_pieces(TimePoint now);
@@ -112,6 +112,7 @@ class PieceTable {
   RunCatalog catalog_;
   std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
+  bool is_latest_piece_isolated_ = false;
   TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;

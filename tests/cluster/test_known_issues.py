@@ -9,8 +9,8 @@ import time
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
-from test_buffer_replacement import SAMPLE, stop_node
+from operator_cluster import PROGRAM, RECEIVERS, SENDERS, OperatorCluster
+from test_buffer_replacement import SAMPLE
 from test_sender_buffers import (
     consume_until_final,
     open_producer,
@@ -133,71 +133,6 @@ def test_piece_published_just_after_a_deletion_is_refused_or_saved(operator_clus
 
     outcome = wait_for_outcomes(other_producer, 1)[frame_id]
     check_known_issue(outcome, expected="saved", defective="missing_piece")
-
-
-@mark_known_issue("a stop does not wait for the buffers of senders that have exited")
-def test_report_counts_frames_published_while_the_senders_had_exited(operator_cluster):
-    cluster = operator_cluster
-    producers = start_run(cluster)
-    publish_frames(producers, range(10))
-    for name in SENDERS:
-        stop_node(cluster, name)
-    publish_pieces(producers, range(10, 20))
-    cluster.run_json("run", "stop", "--wait", "--timeout", 30)
-    for name in SENDERS:
-        cluster.start_node(name)
-    for producer in producers:
-        assert set(wait_for_outcomes(producer, 10)) == set(range(10, 20))
-    consume_until_final(cluster)
-
-    report = cluster.run_json("run", "report")
-    frame_count = report["total"] + report["dropped_beyond_end"] + report["discarded_frames"]
-    check_known_issue(frame_count, expected=20, defective=10)
-
-
-@mark_known_issue("a restart with --include switches 0.6 s ahead, also for the excluded sender")
-def test_replacement_of_a_dead_sender_saves_the_frames_that_wait_for_it(tmp_path, request):
-    cluster = OperatorCluster(tmp_path)
-    request.addfinalizer(cluster.stop_cluster)
-    replace_in_cluster_file(cluster, "sender-[0-1]", "sender-[0-2]")
-    replace_in_cluster_file(cluster, "[14-15]", "[20-22]")
-    cluster.initialize_cluster()
-    for name in [*SCHEDULERS, *SENDERS, "sender-2", *RECEIVERS]:
-        cluster.start_node(name)
-    options = ("--first-frame-id", 0, "--exclude-senders", "sender-2", "--wait", "--timeout", 60)
-    cluster.run_json("run", "start", *options)
-    cluster.wait_for_status(lambda status: status["senders"]["up"] == 3)
-    producers = [open_producer(cluster, name) for name in SENDERS]
-    publish_frames(producers, range(10))
-    cluster.kill_node("sender-1")
-    publish_pieces(producers[:1], range(10, 14))
-    cluster.run_json("run", "restart", "--exclude", "sender-1", "--include", "sender-2")
-
-    outcomes = set(wait_for_outcomes(producers[0], 4).values())
-    check_known_issue(outcomes, expected={"saved"}, defective={"missing_piece"})
-
-
-@mark_known_issue("the scheduler's state holds at most 1,024 runs of a series")
-def test_series_of_runs_can_be_continued_without_a_limit(operator_cluster):
-    start_run(operator_cluster)
-    for run_id in range(2, 1026):
-        result = operator_cluster.run_json("run", "restart", "--run-id", run_id, exit_status=None)
-        if "error" in result:
-            break
-    error = result.get("error", "").partition(":")[0]
-    check_known_issue(error, expected="", defective="1024 runs have continued each other")
-
-
-@mark_known_issue("up to three frames with ids over 1,024 apart look like stray ids")
-def test_short_run_with_sparse_ids_contains_all_its_saved_frames(operator_cluster):
-    producers = start_run(operator_cluster)
-    for frame_id in (0, 2000, 4000):
-        publish_frames(producers, [frame_id])
-    assert consume_until_final(operator_cluster) == [0, 2000, 4000]
-
-    report = operator_cluster.run_json("run", "report")
-    counts = (report["saved"], report["saved_beyond_end"])
-    check_known_issue(counts, expected=(3, 0), defective=(1, 2))
 
 
 def test_piece_of_another_run_is_counted_before_a_planned_end(operator_cluster):

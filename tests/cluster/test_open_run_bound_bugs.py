@@ -67,23 +67,6 @@ def test_run_ends_above_a_saved_frame_after_a_jump(operator_cluster, producers):
     require_bound(run["end_frame_id"] == 5001, run)
 
 
-@mark_open_bug("a frame that is published far ahead of its turn is taken for a stray one")
-def test_restart_begins_above_a_frame_that_was_saved_out_of_order(operator_cluster, producers):
-    save_frames(producers, [0, 1, 2, 3, 30, 4, 5])
-    run = operator_cluster.run_json("run", "restart", "--run-id", 2)["run"]
-    require_bound(run["first_frame_id"] > 30, run)
-
-
-@mark_open_bug("the boundary follows the remaining readout, also if it has stalled")
-def test_exclusion_begins_above_the_frames_that_are_dropped(operator_cluster, producers):
-    save_frames(producers, [0, 1, 2])
-    for frame_id in range(3, 61):
-        producers[0].skip_frame(1, frame_id)
-    wait_for_outcome(producers[0], 60, "missing_piece")
-    run = operator_cluster.run_json("run", "restart", "--exclude", SENDERS[0])["run"]
-    require_bound(run["first_frame_id"] > 60, run)
-
-
 @mark_open_bug("a stall of all readouts looks like a pause of the detector")
 def test_inclusion_begins_above_the_frames_of_a_stall(operator_cluster, producers):
     save_frames(producers, range(10))

@@ -11,13 +11,9 @@ from test_commands_in_outages import open_producers, publish_frames, restart_nod
 from test_scheduler_recovery import start_schedulers, wait_for_recovery
 
 
-class EarlyStopError(Exception):
-    """The only failure that the test of the open bug expects."""
-
-
 def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_cluster):
     cluster = operator_cluster
-    cluster.run_json("run", "start", "--wait")
+    cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
     for name in SENDERS:
         cluster.nodes[name].send_signal(signal.SIGSTOP)
     wait_until(
@@ -32,23 +28,13 @@ def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_clus
     time.sleep(1)
     restart_nodes(cluster, [cluster.get_status()["leader"]])
     wait_for_recovery(cluster)
-    assert cluster.run_json("run", "stop", "--timeout", 4, exit_status=3)["nodes"] == list(SENDERS)
+    start_time = time.monotonic()
+    assert cluster.run_json("run", "stop", "--wait", "--timeout", 10)["nodes"] == SENDERS
+    assert time.monotonic() - start_time >= 5
+    assert not cluster.run_json("run", "report")["is_final"]
 
 
-@pytest.mark.parametrize(
-    "frame_count",
-    [
-        10,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=EarlyStopError,
-                reason="a run without a known frame may have lost all of its records",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("frame_count", [10, 0])
 def test_planned_end_survives_a_pause_after_a_forced_recovery(operator_cluster, frame_count):
     cluster = operator_cluster
     cluster.run_json("run", "start", "--wait")
@@ -69,9 +55,7 @@ def test_planned_end_survives_a_pause_after_a_forced_recovery(operator_cluster, 
         cluster.start_node(name)
     cluster.wait_for_status(lambda status: status["senders"]["up"] == len(SENDERS))
     result = cluster.run_command("run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 5)
-    if result.returncode == 0:
-        raise EarlyStopError(result.stdout)
-    assert result.returncode == 3, result.stderr
+    assert result.returncode == 3, result.stdout + result.stderr
     with ExitStack() as stack:
         publish_frames(open_producers(stack, cluster), range(frame_count, 20))
         cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait")

@@ -11,6 +11,8 @@ namespace {
 
 // After it, the operator repeats a planned stop with has_readout_ended.
 constexpr Duration kPlannedEndTimeout = 2s;
+// Each election can postpone an open start, and so the stop, by the drop age.
+constexpr Duration kStopTimeout = 10s;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ void Detector::stop_run() {
   } else {
     last_frame_time_ += random.draw_duration(0ms, 100ms);  // Frames are in flight at the stop.
   }
+  request.accepts_provisional_end = next_frame_.frame_id % 4 < 2;
   request.drop_incomplete_frames = !context_.scenario.is_tolerated() && random.draw_bool(0.3);
   request_stop(request);
 }
@@ -89,9 +92,16 @@ void Detector::wait_until_stopped(StopRunRequest request, Duration request_time)
     // A planned end is not reached if most readouts have left out its last ids.
     if (request.last_frame_id && !request.has_readout_ended &&
         time - request_time > kPlannedEndTimeout) {
-      ++context_.history.event_counts["planned_end_forced"];
-      request.has_readout_ended = true;
-      return request_stop(request);
+      const FrameKey last_key{next_frame_.run_id, *request.last_frame_id};
+      const FrameHistory& last_frame = context_.history.frames[last_key];
+      if (!context_.scenario.is_tolerated() || !last_frame.is_generated ||
+          last_frame.is_drop_forced) {
+        ++context_.history.event_counts["planned_end_forced"];
+        request.has_readout_ended = true;
+        return request_stop(request);
+      }
+      require_property(time - request_time < kStopTimeout,
+                       "OP5: the readouts have published {}, but the run does not stop", last_key);
     }
     return context_.environment.schedule_after(
         10ms, [=, this] { wait_until_stopped(request, request_time); });

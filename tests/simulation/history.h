@@ -110,8 +110,10 @@ struct ReceiverHistory {
 struct RunHistory {
   RunInfo info;  // Spans the series.
   std::map<RunId, RunInfo> parts;
-  std::vector<FrameId> saved_stray_ids;    // They are not in the other figures of the saves.
-  std::map<FrameId, FramesDropped> drops;  // By the first frame id.
+  std::vector<FrameId> saved_stray_ids;          // They are not in the other figures of the saves.
+  std::map<FrameId, FramesDropped> drops;        // By the first frame id.
+  std::map<FrameId, FramesDropped> stray_drops;  // Beyond a boundary, unless they are inherited.
+  bool is_end_provisional = false;
   std::uint64_t saved_count = 0;
   FrameId saved_end_frame_id = 0;  // One past the highest saved frame id.
 };

@@ -137,13 +137,39 @@ void LedgerChecker::check_event(const RunContinued& event) {
     const auto frame = history_.frames.find({event.previous_run_id, first});
     const bool is_stray = first == last && frame != history_.frames.end() &&
                           frame->second.has_stray_piece && !frame->second.is_generated;
-    return first > boundary + 1024 || (first >= boundary && is_stray);
+    const bool is_outside = first > boundary + 1024 || (first >= boundary && is_stray);
+    if (is_outside) run.stray_drops.insert_or_assign(first, entry.second);
+    return is_outside;
   });
   require_property(
       run.info.state == RunState::kRunning && run.info.run_id == event.previous_run_id &&
           !run.parts.contains(event.run.run_id) &&
           run.saved_end_frame_id <= event.run.first_frame_id,
       "ledger: run {} cannot continue run {}", event.run.run_id, event.previous_run_id);
+}
+
+void LedgerChecker::check_event(const FramesInherited& event) {
+  environment_.write_trace(TraceLevel::kFrames, "ledger: frames {}/{}..{} inherited: {}",
+                           event.run_id, event.range.first, event.range.last,
+                           get_name(event.outcome));
+  ++history_.event_counts["inherited"];
+  RunHistory& run = history_.runs.at(event.run_id);
+  for (FrameId id = event.range.first; id <= event.range.last; ++id) {
+    const FrameKey key{event.run_id, id};
+    if (!history_.is_dropped(key)) run.drops.insert(run.stray_drops.extract(id));
+    const auto frame = history_.frames.find(key);
+    const bool is_saved = frame != history_.frames.end() && frame->second.owner_index;
+    require_property(is_drop_reason(event.outcome) ? history_.is_dropped(key)
+                                                   : is_saved || event.outcome == Outcome::kUnknown,
+                     "P1: {} is inherited with an outcome that it does not have", key);
+  }
+}
+
+void LedgerChecker::check_event(const RunEndChanged& event) {
+  ++history_.event_counts[event.is_provisional ? "run_end.provisional" : "run_end.confirmed"];
+  RunHistory& run = history_.runs.at(event.run_id);
+  if (run.info.run_id != event.run_id) return;
+  run.is_end_provisional = event.is_provisional;
 }
 
 void LedgerChecker::check_event(const SendersListed& event) {
@@ -304,8 +330,16 @@ void LedgerChecker::check_event(const ConditionObserved& event) {
 }
 
 void LedgerChecker::check_first_outcome(RunId run_id, FrameRange range) const {
-  require_property(range.first <= range.last && history_.is_in_run({run_id, range.first}) &&
-                       history_.is_in_run({run_id, range.last}),
+  // The record that raises a provisional end follows its drops, whose ids the readouts have
+  // published.
+  const RunHistory& run = history_.runs.at(run_id);
+  const auto last_frame = history_.frames.find({run_id, range.last});
+  const bool raises_end = run.is_end_provisional && !run.info.is_active() &&
+                          range.first >= run.info.end_frame_id &&
+                          last_frame != history_.frames.end();
+  const bool is_in_run =
+      history_.is_in_run({run_id, range.first}) && history_.is_in_run({run_id, range.last});
+  require_property(range.first <= range.last && (is_in_run || raises_end),
                    "P1: frames {}..{} have an outcome, but are not in run {}", range.first,
                    range.last, run_id);
   require_property(!history_.is_dropped(run_id, range), "P1: a frame of {}..{} has two outcomes",

@@ -28,6 +28,8 @@ class LedgerChecker {
   void check_event(const ReceiverRegistered& event);
   void check_event(const RunChanged& event);
   void check_event(const RunContinued& event);
+  void check_event(const FramesInherited& event);
+  void check_event(const RunEndChanged& event);
   void check_event(const SendersListed& event);
   void check_event(const FrameAssigned& event);
   void check_event(const AttemptRevoked& event);

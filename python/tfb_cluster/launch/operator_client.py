@@ -60,12 +60,13 @@ class OperatorClient:
             *([] if requires_all_nodes else ["--allow-unready-receivers"]),
         )
 
-    async def stop_run(self, run: RunPlan, timeout_s: float) -> None:
+    async def stop_run(self, run: RunPlan, timeout_s: float, may_lack_last_frames: bool) -> None:
         """Returns when every frame of `run` has an outcome."""
         last_frame_id = run.first_frame_id + run.frame_count - 1
         await self.run_command(
             *("run", "stop", "--run-id", run.run_id, "--last-frame-id", last_frame_id),
-            *("--readout-ended", "--wait", "--timeout", timeout_s),
+            *("--wait", "--timeout", timeout_s),
+            *(["--readout-ended"] if may_lack_last_frames else []),
         )
 
     async def try_include_senders(self, names: Iterable[str]) -> None:

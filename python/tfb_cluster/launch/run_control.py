@@ -133,8 +133,18 @@ class RunControl:
         await self._timeline.sleep_until(run.start_s + (run.frame_count - 1) * period_s)
         async with self._inclusion_lock:
             last_run_id = await self._find_last_run_id(run)
-            await self._operator.stop_run(replace(run, run_id=last_run_id), _COMMAND_TIMEOUT_S)
+            await self._operator.stop_run(
+                replace(run, run_id=last_run_id), _COMMAND_TIMEOUT_S, self._has_readout_faults()
+            )
         self._run_ids.update(range(run.run_id, await self._find_last_run_id(run) + 1))
+
+    def _has_readout_faults(self) -> bool:
+        """True if an event can keep the last frame ids of a run from the schedulers."""
+        return len(self._runs) > 1 or any(
+            isinstance(target, RangeTarget) and target.role in (Role.READOUT, Role.SENDER)
+            for event in self._cluster.scenario.events
+            for target in (*event.target, *event.peer)
+        )
 
     async def _find_last_run_id(self, run: RunPlan) -> int:
         """Returns the id of the latest run that continues `run`, or else its own."""

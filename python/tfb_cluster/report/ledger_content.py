@@ -21,6 +21,7 @@ _FRAME_RECORD_TYPES = frozenset(
         "frames_dropped",
         "frame_released",
         "frame_records_lost",
+        "frames_inherited",
     }
 )
 MARKER_MERGE_S = 1.0  # Events of one kind that are closer than this share a marker.
@@ -52,6 +53,35 @@ def _count_frames(record: Record, first_id: int = 0, end_id: int | None = None) 
     return max(0, end_id - max(first_id, range_first_id))
 
 
+class _ReleaseLog:
+    """The releases of the frames that a later run may inherit: those beyond their run's end."""
+
+    def __init__(self) -> None:
+        self._frame_ids: defaultdict[int, defaultdict[str, array[int]]] = defaultdict(
+            lambda: defaultdict(lambda: array("Q"))
+        )
+        self._previous_run_ids: dict[int, int] = {}
+
+    def read_record(self, record: Record) -> None:
+        if record["type"] == "frame_released":
+            self._frame_ids[record["run_id"]][record["result"]].append(record["frame_id"])
+        elif record["type"] == "frames_inherited":
+            self._previous_run_ids[record["run_id"]] = record["previous_run_id"]
+        elif record["type"] == "run_changed" and record["state"] == "stopped":
+            by_result = self._frame_ids[record["run_id"]]
+            for result, ids in by_result.items():
+                by_result[result] = array("Q", (i for i in ids if i >= record["end_frame_id"]))
+
+    def count_inherited_releases(self, run_id: int, frames: range) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        previous_run_ids = dict(self._previous_run_ids)
+        while run_id in previous_run_ids:
+            run_id = previous_run_ids.pop(run_id)
+            for result, ids in self._frame_ids[run_id].items():
+                counts[result] += sum(i in frames for i in ids)
+        return counts
+
+
 class _RunReader:
     def __init__(self, run: Record, receivers: dict[str, _Receiver]) -> None:
         self.run_id = run["run_id"]
@@ -64,6 +94,7 @@ class _RunReader:
         self._drops: list[tuple[float, Record]] = []  # With their times.
         # By release result, or "saved". The run's range is known only at its end.
         self._frame_ids: defaultdict[str, array[int]] = defaultdict(lambda: array("Q"))
+        self._inherited_records: list[Record] = []  # Of the frames that are no drops.
         self._unknown_outcome_count = 0
         self._unrecorded_save_count = 0
         self._has_unknown_capacity = False
@@ -95,6 +126,8 @@ class _RunReader:
                 self._read_frame_record(record)
         elif not self.is_stopped:
             self._read_event(record)
+        elif record["type"] == "run_changed" and record["run_id"] == self.run_id:
+            self._run = record  # A provisional end has moved up.
 
     def _set_slot(self, slot: tuple[int, str], is_occupied: bool) -> None:
         change = int(is_occupied) - int(slot in self._occupied_slots)
@@ -108,6 +141,13 @@ class _RunReader:
         if record["type"] == "frames_dropped":
             self._drops.append((self._time_s, record))
             self._content.duration_s = self._time_s
+            return
+        if record["type"] == "frames_inherited":
+            if record["outcome"] in ("saved", "unknown"):
+                self._inherited_records.append(record)
+            else:
+                drop = {"reason": record["outcome"], "senders": [], "receiver": None}
+                self._drops.append((self._time_s, record | drop))
             return
         if record["type"] == "frame_records_lost":
             if record["outcome"] == "saved":
@@ -197,7 +237,7 @@ class _RunReader:
             self._content.drop_count_by_bin[get_bin(time_s)] += count
         return +counts
 
-    def build_content(self) -> Content:
+    def build_content(self, releases: _ReleaseLog) -> Content:
         content = self._content
         end_id = self._run["end_frame_id"]
         frame_range = range(self._run["first_frame_id"], 2**64 if end_id is None else end_id)
@@ -209,12 +249,22 @@ class _RunReader:
         )
         saved_count = release_counts.pop("saved", 0) + self._unrecorded_save_count
         release_counts["unknown"] += self._unrecorded_save_count + self._unknown_outcome_count
+        unknown_outcome_count = self._unknown_outcome_count
+        for record in self._inherited_records:
+            first_id = max(record["first_frame_id"], frame_range.start)
+            frames = range(first_id, min(record["last_frame_id"] + 1, frame_range.stop))
+            if record["outcome"] == "saved":
+                saved_count += len(frames)
+                release_counts += releases.count_inherited_releases(self.run_id, frames)
+            else:
+                unknown_outcome_count += len(frames)
+                release_counts["unknown"] += len(frames)
         drop_counts = self._count_drops()
         start = datetime.fromtimestamp((self._start_us or 0) / 1e6, UTC)
         counts = {
             "Saved": saved_count,
             "Reconstructed": release_counts["reconstructed"],
-            "Pending": saved_count + self._unknown_outcome_count - release_counts.total(),
+            "Pending": saved_count + unknown_outcome_count - release_counts.total(),
             "Failed": release_counts["failed"],
             "Lost": release_counts["lost"],
             "Dropped": drop_counts.total(),
@@ -248,11 +298,13 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
     """Reports the run `run_id`, or the last one. Raises InputError."""
     receivers: dict[str, _Receiver] = {}
     reader: _RunReader | None = None
+    releases = _ReleaseLog()
     for line_number, line in enumerate(lines, 1):
         if not line.strip():
             continue
         try:
             record = json.loads(line)
+            releases.read_record(record)
             if record["type"] in ("receiver_registered", "receiver_changed"):
                 receiver = receivers.setdefault(record["receiver"], _Receiver())
                 receiver.read_record(record)
@@ -269,4 +321,4 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
             raise InputError(f"line {line_number} is no ledger record: {error!r}") from error
     if reader is None:
         raise InputError("the ledger has no run" + ("" if run_id is None else f" with {run_id=}"))
-    return reader.build_content()
+    return reader.build_content(releases)

@@ -28,16 +28,19 @@ OutcomeRanges find_ledger_outcomes(Ledger& ledger, const OutcomeRequest& request
     }
   };
   const RunFrames frames{request.run_id, {*frame_ids.begin(), *frame_ids.rbegin()}};
-  session.visit_records({get_type_mask<FrameSaved, FramesDropped, FrameRecordsLost>(), frames},
-                        [&](const IndexedRecord& entry) {
-                          Outcome outcome = Outcome::kSaved;
-                          if (const auto* drop = std::get_if<FramesDropped>(&entry.record.event))
-                            outcome = drop->reason;
-                          if (const auto* loss = std::get_if<FrameRecordsLost>(&entry.record.event))
-                            outcome = loss->outcome;
-                          add_outcomes(get_record_frames(entry.record).value().range, outcome);
-                          return true;
-                        });
+  session.visit_records(
+      {get_type_mask<FrameSaved, FramesDropped, FrameRecordsLost, FramesInherited>(), frames},
+      [&](const IndexedRecord& entry) {
+        Outcome outcome = Outcome::kSaved;
+        if (const auto* drop = std::get_if<FramesDropped>(&entry.record.event))
+          outcome = drop->reason;
+        if (const auto* loss = std::get_if<FrameRecordsLost>(&entry.record.event))
+          outcome = loss->outcome;
+        if (const auto* inherited = std::get_if<FramesInherited>(&entry.record.event))
+          outcome = inherited->outcome;
+        add_outcomes(get_record_frames(entry.record).value().range, outcome);
+        return true;
+      });
   if (session.count_missing_records() == 0) {
     add_outcomes(frames.range, has_archived_records ? Outcome::kUnknown : Outcome::kOutsideRun);
   } else if (const LedgerState state = ledger.get_state();

@@ -23,6 +23,7 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const OperatorCommandLogged&) { return false; },
                         [](const ConditionObserved&) { return false; },
                         [](const PiecesDiscarded&) { return false; },
+                        [](const RunEndChanged&) { return false; },
                         [](const FrameReturned&) { return false; },
                         [](const auto&) { return true; },
                     },

@@ -90,8 +90,11 @@ void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
 
 std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, TimePoint now) {
   std::vector<FrameId> complete_frames;
-  if (!state_.run.is_active() ||
-      state_.run_catalog.find_last_of_series(status.run_id) != state_.run.run_id) {
+  if (state_.run_catalog.find_last_of_series(status.run_id) != state_.run.run_id) {
+    return complete_frames;
+  }
+  if (!state_.run.is_active()) {
+    if (!state_.provisional_runs.empty()) record_readout(status, now);
     return complete_frames;
   }
   const bool is_run_sender = state_.run.contains_sender(status.sender_id);
@@ -135,6 +138,7 @@ void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   if (!status.has_unreported_pieces) readout.report_time = now;
   if (!status.latest_piece) return;
   readout.latest_frame_id = status.latest_piece->frame_id;
+  readout.is_latest_piece_isolated = status.is_latest_piece_isolated;
   readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);
   readout.skip_duration = std::clamp(status.skip_duration, 0us, kMaxAge);
   // The senders report no piece beyond a planned end, so only their latest ids show its passing.

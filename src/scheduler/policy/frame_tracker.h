@@ -34,6 +34,7 @@ class FrameTracker {
     TimePoint publish_time = kLongAgo;
     Duration skip_duration{};          // See SenderStatus.
     TimePoint report_time = kLongAgo;  // Of its sender's latest status that left no backlog.
+    bool is_latest_piece_isolated = false;
   };
 
   using FrameMap = std::map<FrameId, Frame>;

@@ -9,7 +9,7 @@ namespace tfb {
 namespace {
 
 constexpr FrameId kUsualGapFactor = 4;
-// The median of this many steps is not that of a single jump.
+// The median of this many steps is not that of a single jump. Nor are two equal steps.
 constexpr std::size_t kMinStepCount = 3;
 
 }  // namespace
@@ -68,7 +68,8 @@ FrameId ReadoutPosition::estimate_usual_gap() const {
        --index) {
     steps.push_back(arrivals_[index - 1].frame_id - arrivals_[index - 2].frame_id);
   }
-  if (steps.size() < kMinStepCount) return kUsualGapFactor;
+  const bool is_regular = steps.size() == 2 && steps[0] == steps[1];
+  if (steps.size() < kMinStepCount && !is_regular) return kUsualGapFactor;
   std::ranges::sort(steps);
   return kUsualGapFactor *
          std::min(steps[(steps.size() - 1) / 2], kMaxFrameId / (2 * kUsualGapFactor));

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/ids.h"
+#include "protocol/run_catalog.h"
 #include "tfb/outcome.h"
 
 namespace tfb {
@@ -22,7 +22,7 @@ constexpr bool implies_all_pieces(Outcome outcome) {
 class ReadoutPosition {
  public:
   // After a gap of at most this many ids, the adjacent id confirms the position.
-  static constexpr FrameId kOutlierDistance = 1024;
+  static constexpr FrameId kOutlierDistance = kMaxFrameIdStep;
   // After any gap, this many ascending ids do.
   static constexpr std::size_t kConfirmationCount = 16;
 

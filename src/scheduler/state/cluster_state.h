@@ -69,6 +69,13 @@ struct FrameRecord {
   FrameCopies copies;
 };
 
+// A run whose end is provisional.
+struct ProvisionalRun {
+  RunInfo run;
+  FrameId max_end_frame_id = 0;  // The next run's start, or a planned end.
+  std::vector<SenderId> down_senders;
+};
+
 struct ClusterState {
   static constexpr std::size_t kVersion1FieldCount = 14;
   static constexpr std::size_t kVersion2FieldCount = 22;
@@ -138,6 +145,7 @@ struct ClusterState {
   DecisionLoss decision_loss;
   bool is_run_end_reached = false;       // Until then, the end of a stopping run is only planned.
   ReleaseCounts total_release_counts{};  // Of all runs: a frame can be lost after its run.
+  std::vector<ProvisionalRun> provisional_runs;  // Of the latest series, oldest first.
 };
 
 struct Effects {

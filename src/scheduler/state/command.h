@@ -112,14 +112,28 @@ struct ReachRunEnd {
   RunId run_id = 0;
 };
 
-using Command = std::variant<
-    BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame, RevokeAttempt,
-    SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver, ProbeReceiver, RunChanged,
-    ReceiverChanged, OperatorCommandLogged, ConditionObserved, MoveReplica, CompleteFrame,
-    ListSenders, ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces,
-    ChangeSource, AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
-    DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner,
-    RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame, RecordLostRun, ChangeCopyAddress>;
+// Precedes a stop while `senders`, which are most of the run's, are down.
+struct OpenRunEnd {
+  RunId run_id = 0;
+  std::vector<SenderId> senders;
+};
+
+// Makes the provisional end of the stopped run final, and raises it to `min_end_frame_id`.
+struct ConfirmRunEnd {
+  RunId run_id = 0;
+  FrameId min_end_frame_id = 0;
+};
+
+using Command =
+    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
+                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
+                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
+                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
+                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
+                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
+                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
+                 RestoreOwner, RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame,
+                 RecordLostRun, ChangeCopyAddress, FramesInherited, OpenRunEnd, ConfirmRunEnd>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

@@ -36,7 +36,7 @@ bool Transition::operator()(const ContinueRun& command) {
       (previous.end_frame_id && next.first_frame_id >= previous.end_frame_id) ||
       state_.is_run_start_open || next.state != RunState::kRunning || next.senders.empty() ||
       catalog.has_started(next.run_id) || next.first_frame_id < previous.first_frame_id ||
-      catalog.list_series(previous.run_id).size() == RunCatalog::kMaxRunCount) {
+      !catalog.can_record_continuation()) {
     return false;
   }
   // These frames get no outcome here: the senders pass their pieces on to the next run.
@@ -89,6 +89,62 @@ bool Transition::operator()(const ReachRunEnd& command) {
          !std::exchange(state_.is_run_end_reached, true);
 }
 
+// The counters have had these frames in the previous run.
+bool Transition::operator()(const FramesInherited& command) {
+  const auto [run_id, range, outcome, previous_run_id] = command;
+  if (find_active_run(run_id) == nullptr || range.last > kMaxFrameId) return false;
+  const std::vector<FrameKey> keys = list_unsaved_frames(run_id, range.first);
+  if (!keys.empty() && keys.front().frame_id <= range.last) return false;
+  const std::vector<FrameRange> holes = state_.history.ranges.find_holes(run_id, range);
+  for (const FrameRange hole : holes) {
+    state_.history.record_outcome(run_id, hole, outcome);
+    emit_event(FramesInherited{run_id, hole, outcome, previous_run_id});
+  }
+  return !holes.empty();
+}
+
+bool Transition::operator()(const OpenRunEnd& command) {
+  if (command.run_id != state_.run.run_id || !state_.run.is_active() ||
+      !state_.provisional_runs.empty()) {
+    return false;
+  }
+  std::vector<RunInfo> runs = state_.run_catalog.stopping_runs;
+  runs.push_back(state_.run);
+  for (const RunInfo& run : runs) {
+    std::vector<SenderId> senders = command.senders;
+    std::erase_if(senders, [&](SenderId id) { return !run.contains_sender(id); });
+    state_.provisional_runs.push_back(
+        {run, run.end_frame_id.value_or(kMaxFrameId + 1), senders.empty() ? run.senders : senders});
+    emit_event(RunEndChanged{run.run_id, /*is_provisional=*/true});
+  }
+  return true;
+}
+
+bool Transition::operator()(const ConfirmRunEnd& command) {
+  if (command.run_id != state_.run.run_id || state_.run.is_active() ||
+      state_.provisional_runs.empty()) {
+    return false;
+  }
+  confirm_run_end(command.min_end_frame_id);
+  return true;
+}
+
+// The senders discard the pieces beyond the provisional end, so their frames can only be dropped.
+void Transition::confirm_run_end(FrameId min_end_frame_id) {
+  for (auto& [run, max_end_frame_id, down_senders] : std::exchange(state_.provisional_runs, {})) {
+    const FrameId end = std::min(min_end_frame_id, max_end_frame_id);
+    if (run.end_frame_id && end > *run.end_frame_id) {
+      for (const FrameRange hole :
+           state_.history.ranges.find_holes(run.run_id, {*run.end_frame_id, end - 1})) {
+        drop_range({run.run_id, hole}, Outcome::kMissingPiece, down_senders);
+      }
+      run.end_frame_id = end;
+      change_run(run);
+    }
+    emit_event(RunEndChanged{run.run_id, /*is_provisional=*/false});
+  }
+}
+
 RunInfo* Transition::find_active_run(RunId run_id) {
   if (run_id == state_.run.run_id) return state_.run.is_active() ? &state_.run : nullptr;
   std::vector<RunInfo>& runs = state_.run_catalog.stopping_runs;
@@ -97,6 +153,7 @@ RunInfo* Transition::find_active_run(RunId run_id) {
 }
 
 bool Transition::start_run(const RunInfo& run) {
+  confirm_run_end();
   state_.run = run;
   state_.run.end_frame_id.reset();
   state_.is_run_end_reached = false;
@@ -132,6 +189,9 @@ bool Transition::stop_run(RunInfo run, FrameId end_frame_id) {
 
 bool Transition::change_run(RunInfo run) {
   if (run.run_id == state_.run.run_id) state_.run = run;
+  for (ProvisionalRun& provisional : state_.provisional_runs) {
+    if (provisional.run.run_id == run.run_id) provisional.run = run;
+  }
   state_.run_catalog.record_change(run);
   state_.history.record_run(run.run_id, run.is_active());
   return emit_event(RunChanged{std::move(run)});

@@ -62,6 +62,7 @@ bool Transition::operator()(const ListSenders& command) {
       !std::ranges::all_of(state_.run_catalog.stopping_runs, is_unaffected)) {
     return false;
   }
+  if (!state_.run.is_active()) confirm_run_end();  // Its sender ids are about to change.
   // Version 1 had ascending run ids and no catalog. Its snapshots and its log must give equal
   // states.
   if (state_.listed_sender_count == 0) state_.run_catalog = {.forgotten_run_id = state_.run.run_id};

@@ -28,6 +28,9 @@ class Transition {
   bool operator()(const ContinueRun& command);
   bool operator()(const SetRunStart& command);
   bool operator()(const ReachRunEnd& command);
+  bool operator()(const FramesInherited& command);
+  bool operator()(const OpenRunEnd& command);
+  bool operator()(const ConfirmRunEnd& command);
   bool operator()(const ListSenders& command);
   bool operator()(const ReceiverChanged& command);
   bool operator()(const OperatorCommandLogged& command) { return emit_event(command); }
@@ -96,6 +99,7 @@ class Transition {
   bool start_run(const RunInfo& run);
   bool stop_run(RunInfo run, FrameId end_frame_id);
   bool change_run(RunInfo run);
+  void confirm_run_end(FrameId min_end_frame_id = 0);
   std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id) const;
   bool has_undecided_frames(const RunInfo& run) const;
   bool emit_sender_list();

@@ -41,7 +41,9 @@ class HistoryTest : public testing::Test {
       const std::uint64_t index = query.range.first;
       LedgerPage page{.next_index = index + 1};
       if (matches_filter(query.filter, records.at(index))) page.records = {{index, records[index]}};
-      add_record(page.progress, records[index]);
+      const auto frames = get_record_frames(records[index]);
+      if (frames && frames->run_id == query.summarized_run_id)
+        add_record(page.progress, records[index]);
       return page;
     };
     LedgerSession ledger(read_page, records.size());

@@ -58,8 +58,30 @@ TEST_F(ReportTest, AFrameSavedBeyondTheEndIsCountedApart) {
   expect_members(describe_run_account(make_account(), {}),
                  R"({"total": 2, "reconstructed": 2, "saved_beyond_end": 1, "is_final": true})");
   save_frames({107, 107}, ReleaseResult::kLost);
+  save_frames({109, 110}, ReleaseResult::kFailed);
   const Json report = describe_run_account(make_account(), {});
-  expect_members(report["released_beyond_end"], R"({"reconstructed": 1, "lost": 1})");
+  expect_members(report, R"({"total": 2, "saved_beyond_end": 4, "is_final": true})");
+  expect_members(report["released_beyond_end"], R"({"reconstructed": 1, "lost": 1, "failed": 2})");
+}
+
+TEST_F(ReportTest, AnInheritedFrameCountsInTheRunThatHasItsId) {
+  save_frames({105, 105}, ReleaseResult::kFailed);
+  save_frames({106, 106}, std::nullopt);
+  for (const RunId run_id : {2, 3}) {
+    add_event(4s, FramesInherited{run_id, {105, 106}, Outcome::kSaved, run_id - 1});
+    add_event(4s, FramesInherited{run_id, {107, 120}, Outcome::kMissingPiece, run_id - 1});
+  }
+  const auto describe_report = [&](const RunInfo& reported) {
+    LedgerSession ledger = open_ledger();
+    return describe_run_account(read_run_account(ledger, reported), {});
+  };
+  expect_members(describe_report({2, RunState::kStopped, 105, 105}),
+                 R"({"total": 0, "saved_beyond_end": 0, "is_final": true})");
+  const RunInfo last{3, RunState::kStopped, 105, 110};
+  expect_members(describe_report(last), R"({"total": 5, "saved": 2, "failed": 1, "pending": 1,
+      "dropped": 3, "dropped_beyond_end": 0, "is_final": false})");
+  add_event(5s, FrameReleased{{1, 106}, ReceiverId{1}, ReleaseResult::kReconstructed, 10});
+  expect_members(describe_report(last), R"({"reconstructed": 1, "is_final": true})");
 }
 
 TEST_F(ReportTest, AStrayDropIsNotPartOfTheRun) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "run_fixture.h"
 
 namespace tfb {
@@ -140,15 +138,14 @@ TEST_F(ExclusionTest, OneOmittedFrameBeforeAPauseExcludesNobody) {
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
 }
 
-// An expected failure: the age of the omitted frames grows during the pause.
-TEST_F(ExclusionTest, KnownIssueShortOmissionBeforeAPauseExcludesTheSender) {
+TEST_F(ExclusionTest, ShortOmissionBeforeAPauseExcludesNobody) {
   start_run(4);
   enable_auto_exclusion(1s);
   advance_by(1s);
   sources_[2].is_publishing = false;
   advance_by(200ms);
   pause_detector(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_excluded_senders(), IsEmpty()), "list_excluded_senders");
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
 }
 
 TEST_F(ExclusionTest, HealedDataPathsStopCountingWhileADeadSenderPreventsAttempts) {

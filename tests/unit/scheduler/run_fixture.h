@@ -31,6 +31,7 @@ class RunTest : public testing::Test {
     std::set<FrameId> unreported_ids;
     OutcomeRanges unavailable;
     std::optional<std::pair<FrameId, TimePoint>> latest_piece;
+    bool is_latest_piece_isolated = false;
     TimePoint data_time = kLongAgo;
   };
 
@@ -70,6 +71,8 @@ class RunTest : public testing::Test {
 
   void publish_piece(std::size_t index, FrameId frame_id) {
     Source& source = sources_.at(index);
+    source.is_latest_piece_isolated =
+        !source.latest_piece || frame_id - source.latest_piece->first > kMaxFrameIdStep;
     source.latest_piece = {frame_id, now_};
     const bool is_skipped = source.skip_period != 0 && frame_id % source.skip_period == 0;
     if (!is_skipped) source.data_time = now_;
@@ -232,6 +235,7 @@ class RunTest : public testing::Test {
     if (source.latest_piece) {
       const auto [frame_id, time] = *source.latest_piece;
       status.latest_piece = {frame_id, 0, to_microseconds(now_ - time)};
+      status.is_latest_piece_isolated = source.is_latest_piece_isolated;
       status.skip_duration = to_microseconds(time - source.data_time);
     }
     farm_->record_status(status, now_);

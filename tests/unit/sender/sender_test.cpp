@@ -388,6 +388,33 @@ TEST_F(SenderTest, RepeatedPieceWithTheIdOfARunThatExcludesTheSenderIsADuplicate
   EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
 }
 
+TEST_F(SenderTest, RepeatedPieceOfAnInheritedFrameIsADuplicate) {
+  continue_run();
+  receive_events({FramesInherited{2, {30, 30}, Outcome::kSaved, 1}});
+  sender_->add_piece({kHandle, {1, 30}, PieceKind::kData, 100, now_}, now_);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
+}
+
+TEST_F(SenderTest, RestartKeepsThePieceOfAFrameThatALaterRunHasInherited) {
+  sender_.emplace(SenderOptions{.process_token = kToken}, output_);
+  PublishedPiece recovered{kHandle, {1, 30}, PieceKind::kData, 100, now_ - 1ms};
+  recovered.is_recovered = true;
+  sender_->add_piece(recovered, now_);
+  sender_->set_replica_connected(0, true);
+  sender_->advance_time(now_);
+  const RunInfo run{3, RunState::kRunning, 10, {}, {SenderId{0}}};
+  SenderSnapshot snapshot{position_, Incarnation{1}, kToken, run};
+  snapshot.run_catalog.record_continuation({1}, {2, RunState::kRunning, 5}, false);
+  snapshot.run_catalog.record_continuation({2}, run, false);
+  snapshot.run_catalog.stopping_runs.clear();
+  for (const RunId run_id : {2, 3})
+    snapshot.history.record_outcome(run_id, {30, 30}, Outcome::kSaved);
+  snapshot.unreleased_frames = {{2, 30}};
+  receive_message(snapshot);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+  EXPECT_THAT(output_.releases, IsEmpty());
+}
+
 TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {
   publish_piece();
   advance_by(3s);
