@@ -11,10 +11,13 @@ ever after its restart.
 those, is not edited. Stored addresses now survive a growth of the replica count, and a node dials a new address at
 once, also while a paused process keeps the old connection open.
 
+A second tester showed that a node which was down during the first move still took it for an edit. Replicas now send
+the earlier addresses with the latest one.
+
 **Rejected.** Never passing an edit on to other nodes would end a replica that gets an empty disk at an edited address.
 
-**Cost.** `replica_addresses` has format version 2. A node that never learned of the first move still takes it for an
-edit.
+**Cost.** `replica_addresses` has format version 2.
 
-**Tests.** `ReplicaDirectoryTest.AClusterFileWithAnEarlierMoveIsNoEdit` and `KeepsAnEditWhenReplicasAreAdded`;
+**Tests.** `ReplicaDirectoryTest.AClusterFileWithAnEarlierMoveIsNoEdit`, `NodeThatMissedAnEarlierMoveLearnsThatItIsNoEdit` and
+`KeepsAnEditWhenReplicasAreAdded`;
 `ReplicaLinksTest.AMovedReplicaIsDialedWhileItsOldConnectionIsOpen`.

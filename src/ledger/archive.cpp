@@ -266,17 +266,22 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
   try {
     write_start();
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_space_on_device) throw;
-    if (segments.front().range.end > range.end && read_start_index(directory) == range.first) {
-      fs::remove(get_marker_path(directory, range.end, "names"));
+    const bool is_full = error.code() == std::errc::no_space_on_device;
+    const bool frees_space = is_full && segments.front().range.end <= range.end;
+    if (!frees_space && read_start_index(directory) == range.first) {
+      std::error_code ignored_error;  // Without its start marker, this file is never read.
+      fs::remove(get_marker_path(directory, range.end, "names"), ignored_error);
       fs::remove_all(output);  // It would block a repeat.
       throw std::runtime_error(
-          fmt::format("cannot archive: the disk of {} is full, and the runs before {} fill no "
-                      "whole segment, so "
-                      "no space would be freed; nothing is changed: choose a later run, or free "
-                      "space otherwise",
-                      directory.string(), run_id));
+          is_full ? fmt::format(
+                        "cannot archive: the disk of {} is full, and the runs before {} fill no "
+                        "whole segment, so no space would be freed; nothing is changed: choose a "
+                        "later run, or free "
+                        "space otherwise",
+                        directory.string(), run_id)
+                  : fmt::format("cannot archive: {}; nothing is changed", error.what()));
     }
+    if (!is_full) throw;
     // On a full disk, the removal comes first. After a crash, the records then count as missing.
     remove_segments(directory, segments, range.end);
     write_start();

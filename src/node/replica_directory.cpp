@@ -19,7 +19,12 @@ struct StoredAddresses {
   std::string magic;
   std::vector<std::string> configured_addresses;  // The cluster file's, when this was stored.
   ReplicaAddresses addresses;
-  std::map<ReplicaIndex, std::vector<std::string>> former_addresses;
+  ReplicaDirectory::FormerAddresses former_addresses;
+};
+
+struct AddressMessage {
+  ReplicaAddresses addresses;
+  ReplicaDirectory::FormerAddresses former_addresses;
 };
 
 std::optional<StoredAddresses> load_addresses(const std::filesystem::path& path) {
@@ -73,18 +78,18 @@ bool ReplicaDirectory::is_valid(ReplicaIndex replica, const ReplicaAddress& move
   return replica < configured_addresses_.size();
 }
 
-void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses) {
+void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses,
+                                       const FormerAddresses& former_addresses) {
   bool has_changed = false;
   for (const auto& [index, moved] : addresses) {
     const auto known = addresses_.find(index);
     const bool is_newer = known == addresses_.end() || moved.position > known->second.position;
     if (!is_newer || !is_valid(index, moved)) continue;
     log_info("replica_moved", {{"replica_index", index}, {"address", moved.address}});
-    if (known != addresses_.end()) {
-      std::vector<std::string>& former = former_addresses_[index];
-      if (former.size() >= kMaxFormerAddressCount) former.erase(former.begin());
-      former.push_back(known->second.address);
+    if (const auto former = former_addresses.find(index); former != former_addresses.end()) {
+      for (const std::string& address : former->second) add_former_address(index, address);
     }
+    if (known != addresses_.end()) add_former_address(index, known->second.address);
     const std::lock_guard lock(mutex_);
     addresses_[index] = moved;
     has_changed = true;
@@ -92,6 +97,13 @@ void ReplicaDirectory::merge_addresses(const ReplicaAddresses& addresses) {
   if (!has_changed) return;
   store_addresses();
   if (on_change_) on_change_();
+}
+
+void ReplicaDirectory::add_former_address(ReplicaIndex replica, const std::string& address) {
+  std::vector<std::string>& former = former_addresses_[replica];
+  std::erase(former, address);
+  if (former.size() >= kMaxFormerAddressCount) former.erase(former.begin());
+  former.push_back(address);
 }
 
 void ReplicaDirectory::store_addresses() const {
@@ -107,16 +119,16 @@ void ReplicaDirectory::store_addresses() const {
 void ReplicaDirectory::send_addresses(MessageConnection& connection) const {
   if (addresses_.empty()) return;
   connection.queue_message({});
-  connection.send_message(encode(addresses_));
+  connection.send_message(encode(AddressMessage{addresses_, former_addresses_}));
 }
 
 MessageConnection::MessageCallback ReplicaDirectory::intercept_addresses(
     MessageConnection::MessageCallback next) {
   return [this, next = std::move(next), is_announced = false](ByteView message) mutable {
     if (!std::exchange(is_announced, message.empty())) return message.empty() || next(message);
-    const auto addresses = decode<ReplicaAddresses>(message);
-    if (addresses) merge_addresses(*addresses);
-    return addresses.has_value();
+    const auto decoded = decode<AddressMessage>(message);
+    if (decoded) merge_addresses(decoded->addresses, decoded->former_addresses);
+    return decoded.has_value();
   };
 }
 

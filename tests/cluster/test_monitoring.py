@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, get_loopback_prefix, wait_until
-from operator_cluster import OperatorCluster
+from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
 
 MONITORING_DIRECTORY = PROJECT_DIRECTORY / "monitoring"
 ALERT_RULES = (MONITORING_DIRECTORY / "alerts.yml").read_text()
@@ -40,11 +40,16 @@ def list_metrics_addresses(cluster):
     return [entry["targets"][0] for entry in cluster.run_json("config", "targets")]
 
 
-@pytest.fixture
-def monitored_cluster(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+def create_monitored_cluster(directory):
+    cluster = OperatorCluster(directory)
     text = cluster.cluster_file.read_text().replace("\nnames", "\nmetrics_port = 9400\nnames")
     cluster.cluster_file.write_text(text.replace('"a"', json.dumps(LABEL_VALUE)))
+    return cluster
+
+
+@pytest.fixture
+def monitored_cluster(tmp_path):
+    cluster = create_monitored_cluster(tmp_path)
     try:
         cluster.start_cluster()
         yield cluster
@@ -87,6 +92,24 @@ def test_pages_pass_promtool_and_match_the_rules_and_the_manual(monitored_cluste
     assert set(re.findall(r"tfb_(\w+)", ALERT_RULES)) <= names
     manual = (PROJECT_DIRECTORY / "docs" / "monitoring.md").read_text()
     assert names <= set(re.findall(r"`(\w+)`", manual))
+
+
+def test_receiver_that_has_never_started_counts_as_down(tmp_path):
+    cluster = create_monitored_cluster(tmp_path)
+    try:
+        cluster.initialize_cluster()
+        for name in SCHEDULERS + SENDERS + RECEIVERS[1:]:
+            cluster.start_node(name)
+        cluster.wait_for_status(lambda status: status["receivers"]["ready"] == len(RECEIVERS) - 1)
+        addresses = list_metrics_addresses(cluster)[: len(SCHEDULERS)]
+
+        def list_down_counts():
+            pages = "".join(fetch_text(f"http://{address}/metrics") for address in addresses)
+            return re.findall(r"^tfb_farm_down_receivers\S* (\d+)$", pages, re.MULTILINE)
+
+        wait_until(lambda: list_down_counts() == ["1"])
+    finally:
+        cluster.stop_cluster()
 
 
 def test_stalled_clients_delay_no_frame_and_no_scrape(monitored_cluster):

@@ -1,6 +1,7 @@
 #include "node/scheduler/scheduler_metrics.h"
 
 #include <algorithm>
+#include <set>
 
 #include "operator/drop_report.h"
 #include "protocol/outcome_ranges.h"
@@ -52,13 +53,18 @@ void add_drop_metrics(const ClusterStatus& status, MetricsPage& page) {
   }
 }
 
-void add_farm_metrics(const ClusterStatus& status, MetricsPage& page) {
+void add_farm_metrics(const ClusterConfig& config, const ClusterStatus& status, MetricsPage& page) {
+  std::set<std::string> unregistered_names;
+  for (const NodeConfig& receiver : list_nodes(config, NodeRole::kReceiver)) {
+    unregistered_names.insert(receiver.name);
+  }
   double ready_count = 0;
   double down_count = 0;
   double slot_count = 0;
   double used_slot_count = 0;
   double capacity_hz = 0;
   for (const ReceiverSummary& receiver : status.receivers) {
+    unregistered_names.erase(receiver.profile.name);
     down_count += !receiver.is_up && !receiver.is_draining && !receiver.is_retired;
     if (!receiver.is_ready) continue;
     ++ready_count;
@@ -68,7 +74,8 @@ void add_farm_metrics(const ClusterStatus& status, MetricsPage& page) {
     capacity_hz += receiver.profile.capacity_hz;
   }
   page.add_gauge("farm_ready_receivers", "Receivers that can take frames.", ready_count);
-  page.add_gauge("farm_down_receivers", "Receivers that are down without a drain.", down_count);
+  page.add_gauge("farm_down_receivers", "Receivers that are down without a drain.",
+                 down_count + static_cast<double>(unregistered_names.size()));
   page.add_gauge("farm_slots", "Slots of the ready receivers.", slot_count);
   page.add_gauge("farm_free_slots", "Free slots of the ready receivers.",
                  slot_count - used_slot_count);
@@ -99,7 +106,8 @@ void add_waiting_metrics(const std::vector<WaitingFrame>& frames, MetricsPage& p
                  std::ranges::count_if(frames, is_unprotected));
 }
 
-void add_leader_metrics(const Timing& timing, const ClusterStatus& status, MetricsPage& page) {
+void add_leader_metrics(const ClusterConfig& config, const ClusterStatus& status,
+                        MetricsPage& page) {
   const auto is_available = [](const ReplicaSummary& replica) {
     return replica.is_voter && replica.is_reachable;
   };
@@ -118,8 +126,8 @@ void add_leader_metrics(const Timing& timing, const ClusterStatus& status, Metri
   page.add_gauge("max_frame_age_seconds", "The slowest frame of the last second.",
                  to_seconds(status.max_frame_age));
   page.add_gauge("drop_age_seconds", "The age at which a frame is dropped.",
-                 to_seconds(timing.get_drop_age()));
-  add_farm_metrics(status, page);
+                 to_seconds(config.timing.get_drop_age()));
+  add_farm_metrics(config, status, page);
   add_waiting_metrics(status.waiting_frames, page);
   add_condition_metric("farm_worker_hung", "1 for each receiver with a hung worker.",
                        NodeCondition::kWorkerHung, status, page);
@@ -147,7 +155,7 @@ void add_scheduler_metrics(const NodeContext& context, const ClusterStatus& stat
   // The counters are replicated, so their series continue through a failover.
   if (status.is_caught_up) add_run_metrics(status, page);
   if (status.is_caught_up) add_drop_metrics(status, page);
-  if (is_leader) add_leader_metrics(context.config.timing, status, page);
+  if (is_leader) add_leader_metrics(context.config, status, page);
 }
 
 void add_scrub_metrics(const ScrubCounters& counters, MetricsPage& page) {

@@ -45,7 +45,8 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   const auto is_sender_list = [](const Command& command) {
     return std::holds_alternative<ListSenders>(command);
   };
-  if (std::ranges::any_of(entry.commands, is_sender_list)) {
+  const bool has_sender_list = std::ranges::any_of(entry.commands, is_sender_list);
+  if (has_sender_list) {
     stream_.clear_backlog();
     drops_ = {};
   }
@@ -61,7 +62,8 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
       stream_.record_wire_time(
           farm_.get_declared_wire_time(assigned->receiver_id, assigned->frame_bytes));
     }
-    if (const auto* drop = std::get_if<FramesDropped>(&event); drop != nullptr && is_serving) {
+    if (const auto* drop = std::get_if<FramesDropped>(&event);
+        drop != nullptr && is_serving && !has_sender_list) {
       drops_.record_drop(*drop, state_, farm_, now);
     }
     records.push_back({entry.unix_time, std::move(event)});
@@ -88,7 +90,9 @@ void apply_without_effects(ClusterState& state, std::span<const ByteView> entrie
 Bytes CommittedState::create_snapshot() const { return encode(state_); }
 
 void CommittedState::restore_snapshot(ByteView snapshot) {
-  state_ = decode_snapshot(snapshot);
+  const ClusterState previous = std::exchange(state_, decode_snapshot(snapshot));
+  const auto get_name = [](const SenderRecord& sender) { return sender.profile.name; };
+  if (!std::ranges::equal(previous.senders, state_.senders, {}, get_name, get_name)) drops_ = {};
   stream_.clear_backlog();
   views_.mark_all_changed();
   output_.append_to_ledger(state_.record_count, {});

@@ -94,6 +94,15 @@ TEST_F(ArchiveTest, FullDiskWithoutAWholeArchivedSegmentLeavesNoCopyThatBlocksAR
   EXPECT_EQ(archive_ledger(data, 9, archive), (RecordRange{0, 400}));
 }
 
+TEST_F(ArchiveTest, UnwritableLedgerLeavesNoCopyThatBlocksARepeat) {
+  const fs::path marker = directory / "00000000000000000230.names";
+  fs::create_symlink(directory / "absent" / "file", marker);
+  expect_refusal(8, "nothing is changed");
+  expect_records(data, {0, 450});
+  fs::remove(marker);
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+}
+
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
 
 TEST_F(ArchiveTest, RefusesToReplaceALedger) {

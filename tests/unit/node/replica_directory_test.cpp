@@ -50,6 +50,25 @@ TEST_F(ReplicaDirectoryTest, AClusterFileWithAnEarlierMoveIsNoEdit) {
   EXPECT_EQ(load_host(), "127.0.0.5");
 }
 
+TEST_F(ReplicaDirectoryTest, NodeThatMissedAnEarlierMoveLearnsThatItIsNoEdit) {
+  const ClusterFile replica_file;
+  ReplicaDirectory replica(replica_file.load_config(), replica_file.get_directory());
+  replica.merge_addresses({{1, {20, "127.0.0.5:7400"}}});
+  replica.merge_addresses({{1, {30, "127.0.0.8:7400"}}});
+  ReplicaDirectory node = load_directory();
+  EventLoop loop;
+  auto [replica_socket, node_socket] = create_socket_pair();
+  const auto accept_message = [](ByteView /*message*/) { return true; };
+  const auto ignore_close = [](const std::string& /*cause*/) {};
+  MessageConnection to_node(loop, std::move(replica_socket), {}, accept_message, ignore_close);
+  const MessageConnection to_replica(loop, std::move(node_socket), {},
+                                     node.intercept_addresses(accept_message), ignore_close);
+  replica.send_addresses(to_node);
+  wait_until(loop, [&] { return node.get_endpoint(1).host == "127.0.0.8"; });
+  file_.replace_text("127.0.0.[1-3]", "127.0.0.[4-6]");
+  EXPECT_EQ(load_host(), "127.0.0.8");
+}
+
 TEST_F(ReplicaDirectoryTest, KeepsAnEditWhenReplicasAreAdded) {
   load_directory().merge_addresses({{1, {20, "new:1"}}});
   file_.replace_text("127.0.0.[1-3]", "127.0.1.[1-5]").replace_text("sched-[0-2]", "sched-[0-4]");
