@@ -7,13 +7,11 @@ each process 1 of a container did the same.
 **Cause.** A loss counted as [shared](bug-healthy-frame-fails-in-batch.md) whenever another held slot
 had the same process id, so the corrupt frame got its last delivery in isolation.
 
-**Fix.** A consumer that abandons a frame, and no other with it, sets a flag in the slot, and that loss
-is not shared. A process identifies itself by a random number instead of its id.
+**Fix.** A process identifies itself by a random number instead of its id. A flag for a frame that its
+consumer abandoned alone [failed healthy frames](bug-exception-exit-fails-healthy-frames.md). A loss is now
+shared only if [another frame is lost too](loss-attribution.md).
 
-**Rejected.** Waiting to see whether the other frames are lost too would delay a redelivery for as long
-as another worker hangs.
+**Cost.** After its last delivery, a frame waits for the other frames of its process, unless they hang.
 
-**Cost.** One `pwrite` for each abandoned frame. A consumer that abandons a frame while it holds another
-still causes isolation, and so does a worker with the library of 0.2.0.
-
-**Tests.** Those of abandoned frames and containers in `tests/unit/client/worker_process_test.cpp`.
+**Tests.** `tests/unit/receiver/loss_attribution_test.cpp`, and that of containers in
+ `tests/unit/client/worker_process_test.cpp`.

@@ -5,10 +5,14 @@
 **How it showed:** A worker with an `ExitStack` over several consumers exited on corrupt frames. A healthy frame ended
 `failed` in 1 of 2 runs with one receiver, and in 0 of 3 with two.
 
-**Cause:** By reading: the [first abandoned frame](bug-exception-exit-fails-healthy-frames.md) counts as the cause.
+**Cause:** The [first abandoned frame](bug-exception-exit-fails-healthy-frames.md) counted as the cause. So did a frame
+that the process acquired between an abandonment and its exit.
 
-**Fix:** None yet. The receiver must learn whether the process survives the abandonment before it counts the loss.
+**Fix:** The receiver [counts the loss of a last delivery](loss-attribution.md) only once the process's other frames
+are released, and the worker has continued if the process may be exiting.
 
-**Cost:** None.
+**Cost:** A corrupt frame keeps its slot until the other frames of its process end. A process that has abandoned a frame
+makes one more `pwrite` for each later one. The slot header has three new fields in its padding.
 
-**Tests:** `KnownIssueHealthyFrameThatAnExitAbandonsFirstIsNotShared` in `tests/unit/client/worker_process_test.cpp`.
+**Tests:** `ExactlyTheCorruptFramesFail` in `tests/unit/receiver/loss_attribution_test.cpp`, and
+`tests/unit/client/worker_process_test.cpp`.

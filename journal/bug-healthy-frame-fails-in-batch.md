@@ -18,12 +18,12 @@ shared exit would stall a receiver after each plain kill of a threaded worker. A
 deliveries wait for each other without a timeout, as before: a worker that insists on pairs then stopped
 for good. Ending that wait after a timeout made isolation impossible beside a hung last delivery, so a
 hung worker's frame is ignored instead. Offering in slot order gave the worker the same pair each time,
-and 2 of 48 healthy frames failed, so the order rotates.
+and 2 of 48 healthy frames failed. A rotating order was later replaced by [untried combinations](loss-attribution.md).
 
 **Cost.** A receiver delivers one frame at a time while it has such frames. Workers that hold one frame
 in each process are unaffected. So are [threads and containers](bug-abandoned-frame-stalls-receiver.md). A worker
-that never finishes a single frame gives no proof: a healthy frame fails there if each of its
-`4 x max_delivery_count` deliveries on two receivers is beside a corrupt one.
+that never finishes a single frame gives weaker evidence. **That remains open** where corrupt frames are so
+dense that the slots hold no healthy batch.
 
-**Tests.** `tests/unit/receiver/batch_worker_test.cpp`, and `LossIsSharedIfTheProcessHeldAnotherFrame` in
+**Tests.** `tests/unit/receiver/batch_worker_test.cpp`, and `LossNamesTheOtherFramesOfItsProcess` in
 `tests/unit/client/worker_process_test.cpp`.

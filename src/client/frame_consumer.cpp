@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <bit>
 
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
+#include "protocol/worker_loss.h"
 
 namespace tfb {
 
@@ -18,7 +20,8 @@ class SlotHolder {
         worker_notifier_(Notifier::open_pipe(data_directory / kWorkerNotifierName, timeout)),
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
         open_timeout_(timeout) {
-    // This worker may replace one that exited with a frame.
+    // This worker may replace one that abandoned a frame, or exited with one.
+    report_survival({latest_abandonment.exchange(0)});
     receiver_notifier_.send_signal();
   }
 
@@ -50,6 +53,7 @@ class SlotHolder {
       // While the new buffer is absent, the outdated watcher keeps waking an event loop.
       if (!buffer_.try_open(deadline)) break;
       if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
+      report_survivals();
       if (auto frame = try_acquire_oldest_frame()) return frame;
       if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) {
         is_watcher_outdated_ = true;
@@ -73,36 +77,44 @@ class SlotHolder {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
     write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
-    abandonment_counts_[frame.holder_.get_deleter().slot_index].reset();
+    delivery_tokens_[frame.holder_.get_deleter().slot_index] = {};
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
-    if (abandonment_counts_[index]) record_abandonment(index);
-    abandonment_counts_[index].reset();
+    if (delivery_tokens_[index].word != 0) record_abandonment(index);
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
-  static std::atomic<std::uint64_t>& get_process_abandonment_count() {
-    static std::atomic<std::uint64_t> count = 0;
-    return count;
+  void record_abandonment(SlotIndex index) noexcept {
+    abandoned_slot_mask_ |= get_slot_bit(index);
+    latest_abandonment = delivery_tokens_[index].word;
+    try {
+      write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
+    } catch (const std::system_error&) {
+      return;  // The receiver then assumes that the process's later frames overlap with this one.
+    }
   }
 
-  // The frames of other consumers cannot be the cause, unless the process has abandoned one during
-  // this delivery: an exception that ends the process abandons its frames one at a time.
-  void record_abandonment(SlotIndex index) noexcept {
-    const bool is_first = get_process_abandonment_count()++ == abandonment_counts_[index];
-    if (!is_first || held_slot_mask_ != 0) return;
-    try {
-      write_integer(buffer_.get_layout().slots[index].worker_process_id,
-                    process_id_ | SlotHeader::kAbandonedAloneFlag);
-    } catch (const std::system_error&) {
-      return;  // The receiver then treats it as an exit.
+  // A worker that asks for a frame has handled its error: no exit made it abandon that delivery.
+  void report_survival(DeliveryToken token) const {
+    const auto slots = buffer_.get_layout().slots;
+    const SlotIndex index = token.get_slot_index();
+    if (index >= slots.size() || !token.is_of_frame(slots[index].table_checksum.load())) return;
+    write_integer(slots[index].survived_delivery, token.word);
+    receiver_notifier_.send_signal();
+  }
+
+  void report_survivals() {
+    const std::uint64_t flag =
+        std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
+    for (; abandoned_slot_mask_ != 0; abandoned_slot_mask_ &= abandoned_slot_mask_ - 1) {
+      report_survival({delivery_tokens_[std::countr_zero(abandoned_slot_mask_)].word | flag});
     }
   }
 
@@ -149,6 +161,7 @@ class SlotHolder {
     if (!has_live_offer(slot) || !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
       return std::nullopt;
     AcquiredFrame frame;
+    delivery_tokens_[index] = {};
     frame.holder_ = {this, {index}};
     held_slot_mask_ |= std::uint64_t{1} << index;
     // From here on, the receiver cannot withdraw the offer without seeing the lock.
@@ -156,9 +169,11 @@ class SlotHolder {
     const FrameHeader header = slot.load_frame_header();
     table_checksums_[index] = header.checksum;
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
-    write_integer(slot.worker_process_id, process_id_);
-    write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
-    abandonment_counts_[index] = get_process_abandonment_count().load();
+    write_integer(slot.worker_process_id, owner_.get_random_id());
+    if (const std::uint32_t epoch = abandonment_count) write_integer(slot.acquisition_epoch, epoch);
+    const std::uint8_t delivery_count = slot.offered_delivery_count.load();
+    write_field(index, SlotField::kDeliveryCount, delivery_count);
+    delivery_tokens_[index] = DeliveryToken::create(header.checksum, index, delivery_count);
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -185,6 +200,10 @@ class SlotHolder {
                   SlotHeader::encode_field(table_checksums_[index], field, value));
   }
 
+  // Of all consumers of this process. The DeliveryToken is for a worker that replaces its consumer.
+  static inline std::atomic<std::uint32_t> abandonment_count = 0;
+  static inline std::atomic<std::uint64_t> latest_abandonment = 0;
+
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;
@@ -194,10 +213,9 @@ class SlotHolder {
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
-  // For each delivered, unreleased frame: the process's abandonment count at its acquisition.
-  std::array<std::optional<std::uint64_t>, kMaxSlotCount> abandonment_counts_{};
+  SlotMask abandoned_slot_mask_ = 0;  // Since the last call of acquire_frame.
+  std::array<DeliveryToken, kMaxSlotCount> delivery_tokens_{};  // Of held and abandoned frames.
   std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
-  std::uint32_t process_id_ = owner_.get_random_id() & ~SlotHeader::kAbandonedAloneFlag;
 };
 
 void AcquiredFrame::Deleter::operator()(SlotHolder* holder) const {

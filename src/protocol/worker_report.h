@@ -15,7 +15,7 @@ struct HeldSlot {
 
 // The workers of one frame buffer at one moment.
 struct WorkerStatus {
-  // A slot holds a frame for the workers while no client has the buffer open.
+  // A sealed frame that no worker holds is unreleased, and no consumer has the buffer open.
   bool is_absent = false;
   bool has_open_offer = false;
   bool has_unread_signal = false;  // No worker has asked for a frame since the latest offer.
@@ -35,7 +35,7 @@ struct DeliveryCounts {
   bool operator==(const DeliveryCounts&) const = default;
 
   std::uint32_t lost_worker_count = 0;
-  // Deliveries whose end proves nothing: after a refetch, or with other frames or the receiver.
+  // Offers after a refetch, ambiguous last deliveries, and exits that no receiver has seen.
   std::uint32_t refetch_count = 0;
 };
 

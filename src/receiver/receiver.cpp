@@ -300,9 +300,13 @@ void Receiver::release_slot(SlotIndex slot_index) {
   implementation_->table_.release_slot(slot_index);
 }
 
-void Receiver::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) {
+void Receiver::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss) {
   implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/false);
-  implementation_->table_.record_worker_loss(slot_index, is_worker_shared);
+  implementation_->table_.record_worker_loss(slot_index, loss);
+}
+
+void Receiver::record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival) {
+  implementation_->table_.record_worker_survival(slot_index, survival);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {

@@ -7,6 +7,7 @@
 #include "protocol/buffer_content.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
+#include "protocol/worker_loss.h"
 #include "protocol/worker_report.h"
 #include "receiver/backup_table.h"
 
@@ -91,9 +92,9 @@ class Receiver {
   // Ignored if the attempt was cancelled meanwhile.
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
-  // The worker exited while it held the slot, which is sealed again and not offered.
-  // With is_worker_shared, it held another frame too.
-  void record_worker_loss(SlotIndex slot_index, bool is_worker_shared = false);
+  // The worker exited with the slot, or abandoned it. The slot is sealed again and not offered.
+  void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss = {});
+  void record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival);
   void complete_quarantine(SlotIndex slot_index);
   // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
   // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.

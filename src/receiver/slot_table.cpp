@@ -143,6 +143,7 @@ void SlotTable::discard_frame(SlotIndex slot_index) {
   if (slot.state != State::kReleased && slot.state != State::kFailed) is_changed_ = true;
   output_.clear_slot(slot_index);
   slot = {};
+  for (Slot& other : slots_) other.evidence.record_other_removal(slot_index);
 }
 
 void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
@@ -171,8 +172,7 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
   if (frame.fence != AttemptId{})
     slot.refetch_count += std::exchange(slot.unobserved_exit_count, 0);
   // The delivery before the first refetch counts too.
-  if (slot.refetch_count + (slot.is_refetch_uncounted ? 1 : 0) >=
-      get_total_delivery_limit(options_.max_delivery_count)) {
+  if (has_reached_total_limit(slot, slot.refetch_count + (slot.is_refetch_uncounted ? 1 : 0))) {
     slot.lost_worker_count = std::max(slot.lost_worker_count, options_.max_delivery_count);
   }
   is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
@@ -209,27 +209,75 @@ bool SlotTable::is_exhausted(const Slot& slot) const {
   return slot.lost_worker_count >= options_.max_delivery_count;
 }
 
+// Losses that another frame explains raise the limit, at most to twice its value.
+bool SlotTable::has_reached_total_limit(const Slot& slot, std::uint32_t delivery_count) const {
+  const std::uint32_t limit = get_total_delivery_limit(options_.max_delivery_count);
+  return delivery_count >= limit + std::min(slot.evidence.count_explained_losses(), limit);
+}
+
+void SlotTable::count_loss(SlotIndex slot_index) {
+  Slot& slot = slots_[slot_index];
+  if (is_exhausted(slot)) return;
+  ++slot.lost_worker_count;
+  if (!is_exhausted(slot)) return;
+  for (Slot& other : slots_) other.evidence.record_other_exhaustion(slot_index);
+}
+
 // The frames of a buffer that is lost again and again are also tried singly, which finds the cause.
 bool SlotTable::is_last_delivery(const Slot& slot) const {
   if (slot.refetch_count >= options_.max_delivery_count) return true;
-  return (slot.lost_worker_count > 0 || slot.has_shared_worker) &&
+  return (slot.lost_worker_count > 0 || slot.evidence.has_loss()) &&
          slot.lost_worker_count + 1 == options_.max_delivery_count;
 }
 
+// Consumers that each abandon one frame and continue usually have corrupt frames, whose last
+// deliveries are apart anyway. So new frames wait for those only after repeated ambiguous losses.
 bool SlotTable::needs_isolation(const Slot& slot) const {
-  return slot.has_shared_worker && is_last_delivery(slot);
+  const bool may_be_independent = slot.evidence.has_worker_survived() &&
+                                  !slot.evidence.was_in_batch() &&
+                                  slot.refetch_count <= options_.max_delivery_count;
+  return is_last_delivery(slot) &&
+         (get_retry_priority(slot) > 0 || (slot.evidence.is_shared() && !may_be_independent));
 }
 
 bool SlotTable::is_in_progress(const Slot& slot) {
   return slot.state == State::kDelivered && slot.is_listed && !slot.is_hung;
 }
 
+// The frame is not offered again while the results of others can still identify it as the cause.
+// Two frames that were both lost in isolation would wait for each other.
+bool SlotTable::awaits_other_frames(const Slot& slot) const {
+  if (!slot.is_loss_uncounted) return false;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if ((slot.evidence.get_awaited_slot_mask() & get_slot_bit(index)) == 0) continue;
+    const Slot& other = slots_[index];
+    const bool will_be_offered = is_offerable(other) && !is_exhausted(other) &&
+                                 !(other.is_loss_uncounted && other.evidence.was_isolated());
+    if (is_in_progress(other) || will_be_offered) return true;
+  }
+  return false;
+}
+
 // In a handover, a frame that waits may never be offered.
+bool SlotTable::is_offerable(const Slot& slot) const {
+  return slot.is_listed && slot.state == State::kSealed && slot.fence == AttemptId{} &&
+         !is_handing_over_;
+}
+
+// A frame that was lost in an exiting process must be the first one of the next process. Otherwise
+// it could follow a corrupt frame each time. 0 for any other frame.
+std::uint32_t SlotTable::get_retry_priority(const Slot& slot) {
+  return slot.is_loss_uncounted && slot.evidence.may_follow_exit() ? slot.refetch_count : 0;
+}
+
+bool SlotTable::waits_for_isolation(const Slot& slot) const {
+  return needs_isolation(slot) && is_offerable(slot) && !is_exhausted(slot) &&
+         !awaits_other_frames(slot) && (!slot.redelivery_time || get_retry_priority(slot) > 0);
+}
+
 bool SlotTable::has_isolation() const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    const bool is_waiting = slot.is_listed && slot.state == State::kSealed &&
-                            !slot.redelivery_time && slot.fence == AttemptId{} && !is_handing_over_;
-    return needs_isolation(slot) && (is_waiting || is_in_progress(slot));
+    return waits_for_isolation(slot) || (needs_isolation(slot) && is_in_progress(slot));
   });
 }
 
@@ -238,9 +286,13 @@ bool SlotTable::has_isolation() const {
 bool SlotTable::must_wait_for_delivery(const Slot& slot) const {
   const bool has_last_delivery = std::ranges::any_of(
       slots_, [&](const Slot& other) { return is_in_progress(other) && is_last_delivery(other); });
-  if (is_last_delivery(slot) && has_last_delivery) return true;
+  if ((is_last_delivery(slot) && has_last_delivery) || awaits_other_frames(slot)) return true;
   if (needs_isolation(slot)) {
-    return !is_isolation_overdue_ && std::ranges::any_of(slots_, is_in_progress);
+    const auto has_precedence = [&](const Slot& other) {
+      return get_retry_priority(other) > get_retry_priority(slot) && waits_for_isolation(other);
+    };
+    return std::ranges::any_of(slots_, has_precedence) ||
+           (!is_isolation_overdue_ && std::ranges::any_of(slots_, is_in_progress));
   }
   return has_isolation() && !(is_isolation_overdue_ && has_last_delivery);
 }
@@ -255,14 +307,14 @@ void SlotTable::advance_isolation(const WorkerWatchdog& watchdog, TimePoint now)
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     const bool is_hung = watchdog.find_hung_worker(index, slot.key, now).has_value();
-    may_offer |= is_hung && !slot.is_hung;
+    may_offer |= (is_hung && !slot.is_hung) || slot.is_loss_uncounted;
     slot.is_hung = is_hung;
   }
+  count_attributed_losses();
   if (!has_isolation() || watchdog.is_worker_absent()) restart_isolation_timeout();
   if (now >= isolation_deadline_) {
     is_isolation_overdue_ = true;
     isolation_deadline_ = kNever;
-    ++first_offer_index_;
   }
   if ((may_offer || has_isolation()) && !is_handing_over_) deliver_sealed_frames();
   was_isolating_ = has_isolation();
@@ -288,17 +340,30 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
       ++slot.refetch_count;
       is_changed_ = true;
     }
+    slot.offer_sequence = ++offer_count_;
+    slot.evidence.begin_delivery(needs_isolation(slot));
     slot.is_hung = false;
     slot.state = State::kDelivered;
     output_.offer_slot(slot_index, slot.is_possible_redelivery);
   }
 }
 
+// A worker that needs several frames gets a combination that has not been lost yet, if possible.
+// Otherwise the frames take turns.
 void SlotTable::deliver_sealed_frames() {
-  for (std::size_t count = 0; count < slots_.size(); ++count) {
-    const auto index = static_cast<SlotIndex>((first_offer_index_ + count) % slots_.size());
-    if (slots_[index].is_listed && slots_[index].state == State::kSealed) deliver_frame(index);
+  SlotMask delivered_slot_mask = 0;
+  std::vector<SlotIndex> indices;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].state == State::kDelivered) delivered_slot_mask |= get_slot_bit(index);
+    if (slots_[index].is_listed && slots_[index].state == State::kSealed) indices.push_back(index);
   }
+  std::ranges::stable_sort(indices, {}, [&](SlotIndex index) {
+    const Slot& slot = slots_[index];
+    const bool fills_batch = delivered_slot_mask != 0;
+    return std::pair(fills_batch ? slot.evidence.count_losses_with(delivered_slot_mask) : 0,
+                     slot.offer_sequence);
+  });
+  for (const SlotIndex index : indices) deliver_frame(index);
 }
 
 void SlotTable::complete_assembly(AttemptId attempt) {
@@ -315,22 +380,28 @@ void SlotTable::release_slot(SlotIndex slot_index) {
   if (slots_.at(slot_index).state != State::kDelivered) return;
   ++counters_.released_count;
   if (needs_isolation(slots_[slot_index])) restart_isolation_timeout();
+  slots_[slot_index].is_loss_uncounted = false;
+  for (Slot& other : slots_) other.evidence.record_other_release(slot_index);
   finish_frame(slot_index, State::kReleased);
+  count_attributed_losses();
 }
 
-void SlotTable::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) {
+void SlotTable::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss) {
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
   if (needs_isolation(slot)) restart_isolation_timeout();
-  slot.has_shared_worker |= is_worker_shared;
-  // Another frame may have caused the exit, which must not use up this one's last delivery.
-  const bool is_ambiguous = is_worker_shared && is_last_delivery(slot);
+  slot.evidence.record_loss(loss);
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    slots_[index].evidence.record_other_loss(slot_index,
+                                             (loss.held_slot_mask & get_slot_bit(index)) != 0);
+  }
+  // Another frame may have caused the loss, which must not use up this one's last delivery.
+  const bool is_ambiguous = is_last_delivery(slot) && !slot.evidence.is_cause(/*hung_slot_mask=*/0);
   slot.refetch_count += is_ambiguous;
-  const bool is_repeated =
-      is_ambiguous && slot.lost_worker_count + slot.refetch_count <
-                          get_total_delivery_limit(options_.max_delivery_count);
-  if (!is_repeated) ++slot.lost_worker_count;
+  slot.is_loss_uncounted =
+      is_ambiguous && !has_reached_total_limit(slot, slot.lost_worker_count + slot.refetch_count);
+  if (!slot.is_loss_uncounted) count_loss(slot_index);
   if (!is_exhausted(slot)) slot.redelivery_time = kNever;
   slot.is_possible_redelivery = true;
   is_changed_ = true;
@@ -340,6 +411,29 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, bool is_worker_shared) 
     deliver_sealed_frames();
   } else {
     finish_frame(slot_index, State::kSealed);
+  }
+}
+
+void SlotTable::record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival) {
+  slots_.at(slot_index).evidence.record_survival(survival);
+  count_attributed_losses();
+}
+
+void SlotTable::count_attributed_losses() {
+  SlotMask hung_slot_mask = 0;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].is_hung) hung_slot_mask |= get_slot_bit(index);
+  }
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.is_loss_uncounted || !slot.evidence.is_cause(hung_slot_mask)) continue;
+    slot.is_loss_uncounted = false;
+    count_loss(index);
+    is_changed_ = true;
+    if (!is_exhausted(slot)) continue;
+    slot.redelivery_time.reset();
+    withdraw_offer(index);
+    if (is_offerable(slot)) deliver_frame(index);
   }
 }
 

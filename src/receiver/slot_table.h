@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/messages.h"
+#include "receiver/loss_evidence.h"
 #include "receiver/receiver.h"
 #include "receiver/worker_watchdog.h"
 
@@ -18,7 +19,8 @@ class SlotTable {
   void apply_view(const std::vector<ListedFrame>& frames);
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
-  void record_worker_loss(SlotIndex slot_index, bool is_worker_shared);
+  void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss);
+  void record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival);
   void complete_quarantine(SlotIndex slot_index);
   bool discard_corrupt_frame(FrameKey key);
   void discard_corrupt_slot(SlotIndex slot_index);
@@ -88,12 +90,14 @@ class SlotTable {
     bool is_possible_redelivery = false;
     bool is_refetch_uncounted = false;
     std::uint32_t lost_worker_count = 0;  // As in DeliveryCounts, like the next.
-    // Also counts the other deliveries that only the total limit bounds: shared last deliveries,
-    // and from a fence on, unobserved_exit_count.
     std::uint32_t refetch_count = 0;
     std::uint32_t unobserved_exit_count = 0;  // Of workers, while no receiver process ran.
     DeliveryCounts listed_counts;             // In the latest view.
-    bool has_shared_worker = false;           // A worker has exited with this frame and another.
+    std::uint64_t offer_sequence = 0;         // offer_count_ at its latest offer.
+    LossEvidence evidence;
+    // The latest loss ended a last delivery, and counts only once this frame is shown to be its
+    // cause.
+    bool is_loss_uncounted = false;
     bool is_hung = false;
     // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
     std::optional<TimePoint> redelivery_time;
@@ -105,10 +109,17 @@ class SlotTable {
   void advance_frame(SlotIndex slot_index, const ListedFrame& frame);
   bool can_build(const ListedFrame& frame) const;
   bool is_exhausted(const Slot& slot) const;
+  bool has_reached_total_limit(const Slot& slot, std::uint32_t delivery_count) const;
+  void count_loss(SlotIndex slot_index);
   bool is_last_delivery(const Slot& slot) const;
   bool needs_isolation(const Slot& slot) const;
   static bool is_in_progress(const Slot& slot);
+  bool awaits_other_frames(const Slot& slot) const;
+  static std::uint32_t get_retry_priority(const Slot& slot);
+  bool is_offerable(const Slot& slot) const;
+  bool waits_for_isolation(const Slot& slot) const;
   bool has_isolation() const;
+  void count_attributed_losses();
   bool must_wait_for_delivery(const Slot& slot) const;
   void restart_isolation_timeout();
   void withdraw_offer(SlotIndex slot_index);
@@ -127,8 +138,7 @@ class SlotTable {
   bool is_worker_absent_ = false;
   bool was_isolating_ = false;  // At the last advance_isolation.
   bool is_isolation_overdue_ = false;
-  // It rotates, so that a worker which needs several frames does not get the same ones each time.
-  std::size_t first_offer_index_ = 0;
+  std::uint64_t offer_count_ = 0;
   TimePoint isolation_deadline_ = kNever;
   std::vector<ListedFrame> unplaced_frames_;  // Listed frames that wait for an empty slot.
   ReceiverCounters counters_;

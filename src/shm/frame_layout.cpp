@@ -46,6 +46,7 @@ void SlotHeader::seal_frame(const FrameHeader& header) {
   store_field(SlotField::kDeliveryCount, 0);
   store_field(SlotField::kIsReleased, 0);
   store_field(SlotField::kLostWorkerCount, 0);
+  survived_delivery.store(0);
   store_field(SlotField::kIsSealed, 1);
 }
 

@@ -37,6 +37,23 @@ enum class SlotField : std::uint8_t {
   kCount
 };
 
+// Names one delivery of one frame in a word, which is never 0.
+struct DeliveryToken {
+  static constexpr std::uint64_t kBatchFlag = 1 << 15;  // See WorkerSurvival::is_of_batch.
+
+  static DeliveryToken create(std::uint64_t table_checksum, SlotIndex slot_index,
+                              std::uint8_t delivery_count) {
+    return {table_checksum << 16 | std::uint64_t{slot_index} << 8 | delivery_count};
+  }
+  SlotIndex get_slot_index() const { return (word >> 8) % kMaxSlotCount; }
+  std::uint8_t get_delivery_count() const { return static_cast<std::uint8_t>(word); }
+  bool is_of_frame(std::uint64_t table_checksum) const {
+    return word != 0 && word >> 16 << 16 == table_checksum << 16;
+  }
+
+  std::uint64_t word = 0;
+};
+
 // It lies in one disk sector, so that a power loss cannot combine the fields of two frames.
 struct alignas(128) SlotHeader {
   // The FrameHeader of the last sealed frame. It stays after the slot is cleared, for monitors.
@@ -48,13 +65,17 @@ struct alignas(128) SlotHeader {
   std::array<std::uint8_t, 8> version_1_fields;
   // Indexed by SlotField. Each has its value in the low byte, and a checksum in the others.
   std::array<Shared<std::uint64_t>, to_integer(SlotField::kCount)> fields;
-  // Of the latest delivery: any number that the consumers of one process share, and this flag if a
-  // consumer has abandoned the frame and no other with it.
-  static constexpr std::uint32_t kAbandonedAloneFlag = 1U << 31;
+  // Of the latest delivery: any number that the consumers of one process share.
   Shared<std::uint32_t> worker_process_id;
   Shared<std::uint8_t> is_possible_redelivery;
   // The offer is open while kDeliveryCount is below this number.
   Shared<std::uint8_t> offered_delivery_count;
+  // A DeliveryToken, or 0. A worker that has abandoned that delivery writes it, without the slot's
+  // lock, when it asks for another frame.
+  Shared<std::uint64_t> survived_delivery;
+  // They order the deliveries of one process, and each offer resets them: the number of frames that
+  // it had abandoned before it acquired this one, and that number after it abandoned this one.
+  Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,
@@ -80,8 +101,10 @@ struct alignas(128) SlotHeader {
            decode_field(SlotField::kIsSealed) != 0;
   }
   bool is_released() const { return load_field(SlotField::kIsReleased) != 0; }
-  std::uint32_t load_process_id() const { return worker_process_id.load() & ~kAbandonedAloneFlag; }
-  bool is_abandoned_alone() const { return (worker_process_id.load() & kAbandonedAloneFlag) != 0; }
+  bool was_abandoned_before(const SlotHeader& other) const {
+    return abandonment_epoch.load() != 0 &&
+           abandonment_epoch.load() <= other.acquisition_epoch.load();
+  }
   bool has_open_offer() const {
     return offer_token.load() != 0 && load_delivery_count() < offered_delivery_count.load();
   }

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "shm/frame_file.h"
+#include "shm/loss_observer.h"
 #include "shm/notifier.h"
 #include "shm/sync_tracker.h"
 #include "tfb/recording.h"
@@ -59,7 +60,7 @@ class FrameStore::Implementation {
         receiver_notifier(Notifier::create_pipe(options.data_directory / kReceiverNotifierName)),
         worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)),
         awaited_deliveries_(options.slot_count),
-        is_worker_shared_(options.slot_count) {
+        loss_observer_(layout.slots) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
     if ((options.slot_bytes >= kMinPrefaultSlotBytes || options.prefaults_small_slots) &&
         !is_sync_required) {
@@ -104,7 +105,8 @@ class FrameStore::Implementation {
     slot.store_field(SlotField::kDeliveryCount, delivery_count);
     slot.offered_delivery_count.store(delivery_count + 1);
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
-    is_worker_shared_[index] = false;
+    slot.acquisition_epoch.store(0);
+    slot.abandonment_epoch.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
     awaited_deliveries_[index] = delivery_count + 1;
@@ -127,7 +129,7 @@ class FrameStore::Implementation {
     SlotHeader& slot = get_slot(index);
     check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
     slot.store_field(SlotField::kIsSealed, 0);
-    is_worker_shared_[index] = false;
+    loss_observer_.clear_slot(index);
   }
 
   std::filesystem::path quarantine_slot(SlotIndex index,
@@ -158,19 +160,18 @@ class FrameStore::Implementation {
     receiver_notifier.clear_signal();
     std::vector<SlotEvent> events;
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+      add_survival_event(index, events);
       if (!has_delivery_ended(index)) continue;
       SlotHeader& slot = get_slot(index);
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
-      const bool is_released = slot.is_released();
-      const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
-      if (!is_released) mark_slots_of_same_worker(index);
-      const bool is_shared = !is_released && is_worker_shared_[index] && !slot.is_abandoned_alone();
-      if (!is_released && !is_shared && lost_count < slot.load_delivery_count()) {
-        slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
+      if (slot.is_released()) {
+        events.push_back({SlotEvent::Kind::kReleased, index});
+        continue;
       }
-      events.push_back({is_released ? SlotEvent::Kind::kReleased : SlotEvent::Kind::kWorkerLost,
-                        index, is_shared});
+      events.push_back({SlotEvent::Kind::kWorkerLost, index,
+                        loss_observer_.record_loss(index, get_acquired_slot_mask())});
+      add_survival_event(index, events);
     }
     // A worker may have exited after it cleared the signal and before it acquired the slot.
     if (std::ranges::any_of(layout.slots, &SlotHeader::has_open_offer)) {
@@ -260,16 +261,21 @@ class FrameStore::Implementation {
     return is_intact || is_locked ? std::optional(stored) : std::nullopt;
   }
 
-  // The frames of one worker may end in separate polls, so the first one marks them all.
-  void mark_slots_of_same_worker(SlotIndex lost_index) {
-    const std::uint32_t process_id = get_slot(lost_index).load_process_id();
+  SlotMask get_acquired_slot_mask() const {
+    SlotMask mask = 0;
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
       const SlotHeader& slot = get_slot(index);
       const auto awaited = awaited_deliveries_[index];
-      if (awaited && slot.load_delivery_count() >= *awaited && !slot.is_released() &&
-          slot.load_process_id() == process_id) {
-        is_worker_shared_[index] = is_worker_shared_[lost_index] = true;
+      if (awaited && slot.load_delivery_count() >= *awaited && !slot.is_released()) {
+        mask |= get_slot_bit(index);
       }
+    }
+    return mask;
+  }
+
+  void add_survival_event(SlotIndex index, std::vector<SlotEvent>& events) {
+    if (const auto survival = loss_observer_.take_survival(index)) {
+      events.push_back({SlotEvent::Kind::kWorkerSurvived, index, {}, *survival});
     }
   }
 
@@ -284,7 +290,7 @@ class FrameStore::Implementation {
   const std::int64_t process_token_ = generate_process_token();
   // For a slot that is offered or held: the delivery_count from which it counts as acquired.
   std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
-  std::vector<bool> is_worker_shared_;  // For SlotEvent, until the slot's next offer.
+  LossObserver loss_observer_;
   std::uint64_t offer_sequence_ = 0;
   mutable SyncTracker sync_tracker_;
 };

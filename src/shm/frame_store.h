@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/buffer_content.h"
+#include "protocol/worker_loss.h"
 #include "protocol/worker_report.h"
 #include "tfb/frame_view.h"
 
@@ -25,14 +26,26 @@ struct FrameStoreOptions {
 
 struct SlotEvent {
   enum class Kind : std::uint8_t {
-    kReleased,    // For Receiver::release_slot.
-    kWorkerLost,  // For Receiver::record_worker_loss.
+    kReleased,
+    kWorkerLost,
+    kWorkerSurvived,
   };
   Kind kind{};
   SlotIndex slot_index = 0;
-  // For kWorkerLost: the worker's process held another frame too, which may be the cause.
-  bool is_worker_shared = false;
+  WorkerLoss loss;          // For kWorkerLost.
+  WorkerSurvival survival;  // For kWorkerSurvived.
   bool operator==(const SlotEvent&) const = default;
+
+  void apply_to(auto& receiver) const {
+    switch (kind) {
+      case Kind::kReleased:
+        return receiver.release_slot(slot_index);
+      case Kind::kWorkerLost:
+        return receiver.record_worker_loss(slot_index, loss);
+      case Kind::kWorkerSurvived:
+        return receiver.record_worker_survival(slot_index, survival);
+    }
+  }
 };
 
 // Workers map the buffer read-only, and hold a slot through a file lock that the kernel drops when

@@ -81,7 +81,6 @@ def test_resize_succeeds_beside_an_idle_consumer_if_only_one_buffer_fits(tmp_pat
     check_known_issue((exit_status, lacks_space), expected=(None, False), defective=(1, True))
 
 
-@mark_known_issue("a replay does not deliver a frame alone after exits with another frame")
 def test_replay_does_not_fail_a_healthy_frame_with_its_batch(tmp_path):
     script = """
 import os, sys, tfb
@@ -104,7 +103,7 @@ while True:
             worker.wait()
         report = json.load(replay.stdout)
     counts = (report["released_frame_count"], report["failed_frame_count"])
-    check_known_issue(counts, expected=(1, 1), defective=(0, 2))
+    assert counts == (1, 1)
 
 
 @mark_known_issue("a producer notices the deletion of its buffer only every 0.1 s")

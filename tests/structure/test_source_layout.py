@@ -24,7 +24,7 @@ DIRECT_DEPENDENCIES = {
     "shm": "recording",
     "client": "shm",
     "client/c_api": "client",
-    "recording/replay": "client",
+    "recording/replay": "client receiver",
     "net": "base",
     "metrics": "net",
     "config": "net protocol",

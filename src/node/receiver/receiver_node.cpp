@@ -163,12 +163,10 @@ class ReceiverNode final : ReceiverOutput {
       has_deleted_file_ = store_.has_deleted_file();
     }
     for (const SlotEvent& event : store_.poll_events()) {
-      if (event.kind == SlotEvent::Kind::kReleased) {
-        receiver_.release_slot(event.slot_index);
-      } else {
+      if (event.kind == SlotEvent::Kind::kWorkerLost) {
         log_warning("worker_lost", {{"slot_index", event.slot_index}});
-        receiver_.record_worker_loss(event.slot_index, event.is_worker_shared);
       }
+      event.apply_to(receiver_);
     }
     receiver_.set_worker_status(store_.get_worker_status());
   }

@@ -1,1 +1,1 @@
-tfb_add_library(replay tfb_client)
+tfb_add_library(replay tfb_client tfb_receiver)

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "base/mapped_file.h"
+#include "receiver/standalone_receiver.h"
+#include "receiver/worker_watchdog.h"
 #include "recording/replay/replay.h"
 #include "shm/frame_layout.h"
 #include "shm/frame_store.h"
@@ -58,27 +60,53 @@ FrameStoreOptions make_store_options(const LoadedRecording& recording,
   return options;
 }
 
-class LocalReplay {
+std::vector<SlotIndex> list_held_slots(const FrameStore& store) {
+  std::vector<SlotIndex> indices;
+  for (const StoredSlot& stored : store.get_stored_slots()) {
+    if (stored.state == StoredSlotState::kHeld) indices.push_back(stored.slot_index);
+  }
+  return indices;
+}
+
+// No processing time is declared. A worker with one frame counts as hung after half of `timeout`.
+double get_capacity_hz(Duration timeout) {
+  return WorkerWatchdog::kTimeoutFactor / to_seconds(std::max<Duration>(timeout / 2, 1s));
+}
+
+class LocalReplay : public StandaloneReceiver {
  public:
-  explicit LocalReplay(const FrameStoreOptions& options) : store_(options) {
-    for (const StoredSlot& stored : store_.get_stored_slots()) {
-      if (stored.state == StoredSlotState::kHeld) delivery_counts_[stored.slot_index] = kInherited;
+  LocalReplay(const LoadedRecording& recording, FrameStore& store, Duration timeout)
+      : StandaloneReceiver(kSlotCount, get_capacity_hz(timeout), kMaxDeliveryCount,
+                           list_held_slots(store)),
+        recording_(recording),
+        store_(store),
+        timeout_(timeout) {}
+
+  // Returns false after `timeout` in which the workers could have acted, and have not.
+  bool wait_until(const std::function<bool()>& is_done) {
+    TimePoint deadline = get_deadline_after(timeout_);
+    while (true) {
+      const std::vector<SlotEvent> events = store_.poll_events();
+      for (const SlotEvent& event : events) event.apply_to(get_receiver());
+      const WorkerStatus status = store_.get_worker_status();
+      get_receiver().set_worker_status(status);
+      advance_time(std::chrono::steady_clock::now());
+      if (is_done()) return true;
+      const std::size_t frame_count = kSlotCount - get_receiver().get_counters().free_slot_count;
+      const bool withholds_frame =
+          !status.is_absent && !status.has_open_offer && frame_count > status.held_slots.size();
+      if (!events.empty() || withholds_frame) deadline = get_deadline_after(timeout_);
+      if (std::chrono::steady_clock::now() >= deadline) return false;
+      pollfd request{.fd = store_.get_event_descriptor(), .events = POLLIN};
+      poll(&request, 1, /*timeout_ms=*/100);
     }
   }
 
-  // These return false after `timeout` without a release.
-  bool wait_for_free_slot(Duration timeout) {
-    return wait_until(timeout, [&] { return std::ranges::count(delivery_counts_, 0) > 0; });
-  }
-  bool wait_for_results(std::uint64_t frame_count, Duration timeout) {
-    return wait_until(timeout, [&] {
-      return result.released_frame_count + result.failed_frame_count == frame_count;
-    });
-  }
+  LocalReplayResult result;
 
-  void offer_frame(const FrameView& frame) {
-    const auto index =
-        static_cast<SlotIndex>(std::ranges::find(delivery_counts_, 0) - delivery_counts_.begin());
+ private:
+  void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
+    const FrameView& frame = recording_.get_frame(frame_index);
     std::vector<PieceLocation> locations;
     std::uint64_t offset_bytes = 0;
     for (const PieceView& piece : frame.pieces) {
@@ -88,48 +116,21 @@ class LocalReplay {
       offset_bytes += get_aligned_size(piece.payload.size());
     }
     store_.seal_slot(index, {frame.run_id, frame.frame_id}, locations);
-    // Every recorded frame was offered to a worker, and a failed one was processed in part.
+  }
+
+  // Every recorded frame was offered to a worker, and a failed one was processed in part.
+  void offer_slot(SlotIndex index, bool /*is_possible_redelivery*/) override {
     store_.offer_slot(index, /*is_possible_redelivery=*/true);
-    delivery_counts_[index] = 1;
+  }
+  bool withdraw_slot(SlotIndex index) override { return store_.withdraw_slot(index); }
+  void clear_slot(SlotIndex index) override { store_.clear_slot(index); }
+  void finish_frame(std::uint64_t /*frame_index*/, bool is_released) override {
+    ++(is_released ? result.released_frame_count : result.failed_frame_count);
   }
 
-  LocalReplayResult result;
-
- private:
-  // In delivery_counts_: a worker holds the slot with a frame of an earlier replay.
-  static constexpr std::uint32_t kInherited = UINT32_MAX;
-
-  bool wait_until(Duration timeout, const std::function<bool()>& is_done) {
-    TimePoint deadline = get_deadline_after(timeout);
-    while (true) {
-      for (const SlotEvent& event : store_.poll_events()) {
-        apply_event(event);
-        deadline = get_deadline_after(timeout);
-      }
-      if (is_done()) return true;
-      if (std::chrono::steady_clock::now() >= deadline) return false;
-      pollfd request{.fd = store_.get_event_descriptor(), .events = POLLIN};
-      poll(&request, 1, /*timeout_ms=*/100);
-    }
-  }
-
-  void apply_event(const SlotEvent& event) {
-    const bool is_released = event.kind == SlotEvent::Kind::kReleased;
-    std::uint32_t& delivery_count = delivery_counts_[event.slot_index];
-    if (!is_released && delivery_count < kMaxDeliveryCount) {
-      ++delivery_count;
-      store_.offer_slot(event.slot_index, /*is_possible_redelivery=*/true);
-      return;
-    }
-    if (delivery_count != kInherited) {
-      ++(is_released ? result.released_frame_count : result.failed_frame_count);
-    }
-    store_.clear_slot(event.slot_index);
-    delivery_count = 0;
-  }
-
-  FrameStore store_;
-  std::array<std::uint32_t, kSlotCount> delivery_counts_{};  // 0 for a free slot.
+  const LoadedRecording& recording_;
+  FrameStore& store_;
+  Duration timeout_;
 };
 
 }  // namespace
@@ -139,15 +140,19 @@ LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
                                       const std::filesystem::path& data_directory) {
   const FileDescriptor lock = lock_replay_directory(data_directory);
   discard_earlier_frames(data_directory / kFrameBufferName);
-  LocalReplay replay(make_store_options(recording, data_directory));
+  FrameStore store(make_store_options(recording, data_directory));
+  LocalReplay replay(recording, store, options.timeout);
   TimePoint due_time = std::chrono::steady_clock::now();
   for (std::uint64_t index = 0; index < options.frame_count; ++index) {
     std::this_thread::sleep_until(due_time);
-    if (!replay.wait_for_free_slot(options.timeout)) return replay.result;
-    replay.offer_frame(recording.get_frame(index));
+    if (!replay.wait_until([&] { return replay.has_free_slot(); })) return replay.result;
+    replay.add_frame(index, std::chrono::steady_clock::now());
     due_time = std::max(due_time + options.frame_period, std::chrono::steady_clock::now());
   }
-  replay.wait_for_results(options.frame_count, options.timeout);
+  replay.wait_until([&] {
+    return replay.result.released_frame_count + replay.result.failed_frame_count ==
+           options.frame_count;
+  });
   return replay.result;
 }
 

@@ -39,7 +39,7 @@ struct ReplayOptions {
 
 struct LocalReplayResult {
   std::uint64_t released_frame_count = 0;
-  std::uint64_t failed_frame_count = 0;  // Workers exited with them at every delivery.
+  std::uint64_t failed_frame_count = 0;  // As on a receiver that has no second one.
 };
 
 // Stands in for a receiver in data_directory, which is new, empty, or from an earlier replay.

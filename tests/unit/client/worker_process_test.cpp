@@ -1,5 +1,4 @@
 // What the receiver learns about the process that holds a slot.
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 
 #include "frame_fixture.h"
@@ -8,9 +7,14 @@ namespace tfb {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
-SlotEvent make_loss(SlotIndex slot_index, bool is_worker_shared) {
-  return {SlotEvent::Kind::kWorkerLost, slot_index, is_worker_shared};
+SlotEvent make_loss(SlotIndex slot_index, WorkerLoss loss = {}) {
+  return {SlotEvent::Kind::kWorkerLost, slot_index, loss};
+}
+
+SlotEvent make_survival(SlotIndex slot_index, WorkerSurvival survival = {}) {
+  return {SlotEvent::Kind::kWorkerSurvived, slot_index, {}, survival};
 }
 
 TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerInTheReceiversPidNamespace) {
@@ -33,50 +37,27 @@ TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerInTheReceiversPidNamespace) {
   EXPECT_EQ(status, 0);
 }
 
-TEST_F(FrameBufferTest, LossIsSharedIfTheProcessHeldAnotherFrame) {
+TEST_F(FrameBufferTest, LossNamesTheOtherFramesOfItsProcess) {
   for (SlotIndex index = 0; index < 3; ++index) offer_frame(index, index);
+  FrameConsumer other_consumer(directory.get_path());
   std::optional<AcquiredFrame> first = consumer->acquire_frame(0s);
-  std::optional<AcquiredFrame> second = consumer->acquire_frame(0s);
+  std::optional<AcquiredFrame> second = other_consumer.acquire_frame(0s);
   ChildProcess([&] {
     std::ignore = FrameConsumer(directory.get_path()).acquire_frame(0s).has_value();
   }).wait_for_status();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(2, false)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(2)));
   first.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)})));
   second.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, true)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1)));
 
-  store->offer_slot(0, true);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false)));
-  EXPECT_EQ(store.emplace(options).get_stored_slots().at(0).lost_worker_count, 1);
+  const auto& slots = store.emplace(options).get_stored_slots();
+  EXPECT_EQ(slots.at(0).lost_worker_count, 0);
+  EXPECT_EQ(slots.at(1).lost_worker_count, 0);
+  EXPECT_EQ(slots.at(2).lost_worker_count, 1);
 }
 
-TEST_F(FrameBufferTest, AbandonedFrameIsNotSharedWithAnotherConsumerOfTheProcess) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  const auto held = consumer->acquire_frame(0s);
-  ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s).has_value());
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, false)));
-}
-
-TEST_F(FrameBufferTest, FramesThatOneConsumerAbandonsBeforeOnePollAreShared) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
-  for (auto& frame : frames) frame.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true), make_loss(1, true)));
-}
-
-TEST_F(FrameBufferTest, FramesThatAreAbandonedAfterOneOfAnotherConsumerAreShared) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  FrameConsumer other_consumer(directory.get_path());
-  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
-  frames[0].reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false)));
-  frames[1].reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, true)));
-}
-
-TEST_F(FrameBufferTest, KnownIssueHealthyFrameThatAnExitAbandonsFirstIsNotShared) {
+TEST_F(FrameBufferTest, FramesThatAnExitAbandonsOneAtATimeHaveNoSurvivingWorker) {
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   ChildProcess([&] {
     std::array consumers{FrameConsumer(directory.get_path()), FrameConsumer(directory.get_path())};
@@ -84,19 +65,72 @@ TEST_F(FrameBufferTest, KnownIssueHealthyFrameThatAnExitAbandonsFirstIsNotShared
     for (auto& frame : frames) frame.reset();
     _exit(1);
   }).wait_for_status();
-  const auto events = store->poll_events();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(events, ElementsAre(make_loss(0, true), make_loss(1, true))),
-                          "element #0");
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)}), make_loss(1)));
 }
 
-TEST_F(FrameBufferTest, KnownIssueCorruptFramesOfTwoThreadsAreShared) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+TEST_F(FrameBufferTest, OnlyTheConsumerThatAbandonedAFrameShowsThatItsWorkerSurvived) {
   FrameConsumer other_consumer(directory.get_path());
-  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
-  for (auto& frame : frames) frame.reset();  // The process continues.
-  const auto events = store->poll_events();
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(events, ElementsAre(make_loss(0, false), make_loss(1, false))), "element #1");
+  offer_frame(0, 10);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  offer_frame(1, 11);
+  ASSERT_TRUE(other_consumer.acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
+
+  EXPECT_FALSE(consumer->acquire_frame(0s));
+  EXPECT_TRUE(is_readable(store->get_event_descriptor()));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0)));
+  EXPECT_THAT(store->poll_events(), IsEmpty());
+}
+
+TEST_F(FrameBufferTest, FrameThatIsAcquiredAfterAnAbandonmentAndBeforeThePollDoesNotOverlap) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0)));
+  frame.reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
+}
+
+TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
+  for (auto& frame : frames) frame.reset();
+  ASSERT_EQ(store->poll_events().size(), 2);
+  EXPECT_FALSE(consumer->acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.is_of_batch = true}),
+                                                make_survival(1, {.is_of_batch = true})));
+}
+
+TEST_F(FrameBufferTest, WorkerThatReplacesItsConsumerHasSurvived) {
+  offer_frame(0, 10);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  consumer.emplace(directory.get_path());
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0)));
+}
+
+TEST_F(FrameBufferTest, LateSurvivalAppliesOnlyToItsOwnDeliveryAndFrame) {
+  FrameConsumer other_consumer(directory.get_path());
+  seal_frame(0, 10);
+  for (FrameConsumer* worker : {&*consumer, &other_consumer}) {
+    store->offer_slot(0, false);
+    ASSERT_TRUE(worker->acquire_frame(0s));
+    ASSERT_EQ(store->poll_events().size(), 1);
+  }
+  EXPECT_FALSE(consumer->acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.loss_age = 1})));
+
+  seal_frame(0, 11);
+  for (int count = 0; count < 2; ++count) {
+    store->offer_slot(0, false);
+    ChildProcess([&] {
+      const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
+      _exit(0);
+    }).wait_for_status();
+    ASSERT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  }
+  EXPECT_FALSE(other_consumer.acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), IsEmpty());
 }
 
 TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
@@ -106,7 +140,7 @@ TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
     const std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
     _exit(0);
   }).wait_for_status();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, true), make_loss(1, true)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)}), make_loss(1)));
 }
 
 TEST_F(FrameBufferTest, ExitsOfContainersWithTheSameProcessIdAreNotShared) {
@@ -123,7 +157,7 @@ TEST_F(FrameBufferTest, ExitsOfContainersWithTheSameProcessIdAreNotShared) {
         }).wait_for_status();
     if (WEXITSTATUS(status) == 2) GTEST_SKIP() << "this process may not create a PID namespace";
   }
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, false), make_loss(1, false)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_loss(1)));
 }
 
 }  // namespace

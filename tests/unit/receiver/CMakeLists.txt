@@ -1,1 +1,1 @@
-tfb_add_test(receiver tfb_receiver)
+tfb_add_test(receiver tfb_receiver tfb_shm)

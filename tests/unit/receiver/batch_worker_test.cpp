@@ -1,6 +1,5 @@
 // Workers that hold several frames, and exit if one of them is corrupt.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -69,9 +68,12 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
     batch_.erase(batch_.begin(), end);
     const bool exits =
         std::ranges::any_of(batch, [&](auto index) { return is_corrupt(ids_[index]); });
+    SlotMask held_slot_mask = 0;
+    for (const SlotIndex index : batch) held_slot_mask |= get_slot_bit(index);
     for (const SlotIndex index : batch) {
+      held_slot_mask &= ~get_slot_bit(index);
       if (exits) {
-        receiver_.record_worker_loss(index, /*is_worker_shared=*/batch.size() > 1);
+        receiver_.record_worker_loss(index, {held_slot_mask});
       } else {
         receiver_.release_slot(index);
         remove_frame(index, released_ids_);
@@ -131,25 +133,12 @@ TEST_P(BatchWorkerTest, OnlyCorruptFramesFailAndEveryFrameEnds) {
   EXPECT_THAT(failed_ids_, testing::Each(testing::Truly(is_corrupt)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Workers, BatchWorkerTest,
-                         testing::Values(BatchCase{}, BatchCase{.max_delivery_count = 1},
-                                         BatchCase{.hung_delivery_number = 1},
-                                         BatchCase{.hung_delivery_number = 3},
-                                         BatchCase{.min_batch_size = 2, .max_batch_size = 2}));
-
-class FixedBatchKnownIssueTest : public BatchWorkerTest {};
-
-// An expected failure: this worker never finishes a frame alone, so no exit identifies its cause.
-TEST_P(FixedBatchKnownIssueTest, HealthyFrameFailsIfEachDeliveryIsWithACorruptOne) {
-  for (int step = 0; step < 20'000; ++step) run_step();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failed_ids_, testing::Each(testing::Truly(is_corrupt)))
-                              << "healthy frame failed",
-                          "healthy frame failed");
-}
-
-INSTANTIATE_TEST_SUITE_P(Workers, FixedBatchKnownIssueTest,
-                         testing::Values(BatchCase{
-                             .max_delivery_count = 1, .min_batch_size = 2, .max_batch_size = 2}));
+INSTANTIATE_TEST_SUITE_P(
+    Workers, BatchWorkerTest,
+    testing::Values(BatchCase{}, BatchCase{.max_delivery_count = 1},
+                    BatchCase{.hung_delivery_number = 1}, BatchCase{.hung_delivery_number = 3},
+                    BatchCase{.min_batch_size = 2, .max_batch_size = 2},
+                    BatchCase{.max_delivery_count = 1, .min_batch_size = 2, .max_batch_size = 2}));
 
 }  // namespace
 }  // namespace tfb

@@ -199,7 +199,7 @@ TEST_F(ReceiverCopiesTest, CorruptFrameIsFetchedAgainInsteadOfFailing) {
 TEST_F(ReceiverCopiesTest, ExitsOnEarlierReceiversCount) {
   start_receiver();
   refetch_frames({{.key = kKey, .attempt = kAttempt, .is_saved = true, .delivery_counts = {2, 0}}});
-  receiver_->record_worker_loss(0, false);
+  receiver_->record_worker_loss(0);
   receiver_->advance_time(now_);
   EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
   EXPECT_EQ(output_.report.workers.deliveries.at(0).counts, (DeliveryCounts{3, 1}));
@@ -230,11 +230,11 @@ TEST_F(ReceiverCopiesTest, ExitsWithSeveralFramesAddUpAcrossMoves) {
   DeliveryCounts counts;
   int exit_count = 0;
   for (; exit_count < 30 && output_.report.workers.exhausted_frames.empty(); ++exit_count) {
-    start_receiver();
+    start_receiver({}, 2);
     receive_view({{.key = kKey, .attempt = kAttempt, .delivery_counts = counts}});
     receiver_->complete_assembly(kAttempt);
     receive_view({{.key = kKey, .is_saved = true, .delivery_counts = counts}});
-    receiver_->record_worker_loss(0, /*is_worker_shared=*/true);
+    receiver_->record_worker_loss(0, {.held_slot_mask = get_slot_bit(1)});
     receiver_->advance_time(now_);
     for (const auto& delivery : output_.report.workers.deliveries) counts = delivery.counts;
   }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/worker_loss.h"
+#include "shm/frame_layout.h"
+
+namespace tfb {
+
+// Reads from the slot headers what the workers' processes did before and after a lost delivery.
+class LossObserver {
+ public:
+  explicit LossObserver(std::span<SlotHeader> slots) : slots_(slots), records_(slots.size()) {}
+
+  // `acquired_slot_mask` has the other unreleased deliveries whose end is not reported yet. Raises
+  // SlotField::kLostWorkerCount if the process has had no other frame that could be the cause.
+  WorkerLoss record_loss(SlotIndex slot_index, SlotMask acquired_slot_mask);
+  // Returns a value, once, if a worker has survived a recorded loss.
+  std::optional<WorkerSurvival> take_survival(SlotIndex slot_index);
+  void clear_slot(SlotIndex slot_index) { records_[slot_index] = {}; }
+
+ private:
+  // Far more than the processes that can lose a frame while one other process exits.
+  static constexpr std::size_t kMaxProcessCount = 1024;
+
+  struct SlotRecord {
+    // WorkerLoss::follows_loss of the current delivery, from its process's first loss during it.
+    std::optional<bool> follows_loss;
+    std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
+    std::uint8_t survived_delivery_count = 0;
+  };
+
+  std::span<SlotHeader> slots_;
+  std::vector<SlotRecord> records_;
+  std::deque<std::uint32_t> process_ids_;  // Those with a loss, by the time of their latest one.
+};
+
+}  // namespace tfb

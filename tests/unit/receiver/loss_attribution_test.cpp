@@ -1,0 +1,334 @@
+// Random workers on corrupt frames, against the receiver's logic and its reading of the slots.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+#include <random>
+#include <set>
+
+#include "receiver/standalone_receiver.h"
+#include "shm/loss_observer.h"
+
+namespace tfb {
+namespace {
+
+constexpr Duration kStep = 50ms;
+constexpr std::uint64_t kFrameCount = 80;
+constexpr unsigned kSeedCount = 90;
+
+// What a worker does when its batch has a corrupt frame.
+enum class ErrorStyle : std::uint8_t {
+  kCrash,         // The process exits at once.
+  kUnwind,        // Its threads continue briefly, abandon their frames in any order, and it exits.
+  kDelayedExit,   // The thread abandons its batch and ends. The others continue until the exit.
+  kCatchAndExit,  // The same, but the thread continues too.
+  kStopFlag,      // Each thread abandons what it holds or acquires next, and ends.
+  kAbandonBatch,  // The thread abandons its batch, and continues after a pause.
+  kAbandonFrame,  // The same, but it releases the healthy frames.
+};
+
+struct FarmOptions {
+  ErrorStyle style{};
+  std::uint32_t max_delivery_count = 3;
+  std::uint32_t slot_count = 6;
+  std::size_t process_count = 1;
+  std::size_t thread_count = 1;
+  std::size_t min_batch_size = 1;
+  std::size_t max_batch_size = 1;
+  Duration max_pause{};
+};
+
+// One receiver and its workers. Frames arrive as fast as slots become free.
+class Farm : public StandaloneReceiver {
+ public:
+  Farm(const FarmOptions& options, std::set<std::uint64_t> corrupt_frames, std::mt19937& random)
+      : StandaloneReceiver(options.slot_count, /*capacity_hz=*/2, options.max_delivery_count, {}),
+        options_(options),
+        corrupt_frames_(std::move(corrupt_frames)),
+        random_(random),
+        processes_(options.process_count) {}
+
+  // Healthy frames follow the last corrupt one, because a worker may need them to fill a batch.
+  void run_until_finished() {
+    const TimePoint deadline = now_ + 2h;
+    for (; finished_count_ < kFrameCount && now_ < deadline; now_ += kStep) {
+      if (has_free_slot()) add_frame(next_frame_index_++, now_);
+      for (Process& process : processes_) run_process(process);
+      poll_workers();
+      advance_time(now_);
+    }
+    EXPECT_EQ(finished_count_, kFrameCount);
+  }
+
+  std::set<std::uint64_t> failed_frames;
+  std::size_t delayed_frame_count = 0;  // Those whose first offer has waited.
+  std::uint32_t max_delivery_count = 0;
+
+ private:
+  struct Thread {
+    std::vector<SlotIndex> batch;
+    std::vector<DeliveryToken> abandoned_deliveries;
+    std::optional<TimePoint> finish_time;
+    TimePoint resume_time{};
+    TimePoint cancel_time = kNever;
+  };
+  struct Process {
+    std::uint32_t id = 0;
+    std::vector<Thread> threads;  // Empty until start_time.
+    TimePoint start_time{};
+    TimePoint exit_time = kNever;
+  };
+
+  Duration draw_duration(Duration maximum) {
+    return kStep * static_cast<int>(random_() % (maximum / kStep + 1));
+  }
+
+  void run_process(Process& process) {
+    if (process.threads.empty() && now_ >= process.start_time) {
+      process = {++process_id_, std::vector<Thread>(options_.thread_count)};
+    }
+    for (Thread& thread : process.threads) {
+      if (now_ >= process.exit_time) break;
+      const bool is_stopped = options_.style == ErrorStyle::kStopFlag &&
+                              process.exit_time != kNever && !thread.batch.empty();
+      if (is_stopped || now_ >= thread.cancel_time) end_thread(thread);
+      if (now_ >= thread.finish_time.value_or(kNever)) finish_batch(process, thread);
+      if (!thread.finish_time && now_ >= thread.resume_time && now_ < process.exit_time) {
+        acquire_frames(process, thread);
+      }
+    }
+    if (now_ < process.exit_time) return;
+    for (Thread& thread : process.threads) end_thread(thread);
+    process = {.start_time = now_ + draw_duration(1s)};
+  }
+
+  void acquire_frames(const Process& process, Thread& thread) {
+    const std::uint64_t flag =
+        thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
+    for (const DeliveryToken token : std::exchange(thread.abandoned_deliveries, {})) {
+      slots_[token.get_slot_index()].survived_delivery.store(token.word | flag);
+    }
+    for (; !offers_.empty() && thread.batch.size() < options_.max_batch_size; offers_.pop_front()) {
+      SlotHeader& slot = slots_[offers_.front()];
+      slot.worker_process_id.store(process.id);
+      slot.acquisition_epoch.store(abandonment_count_);
+      slot.abandonment_epoch.store(0);
+      slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
+      max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
+      acquired_slot_mask_ |= get_slot_bit(offers_.front());
+      thread.batch.push_back(offers_.front());
+    }
+    if (thread.batch.size() >= options_.min_batch_size)
+      thread.finish_time = now_ + draw_duration(1s);
+  }
+
+  bool is_corrupt(SlotIndex index) const {
+    return corrupt_frames_.contains(slots_[index].frame_id.load());
+  }
+
+  void finish_batch(Process& process, Thread& thread) {
+    const bool has_error =
+        std::ranges::any_of(thread.batch, std::bind_front(&Farm::is_corrupt, this));
+    thread.finish_time.reset();
+    if (has_error) handle_error(process, thread);
+    if (thread.resume_time == kNever) return;
+    for (const SlotIndex index : std::exchange(thread.batch, {})) {
+      if (has_error && (is_corrupt(index) || options_.style != ErrorStyle::kAbandonFrame)) {
+        abandon_frame(thread, index);
+      } else {
+        acquired_slot_mask_ &= ~get_slot_bit(index);
+        get_receiver().release_slot(index);
+      }
+    }
+  }
+
+  void handle_error(Process& process, Thread& thread) {
+    const auto exit_after = [&](Duration delay) {
+      process.exit_time = std::min(process.exit_time, now_ + delay);
+    };
+    switch (options_.style) {
+      case ErrorStyle::kCrash:
+        thread.resume_time = kNever;
+        return exit_after(0s);
+      case ErrorStyle::kUnwind:
+        thread.resume_time = kNever;
+        for (Thread& other : process.threads) {
+          other.cancel_time = std::min(other.cancel_time, now_ + draw_duration(300ms));
+        }
+        return exit_after(300ms + draw_duration(1s));
+      case ErrorStyle::kDelayedExit:
+      case ErrorStyle::kStopFlag:
+        end_thread(thread);
+        return exit_after(draw_duration(2s));
+      case ErrorStyle::kCatchAndExit:
+        return exit_after(draw_duration(2s));
+      case ErrorStyle::kAbandonBatch:
+      case ErrorStyle::kAbandonFrame:
+        thread.resume_time = now_ + draw_duration(options_.max_pause);
+    }
+  }
+
+  void abandon_frame(Thread& thread, SlotIndex index) {
+    SlotHeader& slot = slots_[index];
+    slot.abandonment_epoch.store(++abandonment_count_);
+    thread.abandoned_deliveries.push_back(
+        DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()));
+    lost_slot_mask_ |= get_slot_bit(index);
+  }
+
+  void end_thread(Thread& thread) {
+    for (const SlotIndex index : thread.batch) abandon_frame(thread, index);
+    thread = {.resume_time = kNever};
+  }
+
+  void poll_workers() {
+    WorkerStatus status{
+        .is_absent = std::ranges::all_of(processes_, [](auto& p) { return p.threads.empty(); }),
+        .has_open_offer = !offers_.empty()};
+    for (SlotIndex index = 0; index < slots_.size(); ++index) {
+      poll_survival(index);
+      if ((lost_slot_mask_ & get_slot_bit(index)) != 0) {
+        acquired_slot_mask_ &= ~get_slot_bit(index);
+        get_receiver().record_worker_loss(index, observer_.record_loss(index, acquired_slot_mask_));
+        poll_survival(index);
+      }
+      if ((acquired_slot_mask_ & get_slot_bit(index)) != 0) status.held_slots.push_back({index});
+    }
+    lost_slot_mask_ = 0;
+    get_receiver().set_worker_status(status);
+  }
+
+  void poll_survival(SlotIndex index) {
+    if (const auto survival = observer_.take_survival(index)) {
+      get_receiver().record_worker_survival(index, *survival);
+    }
+  }
+
+  void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
+    slots_[index].seal_frame(make_frame_header(1, frame_index, {}));
+    seal_times_[index] = now_;
+  }
+  void offer_slot(SlotIndex index, bool is_possible_redelivery) override {
+    delayed_frame_count += !is_possible_redelivery && now_ > seal_times_[index];
+    offers_.push_back(index);
+  }
+  bool withdraw_slot(SlotIndex index) override { return std::erase(offers_, index) > 0; }
+  void clear_slot(SlotIndex index) override { observer_.clear_slot(index); }
+  void finish_frame(std::uint64_t frame_index, bool is_released) override {
+    finished_count_ += frame_index < kFrameCount;
+    if (!is_released) failed_frames.insert(frame_index);
+  }
+
+  FarmOptions options_;
+  std::set<std::uint64_t> corrupt_frames_;
+  std::mt19937& random_;
+  std::vector<Process> processes_;
+  std::vector<SlotHeader> slots_ = std::vector<SlotHeader>(options_.slot_count);
+  LossObserver observer_{slots_};
+  std::array<TimePoint, kMaxSlotCount> seal_times_{};
+  std::deque<SlotIndex> offers_;
+  SlotMask acquired_slot_mask_ = 0;
+  SlotMask lost_slot_mask_ = 0;
+  TimePoint now_{1h};
+  std::uint32_t process_id_ = 0;
+  std::uint32_t abandonment_count_ = 0;
+  std::uint64_t next_frame_index_ = 0;
+  std::uint64_t finished_count_ = 0;
+};
+
+// A burst of up to 8 frames, and up to a fifth of the others.
+std::set<std::uint64_t> draw_corrupt_frames(std::mt19937& random) {
+  const std::uint64_t burst_start = random() % kFrameCount;
+  const std::uint64_t burst_end = burst_start + random() % 9;
+  const std::uint64_t percentage = random() % 21;
+  std::set<std::uint64_t> frames;
+  for (std::uint64_t index = 0; index < kFrameCount; ++index) {
+    if (random() % 100 < percentage || (index >= burst_start && index < burst_end)) {
+      frames.insert(index);
+    }
+  }
+  return frames;
+}
+
+class LossAttributionTest : public testing::TestWithParam<ErrorStyle> {};
+
+TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    const FarmOptions options{.style = GetParam(),
+                              .max_delivery_count = 1 + seed % 3,
+                              .slot_count = random() % 2 == 0 ? 6U : 16U,
+                              .process_count = 1 + random() % 2,
+                              .thread_count = 1 + random() % 4,
+                              .max_batch_size = 1 + random() % 3,
+                              .max_pause = random() % 2 == 0 ? 0s : 3s};
+    const auto corrupt_frames = draw_corrupt_frames(random);
+    Farm farm(options, corrupt_frames, random);
+    farm.run_until_finished();
+    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    const std::uint32_t factor = options.max_delivery_count == 1 ? 8 : 4;
+    EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;
+  }
+}
+
+// Dense corrupt frames can leave no healthy pair in the slots; see the last test.
+TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFailIfTheWorkerTakesOnlyPairs) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    std::set<std::uint64_t> corrupt_frames;
+    for (std::uint64_t index = random() % 5; index < kFrameCount; index += 5 + random() % 10) {
+      corrupt_frames.insert(index);
+    }
+    Farm farm({.style = GetParam(), .min_batch_size = 2, .max_batch_size = 2}, corrupt_frames,
+              random);
+    farm.run_until_finished();
+    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Styles, LossAttributionTest,
+                         testing::Values(ErrorStyle::kCrash, ErrorStyle::kUnwind,
+                                         ErrorStyle::kDelayedExit, ErrorStyle::kCatchAndExit,
+                                         ErrorStyle::kStopFlag, ErrorStyle::kAbandonBatch,
+                                         ErrorStyle::kAbandonFrame));
+
+TEST(LossAttribution, ProcessesWithOneFrameGetNoExtraDeliveryAndNoNewFrameWaits) {
+  for (const ErrorStyle style :
+       {ErrorStyle::kCrash, ErrorStyle::kUnwind, ErrorStyle::kAbandonFrame}) {
+    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+      std::mt19937 random(seed);
+      Farm farm({.style = style, .process_count = 4}, draw_corrupt_frames(random), random);
+      farm.run_until_finished();
+      EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
+      EXPECT_LE(farm.max_delivery_count, 3) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(LossAttribution, NoNewFrameWaitsForTwoCorruptFramesOfThreadsThatContinue) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm({.style = ErrorStyle::kAbandonFrame, .thread_count = 4}, {10, 11}, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10, 11)) << "seed=" << seed;
+    EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
+  }
+}
+
+// An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no
+// order of deliveries can identify it.
+TEST(LossAttribution, KnownIssueHealthyFrameAmongOnlyCorruptOnesFailsWithFullBatches) {
+  std::size_t failure_count = 0;
+  for (std::uint64_t healthy_index = 0; healthy_index < 6; ++healthy_index) {
+    std::set<std::uint64_t> corrupt_frames{0, 1, 2, 3, 4, 5};
+    corrupt_frames.erase(healthy_index);
+    std::mt19937 random(1);
+    Farm farm({.min_batch_size = 2, .max_batch_size = 2}, corrupt_frames, random);
+    farm.run_until_finished();
+    failure_count += farm.failed_frames.contains(healthy_index);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+}  // namespace
+}  // namespace tfb
