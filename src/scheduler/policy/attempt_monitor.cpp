@@ -15,7 +15,8 @@ AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController
       probe_interval_(context.timing.stall_timeout),
       progress_time_(context.term_start_time),
       save_time_(context.term_start_time - context.farm.get_estimates().time_since_save),
-      check_time_(context.term_start_time) {}
+      check_time_(context.term_start_time),
+      pause_end_time_(context.term_start_time) {}
 
 void AttemptMonitor::add_attempt(AttemptId id, FrameKey key, ReceiverId receiver_id,
                                  std::uint64_t frame_bytes, TimePoint now) {
@@ -126,6 +127,7 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   if (entry == attempts_.end()) return {};
   Attempt& attempt = entry->second;
   progress_time_ = report_time_ = now;
+  senders_.record_save();
   silent_receiver_.reset();
   attempt.sample.save_interval = now - std::exchange(save_time_, now);
   probe_interval_ = context_.timing.stall_timeout;
@@ -174,8 +176,25 @@ void AttemptMonitor::remove_attempt(AttemptId id) {
   if (auto node = attempts_.extract(id)) set_in_window(node.mapped(), false);
 }
 
+Duration AttemptMonitor::find_least_available_time() const {
+  Duration least_time = context_.timing.get_drop_age();
+  for (const auto& [id, attempt] : attempts_) {
+    if (!attempt.is_in_window) continue;
+    least_time = std::min(least_time, context_.get_drop_time(attempt.key) - attempt.start_time);
+  }
+  return least_time;
+}
+
 TimePoint AttemptMonitor::get_outage_end_time() const {
-  return std::max({stall_time_, senders_.get_outage_time(), context_.farm.get_restart_time()});
+  return std::max({stall_time_, senders_.get_outage_time(), get_pause_end_time()});
+}
+
+// A leader that is short of CPU stalls so often that no attempt would give a sample.
+TimePoint AttemptMonitor::get_pause_end_time() const {
+  const FarmMonitor& farm = context_.farm;
+  const bool is_long =
+      farm.get_restart_time() - farm.get_stall_start_time() > farm.get_sender_timeout();
+  return is_long ? farm.get_restart_time() : pause_end_time_;
 }
 
 // Until when the silence of its senders explains the lag of an attempt whose receiver is alive.
@@ -197,9 +216,11 @@ TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
 }
 
 // How much later the attempt is than the latest saved one was. Time in which this replica did not
-// run does not count, nor time in which a live receiver may have waited for a silent sender.
+// run does not count, nor time in which a live receiver may have waited for a silent sender. While
+// many senders stall, the receivers may be short of CPU too.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
   return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
+                         senders_.get_shared_silence_time(),
                          attempt.report_due_time > now ? get_resume_time(attempt) : kLongAgo});
 }
 
@@ -225,8 +246,11 @@ Duration AttemptMonitor::get_timeout(const Attempt& attempt, TimePoint now) cons
           ? max_timeout
           : std::min(max_timeout, std::max(get_own_timeout(attempt.receiver_id),
                                            scale_duration(get_recent_lag(now), kLagMargin)));
-  // Queues also delay the reports. They may use the slack that a retry does not need.
-  return std::max(timeout, std::min(timeout + admission_.get_queue_delay(),
+  // Queues, also those for a CPU, delay the reports. They may use the slack that a retry does not
+  // need.
+  const Duration queue_delay =
+      std::max(admission_.get_queue_delay(), senders_.get_stall_duration());
+  return std::max(timeout, std::min(timeout + queue_delay,
                                     slack - max_timeout - context_.timing.get_lag_timeout()));
 }
 
@@ -324,6 +348,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
                                                                 const CanRetry& can_retry,
                                                                 TimePoint now) {
   senders_.update_silences(now);
+  pause_end_time_ = get_pause_end_time();
   std::erase_if(retry_histories_, [&](const auto& entry) {
     return !context_.tracker.get_frames().contains(entry.first);
   });

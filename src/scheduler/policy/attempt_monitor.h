@@ -39,6 +39,8 @@ class AttemptMonitor {
 
   // The attempts in the window: those whose frame is complete, and that do not lag.
   std::size_t get_open_count() const { return open_count_; }
+  // The least time to its frame's drop that an attempt in the window had at its start.
+  Duration find_least_available_time() const;
   // For how long in this term building was impossible, for lack of a leader, a sender, or any
   // progress.
   Duration get_outage_duration() const { return outage_duration_; }
@@ -118,6 +120,7 @@ class AttemptMonitor {
   void record_timeout(const Attempt& attempt, RevocationCause cause, TimePoint now);
   bool has_later_success(const Attempt& attempt, TimePoint now) const;
   TimePoint get_outage_end_time() const;
+  TimePoint get_pause_end_time() const;
   TimePoint get_resume_time(const Attempt& attempt) const;
   Duration get_lag(const Attempt& attempt, TimePoint now) const;
   Duration get_own_timeout(ReceiverId receiver_id) const;
@@ -152,6 +155,7 @@ class AttemptMonitor {
   TimePoint saturation_time_ = kLongAgo;  // When the receivers' links were last the bottleneck.
   ReceiverId saturated_receiver_{};
   TimePoint check_time_;
+  TimePoint pause_end_time_;  // Of this replica's latest long stall, up to check_time_.
   Duration outage_duration_{};
   TimePoint stall_time_ = kLongAgo;  // When progress was last overdue.
   TimePoint overload_time_ = kLongAgo;

@@ -120,6 +120,8 @@ void FrameAssigner::assign_frames(TimePoint now) {
 }
 
 void FrameAssigner::admit_frames(TimePoint now) {
+  if (new_frames_.empty()) return;
+  Duration max_drain_time = get_max_drain_time(parts_.attempts.find_least_available_time());
   for (auto next = new_frames_.begin(); next != new_frames_.end();) {
     const auto [key, wait] = *next++;
     const FrameRecord* record = state_.find_frame(key);
@@ -131,7 +133,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
       continue;
     }
     const std::size_t open_count = parts_.attempts.get_open_count();
-    if (!extender_.is_turn_open() && !parts_.admission.has_room(open_count)) {
+    if (!extender_.is_turn_open() && !has_room(open_count, now)) {
       window_full_time_ = now;
       return;
     }
@@ -151,12 +153,44 @@ void FrameAssigner::admit_frames(TimePoint now) {
       extender_.end_turn();
       const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
       propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
+    } else if (is_too_late_for_backlog(key, now)) {
+      continue;
+    } else if (!extender_.is_turn_open() && end_time - now > max_drain_time) {
+      window_full_time_ = now;
+      return;
     } else if (end_time < context_.get_drop_time(key) ||
                !parts_.admission.get_estimate().has_met_limit) {
       // Without a known limit, end_time is only an upper bound.
+      max_drain_time =
+          std::min(max_drain_time, get_max_drain_time(context_.get_drop_time(key) - now));
       assign_or_refuse(key, wait, now);
     }
   }
+}
+
+// Attempts that share CPUs all end late together, so their durations show a limit only after the
+// window has been overrun. The senders' statuses show it at once.
+bool FrameAssigner::has_room(std::size_t open_count, TimePoint now) const {
+  const double usual_count = parts_.admission.get_estimate().open_count;
+  return parts_.admission.has_room(open_count) &&
+         (now - parts_.attempts.get_senders().get_shared_silence_time() >
+              context_.timing.batch_period ||
+          static_cast<double>(open_count) < (1 + kSlackShare) * usual_count + kMinWindowCount);
+}
+
+// Attempts that share a CPU each need the time of all open ones, so the one that had the least
+// `available_time` limits the window. The result always permits the offered rate and a little more.
+Duration FrameAssigner::get_max_drain_time(Duration available_time) const {
+  const Duration margin = scale_duration(parts_.admission.get_allowance(), kSlackShare / 2);
+  return std::max(available_time - margin, parts_.admission.get_base_duration() + margin);
+}
+
+// If such frames went first, one after the other would expire half built.
+bool FrameAssigner::is_too_late_for_backlog(FrameKey key, TimePoint now) const {
+  const Duration min_drain_time = get_max_drain_time(0ns);
+  const std::size_t frame_count = parts_.attempts.get_open_count() + new_frames_.size();
+  return get_max_drain_time(context_.get_drop_time(key) - now) == min_drain_time &&
+         parts_.admission.predict_drain_time(frame_count - 1) > min_drain_time;
 }
 
 // A drop may name every sender and goes to each, so one covers consecutive unassigned frames.
@@ -176,10 +210,13 @@ FrameId FrameAssigner::find_last_shed_frame(FrameKey key, TimePoint end_time, Ti
 bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time,
                               TimePoint now) const {
   const Duration retry_time = parts_.admission.get_allowance();
+  // A sender that stalls passes an outcome on only after its stall.
+  const Duration delivery_time = std::min(
+      scale_duration(parts_.attempts.get_senders().get_stall_duration(), kLagMargin), retry_time);
   const TimePoint mean_end_time = now + parts_.admission.predict_duration();
   if (is_shedding(now))
     return std::max(end_time, parts_.attempts.get_open_count() > 0 ? mean_end_time : now) +
-               retry_time >
+               retry_time + delivery_time >
            context_.get_drop_time(key);
   const Duration outage_duration = parts_.attempts.get_outage_duration() - wait.outage_duration;
   // The reports that completed the frame may have waited in the same queue.
@@ -187,7 +224,9 @@ bool FrameAssigner::must_shed(FrameKey key, const Wait& wait, TimePoint end_time
       std::max(wait.start_time - parts_.admission.get_queue_delay(),
                context_.tracker.get_frames().at(key.frame_id).first_piece_time);
   return parts_.admission.is_overloaded() &&
-         end_time - start_time - outage_duration > context_.timing.get_drop_age() - retry_time / 2;
+         end_time - start_time - outage_duration >
+             context_.timing.get_drop_age() - retry_time / 2 -
+                 scale_duration(delivery_time, 1 - parts_.admission.get_carried_share());
 }
 
 // An idle farm wastes nothing by an attempt, and only an attempt can correct the estimate.

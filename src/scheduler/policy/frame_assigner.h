@@ -58,6 +58,9 @@ class FrameAssigner {
   };
 
   bool has_credit() const;
+  Duration get_max_drain_time(Duration available_time) const;
+  bool is_too_late_for_backlog(FrameKey key, TimePoint now) const;
+  bool has_room(std::size_t open_count, TimePoint now) const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
   bool awaits_revoked_slot(FrameKey key, const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,

@@ -6,6 +6,8 @@ namespace tfb {
 
 void SenderMonitor::update_silences(TimePoint now) {
   bool is_any_slow = false;
+  std::size_t silent_count = 0;
+  longest_silence_ = {};
   for (const SenderId sender_id : context_.state.run.senders) {
     if (context_.farm.is_sender_heard(sender_id, context_.timing.get_status_timeout(), now))
       continue;
@@ -14,9 +16,20 @@ void SenderMonitor::update_silences(TimePoint now) {
     silences_.resize(context_.state.senders.size());
     silences_.at(to_integer(sender_id)) = {now, duration};
     silence_time_ = now;
+    ++silent_count;
+    longest_silence_ = std::max(
+        longest_silence_,
+        now - std::max(context_.farm.get_sender(sender_id).status_time, context_.term_start_time));
     is_any_slow |= context_.farm.is_sender_up(sender_id, now);
   }
   if (silence_time_ == now && !is_any_slow) outage_time_ = now;
+  if (static_cast<double>(silent_count) >
+      kSlackShare * static_cast<double>(context_.state.run.senders.size()))
+    shared_silence_time_ = now;
+}
+
+void SenderMonitor::record_save() {
+  stall_duration_ += (longest_silence_ - stall_duration_) / kAverageSampleCount;
 }
 
 bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration delay) const {

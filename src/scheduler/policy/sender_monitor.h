@@ -10,6 +10,13 @@ class SenderMonitor {
   explicit SenderMonitor(const PolicyContext& context) : context_(context) {}
 
   void update_silences(TimePoint now);
+  // A save shows that every sender runs, so a silence at that time is a stall and no outage.
+  void record_save();
+  // The mean, over recent saves, of the longest silence. Outcomes can take this long to arrive.
+  Duration get_stall_duration() const { return stall_duration_; }
+  // When more than kSlackShare of the statuses were last overdue. A queue on a link delays them,
+  // but leaves no gap.
+  TimePoint get_shared_silence_time() const { return shared_silence_time_; }
   // See AdmissionController::get_queue_share.
   void set_queue_share(double share) { queue_share_ = share; }
   // While `is_held`, the slowest senders stay those at its start.
@@ -44,6 +51,9 @@ class SenderMonitor {
   std::vector<SenderId> held_senders_;
   TimePoint outage_time_ = kLongAgo;
   double queue_share_ = 0;
+  Duration longest_silence_{};  // At the latest update.
+  Duration stall_duration_{};
+  TimePoint shared_silence_time_ = kLongAgo;
 };
 
 }  // namespace tfb

@@ -1,0 +1,114 @@
+// A farm whose nodes share overloaded CPUs: statuses have gaps, and attempts end late together.
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+class CpuOverloadTest : public LeaderTest {
+ protected:
+  static constexpr std::uint32_t kReceiverCount = 400;
+  static constexpr Duration kFramePeriod = 5ms;
+
+  CpuOverloadTest() {
+    start_leader(std::vector<double>(kReceiverCount, 0.5));
+    edit_report_ = [this](ReceiverReport& report) {
+      for (SlotReport& slot : report.slots) {
+        if (slot.status != SlotStatus::kComplete ||
+            remaining_work_.try_emplace(slot.attempt, work_).first->second <= 0ns)
+          continue;
+        slot = {slot.key, slot.attempt,  SlotStatus::kBuilding,
+                1,        {SenderId{1}}, ProgressForecast{false, 20ms, 20ms}};
+      }
+    };
+  }
+
+  // All open attempts share one CPU equally.
+  void run_farm(Duration duration, bool is_publishing = true) {
+    for (Duration time{}; time < duration; time += 1ms) {
+      if (is_publishing && time % kFramePeriod == 0ms) publish_frame(next_frame_id_++);
+      std::vector<AttemptId> attempts;
+      for (const auto& [key, frame] : leader_->get_state().frames) {
+        if (!frame.is_saved && frame.attempt != AttemptId{}) attempts.push_back(frame.attempt);
+      }
+      for (const AttemptId id : attempts) {
+        remaining_work_.try_emplace(id, work_).first->second -=
+            Duration(1ms) / std::ssize(attempts);
+      }
+      advance_by(1ms);
+    }
+  }
+
+  void publish_backlog(Duration duration) {
+    for (Duration age = duration; age > 0ms; age -= kFramePeriod, ++next_frame_id_) {
+      for (std::size_t index = 0; index < kSenderCount; ++index) {
+        send_status(index, {{next_frame_id_, 100, to_microseconds(age)}});
+      }
+    }
+  }
+
+  void silence_senders(Duration duration) {
+    up_sender_count_ = 0;
+    advance_by(duration);
+  }
+
+  Duration work_ = 4ms;  // Of each attempt: the load is 80%.
+  std::map<AttemptId, Duration> remaining_work_;
+};
+
+TEST_F(CpuOverloadTest, BacklogUpToTheDropAgeLosesOnlyItsOldestFrames) {
+  run_farm(1s);
+  publish_backlog(timing_.get_drop_age());
+  run_farm(3s);
+  run_farm(2s, /*is_publishing=*/false);
+  EXPECT_GE(count_outcomes(Outcome::kSaved), next_frame_id_ - 150ms / kFramePeriod);
+}
+
+TEST_F(CpuOverloadTest, WindowDoesNotGrowWhileTheStatusesAreOverdue) {
+  run_farm(1s);
+  work_ = 1s;
+  publish_backlog(1s);
+  now_ += 100ms;
+  silence_senders(1ms);
+  EXPECT_LE(leader_->get_state().frames.size(), 5);
+}
+
+TEST_F(CpuOverloadTest, ReceiversThatStallWithTheSendersKeepTheirAttempts) {
+  run_farm(1s);
+  work_ = 1s;
+  publish_backlog(200ms);
+  advance_by(5ms);
+  publish_frame(next_frame_id_++);
+  advance_by(5ms);
+  const ReceiverId running_receiver = list_commands<AssignFrame>().back().receiver_id;
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+    if (ReceiverId{index} != running_receiver) silent_receivers_.insert(ReceiverId{index});
+  }
+  silence_senders(170ms);
+  EXPECT_THAT(list_commands<RevokeAttempt>(), testing::IsEmpty());
+}
+
+TEST_F(CpuOverloadTest, ShortStallsOfTheLeaderDoNotHideTheOverload) {
+  run_farm(1s);
+  work_ = 8ms;
+  for (int count = 0; count < 15; ++count) {
+    farm_.restart_timers(now_ - 40ms, now_);
+    run_farm(100ms);
+  }
+  EXPECT_TRUE(leader_->get_estimates(now_).flow.has_met_limit);
+}
+
+TEST_F(CpuOverloadTest, SheddingLeavesTimeForTheStallsOfTheSenders) {
+  run_farm(1s);
+  work_ = 10ms;
+  // The senders run once in 170 ms, and then report the pieces of that time.
+  up_sender_count_ = 0;
+  for (int count = 0; count < 50; ++count) {
+    publish_backlog(170ms);
+    run_farm(170ms, /*is_publishing=*/false);
+  }
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 0);
+  EXPECT_LT(list_commands<SaveFrame>().back().age, 1200ms);
+}
+
+}  // namespace
+}  // namespace tfb
