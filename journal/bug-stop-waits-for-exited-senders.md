@@ -10,7 +10,7 @@ and still take pieces. Going on after a delay left frames out of a clean report,
 **Fix.** The command waits for silent senders for half of its timeout, and then stops the run at a provisional end, which
 keeps the report from being final. When half of the senders have reported again, the end moves up to their readouts' latest
 id, and the added frames are dropped. A sender tells whether that id follows its predecessor, so that a stray does not
-raise the end. The next run, another sender list or `--drop-incomplete` makes the end final as it is.
+raise the end. The next run, the removal of a sender or `--drop-incomplete` makes the end final as it is.
 
 **Cost.** Such a stop takes 2.5 s, or 30 s with `--wait`, unless `--timeout` is given. The ledger has one more type of record,
 and a stopped run can get another `run_changed`. Frames are still in no report if the end becomes final before the senders

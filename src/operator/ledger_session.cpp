@@ -158,7 +158,12 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
           // A run stops after the start of one that continues it.
           const bool is_latest = !found || !found->is_active() || run.state == RunState::kRunning ||
                                  run.run_id == found->run_id;
-          if (run_id ? run.run_id == run_id : is_latest) found = run;
+          if (run_id ? run.run_id != run_id : !is_latest) continue;
+          // The senders may have other ids by the time that a provisional end moves.
+          const bool is_known = found && found->run_id == run.run_id;
+          std::vector<SenderId> senders = is_known ? found->senders : run.senders;
+          found = run;
+          found->senders = std::move(senders);
         }
         return true;  // A provisional end can move after the stop.
       });

@@ -62,7 +62,7 @@ std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
     failure.unconfirmed_duration =
         found.has_cut_paths ? failure.unconfirmed_duration + elapsed : 0ns;
     if (!found.has_cut_paths) continue;
-    if (stall_time_ == now)
+    if (failure.stall_time == now)
       failure.path_duration += std::exchange(failure.unconfirmed_duration, {});
     durations[id] = std::max(durations[id], failure.path_duration);
   }
@@ -119,7 +119,7 @@ void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint
 }
 
 void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) {
-  std::set<ReceiverId> receiver_ids;
+  std::map<SenderId, std::set<ReceiverId>> stalled_receivers;
   std::size_t attempt_count = 0;
   std::map<SenderId, std::size_t> missing_counts;
   for (auto entry = state_.frames.lower_bound({state_.run.run_id, 0});
@@ -132,16 +132,18 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     const std::vector<SlotReport>& slots = farm_.get_receiver(*frame.receiver_id).report.slots;
     const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
     if (slot == slots.end() || !slot->forecast || !slot->forecast->is_stalled) continue;
-    receiver_ids.insert(*frame.receiver_id);
     ++attempt_count;
     for (const SenderId id : slot->missing_senders) ++missing_counts[id];
+    // The pieces that are paced and on time are missing too.
+    for (const SenderId id :
+         slot->overdue_senders.empty() ? slot->missing_senders : slot->overdue_senders) {
+      stalled_receivers[id].insert(*frame.receiver_id);
+    }
   }
   const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
   const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
-  if (attempt_count > 0) stall_time_ = now;
-  // While every attempt fails, the leader starts only a few, one at a time.
-  const bool is_stalled =
-      now - stall_time_ < timing_.get_drop_age() && !tracker_.get_frames().empty();
+  // The few receivers that a sender does not reach are then the only ones with a free slot.
+  const bool is_blocked = is_farm_blocked();
   // The fault of a single path may be the receiver's.
   const auto is_usable = [](const ReceiverRecord& receiver) {
     return receiver.is_selected && receiver.accepts_frames() && receiver.is_presumed_up();
@@ -150,18 +152,36 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
       std::ranges::count_if(state_.receivers, is_usable) > 1 ? 2 : 1;
   for (const SenderId id : state_.run.senders) {
     Failure& failure = failures_[id];
-    if (has_saved_frame || missing_counts[id] < attempt_count) {
+    if (has_saved_frame || is_blocked || missing_counts[id] < attempt_count) {
       failure.path_duration = {};
       failure.receiver_ids.clear();
       continue;
     }
-    for (const ReceiverId receiver_id : receiver_ids) {
+    for (const ReceiverId receiver_id : stalled_receivers[id]) {
+      failure.stall_time = now;
       if (failure.receiver_ids.size() < min_receiver_count)
         failure.receiver_ids.insert(receiver_id);
     }
+    // While every attempt fails, the leader starts only a few, one at a time.
+    const bool is_stalled =
+        failure.stall_time > now - timing_.get_drop_age() && !tracker_.get_frames().empty();
     evidence[to_integer(id)].has_cut_paths =
         is_stalled && failure.receiver_ids.size() >= min_receiver_count;
   }
+}
+
+bool ExclusionMonitor::is_farm_blocked() const {
+  const auto is_saved = [&](FrameKey key) { return state_.frames.at(key).is_saved; };
+  std::size_t receiver_count = 0;
+  std::size_t blocked_count = 0;
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (!receiver.is_selected || !receiver.is_in_service() || !receiver.is_presumed_up()) continue;
+    ++receiver_count;
+    blocked_count += !receiver.accepts_frames() ||
+                     std::cmp_greater_equal(std::ranges::count_if(receiver.frames, is_saved),
+                                            receiver.profile.slot_count);
+  }
+  return 2 * blocked_count >= receiver_count;
 }
 
 }  // namespace tfb

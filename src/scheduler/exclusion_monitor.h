@@ -39,13 +39,16 @@ class ExclusionMonitor {
     TimePoint first_omission_time;
     Duration path_duration{};           // Without a path to the receivers.
     Duration unconfirmed_duration{};    // Since the last stalled attempt.
-    std::set<ReceiverId> receiver_ids;  // Up to two that have lacked its pieces meanwhile.
+    TimePoint stall_time = kLongAgo;    // When its piece last stalled an attempt.
+    std::set<ReceiverId> receiver_ids;  // Up to two that its pieces have stalled meanwhile.
   };
 
   // Indexed by SenderId.
   std::vector<Evidence> collect_evidence(TimePoint now);
   void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
   void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now);
+  // True if reconstruction keeps at least half of the receivers from taking a frame.
+  bool is_farm_blocked() const;
 
   const ClusterState& state_;
   const FrameTracker& tracker_;
@@ -55,7 +58,6 @@ class ExclusionMonitor {
   TimePoint check_time_ = kLongAgo;
   TimePoint shared_fault_time_ = kLongAgo;
   std::uint64_t saved_count_ = 0;
-  TimePoint stall_time_ = kLongAgo;  // When an attempt was last stalled.
 };
 
 }  // namespace tfb

@@ -130,7 +130,8 @@ FrameId RunBoundaries::extend_start(FrameId frame_id) const {
   return run.first_frame_id;
 }
 
-FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> reached_id) const {
+FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> reached_id,
+                                     std::optional<FrameId> majority_id) const {
   OutcomeRanges known = state_.history.ranges;
   for (const auto& [frame_id, frame] : tracker_.get_frames()) {
     const bool has_majority = has_most_pieces(frame_id, frame);
@@ -144,7 +145,7 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
   // There is no frame rate while every frame is skipped.
   const FrameId skew_count = std::max<FrameId>(usual_gap, ReadoutPosition::kConfirmationCount);
   const FrameId drop_limit = reached_id ? add_frames(*reached_id, skew_count) : UINT64_MAX;
-  const std::optional<FrameId> live_id = reached_id ? reached_id : find_live_frame_id(run);
+  const std::optional<FrameId> live_id = reached_id ? majority_id : find_live_frame_id(run);
   const std::optional<FrameId> newest_id = position_.get_newest_frame_id();
   const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
   FrameId end = std::max(is_start_open ? *find_final_start().first_frame_id : run.first_frame_id,
@@ -156,7 +157,7 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
     const FrameId first = std::max(entry->first.frame_id, end);
     const FrameId gap = first - end;
     if (!implies_all_pieces(outcome)) {
-      const bool is_passed = gap <= kOutlierDistance && reached_id > first;
+      const bool is_passed = gap <= kOutlierDistance && majority_id > first;
       // While the others are down, the remaining readouts alone confirm a jump.
       const bool is_confirmed = live_id >= first && live_id <= last + 1 &&
                                 *live_id - first + 1 >= ReadoutPosition::kConfirmationCount;
@@ -193,7 +194,8 @@ std::optional<FrameId> RunBoundaries::find_live_frame_id(const RunInfo& run) con
 
 std::optional<FrameId> RunBoundaries::find_last_saved_frame_id(const RunInfo& run) const {
   const auto& spans = state_.history.ranges.spans;
-  const FrameId end = find_position(run, tracker_.find_reached_frame_id(run.senders));
+  const auto reached_id = tracker_.find_reached_frame_id(run.senders);
+  const FrameId end = find_position(run, reached_id, reached_id);
   for (auto entry = std::make_reverse_iterator(spans.lower_bound({run.run_id, end}));
        entry != spans.rend() && entry->first >= FrameKey{run.run_id, run.first_frame_id}; ++entry) {
     if (entry->second.outcome == Outcome::kSaved) return entry->second.last;
@@ -220,8 +222,8 @@ bool RunBoundaries::has_reached_end() const {
 ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId> senders) const {
   RunInfo next = state_.run;
   // The latest id of a sender that has just stalled is out of date.
-  const auto current_id =
-      tracker_.find_reached_frame_id(select_reporting_senders(senders, timing_.get_lag_timeout()));
+  const std::vector<SenderId> reporting_senders =
+      select_reporting_senders(senders, timing_.get_lag_timeout());
   // So is that of a stalled readout, but fewer than half of the readouts move no boundary.
   std::vector<SenderId> publishing_senders = senders;
   std::erase_if(publishing_senders, [&](SenderId id) {
@@ -229,9 +231,17 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
            tracker_.get_readout(id).publish_time < now_ - timing_.get_lag_timeout();
   });
   if (2 * publishing_senders.size() < next.senders.size()) publishing_senders.clear();
-  const FrameId position =
-      find_position(next, std::max({current_id, tracker_.find_reached_frame_id(senders),
-                                    tracker_.find_reached_frame_id(publishing_senders)}));
+  const auto is_in_run = [&](SenderId id) { return next.contains_sender(id); };
+  std::optional<FrameId> reached_id;
+  std::optional<FrameId> majority_id;
+  for (const auto& group : {senders, reporting_senders, publishing_senders}) {
+    const std::optional<FrameId> frame_id = tracker_.find_reached_frame_id(group);
+    reached_id = std::max(reached_id, frame_id);
+    // The ids of half of the readouts may be wrong, so they count only while they leave no gap.
+    if (2 * std::ranges::count_if(group, is_in_run) > std::ranges::count_if(senders, is_in_run))
+      majority_id = std::max(majority_id, frame_id);
+  }
+  const FrameId position = find_position(next, reached_id, majority_id);
   if (std::ranges::includes(next.senders, senders)) {
     next.first_frame_id = find_exclusion_boundary(position, senders);
   } else {

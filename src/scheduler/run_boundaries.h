@@ -24,7 +24,9 @@ class RunBoundaries {
   bool can_start_move_down() const;
   // Returns one past the highest frame id that most senders had, or that follows such an id without
   // a gap. Stray ids and one sender's wrong ids thus add no other ids to the run.
-  FrameId find_end_frame_id(const RunInfo& run) const { return find_position(run, std::nullopt); }
+  FrameId find_end_frame_id(const RunInfo& run) const {
+    return find_position(run, std::nullopt, std::nullopt);
+  }
   // Returns the highest saved frame of `run` that is no stray.
   std::optional<FrameId> find_last_saved_frame_id(const RunInfo& run) const;
   // True if the readouts have arrived at the end of the stopping series.
@@ -50,7 +52,9 @@ class RunBoundaries {
   FrameId extend_start(FrameId frame_id) const;
   // The readouts' position in `run`: one past their last id. With `reached_id`, the latest id of
   // the readouts that go on, it takes no frame ahead of them but those that clock skew explains.
-  FrameId find_position(const RunInfo& run, std::optional<FrameId> reached_id) const;
+  // It passes a gap before incomplete frames only up to `majority_id`, which most of them have.
+  FrameId find_position(const RunInfo& run, std::optional<FrameId> reached_id,
+                        std::optional<FrameId> majority_id) const;
   std::vector<SenderId> select_reporting_senders(std::vector<SenderId> senders,
                                                  Duration max_age) const;
   // The latest id of most senders that still report, if they are at least half of the run's.

@@ -224,12 +224,12 @@ Refusal RunPlanner::check_silent_senders(bool accepts_provisional_end) {
     const bool has_lost_id =
         to_integer(id) >= profiles.size() || profiles[to_integer(id)].name != sender.profile.name;
     // One that has exited just now has told its readout's position before.
-    if (has_lost_id ||
+    if (!has_lost_id &&
         context_.farm.is_sender_heard(id, context_.farm.get_sender_timeout(), context_.now))
       continue;
     down_senders.push_back(id);
     names.push_back(sender.profile.name);
-    silent_count += !has_exited;
+    silent_count += !has_exited && !has_lost_id;
   }
   if (2 * down_senders.size() <= state_.run.senders.size()) return std::nullopt;
   if (2 * silent_count > state_.run.senders.size() && !accepts_provisional_end) {

@@ -58,6 +58,30 @@ def test_report_counts_frames_published_while_the_senders_had_exited(operator_cl
     assert get_html_counts(cluster)["Dropped"] == "10"
 
 
+def test_report_counts_frames_published_while_the_senders_were_moved(operator_cluster):
+    cluster = operator_cluster
+    producers = start_run(cluster)
+    publish_frames(producers, range(10))
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+    publish_frames(producers, range(10, 20), "scheduler_unavailable")
+    for name in SENDERS:
+        stop_node(cluster, name)
+    text = cluster.cluster_file.read_text()
+    group = text[text.index("[[sender_group]]") : text.index("[[receiver_group]]")]
+    groups = [group.replace("[0-1]", f"{i}").replace("[14-15]", f"{14 + i}") for i in (1, 0)]
+    cluster.cluster_file.write_text(text.replace(group, "".join(groups)))
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    cluster.run_json("run", "stop", "--wait", "--timeout", 30)
+    for name in SENDERS:
+        cluster.start_node(name)
+
+    report = cluster.wait_for_output(["run", "report"], lambda run: not run["is_end_provisional"])
+    assert (report["total"], report["dropped"]) == (20, 10)
+    assert (report["senders"], report["sender_ids"]) == (SENDERS, [0, 1])
+
+
 def test_replacement_of_a_dead_sender_saves_the_frames_that_wait_for_it(tmp_path, request):
     cluster = OperatorCluster(tmp_path)
     request.addfinalizer(cluster.stop_cluster)

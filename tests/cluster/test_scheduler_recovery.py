@@ -259,7 +259,7 @@ def test_frames_that_no_node_knows_are_not_recorded_as_dropped(operator_cluster,
         cluster.start_node(name)
     force_recovery(cluster)
     wait_for_recovery(cluster)
-    cluster.run_json("run", "stop", "--last-frame-id", 59, "--wait")
+    cluster.run_json("run", "stop", "--last-frame-id", 59, "--readout-ended", "--wait")
     report = cluster.wait_for_output(["run", "report"], lambda report: report["is_final"])
     assert (report["total"], report["unknown"], report["dropped"]) == (60, 60, 0)
     assert cluster.run_json("frames", "--id", 30)["outcome"] == "unknown"

@@ -62,7 +62,14 @@ bool Transition::operator()(const ListSenders& command) {
       !std::ranges::all_of(state_.run_catalog.stopping_runs, is_unaffected)) {
     return false;
   }
-  if (!state_.run.is_active()) confirm_run_end();  // Its sender ids are about to change.
+  // The ledger could not name a removed sender in later records.
+  const auto stays_listed = [&](SenderId id) {
+    return std::ranges::count(names, state_.senders.at(to_integer(id)).profile.name) > 0;
+  };
+  const auto loses_sender = [&](const ProvisionalRun& provisional) {
+    return !std::ranges::all_of(provisional.run.senders, stays_listed);
+  };
+  if (std::ranges::any_of(state_.provisional_runs, loses_sender)) confirm_run_end();
   // Version 1 had ascending run ids and no catalog. Its snapshots and its log must give equal
   // states.
   if (state_.listed_sender_count == 0) state_.run_catalog = {.forgotten_run_id = state_.run.run_id};
@@ -80,6 +87,12 @@ bool Transition::operator()(const ListSenders& command) {
     }
     if (piece_ids != senders) state_.run_piece_ids[run_id] = std::move(piece_ids);
     if (run_id == state_.run.run_id) state_.run.senders = senders;
+  }
+  for (ProvisionalRun& provisional : state_.provisional_runs) {
+    for (auto* ids : {&provisional.run.senders, &provisional.down_senders}) {
+      for (SenderId& id : *ids) id = renumbering.map_id(id);
+      std::ranges::sort(*ids);
+    }
   }
   state_.senders = std::move(renumbering.senders);
   state_.listed_sender_count = names.size();

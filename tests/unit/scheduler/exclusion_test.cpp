@@ -108,6 +108,33 @@ TEST_F(ExclusionTest, SenderWithoutDataPathsIsExcluded) {
   EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
 }
 
+TEST_F(ExclusionTest, PiecesThatAreStillPacedDoNotHideACutDataPath) {
+  start_excluding_run(4);
+  sources_[2].has_cut_paths = true;
+  change_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots)
+      slot.overdue_senders = std::exchange(slot.missing_senders, get_run().senders);
+  };
+  advance_by(4s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
+TEST_F(ExclusionTest, CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody) {
+  start_run(4, /*is_start_open=*/false, /*receiver_count=*/12);
+  enable_auto_exclusion();
+  is_reconstruction_stalled_ = true;
+  silent_receivers_ = {ReceiverId{0}, ReceiverId{1}};
+  advance_by(2s);
+  // Only these two get attempts from now on.
+  silent_receivers_.clear();
+  sources_[2].has_cut_paths = true;
+  change_report_ = [](ReceiverReport& report) {
+    if (to_integer(report.receiver_id) >= 2) report.slots.clear();
+  };
+  advance_by(8s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
 TEST_F(ExclusionTest, DeadSenderIsExcludedIfFramesComeInBursts) {
   start_excluding_run(4);
   sources_[2].is_up = false;

@@ -28,5 +28,17 @@ TEST_F(ReadoutStallTest, InclusionBeginsAheadOfTheReadoutThatPublishes) {
   EXPECT_GT(get_run().first_frame_id, next_frame_id_);
 }
 
+TEST_F(ReadoutStallTest, WrongIdsOfHalfOfTheReadoutsDoNotMoveTheBoundary) {
+  start_run(5);
+  ASSERT_EQ(exclude_sender(4).status, CommandStatus::kDone);
+  advance_by(2s);
+  sources_[0].id_offset = sources_[1].id_offset = 100'000;
+  sources_[2].is_publishing = sources_[3].is_publishing = false;
+  advance_by(300ms);
+  const ContinueRunRequest request{.previous_run_id = kRunId, .included_patterns = {"4"}};
+  ASSERT_EQ(execute_request(request).status, CommandStatus::kDone);
+  EXPECT_NEAR(get_run().first_frame_id, next_frame_id_ + 30, 30);
+}
+
 }  // namespace
 }  // namespace tfb

@@ -1,0 +1,14 @@
+# With paced frames, a sender with a cut data link was excluded late or never
+
+Found by an independent tester, a model, with frames that take 0.3 s on the wire.
+
+**Cause.** An attempt stalls when one piece is overdue, and can be revoked while the other pieces are still being paced. The
+exclusion counted every missing piece, so all senders seemed to fail, and a shared fault ends every failure.
+
+**Fix.** An attempt counts only against the senders that the receiver reports as overdue, if it reports any. A piece that
+arrives still ends a sender's failure. One that is missing but not overdue does not, because two cut senders would then
+end each other's.
+
+**Cost.** None.
+
+**Test.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath`.

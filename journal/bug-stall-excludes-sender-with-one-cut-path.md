@@ -1,0 +1,14 @@
+# A stall of reconstruction excluded a sender that most receivers reached
+
+Found by an independent tester, a model. Two of 12 receivers did not reach a sender, which cost no frame. When the workers
+paused, that sender was excluded, and all later frames lacked its piece.
+
+**Cause.** In a full farm, only the receivers with the broken path have free slots, so they get every attempt. Two such
+receivers and no saved frame counted as proof that the sender's data link was cut.
+
+**Fix.** Stalled attempts count only while over half of the receivers could take a frame: they are not full of saved frames,
+and their workers have no fault.
+
+**Cost.** A sender whose data link is cut during such a stall is excluded only after it.
+
+**Test.** `ExclusionTest.CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody`.
