@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "scheduler/orphaned_backups.h"
 #include "scheduler/run_supervisor.h"
 #include "scheduler/waiting_frames.h"
 
@@ -40,7 +41,9 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   for (const auto& entry : state.moves) {
     summary.building_count += entry.second.receiver_id == receiver_id ? 1 : 0;
   }
-  summary.backup_count = record.backups.size();
+  summary.backup_count =
+      record.backups.size() +
+      find_orphaned_backups(farm.get_receiver(receiver_id).report, state).attempts.size();
   summary.liveness = farm.get_receiver_liveness(state, receiver_id, now);
   return summary;
 }

@@ -258,7 +258,9 @@ void Replica::answer_handover(ConnectionId connection, const HandoverReport& rep
 
 void Replica::answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report) {
   OrphanedBackups orphans = find_orphaned_backups(report, get_state());
-  if (orphans.attempts.empty() || !has_current_state()) return;
+  if (orphans.attempts.empty() || !has_current_state() ||
+      !have_senders_returned(get_state(), farm_, now_))
+    return;
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(orphans)}));
 }
 

@@ -46,6 +46,8 @@ class RestorationPlanner {
       add_command(
           ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
     }
+    const std::vector<RunId> lost_run_ids = state_.decision_loss.lost_run_ids;
+    for (const RunId run_id : lost_run_ids) add_command(RecordLostRun{run_id, /*is_lost=*/false});
     replay_journals();
     for (const auto& [key, frame] : saved_frames_) {
       restore_saved_frame(key, frame);
@@ -59,6 +61,7 @@ class RestorationPlanner {
       loss.restored_position = std::max(loss.restored_position, journal.position);
     }
     loss.used_run_ids = list_unrestored_runs();
+    loss.used_run_ids.insert(loss.used_run_ids.end(), lost_run_ids.begin(), lost_run_ids.end());
     add_command(loss);
     return std::move(commands_);
   }
@@ -71,16 +74,24 @@ class RestorationPlanner {
 
   void read_receivers() {
     for (const auto& [name, knowledge] : evidence_.receivers) {
-      if (!state_.receiver_ids.contains(name)) continue;
+      if (!state_.receiver_ids.contains(name)) {
+        is_incomplete_ |= !knowledge.backups.empty();
+        continue;
+      }
+      const auto is_of_lost_run = [&, position = knowledge.position](FrameKey key) {
+        return state_.decision_loss.has_started_after(key.run_id, position);
+      };
       const ReceiverId receiver_id = state_.receiver_ids.at(name);
       free_slot_counts_[receiver_id] =
           state_.get_receiver(receiver_id).profile.slot_count - std::ssize(knowledge.frames);
       for (const KnownFrame& backup : knowledge.backups) {
-        backup_sizes_[backup.key] = backup.frame_bytes;
+        if (!is_of_lost_run(backup.key)) backup_sizes_[backup.key] = backup.frame_bytes;
       }
       for (const KnownFrame& frame : knowledge.frames) {
         const LogPosition position = frame.has_open_attempt ? 0 : knowledge.position;
-        if (!frame.is_saved || position < saved_frames_[frame.key].position) continue;
+        if (!frame.is_saved || is_of_lost_run(frame.key) ||
+            position < saved_frames_[frame.key].position)
+          continue;
         saved_frames_[frame.key] = {receiver_id, frame.frame_bytes, position};
       }
     }
@@ -108,6 +119,10 @@ class RestorationPlanner {
   void read_decisions(const Decisions& decisions) {
     events_[decisions.position] = decisions.events;
     for (const LedgerEvent& event : decisions.events) {
+      const auto* assignment = std::get_if<FrameAssigned>(&event);
+      if (assignment != nullptr && assignment->payload_bytes != kUnknownBytes) {
+        assigned_sizes_[assignment->key] = assignment->frame_bytes;
+      }
       const auto* release = std::get_if<FrameReleased>(&event);
       if (release == nullptr || !is_original_receiver(release->receiver_id)) continue;
       saved_frames_[release->key] = {release->receiver_id, release->payload_bytes,
@@ -135,8 +150,9 @@ class RestorationPlanner {
       for (const KnownFrame& frame : knowledge.frames) frames.erase(frame.key);
     }
     for (const auto& [key, frame] : frames) {
+      payload_sizes_[key] = frame.payload_bytes;
       if (!is_original_receiver(frame.receiver_id))
-        backup_sizes_.try_emplace(key, estimate_frame_bytes(frame.payload_bytes));
+        backup_sizes_.try_emplace(key, estimate_frame_bytes(key, frame.payload_bytes));
     }
   }
 
@@ -153,7 +169,8 @@ class RestorationPlanner {
   }
 
   // The frame did fit a slot, which the bound of its padding may exceed.
-  std::uint64_t estimate_frame_bytes(std::uint64_t payload_bytes) const {
+  std::uint64_t estimate_frame_bytes(FrameKey key, std::uint64_t payload_bytes) const {
+    if (assigned_sizes_.contains(key)) return assigned_sizes_.at(key);
     std::uint64_t slot_bytes = 0;
     for (const ReceiverRecord& receiver : state_.receivers) {
       slot_bytes = std::max(slot_bytes, receiver.profile.slot_bytes);
@@ -206,6 +223,7 @@ class RestorationPlanner {
             [&](const AttemptRevoked& revocation) { revoke_attempt(revocation); },
             [&](const FrameSaved& save) { replay_save(save); },
             [&](const BackupSaved& backup) {
+              is_incomplete_ |= !is_original_receiver(backup.receiver_id);
               if (!is_original_receiver(backup.receiver_id)) return;
               add_command(SaveBackup{backup.key, backup.attempt});
               add_command(RestoreBackup{backup.key, backup.attempt, backup.receiver_id});
@@ -261,13 +279,16 @@ class RestorationPlanner {
   // A frame without a known owner gets one, now or when a slot is free, which then fetches it
   // from a holder or the senders.
   void restore_from_backup(FrameKey key, std::uint64_t size_bytes) {
+    const std::uint64_t payload_bytes =
+        payload_sizes_.contains(key) ? std::min(payload_sizes_.at(key), size_bytes) : size_bytes;
     for (auto& [receiver_id, free_slot_count] : free_slot_counts_) {
       if (state_.history.find_outcome(key)) return;
       if (free_slot_count <= 0) continue;
-      save_frame({.key = key, .receiver_id = receiver_id, .payload_bytes = size_bytes});
+      save_frame({.key = key, .receiver_id = receiver_id, .payload_bytes = payload_bytes},
+                 size_bytes);
       if (state_.history.find_outcome(key)) --free_slot_count;
     }
-    add_command(RestoreFrame{key, size_bytes, size_bytes});
+    add_command(RestoreFrame{key, size_bytes, payload_bytes});
   }
 
   // The decisions before the checkpoint are gone, and only their outcomes are known.
@@ -568,6 +589,8 @@ class RestorationPlanner {
   LogPosition idle_position_ = 0;
   std::map<FrameKey, SavedFrame> saved_frames_;
   std::map<FrameKey, std::uint64_t> backup_sizes_;   // Also of the frames of unknown receivers.
+  std::map<FrameKey, std::uint64_t> payload_sizes_;  // Of the unreleased frames of the journals.
+  std::map<FrameKey, std::uint64_t> assigned_sizes_;
   std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;

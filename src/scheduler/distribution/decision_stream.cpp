@@ -30,6 +30,11 @@ bool concerns_senders(const LedgerEvent& event) {
                     event);
 }
 
+const FrameMove* find_move_from_senders(const ClusterState& state, FrameKey key) {
+  const auto move = state.moves.find(key);
+  return move != state.moves.end() && move->second.is_from_senders() ? &move->second : nullptr;
+}
+
 RunId get_open_run_id(const ClusterState& state) {
   return state.is_run_start_open ? state.run.run_id : 0;
 }
@@ -56,11 +61,12 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
   if (std::exchange(loss_command_count_, loss_command_count) != loss_command_count)
     return clear_backlog();
   Decisions decisions{.position = state_.position, .open_run_id = open_run_id_};
-  bool is_from_owner = false;  // The assignment that follows needs no piece from a sender.
+  bool is_from_receiver = false;  // The assignment that follows needs no piece from a sender.
   for (const LedgerEvent& event : events) {
-    if (!is_from_owner && concerns_senders(event)) decisions.events.push_back(event);
+    if (!is_from_receiver && concerns_senders(event)) decisions.events.push_back(event);
     const auto* returned = std::get_if<FrameReturned>(&event);
-    is_from_owner = returned != nullptr && returned->cause != ReturnCause::kFetchStalled;
+    is_from_receiver =
+        returned != nullptr && find_move_from_senders(state_, returned->key) == nullptr;
   }
   if (decisions.events.empty() && !has_start_changed) return;
   has_new_decisions_ = true;
@@ -211,13 +217,11 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
                                        state_.get_receiver(backup.holder_id).incarnation,
                                        frame.frame_bytes});
     }
-    const auto move = state_.moves.find(key);
-    const bool is_moving =
-        move != state_.moves.end() && move->second.cause == ReturnCause::kFetchStalled;
-    if (frame.attempt == AttemptId{} && !is_moving) continue;
-    const ReceiverId target_id = is_moving ? move->second.receiver_id : *frame.receiver_id;
+    const FrameMove* move = find_move_from_senders(state_, key);
+    if (frame.attempt == AttemptId{} && move == nullptr) continue;
+    const ReceiverId target_id = move != nullptr ? move->receiver_id : *frame.receiver_id;
     snapshot.open_attempts.push_back({.key = key,
-                                      .attempt = is_moving ? move->second.attempt : frame.attempt,
+                                      .attempt = move != nullptr ? move->attempt : frame.attempt,
                                       .receiver_id = target_id,
                                       .incarnation = state_.get_receiver(target_id).incarnation,
                                       .frame_bytes = frame.frame_bytes,

@@ -23,7 +23,9 @@ constexpr int kMaxBackoffExponent = 5;
 // the frame's save belongs to it only if the latest recovery has restored that save.
 bool may_be_backup_of_frame(const ClusterState& state, FrameKey key, AttemptId attempt) {
   const FrameRecord* frame = state.find_frame(key);
-  if (frame == nullptr) return false;
+  if (frame == nullptr || state.decision_loss.has_started_after(key.run_id, to_integer(attempt))) {
+    return false;
+  }
   const LogPosition save_position = frame->copies.save_position;
   return save_position < to_integer(attempt) ||
          (save_position <= state.decision_loss.command_position &&

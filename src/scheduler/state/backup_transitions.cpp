@@ -36,14 +36,13 @@ bool Transition::operator()(const SaveBackup& command) {
   return emit_event(BackupSaved{command.key, command.attempt, backup->holder_id});
 }
 
-// A receiver that joined after the recovery may have the files of an earlier cluster.
+// The recovery may also have lost the holder's name. It reports only files with its own token.
 bool Transition::operator()(const RestoreBackup& command) {
   const auto [key, attempt, holder_id] = command;
   FrameRecord* frame = find_saved_frame(key);
   if (frame == nullptr || to_integer(attempt) >= state_.decision_loss.command_position ||
-      to_integer(holder_id) >= state_.decision_loss.receiver_count ||
-      !frame->copies.can_add_backup(holder_id) || frame->copies.find_backup(attempt) != nullptr ||
-      get_receiver(holder_id).is_retired) {
+      !has_receiver(holder_id) || !frame->copies.can_add_backup(holder_id) ||
+      frame->copies.find_backup(attempt) != nullptr || get_receiver(holder_id).is_retired) {
     return false;
   }
   add_backup(key, {holder_id, attempt, false, holder_id});

@@ -38,6 +38,13 @@ struct DecisionLoss {
       return gap.is_loss_recorded && gap.kept_position >= position;
     });
   }
+  // True if the run began after `position`, so a run with its id at that position was another one.
+  bool has_started_after(RunId run_id, LogPosition position) const {
+    const auto start = run_start_positions.find(run_id);
+    return start != run_start_positions.end() && start->second > position;
+  }
+  // Between the two RecordLoss of one entry.
+  bool is_restoring() const { return command_count % 2 == 1; }
   // Every sender has its piece, so the lost decisions ended before it.
   void record_new_frame(FrameKey key) {
     if (key.run_id == uncertain_end.run_id) uncertain_end = std::min(uncertain_end, key);
@@ -51,10 +58,14 @@ struct DecisionLoss {
   FrameKey uncertain_end;
   std::uint64_t command_count = 0;   // Of RecordLoss.
   LogPosition command_position = 0;  // Of the latest RecordLoss.
-  std::size_t receiver_count = 0;    // Registered before it.
+  std::size_t receiver_count = 0;    // Unused. Version 2 has it.
   // Frames that have ended without a known release, so they may never have been delivered. A
   // snapshot of version 2 has none, so no rule may depend on them.
   OutcomeRanges unrecorded_frames;
+  // The runs of the catalog of which only the id is known.
+  std::vector<RunId> lost_run_ids;
+  // Of the catalog's runs, except the restored ones. It is like unrecorded_frames.
+  std::map<RunId, LogPosition> run_start_positions;
 };
 
 // Precedes and follows the commands that restore lost decisions.
@@ -85,6 +96,7 @@ struct RestoreFrame {
 // A backup file shows that lost decisions have started this run.
 struct RecordLostRun {
   RunId run_id = 0;
+  bool is_lost = true;  // False frees the id again, so that a restoration can start the run.
 };
 
 // Lost decisions have copied a saved frame into a slot of `receiver_id`.

@@ -15,7 +15,6 @@ bool Transition::operator()(const RecordLoss& command) {
   DecisionLoss& loss = state_.decision_loss;
   ++loss.command_count;
   loss.command_position = state_.position + 1;
-  loss.receiver_count = state_.receivers.size();
   for (PositionGap& gap : loss.gaps) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
@@ -37,10 +36,17 @@ bool Transition::operator()(const SettleFrames& command) {
 }
 
 bool Transition::operator()(const RecordLostRun& command) {
-  if (state_.run_catalog.has_started(command.run_id)) return false;
+  RunCatalog& catalog = state_.run_catalog;
+  std::vector<RunId>& lost_ids = state_.decision_loss.lost_run_ids;
+  if (!command.is_lost) {
+    if (std::erase(lost_ids, command.run_id) == 0) return false;
+    catalog.entries.erase(command.run_id);
+    return true;
+  }
+  if (catalog.has_started(command.run_id)) return false;
   // The next start of a run bounds the catalog again.
-  state_.run_catalog.entries.try_emplace(command.run_id);
-  add_unrecorded_frames({command.run_id, {0, kMaxFrameId}});
+  catalog.entries.try_emplace(command.run_id);
+  catalog.add_to_list(command.run_id, lost_ids);
   return true;
 }
 

@@ -555,6 +555,16 @@ TEST_F(CopyPolicyTest, FileFromBeforeARecoveryIsNoBackupOfALaterFrameWithItsIds)
   EXPECT_THAT(list_holders(), IsEmpty());
 }
 
+TEST_F(CopyPolicyTest, FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration) {
+  start_farm(2);
+  const AttemptId attempt{state_.position - 1};
+  save_frames(1);
+  ASSERT_TRUE(apply_to_state(RecordLoss{}));
+  planner_->handle_report(
+      {.receiver_id = ReceiverId{1}, .backups = {{kKey, attempt, SlotStatus::kComplete}}}, now_);
+  EXPECT_THAT(list_holders(), IsEmpty());
+}
+
 TEST_F(CopyPolicyTest, FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows) {
   start_farm(1, 4);
   save_frames(1);

@@ -33,22 +33,29 @@ TEST(DecisionStream, SendsASnapshotOnceTheLostDecisionsOfASenderAreRestored) {
   EXPECT_TRUE(is_snapshot_sent(1));
 }
 
-TEST(DecisionStream, SendersLearnOfAMoveThatNeedsTheirPieces) {
+class MoveFromSendersTest : public testing::TestWithParam<ReturnCause> {};
+
+INSTANTIATE_TEST_SUITE_P(Causes, MoveFromSendersTest,
+                         testing::Values(ReturnCause::kFetchStalled, ReturnCause::kQueued));
+
+TEST_P(MoveFromSendersTest, SendersLearnOfAMoveThatNeedsTheirPieces) {
   ClusterState state = make_running_cluster(1, {1, 1});
   const FrameKey key{kRunId, 0};
   const Incarnation owner = state.receivers[0].incarnation;
   Effects effects;
   ASSERT_TRUE(apply_command(state, AssignFrame{key, ReceiverId{0}, owner, 1, 1}, effects));
   ASSERT_TRUE(apply_command(state, SaveFrame{key, state.frames.at(key).attempt}, effects));
-  ASSERT_TRUE(apply_command(state, RefetchFrame{key, owner}, effects));
+  if (GetParam() == ReturnCause::kFetchStalled) {
+    ASSERT_TRUE(apply_command(state, RefetchFrame{key, owner}, effects));
+  }
   RecordedOutput output;
   DecisionStream stream(state, Timing(), output);
   stream.clear_backlog();
   stream.add_subscriber(ConnectionId{1}, {SenderId{0}, state.position});
   stream.add_subscriber(ConnectionId{2}, {SenderId{0}, 0});
   effects = {};
-  const BeginMove move{key, ReceiverId{1}, state.receivers[1].incarnation, 1,
-                       ReturnCause::kFetchStalled};
+  const BeginMove move{key, ReceiverId{1}, state.receivers[1].incarnation,
+                       1,   GetParam(),    MoveSource{}};
   ASSERT_TRUE(apply_command(state, move, effects));
   stream.append_events(effects.events);
   stream.send_batches(1, TimePoint(1h));

@@ -1,6 +1,7 @@
 #include "scheduler/orphaned_backups.h"
 
 #include "cluster_fixture.h"
+#include "scheduler/cluster_summary.h"
 
 namespace tfb {
 namespace {
@@ -41,6 +42,19 @@ TEST_F(OrphanedBackupsTest, FramesWithLostRecordsCountAsUnknownForTheAlert) {
   apply_to_state(SettleFrames{kRunId, {0, 7}});
   EXPECT_EQ(state_.total_release_counts[to_integer(ReleaseResult::kUnknown)], 8);
   EXPECT_EQ(state_.counters.release_counts[to_integer(ReleaseResult::kUnknown)], 6);
+}
+
+TEST_F(OrphanedBackupsTest, HolderIsNotEmptyAndWaitsForTheSenders) {
+  apply_to_state(RecordLostRun{kRunId + 1});
+  const TimePoint now{1h};
+  FarmMonitor farm{Timing{}};
+  ReceiverReport report{ReceiverId{0}, state_.receivers[0].incarnation, 1};
+  report.backups = {{{kRunId + 1, 0}, attempt_, SlotStatus::kComplete}};
+  farm.record_report(report, true, now);
+  EXPECT_EQ(summarize_cluster(state_, farm, {}, now).receivers.at(0).backup_count, 1);
+  EXPECT_FALSE(have_senders_returned(state_, farm, now));
+  farm.record_status({}, now);
+  EXPECT_TRUE(have_senders_returned(state_, farm, now));
 }
 
 TEST_F(OrphanedBackupsTest, FrameBeyondThePresumedEndOfTheRunIsOrphaned) {

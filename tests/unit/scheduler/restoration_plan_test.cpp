@@ -239,9 +239,71 @@ TEST(RestorationPlan, TheFrameOfAnUnknownOwnerWaitsForASlot) {
   const FrameRecord* frame = log.kept.find_frame({kRunId, 0});
   ASSERT_NE(frame, nullptr);
   EXPECT_TRUE(frame->is_saved && !frame->receiver_id && !frame->copies.are_pieces_released);
-  EXPECT_GE(frame->frame_bytes, 128);
+  EXPECT_EQ(frame->frame_bytes, 128);
+  EXPECT_EQ(frame->payload_bytes, 100);
   EXPECT_EQ(log.find_outcome(0), Outcome::kSaved);
   EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 0);
+}
+
+TEST(RestorationPlan, TheBackupOfAnUnknownHolderIsTakenBackAndPreventsTheResultLost) {
+  DivergedLog log;
+  const FrameKey key{kRunId, 0};
+  const ReceiverId holder_id{kReceiverCount};
+  log.commit_command(make_registration(kReceiverCount));
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.commit_command(AssignBackup{key, holder_id});
+  const AttemptId attempt{log.lost.position};
+  log.commit_command(SaveBackup{key, attempt});
+  log.commit_command(ReleasePieces{key});
+  log.add_running_sender();
+  log.force_recovery();
+  log.apply_to_kept(make_registration(kReceiverCount));
+  log.apply_to_kept(RestoreBackup{key, attempt, holder_id});
+  log.apply_to_kept(DiscardBackup{key, attempt});
+  log.apply_to_kept(ReleaseFrame{key, log.kept.receivers[0].incarnation, ReleaseResult::kLost});
+  EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 1);
+}
+
+// The kept log ends before the next run, which has saved its frame 0 on receiver 0.
+DivergedLog make_log_with_lost_run() {
+  DivergedLog log;
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    const RunChanged change{{.run_id = kRunId, .state = state, .end_frame_id = 0}};
+    log.commit_command(change);
+    log.apply_to_kept(change);
+  }
+  log.begin_journal_segment();
+  log.commit_command(RunChanged{{kRunId + 1, RunState::kRunning, 0, {}, log.lost.run.senders}});
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.force_recovery();
+  log.evidence.forced_recovery_term = 0;
+  return log;
+}
+
+TEST(RestorationPlan, LateSendersRestoreARunWhoseIdCountsAsUsed) {
+  DivergedLog log = make_log_with_lost_run();
+  log.apply_to_kept(RecordLostRun{kRunId + 1});
+  log.apply_to_kept(RecordLostRun{kRunId + 2});
+  log.add_running_sender();
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  EXPECT_EQ(log.find_outcome(0, kRunId + 1), Outcome::kSaved);
+  EXPECT_EQ(log.kept.decision_loss.lost_run_ids, std::vector{kRunId + 2});
+  EXPECT_TRUE(log.kept.run_catalog.has_started(kRunId + 2));
+  EXPECT_FALSE(log.kept.decision_loss.has_started_after(kRunId + 1, log.lost.position));
+}
+
+TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {
+  DivergedLog log = make_log_with_lost_run();
+  log.apply_to_kept(RunChanged{log.lost.run});
+  log.add_receiver(0);
+  log.evidence.receivers.begin()->second.backups = {{{kRunId + 1, 1}, true, 128}};
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  EXPECT_TRUE(log.kept.frames.empty());
+  EXPECT_TRUE(log.kept.history.ranges.spans.empty());
 }
 
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
