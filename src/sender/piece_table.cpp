@@ -68,9 +68,11 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
 }
 
 bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
-  return published.is_checksum_missing &&
-         (!options_.restored_key || published.key <= *options_.restored_key) &&
-         unavailable_.may_be_released(published.key);
+  if (!published.is_checksum_missing || !unavailable_.may_be_released(published.key)) return false;
+  const std::optional<FrameKey>& restored = options_.restored_key;
+  return !restored || (published.key.frame_id <= restored->frame_id &&
+                       catalog_.find_last_of_series(published.key.run_id) ==
+                           catalog_.find_last_of_series(restored->run_id));
 }
 
 void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {

@@ -46,8 +46,8 @@ struct SenderOptions {
   Bytes stored_state;
   // stored_state may be absent or old, so any frame may be saved already.
   bool may_have_lost_state = false;
-  // Set if the buffer may be an older copy, whose pieces above this key may have been sent although
-  // they have no checksum.
+  // Set if the buffer may be an older copy, whose pieces may have been sent although they have no
+  // checksum. Only those up to this frame of its series of runs can then be repeats.
   std::optional<FrameKey> restored_key;
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
 };

@@ -247,6 +247,18 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
   next.producer->publish_count.store(count);
 }
 
+// Of the latest piece before `end_sequence`. One that was sent goes first: others may be strays.
+FrameKey find_latest_read_key(const PieceLayout& layout, std::uint64_t end_sequence) {
+  std::tuple<bool, std::uint64_t, FrameKey> latest;
+  for (const PieceRecord& record : layout.records) {
+    const std::uint64_t sequence = record.get_verified_sequence();
+    if (sequence == 0 || sequence >= end_sequence) continue;
+    const bool is_sent = record.payload_checksum.load() != PieceRecord::kNoChecksum;
+    latest = std::max(latest, {is_sent, sequence, {record.run_id.load(), record.frame_id.load()}});
+  }
+  return std::get<FrameKey>(latest);
+}
+
 }  // namespace
 
 std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
@@ -272,12 +284,7 @@ std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be
   // The key is stored, because reading the pieces overwrites the records.
   if (restore.sequence.load() < unsent.back().sequence) {
     if (!may_be_restored) return std::nullopt;
-    FrameKey key;
-    for (const PieceRecord& record : layout.records) {
-      const std::uint64_t sequence = record.get_verified_sequence();
-      if (sequence == 0 || sequence >= unsent.back().sequence) continue;
-      key = std::max(key, {record.run_id.load(), record.frame_id.load()});
-    }
+    const FrameKey key = find_latest_read_key(layout, unsent.back().sequence);
     restore.run_id.store(key.run_id);
     restore.frame_id.store(key.frame_id);
   }

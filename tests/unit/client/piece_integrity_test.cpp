@@ -211,6 +211,18 @@ TEST_F(RestoredKeyTest, BufferWithoutAStateVersionStillShowsItsReleasedFrames) {
   EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
 }
 
+TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunOrOfAStray) {
+  for (const PieceId id : {PieceId{100, 7}, {5, 3}, {5, 900}}) {
+    std::ignore = producer->publish_piece(id, {});
+  }
+  for (const PublishedPiece& piece : poll_pieces()) {
+    if (piece.key.frame_id != 900) send_piece(piece);
+    finish_piece(piece);
+  }
+  publish_text(4, "queued");
+  EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{5, 3}));
+}
+
 TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {
   copy_file(state_path, directory.get_path() / "copy");
   store->store_state(get_text_bytes("second"));

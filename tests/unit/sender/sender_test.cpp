@@ -119,6 +119,32 @@ class SenderTest : public testing::Test {
   std::optional<Sender> sender_;
 };
 
+TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
+  for (const auto& [restored_key, expected] : {std::pair(kKey, Outcome::kDuplicatePiece),
+                                               {{1, kKey.frame_id - 1}, Outcome::kSaved},
+                                               {{100, kKey.frame_id}, Outcome::kSaved}}) {
+    RecordedOutput output;
+    Sender sender(
+        {.process_token = kToken, .may_have_lost_state = true, .restored_key = restored_key},
+        output);
+    const TimePoint now{1h};
+    sender.add_piece({.handle = kHandle,
+                      .key = kKey,
+                      .publish_time = now,
+                      .is_recovered = true,
+                      .is_checksum_missing = true},
+                     now);
+    SenderSnapshot snapshot{1,
+                            Incarnation{1},
+                            kToken,
+                            {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
+    snapshot.history.record_run(1, true);
+    snapshot.history.record_outcome(1, {kKey.frame_id, kKey.frame_id}, Outcome::kSaved);
+    ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
+    EXPECT_THAT(output.outcomes, ElementsAre(expected));
+  }
+}
+
 TEST_F(SenderTest, DelayedStatusHasThePiecesPublishedMeanwhile) {
   const TimePoint answer_time = now_ + 9ms;
   receive_message(DecisionBatch{.term = 1,
