@@ -18,10 +18,8 @@ class RecoveryScenario {
   explicit RecoveryScenario(std::uint64_t seed)
       : cluster_(seed, seed % 2 == 0 ? kSenderJournalBytes : 8 << 10) {}
 
-  // After the default `registration_wait`, every replica has the registrations of the receivers.
-  void run_phases(Duration registration_wait = 500ms) {
+  void run_phases() {
     wait_for_replicas();
-    environment_.run_for(registration_wait);
     const bool is_overloaded = random_.draw_bool(0.4);
     if (is_overloaded) set_processing_time(80ms);
     generate_frame();
@@ -250,7 +248,7 @@ TEST(SeededForcedRecovery, TheLedgerAgreesWithTheClientsAndBuildingResumes) {
 TEST(SeededForcedRecovery, FrameOfAnOwnerThatTheLogDoesNotKnowIsDelivered) {
   for (std::uint64_t seed = 130; seed < 130 + TFB_SEED_COUNT; ++seed) {
     try {
-      RecoveryScenario(seed).run_phases(0ms);
+      RecoveryScenario(seed).run_phases();
     } catch (const std::exception& error) {
       ADD_FAILURE() << "seed=" << seed << ": " << error.what();
     }
