@@ -8,14 +8,19 @@ beside a worker with a `multiprocessing.Pool`.
 pool's children had inherited the consumer's mapping.
 
 **Fix.** A published loan refers to its producer only weakly, and a released or abandoned frame not at
-all. **The forked children remain open:** create the pool before the consumer, or restart the worker.
+all. If two buffers do not fit, the receiver waits up to 3 s for its clients to close the deleted
+file, and then punches holes in the slots that no worker holds. That also covers an idle or paused
+consumer. No mapping ends, and a held frame keeps its bytes.
 
-**Rejected.** Neither was built: punching a hole into the old file frees its space, but a later read of
-a view can raise SIGBUS on a full tmpfs. Unmapping in every child breaks one that reads its parent's
-frames.
+**Rejected.** Unmapping in every child breaks one that reads its parent's frames. Closing the file from
+the consumer's thread helps neither a child nor a paused process. Resizing the file in place would let
+a client of 0.2.0 read the new tables with the old layout.
 
 **Cost.** `loan.payload` raises `ValueError` once the loan is published and its producer is closed. An
-array that the program keeps still keeps the buffer open.
+array that the program keeps still keeps the buffer open. A read of a hole allocates a page. So a
+process that reads released frames of the old file, or a monitor that was paused within a copy, gets
+SIGBUS if that exceeds the space beside the new buffer.
 
-**Tests.** `tests/clients/test_client_processes.py` has one for the loan, one for the frame, and an
-expected failure for the child.
+**Tests.** `tests/clients/test_client_processes.py` has one for the loan and one for the frame. The others are in
+`tests/cluster/test_idle_and_batch_workers.py` and `tests/unit/client/unused_slots_test.cpp`. The former
+replaces a test that expected the child to have no mapping, which the manual rules out.

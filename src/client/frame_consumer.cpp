@@ -39,6 +39,12 @@ class SlotHolder {
     return buffer_.get_layout().region;
   }
 
+  // The pages of a replaced file may be freed already, and would take the new file's space.
+  void prefault_region() {
+    const ByteView region = open_region(false);
+    if (!buffer_.get_file().is_deleted()) MappedFile::prefault_range(region);
+  }
+
   int get_event_descriptor() {
     if (!watcher_ && owner_.is_current()) start_watcher();
     return worker_notifier_.get_descriptor();
@@ -229,7 +235,7 @@ FrameConsumer& FrameConsumer::operator=(FrameConsumer&&) noexcept = default;
 FrameConsumer::~FrameConsumer() = default;
 
 ByteView FrameConsumer::get_region() const { return holder_->open_region(true); }
-void FrameConsumer::prefault_region() { MappedFile::prefault_range(holder_->open_region(false)); }
+void FrameConsumer::prefault_region() { holder_->prefault_region(); }
 std::optional<AcquiredFrame> FrameConsumer::acquire_frame(Duration timeout) {
   return holder_->acquire_frame(timeout);
 }

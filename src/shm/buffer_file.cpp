@@ -47,15 +47,24 @@ void create_file_atomically(
   sync_file_and_directory(descriptor.get(), path);
 }
 
+bool needs_freed_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
+  const auto sizes = space(directory);
+  return sizes.available < size_bytes && sizes.capacity >= size_bytes;
+}
+
 // A removed buffer occupies its space until its clients have noticed, and have closed it.
-void wait_for_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
+void wait_for_clients(const std::function<bool()>& is_waiting) {
   constexpr Duration kClientCloseTimeout = 3s;
   const TimePoint deadline = get_deadline_after(kClientCloseTimeout);
-  while (std::chrono::steady_clock::now() < deadline) {
-    const auto sizes = space(directory);
-    if (sizes.available >= size_bytes || sizes.capacity < size_bytes) return;
+  while (is_waiting() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(10ms);
   }
+}
+
+bool has_link(const MappedFile& file) {
+  struct stat status {};
+  check_system_call(fstat(file.get_descriptor(), &status), "fstat");
+  return status.st_nlink > 0;
 }
 
 }  // namespace
@@ -142,8 +151,10 @@ MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
     const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over,
-    std::uint64_t owner_offset) {
+    std::uint64_t owner_offset, const std::function<void(const MappedFile& deleted)>& free_space) {
   const std::filesystem::path previous_path = get_previous_path(path);
+  const std::filesystem::path directory = absolute(path).parent_path();
+  const auto needs_space = [&] { return needs_freed_space(directory, header.file_bytes); };
   const bool has_existing_file = exists(path);
   if (has_existing_file) {
     const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
@@ -157,8 +168,16 @@ MappedFile open_or_create_buffer(
       return kept_file;
     }
     remove(path);
+    if (free_space && needs_space() && !has_link(file)) {
+      sync_directory(directory);  // A power loss must not restore the name of the emptied file.
+      wait_for_clients([&] {
+        return file.is_locked_elsewhere(kClientLockOffset) ||
+               file.is_locked_elsewhere(kMonitorLockOffset);
+      });
+      free_space(file);
+    }
   }
-  if (has_existing_file) wait_for_space(absolute(path).parent_path(), header.file_bytes);
+  if (has_existing_file) wait_for_clients(needs_space);
   header.boot_id = read_boot_id();
   create_buffer(path, header, [&](const MappedFile& next) {
     record_file_owner(next, owner_offset);

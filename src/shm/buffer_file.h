@@ -63,11 +63,13 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 // appears atomically, and is zero after `header`. A file of another format or node is an error.
 // After save_previous_buffer, `carry_over` writes the saved content to the new file before that
 // appears. If it throws, or the process ends, the next call tries again.
+// `free_space` gets the deleted file if the new one needs its space, which clients may still keep.
 MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
     const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over = {},
-    std::uint64_t owner_offset = kOwnerOffset);
+    std::uint64_t owner_offset = kOwnerOffset,
+    const std::function<void(const MappedFile& deleted)>& free_space = {});
 
 // For `can_keep`, before it returns false: saves the `ranges` of `file` in a sparse copy, because
 // the file system may have no space for the old and the new buffer at once.

@@ -117,7 +117,26 @@ MappedFile open_frame_buffer(const std::filesystem::path& path, FrameDimensions 
   if (exists(path) && !MappedFile(path, O_RDONLY, PROT_NONE).is_on_tmpfs()) {
     replace_unreadable_file(path, get_object_bytes(header));
   }
-  return open_or_create_buffer(path, header, can_keep, carry_over_slots);
+  return open_or_create_buffer(path, header, can_keep, carry_over_slots, kOwnerOffset,
+                               free_unused_slots);
+}
+
+void free_unused_slots(const MappedFile& deleted_file) {
+  const FrameLayout layout(deleted_file);
+  const std::uint64_t stride_bytes = layout.region.size() / layout.slots.size();
+  // The kernel may be unable to split a huge page, so adjacent slots are freed together.
+  for (SlotIndex begin = 0, end = 0; begin < layout.slots.size(); begin = ++end) {
+    for (;
+         end < layout.slots.size() && !deleted_file.is_locked_elsewhere(get_slot_lock_offset(end));
+         ++end) {
+      layout.slots[end].offer_sequence.store(
+          0);  // A monitor's read would allocate the space again.
+    }
+    if (end == begin) continue;
+    fallocate(deleted_file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(deleted_file.get_offset(layout.get_payload(begin).data())),
+              static_cast<off_t>((end - begin) * stride_bytes));
+  }
 }
 
 }  // namespace tfb

@@ -11,4 +11,8 @@ namespace tfb {
 MappedFile open_frame_buffer(const std::filesystem::path& path, FrameDimensions dimensions,
                              std::uint32_t min_piece_count);
 
+// Frees the space of the slots that no worker holds, also while clients have the file mapped. They
+// then read as zeros. It does nothing on a file system without holes.
+void free_unused_slots(const MappedFile& deleted_file);
+
 }  // namespace tfb

@@ -233,15 +233,6 @@ def test_released_frame_does_not_keep_a_closed_consumer_open(directory, start_re
     assert not frame.pieces and count_mappings(directory / "frames.buffer") == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a forked child keeps the space of a resized buffer in use")
-def test_child_of_a_consumer_without_frames_does_not_keep_the_buffer(directory, start_replay):
-    start_replay("--frame-count", 1)
-    with tfb.FrameConsumer(directory):
-        if (process_id := os.fork()) == 0:
-            os._exit(count_mappings(directory / "frames.buffer"))
-    assert os.waitpid(process_id, 0)[1] == 0
-
-
 def test_samples_of_a_monitor_are_aligned(directory, start_replay):
     start_replay()
     samples = [tfb.FrameMonitor(directory).sample_frame(TIMEOUT_S) for _ in range(20)]
