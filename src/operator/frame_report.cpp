@@ -140,8 +140,7 @@ Json describe_frame_history(LedgerSession& ledger, const NodeDirectory& nodes, F
     return true;
   });
   if (records.empty() && ledger.count_missing_records() == 0) {
-    throw OperatorError(
-        OperatorError::Kind::kRefused,
+    ledger.reject_query(
         fmt::format("the ledger has no record of frame {} in run {}", key.frame_id, key.run_id));
   }
   history.erase("last_frame_id");

@@ -168,13 +168,17 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
         return true;  // A provisional end can move after the stop.
       });
   if (found) return *found;
-  throw OperatorError(
-      OperatorError::Kind::kRefused,
-      fmt::format(
-          "the ledger has no run{}{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
-          missing_records_.empty() ? "" : ", but it lacks records",
-          start_index_ > 0U ? "; its oldest runs are archived" : "",
-          archive_end_index_ != UINT64_MAX ? "; the later runs are not in this archive" : ""));
+  reject_query(fmt::format(
+      "the ledger has no run{}{}{}{}", run_id ? fmt::format(" {}", *run_id) : "",
+      missing_records_.empty() ? "" : ", but it lacks records",
+      start_index_ > 0U ? "; its oldest runs are archived" : "",
+      archive_end_index_ != UINT64_MAX ? "; the later runs are not in this archive" : ""));
+}
+
+void LedgerSession::reject_query(const std::string& message) const {
+  if (!is_stale_) throw OperatorError(OperatorError::Kind::kRefused, message);
+  throw OperatorError(OperatorError::Kind::kUnavailable,
+                      message + "; there is no scheduler majority, so that may be out of date");
 }
 
 void LedgerSession::reject_archived_run(RunId run_id) {
@@ -260,10 +264,12 @@ LedgerSession open_cluster_ledger(ClusterClient& client, const ClusterView& view
     record_count = std::max(
         {record_count, status.cluster.ledger_record_count, is_stale ? status.ledger.end_index : 0});
   }
-  return {[&client, replicas, is_stale](const LedgerQuery& query) mutable {
-            return fetch_page(client, replicas, {query, is_stale});
-          },
-          record_count};
+  LedgerSession session{[&client, replicas, is_stale](const LedgerQuery& query) mutable {
+                          return fetch_page(client, replicas, {query, is_stale});
+                        },
+                        record_count};
+  if (is_stale) session.mark_stale();
+  return session;
 }
 
 }  // namespace tfb

@@ -55,6 +55,11 @@ class LedgerSession {
   RunProgress summarize_run(RunId run_id);
   void add_registrations(NodeDirectory& directory);
 
+  // Without a majority, the cluster may have later records than the replicas that have answered.
+  void mark_stale() { is_stale_ = true; }
+  // Throws the OperatorError of a query for something that the ledger does not have.
+  [[noreturn]] void reject_query(const std::string& message) const;
+
   // Counts the records that the queries so far could not read.
   std::uint64_t count_missing_records() const { return count_frames(missing_records_); }
 
@@ -64,6 +69,7 @@ class LedgerSession {
   void load_sender_history();
 
   PageSource source_;
+  bool is_stale_ = false;
   NodeDirectory* nodes_ = nullptr;
   std::optional<SenderHistory> senders_;
   std::uint64_t record_count_;

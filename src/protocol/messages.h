@@ -9,6 +9,7 @@
 #include "protocol/ledger_record.h"
 #include "protocol/node_knowledge.h"
 #include "protocol/outcome_ranges.h"
+#include "protocol/path_test.h"
 #include "protocol/run_catalog.h"
 #include "protocol/tuning.h"
 
@@ -141,6 +142,8 @@ struct ReceiverReport {
   std::uint64_t measured_frame_bytes = kMaxPieceBytes;
   std::vector<FrameKey> unplaced_frames;  // The view lists them, and they have no slot yet.
   std::string changed_copy_address;       // Empty while the process has its first one.
+  // Of the latest PathTest that it has finished; empty if its transport has no such test.
+  std::optional<LogPosition> path_test_position;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -284,6 +287,7 @@ struct ReceiverView {
   LogPosition gap_end_position = 0;
   std::uint64_t copy_token = 0;  // See CopySource.
   double capacity_hz = 0;  // As the log has it: an operator may have changed the declared one.
+  PathTest path_test;
 };
 
 struct RequiredFrame {

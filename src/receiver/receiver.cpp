@@ -65,6 +65,11 @@ class Receiver::Implementation {
     }
     journal_.record_view(view_, std::move(orphaned_frames));
     if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
+    const LogPosition test_position = view_.path_test.position;
+    if (options_.can_test_paths &&
+        std::exchange(begun_test_position_, test_position) != test_position) {
+      output_.test_paths(view_.path_test.senders);
+    }
     if (view_.capacity_hz > 0) watchdog_.set_capacity(view_.capacity_hz);
     table_.apply_view(view_.frames);
     // No slot changes if one view has both the assignment of a frame and its revocation.
@@ -97,6 +102,11 @@ class Receiver::Implementation {
     if (!is_change) return;
     if (!is_reachable) lost_senders_.insert(sender_id);
     are_connections_changed_ = true;
+  }
+
+  void complete_path_test() {
+    finished_test_position_ = begun_test_position_;
+    report_time_ = kLongAgo;
   }
 
   void set_worker_status(WorkerStatus status) {
@@ -199,7 +209,9 @@ class Receiver::Implementation {
         .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
         .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
         .unplaced_frames = table_.list_unplaced_frames(),
-        .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string()});
+        .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string(),
+        .path_test_position =
+            options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -227,6 +239,8 @@ class Receiver::Implementation {
   std::set<SenderId> disconnected_senders_;
   std::set<SenderId> lost_senders_;
   std::set<SenderId> closed_senders_;
+  LogPosition begun_test_position_ = 0;  // Of a PathTest, like the next.
+  LogPosition finished_test_position_ = 0;
   bool are_connections_changed_ = false;
   bool is_shutting_down_ = false;
   bool is_repeat_ = false;  // The next report only repeats the last.
@@ -281,6 +295,8 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   }
   return true;
 }
+
+void Receiver::complete_path_test() { implementation_->complete_path_test(); }
 
 void Receiver::set_sender_reachable(SenderId sender_id, bool is_reachable) {
   implementation_->set_sender_reachable(sender_id, is_reachable);

@@ -26,6 +26,9 @@ class ReceiverOutput : public BackupOutput {
   virtual void send_to_replica(ReplicaIndex replica, ByteView message) = 0;
   // Called after each registration. The transport keeps a connection to every sender.
   virtual void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) = 0;
+  // Only with ReceiverOptions::can_test_paths. Call Receiver::complete_path_test when the latest
+  // test has ended. `senders` is as in PathTest.
+  virtual void test_paths(const std::vector<SenderId>& /*senders*/) {}
   // When every piece is verified and the slot is sealed and synced, call
   // Receiver::complete_assembly. Pieces for attempts that are neither begun nor above the position
   // of the last set_log_position are discarded; those above it wait.
@@ -62,6 +65,7 @@ struct ReceiverOptions {
   std::uint32_t max_piece_count = kMaxSenderCount;  // In one slot.
   std::vector<std::string> sender_names;            // From the cluster file, indexed by SenderId.
   std::string host;                                 // See RegisterReceiver.
+  bool can_test_paths = false;  // False for a transport that only models its connections.
 };
 
 struct ReceiverCounters {
@@ -88,6 +92,7 @@ class Receiver {
   [[nodiscard]] bool receive_message(ByteView message, TimePoint now);
   // An unreachable sender makes this receiver ineligible. A closed connection alone does not.
   void set_sender_reachable(SenderId sender_id, bool is_reachable);
+  void complete_path_test();
   void handle_sender_disconnect(SenderId sender_id);
   // Ignored if the attempt was cancelled meanwhile.
   void complete_assembly(AttemptId attempt);

@@ -164,8 +164,9 @@ Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_recei
     }
   }
   if (!names[Liveness::kUp].empty()) {
-    return require_nodes(std::move(names), "these receivers are not ready",
-                         allow_unready_receivers);
+    const Refusal refusal =
+        require_nodes(names, "these receivers are not ready", allow_unready_receivers);
+    return refusal ? refusal : require_path_test(names[Liveness::kUp], {});
   }
   const char* cause = "no selected receiver is ready";
   return require_nodes(std::move(names), cause).value_or(cause);
@@ -189,8 +190,32 @@ Refusal RunPlanner::check_inclusion(const std::vector<SenderId>& included_sender
       names[get_readiness(id, included_senders)].push_back(name);
     }
   }
-  return require_nodes(std::move(names), "these receivers do not reach an included sender",
-                       allow_unready_receivers);
+  const Refusal refusal = require_nodes(names, "these receivers do not reach an included sender",
+                                        allow_unready_receivers);
+  return refusal ? refusal : require_path_test(names[Liveness::kUp], included_senders);
+}
+
+// An idle connection stays open for minutes after its path has failed.
+Refusal RunPlanner::require_path_test(const std::vector<std::string>& receivers,
+                                      const std::vector<SenderId>& senders) {
+  const auto get_test_position = [&](const std::string& name) {
+    return context_.farm.get_receiver(state_.receiver_ids.at(name)).report.path_test_position;
+  };
+  const auto can_test = [&](const std::string& name) {
+    return get_test_position(name).has_value();
+  };
+  if (std::ranges::none_of(receivers, can_test)) return std::nullopt;
+  context_.leader.request_path_test(senders, context_.now);
+  std::vector<std::string> names;
+  std::ranges::copy_if(receivers, std::back_inserter(names), [&](const std::string& name) {
+    return can_test(name) && get_test_position(name) != state_.path_test.position;
+  });
+  if (names.empty()) {
+    context_.leader.end_path_test();
+    return std::nullopt;
+  }
+  plan_.node_names = std::move(names);
+  return plan_.defer_request("these receivers have not finished the test of their data paths");
 }
 
 Liveness RunPlanner::get_readiness(ReceiverId id, const std::vector<SenderId>& senders) const {

@@ -23,6 +23,10 @@ class RunPlanner {
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
   Refusal check_inclusion(const std::vector<SenderId>& included_senders,
                           bool allow_unready_receivers);
+  // Defers the request until `receivers` have tested their paths to `senders`, or to all if that is
+  // empty. A receiver whose test fails is no longer ready.
+  Refusal require_path_test(const std::vector<std::string>& receivers,
+                            const std::vector<SenderId>& senders);
   // kUp if the receiver is up, and connected to each of `senders`.
   Liveness get_readiness(ReceiverId id, const std::vector<SenderId>& senders) const;
   // Names the nodes that are not up. The request is deferred while one of them is unknown.

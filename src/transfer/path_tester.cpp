@@ -19,9 +19,13 @@ PathTester::PathTester(EventLoop& loop, SenderConnections& connections, std::siz
       on_finished_(std::move(on_finished)),
       timer_(loop, [this] { advance_tests(); }) {}
 
-void PathTester::test_all_paths() {
-  is_full_test_ = has_queued_all_ = true;
-  queue_senders(sender_count_);
+void PathTester::test_paths(const std::vector<SenderId>& senders) {
+  // An earlier test is no fresh evidence, and its failure is no reason to test further senders.
+  queue_.clear();
+  probe_times_.clear();
+  is_requested_ = has_queued_all_ = true;
+  if (senders.empty()) queue_senders(sender_count_);
+  for (const SenderId sender_id : senders) queue_sender(sender_id);
   timer_.set_deadline(loop_.get_time());
 }
 
@@ -33,14 +37,15 @@ void PathTester::test_some_paths() {
 
 void PathTester::queue_senders(std::size_t count) {
   for (std::size_t step = 0; step < sender_count_ && count > 0; ++step) {
-    const auto sender_id = static_cast<SenderId>(next_index_++ % sender_count_);
-    if (connections_.find_connection(sender_id) == nullptr ||
-        !probe_times_.emplace(sender_id, kNever).second) {
-      continue;
-    }
-    queue_.push_back(sender_id);
-    --count;
+    count -= queue_sender(static_cast<SenderId>(next_index_++ % sender_count_));
   }
+}
+
+bool PathTester::queue_sender(SenderId sender_id) {
+  const bool is_new = connections_.find_connection(sender_id) != nullptr &&
+                      probe_times_.emplace(sender_id, kNever).second;
+  if (is_new) queue_.push_back(sender_id);
+  return is_new;
 }
 
 void PathTester::advance_tests() {
@@ -64,7 +69,7 @@ void PathTester::advance_tests() {
   }
   if (!probe_times_.empty()) return timer_.set_timeout(kOverdueDelay);
   has_queued_all_ = false;
-  if (std::exchange(is_full_test_, false)) on_finished_();
+  if (std::exchange(is_requested_, false)) on_finished_();
 }
 
 }  // namespace tfb

@@ -107,9 +107,9 @@ class PieceReceiver::Implementation {
     schedule_round();
   }
 
-  void test_paths() {
+  void test_paths(const std::vector<SenderId>& senders) {
     is_path_test_finished_ = false;
-    tester_.test_all_paths();
+    tester_.test_paths(senders);
   }
 
   PieceReceiverCounters get_counters() const {
@@ -267,7 +267,9 @@ void PieceReceiver::cancel_assembly(AttemptId attempt) {
   implementation_->cancel_assembly(attempt);
 }
 
-void PieceReceiver::test_paths() { implementation_->test_paths(); }
+void PieceReceiver::test_paths(const std::vector<SenderId>& senders) {
+  implementation_->test_paths(senders);
+}
 
 PieceReceiverCounters PieceReceiver::get_counters() const {
   return implementation_->get_counters();

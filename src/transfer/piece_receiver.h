@@ -83,8 +83,9 @@ class PieceReceiver {
   void resume_assembly(AttemptId attempt);
   // Ignores an unknown attempt. No callback for the attempt follows.
   void cancel_assembly(AttemptId attempt);
-  // Makes each connection prove that it works. One that does not becomes unreachable.
-  void test_paths();
+  // Makes the connection to each of `senders`, or to all if that is empty, prove that it works. The
+  // sender of one that does not becomes unreachable.
+  void test_paths(const std::vector<SenderId>& senders);
 
   PieceReceiverCounters get_counters() const;
 

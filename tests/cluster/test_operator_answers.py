@@ -107,6 +107,17 @@ def test_killed_sender_is_down_for_every_leader(operator_cluster):
     assert conditions[-1]["condition"] == "disconnected"
 
 
+def test_replica_without_a_majority_does_not_deny_a_run(operator_cluster):
+    operator_cluster.run_json("run", "start", "--wait")
+    leader = operator_cluster.get_status()["leader"]
+    for name in set(SCHEDULERS) - {leader}:
+        operator_cluster.kill_node(name)
+    wait_until(lambda: not operator_cluster.has_majority())
+    for query in ("run report --run-id 2", "frames --run-id 2", "frames --id 5"):
+        report = operator_cluster.run_json(*query.split(), "--timeout", 1, exit_status=3)
+        assert "no scheduler majority, so that may be out of date" in report["error"]
+
+
 def test_piece_before_an_open_start_names_no_readout(edited_cluster):
     cluster = edited_cluster
     cluster.change_senders([*SENDERS, "sender-2"])

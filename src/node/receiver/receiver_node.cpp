@@ -183,7 +183,8 @@ class ReceiverNode final : ReceiverOutput {
               receiver_.set_sender_reachable(sender_id, event == ConnectionEvent::kConnected);
             },
             std::bind_front(&FrameCopier::complete_assembly, &copier_),
-            [this](AttemptId) { fault_injector_.reach_point(FaultPoint::kBuilding); }};
+            [this](AttemptId) { fault_injector_.reach_point(FaultPoint::kBuilding); },
+            [this] { receiver_.complete_path_test(); }};
   }
 
   FrameCopier::Callbacks make_copier_callbacks() {
@@ -231,12 +232,15 @@ class ReceiverNode final : ReceiverOutput {
             .journal_memory = journal_file_.get_memory(),
             .max_piece_count = store_.get_max_piece_count(),
             .sender_names = list_sender_names(context_.config),
-            .host = context_.node.host};
+            .host = context_.node.host,
+            .can_test_paths = true};
   }
 
   void send_to_replica(ReplicaIndex replica, ByteView message) override {
     links_.send_message(replica, message);
   }
+  void test_paths(const std::vector<SenderId>& senders) override { transport_.test_paths(senders); }
+
   void connect_to_senders(ReceiverId receiver_id, Incarnation incarnation) override {
     log_info("registered", {{"incarnation", to_integer(incarnation)}});
     transport_.connect_to_senders(receiver_id, incarnation);

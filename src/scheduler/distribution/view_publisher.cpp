@@ -155,6 +155,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
   view.capacity_hz = receiver.capacity_hz;
   view.loss_position = state_.decision_loss.command_position;
   view.copy_token = receiver.copy_token;
+  view.path_test = state_.path_test;
   describe_moves(state_, view);
   return view;
 }

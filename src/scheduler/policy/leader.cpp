@@ -76,6 +76,11 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
   return true;
 }
 
+void Leader::request_path_test(const std::vector<SenderId>& senders, TimePoint now) {
+  const bool is_repeat = now - std::exchange(path_request_time_, now) <= kReceiverHeartbeatPeriod;
+  if (!is_repeat || senders != state_.path_test.senders) propose_command(TestPaths{senders}, now);
+}
+
 void Leader::record_commit(LogPosition position, TimePoint now) {
   prober_.record_commit(position);
   attempts_.record_commit(position, now);

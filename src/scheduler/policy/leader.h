@@ -21,6 +21,10 @@ class Leader {
   // Acts on the FarmMonitor's latest knowledge of the receiver.
   void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
   void handle_handover(const HandoverReport& report, TimePoint now);
+  // Proposes a PathTest, unless a request that its client is still repeating has the same one.
+  void request_path_test(const std::vector<SenderId>& senders, TimePoint now);
+  // The next request needs a new test.
+  void end_path_test() { path_request_time_ = kLongAgo; }
   void record_commit(LogPosition position, TimePoint now);
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -60,6 +64,7 @@ class Leader {
   TimePoint submit_time_ = kNever;
   TimePoint check_time_;
   TimePoint probe_time_;
+  TimePoint path_request_time_ = kLongAgo;
   bool was_credit_scarce_ = false;
 };
 

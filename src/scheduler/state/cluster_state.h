@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/operator_command.h"
+#include "protocol/path_test.h"
 #include "protocol/replica_address.h"
 #include "scheduler/state/command.h"
 #include "scheduler/state/frame_copies.h"
@@ -146,6 +147,7 @@ struct ClusterState {
   bool is_run_end_reached = false;       // Until then, the end of a stopping run is only planned.
   ReleaseCounts total_release_counts{};  // Of all runs: a frame can be lost after its run.
   std::vector<ProvisionalRun> provisional_runs;  // Of the latest series, oldest first.
+  PathTest path_test;
 };
 
 struct Effects {

@@ -124,16 +124,19 @@ struct ConfirmRunEnd {
   FrameId min_end_frame_id = 0;
 };
 
-using Command =
-    std::variant<BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame,
-                 RevokeAttempt, SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver,
-                 ProbeReceiver, RunChanged, ReceiverChanged, OperatorCommandLogged,
-                 ConditionObserved, MoveReplica, CompleteFrame, ListSenders, ContinueRun,
-                 SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces, ChangeSource,
-                 AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
-                 DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup,
-                 RestoreOwner, RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame,
-                 RecordLostRun, ChangeCopyAddress, FramesInherited, OpenRunEnd, ConfirmRunEnd>;
+struct TestPaths {
+  std::vector<SenderId> senders;  // As in PathTest.
+};
+
+using Command = std::variant<
+    BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame, RevokeAttempt,
+    SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver, ProbeReceiver, RunChanged,
+    ReceiverChanged, OperatorCommandLogged, ConditionObserved, MoveReplica, CompleteFrame,
+    ListSenders, ContinueRun, SetRunStart, AssignBackup, SaveBackup, DiscardBackup, ReleasePieces,
+    ChangeSource, AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
+    DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner,
+    RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame, RecordLostRun, ChangeCopyAddress,
+    FramesInherited, OpenRunEnd, ConfirmRunEnd, TestPaths>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

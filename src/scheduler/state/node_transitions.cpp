@@ -92,6 +92,12 @@ bool Transition::operator()(const ProbeReceiver& command) {
   return true;
 }
 
+bool Transition::operator()(const TestPaths& command) {
+  state_.path_test = {position_, command.senders};
+  for (const auto& [name, receiver_id] : state_.receiver_ids) change_receiver(receiver_id);
+  return true;
+}
+
 bool Transition::operator()(const ReceiverChanged& command) {
   if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz)) return false;
   ReceiverRecord& receiver = change_receiver(command.receiver_id);

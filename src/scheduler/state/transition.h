@@ -24,6 +24,7 @@ class Transition {
   bool operator()(const ReleaseFrame& command);
   bool operator()(const ShutDownReceiver& command);
   bool operator()(const ProbeReceiver& command);
+  bool operator()(const TestPaths& command);
   bool operator()(const RunChanged& command);
   bool operator()(const ContinueRun& command);
   bool operator()(const SetRunStart& command);

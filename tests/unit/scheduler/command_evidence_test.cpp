@@ -33,6 +33,33 @@ TEST_F(CommandEvidenceTest, RetirementWaitsForAReceiverThatHasNotReconnected) {
   EXPECT_EQ(execute_request(kRetirement).status, CommandStatus::kRefused);
 }
 
+TEST_F(CommandEvidenceTest, EachStartWaitsForItsOwnPathTest) {
+  LogPosition tested_position = 0;
+  change_report_ = [&](ReceiverReport& report) { report.path_test_position = tested_position; };
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    stop_run();
+    pause_detector(run_index == 0 ? kReceiverHeartbeatPeriod : 0s);
+    EXPECT_EQ(submit_command({"start", StartRunRequest{}}).status, kDeferred);
+    const LogPosition position = get_state().path_test.position;
+    EXPECT_EQ(execute_request(StartRunRequest{}).node_names.size(), 20);
+    EXPECT_EQ(get_state().path_test.position, position);
+    tested_position = position;
+    EXPECT_EQ(execute_request(StartRunRequest{}).status, CommandStatus::kDone);
+  }
+}
+
+TEST_F(CommandEvidenceTest, PathTestOfAnEarlierRequestIsNoEvidence) {
+  stop_run();
+  LogPosition tested_position = 0;
+  change_report_ = [&](ReceiverReport& report) { report.path_test_position = tested_position; };
+  pause_detector(2 * kReceiverHeartbeatPeriod);
+  EXPECT_EQ(submit_command({"start", StartRunRequest{}}).status, kDeferred);
+  tested_position = get_state().path_test.position;
+  pause_detector(2 * kReceiverHeartbeatPeriod);
+  EXPECT_EQ(submit_command({"start", StartRunRequest{}}).status, kDeferred);
+  EXPECT_GT(get_state().path_test.position, tested_position);
+}
+
 TEST_F(CommandEvidenceTest, ReceiverThatNeverReconnectsIsRetired) {
   silent_receivers_ = {ReceiverId{0}};
   restart_replicas();

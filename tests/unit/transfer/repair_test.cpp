@@ -69,8 +69,11 @@ TEST_F(RepairTest, IdlePathsAreTestedAfterAnotherHasFailed) {
 TEST_F(RepairTest, PathTestReplacesOnlyTheConnectionsThatDoNotAnswer) {
   start_cluster(40);
   block_input(find_socket(33, true));
-  receiver_->test_paths();
+  receiver_->test_paths({SenderId{3}, SenderId{99}});
   wait_until([&] { return path_test_count_ == 1; });
+  EXPECT_TRUE(unreachable_senders_.empty());
+  receiver_->test_paths({});
+  wait_until([&] { return path_test_count_ == 2; });
   EXPECT_THAT(unreachable_senders_, ElementsAre(SenderId{33}));
 }
 

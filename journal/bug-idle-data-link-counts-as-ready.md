@@ -1,0 +1,18 @@
+# A run accepted a sender whose idle data link had failed
+
+**Found by:** An independent tester, a model.
+
+**How it showed:** `run start` and `--include` succeeded for 150 s after the fault, and every frame was dropped.
+
+**Cause:** An open connection counted as a working path, and an idle one closes only when its keepalive has failed nine
+times.
+
+**Fix:** A command that would otherwise succeed first asks every ready receiver, through the log, to test its paths, and
+waits for all answers. A test counts only for the request that caused it. A shorter keepalive was rejected: it narrows
+the window without closing it, and costs packets all the time.
+
+**Cost:** One small packet per tested connection, and its acknowledgement. A start takes 20 ms more per 16 senders, and
+1 s more if a path has failed.
+
+**Tests:** `test_idle_data_paths.py`, `CommandEvidenceTest.EachStartWaitsForItsOwnPathTest` and
+`PathTestOfAnEarlierRequestIsNoEvidence`.
