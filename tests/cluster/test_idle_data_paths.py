@@ -35,7 +35,7 @@ def test_run_refuses_a_sender_whose_idle_data_path_has_failed(tmp_path, command)
     set_data_path(is_cut=True)
     result = cluster.run_command("run", *command.split(), "--timeout", 5)
     assert result.returncode != 0
-    assert "these receivers" in result.stderr
+    assert ": receiver-" in result.stderr
     assert cluster.get_status()["run"]["run_id"] == 1
     set_data_path(is_cut=False)
     wait_until(lambda: cluster.run_command("run", *command.split()).returncode == 0)
