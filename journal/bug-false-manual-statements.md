@@ -21,9 +21,10 @@ Pages that contradicted each other now agree: on the exit status 5 of `diagnose`
 which a stall fills the farm, on `outside_run`, on monitors during a resize, and on the changelog's claims about duplicate senders,
 run ids, `run restart` and redelivery.
 
-## Still open
+Three statements seemed to contradict a promise:
 
-These are limits that the pages state differently from a promise. They need a change of the code, not of the text.
-
-- A drop as `outside_run`, a restored drop and a drop at a shared limit name no node.
-- An idle receiver redials a replica after up to 3 s, and a sender after up to 5.6 s.
+| Statement | Result |
+|---|---|
+| At most 8 backups are in transfer | [Fixed](bug-many-backups-at-once.md) |
+| Some drops name no node | A drop at the receivers' links [names them](bug-receiver-overload-goodput.md). The others [have no node to name](bug-limits-in-place-of-fixes.md#these-break-no-promise). |
+| Receivers reconnect in 1 s, but redial after up to 3 or 5.6 s | Those delays are of spare and idle connections. With a cluster file of 1,400 receivers, of which 4 ran, a receiver saved its next frame 0.04 to 1.02 s after each of ten silent partitions of 1 to 40 s. The page now says which connections it means. |
