@@ -89,7 +89,7 @@ def check_every_window(saves, capacities_hz, unhealthy_times):
         for index, count in counts.items():
             load = sum(counts.values()) / sum(capacities_hz[other] for other in counts)
             share = load * capacities_hz[index]
-            worst[index] = max(worst.get(index, 0), abs(count - share) / share)
+            worst[index] = max(worst.get(index, 0), abs(count - share) / max(share, 11))
     return worst
 
 
@@ -109,3 +109,12 @@ def test_sweep_equals_evaluation_of_every_window(seed):
     deviations = check_balance(saves, capacities_hz, unhealthy_times).worst_deviations
     found = {index: abs(deviation.fraction) for index, deviation in deviations.items()}
     assert found == pytest.approx(check_every_window(saves, capacities_hz, unhealthy_times))
+
+
+def test_window_that_an_outage_nearly_fills_stays_within_the_tolerance():
+    receiver_count = 100
+    times_s = [*range(1000), *range(1600, 2600)]
+    saves = [(time_s / 10, index % receiver_count) for index, time_s in enumerate(times_s)]
+    result = check_balance(saves, [1] * receiver_count, [IntervalSet([])] * receiver_count)
+    assert result.violations == {}
+    assert max(abs(entry.fraction) for entry in result.worst_deviations.values()) <= 0.1

@@ -24,7 +24,10 @@ class Deviation:
 
     @property
     def fraction(self) -> float:
-        return (self.saved_count - self.share) / self.share
+        """Of the share, or of the least share whose bound is a fraction, if that is larger."""
+        return (self.saved_count - self.share) / max(
+            self.share, BALANCE_FLOOR_FRAME_COUNT / BALANCE_FRACTION
+        )
 
     def exceeds_bound(self, window_s: float) -> bool:
         """A short window has the bound, in frames, of a whole window at the same frame rate."""
