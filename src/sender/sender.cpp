@@ -143,6 +143,7 @@ class Sender::Implementation {
     status.answer_delay_us =
         static_cast<std::uint32_t>(std::min(now - batch_time_, status_delay_) / 1us);
     status.activity = activity_;
+    status.position = position_;
     if (table_.take_missing_piece()) missing_piece_position_ = position_;
     status.missing_piece_position =
         options_.release_on_saved ? UINT64_MAX : missing_piece_position_;

@@ -32,6 +32,7 @@ void AttemptMonitor::complete_frame(AttemptId id, std::uint64_t frame_bytes, Tim
   set_in_window(attempt, true);
   attempt.sample = {.open_count = open_count_, .frame_bytes = frame_bytes};
   update_wire_time(attempt);
+  attempt.predicted_wire_time = attempt.sample.wire_time;
   admission_.record_start(attempt.sample.wire_time);
   attempt.start_time = now;
   attempt.start_open_time_s = open_time_s_;
@@ -84,6 +85,7 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
       report.overdue_senders.empty() ? report.missing_senders : report.overdue_senders;
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
   attempt.end_time = forecast.is_stalled ? kNever : report_time + forecast.end_delay;
+  if (!forecast.is_stalled) attempt.forecast_duration = attempt.end_time - attempt.start_time;
   // Progress that leaves no time for a retry counts as none.
   const TimePoint end_time = attempt.end_time;
   const Duration allowance = admission_.get_allowance();
@@ -197,7 +199,8 @@ TimePoint AttemptMonitor::get_pause_end_time() const {
   return is_long ? farm.get_restart_time() : pause_end_time_;
 }
 
-// Until when the silence of its senders explains the lag of an attempt whose receiver is alive.
+// Until when its senders' silence, or the delay of their decisions, explains the lag of an attempt
+// whose receiver is alive.
 TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
   if (attempt.missing_senders.empty()) return kLongAgo;
   if (attempt.report_due_time != kNever) {
@@ -212,7 +215,16 @@ TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {
     resume_time = std::min(resume_time,
                            silence.end_time + std::min(silence.duration, attempt.sample.wire_time));
   }
-  return resume_time;
+  return std::max(resume_time, attempt.unannounced_time);
+}
+
+// A retry would reach such senders even later, through the same decision stream.
+void AttemptMonitor::check_announcement(AttemptId id, Attempt& attempt, TimePoint now) const {
+  const auto is_behind = [&](SenderId sender_id) {
+    return context_.farm.get_sender(sender_id).position < to_integer(id);
+  };
+  if (!attempt.missing_senders.empty() && std::ranges::all_of(attempt.missing_senders, is_behind))
+    attempt.unannounced_time = now;
 }
 
 // How much later the attempt is than the latest saved one was. Time in which this replica did not
@@ -300,6 +312,20 @@ bool AttemptMonitor::is_as_fast_as_retry(const Attempt& attempt, TimePoint now) 
              context_.get_drop_time(attempt.key);
 }
 
+// If a second link is far slower for the frame than predicted, the prediction is wrong, and the
+// forecasts replace it. A link that such a frame overruns loses packets, which look like a cut path.
+bool AttemptMonitor::is_retry_in_vain(const Attempt& attempt, TimePoint now) const {
+  const Duration earlier_duration = get_history(attempt).min_duration;
+  if (earlier_duration == Duration::max() || !attempt.forecast_duration) return false;
+  const Duration duration = std::min(earlier_duration, *attempt.forecast_duration);
+  if (duration <= scale_duration(attempt.predicted_wire_time, kLagMargin) +
+                      context_.timing.get_lag_timeout()) {
+    return false;
+  }
+  return now + duration > context_.get_drop_time(attempt.key) ||
+         (attempt.report_due_time > now && now - attempt.start_time < duration);
+}
+
 // The first bytes of an attempt may be late by a batch period, which a short sample takes for its
 // rate.
 bool AttemptMonitor::has_reliable_forecast(const Attempt& attempt) const {
@@ -366,6 +392,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   for (auto& [id, attempt] : attempts_) {
     if (is_silent(attempt, now) && attempt.report_due_time > report_time_)
       silent_receiver_ = attempt.receiver_id;
+    check_announcement(id, attempt, now);
     const auto cause = find_failure(attempt, now);
     if (!cause || revocations.size() == max_count) continue;
     // An attempt that advances yields only to a retry that is clearly quicker.
@@ -374,6 +401,7 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
     // A sync that is only slow would end sooner than a retry that barely fits.
     if (attempt.is_syncing() && cause != RevocationCause::kReceiverDisconnected)
       end_time -= context_.timing.get_lag_timeout();
+    if (cause != RevocationCause::kReceiverDisconnected && is_retry_in_vain(attempt, now)) continue;
     if (is_advancing) {
       if (is_as_fast_as_retry(attempt, now)) continue;
       if (!has_reliable_forecast(attempt) &&

@@ -89,7 +89,10 @@ class AttemptMonitor {
     TimePoint end_time = kNever;         // As forecast.
     TimePoint report_time = kLongAgo;
     Duration start_lag{};  // Of its first report. Later ones do not show the round trip.
+    Duration predicted_wire_time{};  // At its start.
+    std::optional<Duration> forecast_duration;  // The latest; a stall leaves it.
     std::vector<SenderId> missing_senders;
+    TimePoint unannounced_time = kLongAgo;  // When none of those had last confirmed its assignment.
     bool is_in_window = false;
   };
 
@@ -110,6 +113,7 @@ class AttemptMonitor {
   RetryHistory get_history(const Attempt& attempt) const;
   bool may_exceed_budget(const Attempt& attempt, Duration excess_lag, TimePoint now) const;
   bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
+  bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
@@ -122,6 +126,7 @@ class AttemptMonitor {
   TimePoint get_outage_end_time() const;
   TimePoint get_pause_end_time() const;
   TimePoint get_resume_time(const Attempt& attempt) const;
+  void check_announcement(AttemptId id, Attempt& attempt, TimePoint now) const;
   Duration get_lag(const Attempt& attempt, TimePoint now) const;
   Duration get_own_timeout(ReceiverId receiver_id) const;
   Duration get_timeout(const Attempt& attempt, TimePoint now) const;

@@ -61,6 +61,7 @@ bool FarmMonitor::record_status(const SenderStatus& status, TimePoint now) {
   health.is_disconnected = health.has_exited = false;
   health.held_piece_count = status.held_piece_count;
   health.held_bytes = status.held_bytes;
+  health.position = status.position;
   health.missing_piece_position = status.missing_piece_position;
   health.is_ring_nearly_full = status.is_ring_nearly_full;
   return true;

@@ -28,7 +28,7 @@ class AttemptMonitorTest : public testing::Test {
 
   // Lets 1 ms pass, in which a healthy receiver saves a frame. Returns the number of revocations.
   std::size_t advance_time() {
-    farm_.record_status({SenderId{0}}, now_ += 1ms);
+    farm_.record_status({.sender_id = SenderId{0}, .position = UINT64_MAX}, now_ += 1ms);
     save_attempt(begin_attempt(kHealthyReceiver));
     const auto revocations = attempts_.find_failed_attempts(
         SIZE_MAX, [&](FrameKey, ReceiverId, TimePoint, bool) { return can_retry_; }, now_);

@@ -80,12 +80,15 @@ class LeaderTest : public testing::Test {
   // If set, no attempt completes, and a receiver with one has measured this wire time.
   std::optional<Duration> measured_wire_time_;
   std::function<void(ReceiverReport&)> edit_report_;  // If set, it changes each report.
+  std::function<void(SenderStatus&)> edit_status_;
   bool is_reconstruction_stalled_ = false;
   FrameId next_frame_id_ = 0;
   std::size_t up_sender_count_ = kSenderCount;
 
   void send_status(std::size_t sender_index, std::vector<PieceReport> pieces) {
-    const SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
+    SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
+    status.position = leader_->get_state().position;
+    if (edit_status_) edit_status_(status);
     farm_.record_status(status, now_);
     leader_->handle_sender_status(status, now_);
   }

@@ -91,5 +91,40 @@ TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatIsAsSlowAsItsLast) {
   EXPECT_LE(list_commands<RevokeAttempt>().size(), 1);
 }
 
+// The later frames are saved, as happens to those that were assigned before they were complete.
+TEST_F(RetryTest, AnAttemptStaysUntilItsMissingSenderHasTheAssignment) {
+  start_leader(std::vector<double>(12, 100));
+  publish_frames(20, 10ms);
+  edit_status_ = [position = leader_->get_state().position](SenderStatus& status) {
+    if (status.sender_id == SenderId{1}) status.position = position;
+  };
+  receivers_missing_a_piece_ = {ReceiverId{0}};
+  publish_frames(60, 10ms);
+  EXPECT_TRUE(list_commands<RevokeAttempt>().empty());
+  edit_status_ = nullptr;
+  publish_frames(10, 10ms);
+  EXPECT_FALSE(list_commands<RevokeAttempt>().empty());
+}
+
+// Every link needs 600 ms for frame 0. From 300 to 500 ms, one piece waits for a retransmission.
+TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatLosesPacketsOnASecondLink) {
+  std::map<AttemptId, TimePoint> start_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    report.peak_bytes_per_s = 1'000'000;
+    for (SlotReport& slot : report.slots) {
+      if (slot.key.frame_id != 0 || slot.status != SlotStatus::kComplete) continue;
+      const Duration age = now_ - start_times.try_emplace(slot.attempt, now_).first->second;
+      if (age >= 600ms) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = {SenderId{0}};
+      slot.forecast = {age >= 300ms && age < 500ms, 20ms, to_microseconds(600ms - age)};
+    }
+  };
+  start_leader(std::vector<double>(12, 100));
+  publish_frames(200, 10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 200);
+  EXPECT_LE(list_commands<RevokeAttempt>().size(), 1);
+}
+
 }  // namespace
 }  // namespace tfb
