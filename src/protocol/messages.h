@@ -78,7 +78,7 @@ struct SenderStatus {
   LogPosition missing_piece_position = 0;
   bool is_ring_nearly_full = false;       // The readout will soon reach the piece of a saved frame.
   bool is_latest_piece_isolated = false;  // Its id does not closely follow the previous piece's.
-  LogPosition position = 0;  // Up to which it has applied the decisions.
+  LogPosition position = 0;               // Up to which it has applied the decisions.
 };
 
 enum class SlotStatus : std::uint8_t {

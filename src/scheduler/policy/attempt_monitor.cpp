@@ -313,13 +313,14 @@ bool AttemptMonitor::is_as_fast_as_retry(const Attempt& attempt, TimePoint now) 
 }
 
 // If a second link is far slower for the frame than predicted, the prediction is wrong, and the
-// forecasts replace it. A link that such a frame overruns loses packets, which look like a cut path.
+// forecasts replace it. A link that such a frame overruns loses packets, which look like a cut
+// path.
 bool AttemptMonitor::is_retry_in_vain(const Attempt& attempt, TimePoint now) const {
   const Duration earlier_duration = get_history(attempt).min_duration;
   if (earlier_duration == Duration::max() || !attempt.forecast_duration) return false;
   const Duration duration = std::min(earlier_duration, *attempt.forecast_duration);
-  if (duration <= scale_duration(attempt.predicted_wire_time, kLagMargin) +
-                      context_.timing.get_lag_timeout()) {
+  if (duration <=
+      scale_duration(attempt.predicted_wire_time, kLagMargin) + context_.timing.get_lag_timeout()) {
     return false;
   }
   return now + duration > context_.get_drop_time(attempt.key) ||

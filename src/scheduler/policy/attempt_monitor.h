@@ -88,7 +88,7 @@ class AttemptMonitor {
     TimePoint report_due_time = kNever;  // kNever after the receiver has reported a stall.
     TimePoint end_time = kNever;         // As forecast.
     TimePoint report_time = kLongAgo;
-    Duration start_lag{};  // Of its first report. Later ones do not show the round trip.
+    Duration start_lag{};            // Of its first report. Later ones do not show the round trip.
     Duration predicted_wire_time{};  // At its start.
     std::optional<Duration> forecast_duration;  // The latest; a stall leaves it.
     std::vector<SenderId> missing_senders;

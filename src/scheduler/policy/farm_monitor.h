@@ -31,7 +31,7 @@ struct SenderHealth {
   double missing_count = 0;
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
-  LogPosition position = 0;  // As in SenderStatus.
+  LogPosition position = 0;                // As in SenderStatus.
   LogPosition missing_piece_position = 0;  // As in SenderStatus, like the next.
   bool is_ring_nearly_full = false;
   // Receivers that have reported a lost connection to it, in the burst that ended at
