@@ -13,7 +13,7 @@ behind the buffer counts as lost.
 
 **Failed attempts.** The first fix turned the test off for one process if the buffer's version was behind. That
 missed a lost `sender.state`, a copy from 0.2.0 and a second restart. The second took the highest key of all records, which
-a stray piece or an earlier run with a higher id raised.
+a stray piece or an earlier run with a higher id raised. After such a run, releases also left the state's version unchanged.
 
 **Cost.** Three words that were padding. While a restore is possible, the repeat of a frame whose record has been reused
 can get `saved`.

@@ -37,7 +37,8 @@ void UnavailableFrames::add_range(RunId run_id, FrameRange range, Outcome reason
 }
 
 bool UnavailableFrames::record_release(FrameKey key) {
-  if (key <= highest_released_key_) return false;
+  // In a run with a lower id, only the state's version shows that a restored buffer is older.
+  if (key <= highest_released_key_) return key.run_id < highest_released_key_.run_id;
   highest_released_key_ = key;
   return true;
 }

@@ -14,7 +14,7 @@ class UnavailableFrames {
   explicit UnavailableFrames(ByteView stored_state);
 
   void add_range(RunId run_id, FrameRange range, Outcome reason);
-  // Call for a saved frame's piece. Returns true if the state has changed.
+  // Call for a saved frame's piece. Returns true if the state must be stored.
   bool record_release(FrameKey key);
   // True if a piece of `key` may repeat one that was saved and released.
   bool may_be_released(FrameKey key) const { return key <= highest_released_key_; }

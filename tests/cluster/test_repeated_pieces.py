@@ -18,6 +18,27 @@ from test_sender_buffers import (
 import tfb
 
 
+def complete_run(cluster, run_id):
+    """Its only frame is reconstructed, and its events are polled."""
+    cluster.run_json("run", "start", "--wait", "--run-id", run_id, "--first-frame-id", 0)
+    producers = [open_producer(cluster, name) for name in SENDERS]
+    for producer in producers:
+        assert producer.publish_piece(run_id, 0, [(0, 1)])
+    cluster.run_json("run", "stop", "--last-frame-id", 0, "--wait")
+    consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
+
+    def are_all_pieces_released():
+        for frame in filter(None, [consumer.acquire_frame(0) for consumer in consumers]):
+            frame.release_frame()
+        for producer in producers:
+            producer.poll_events()
+        return not any(producer.get_held_pieces() for producer in producers)
+
+    wait_until(are_all_pieces_released)
+    for client in producers + consumers:
+        client.close()
+
+
 @pytest.mark.parametrize(
     ("stop_method", "run_id", "is_state_lost"),
     [("terminate", 1, False), ("kill", 1, False), ("kill", 2, False), ("kill", 2, True)],
@@ -50,11 +71,16 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "duplicate_piece")
 
 
-@pytest.mark.parametrize("is_state_lost", [False, True])
+@pytest.mark.parametrize(
+    ("is_state_lost", "has_higher_run"), [(False, False), (True, False), (False, True)]
+)
 def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
-    operator_cluster, tmp_path, is_state_lost
+    operator_cluster, tmp_path, is_state_lost, has_higher_run
 ):
-    producers = start_run(operator_cluster)
+    if has_higher_run:
+        complete_run(operator_cluster, 100)
+    operator_cluster.run_json("run", "start", "--wait", "--run-id", 1, "--first-frame-id", 0)
+    producers = [open_producer(operator_cluster, name) for name in SENDERS]
     publish_frames(producers, range(1))
     path = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
     stop_node(operator_cluster, SENDERS[0])
