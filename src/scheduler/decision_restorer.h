@@ -27,6 +27,7 @@ class DecisionRestorer {
   bool is_state_incomplete(const Consensus& consensus) const;
   // Begins or ends a restoration. Returns true while one is in progress.
   bool update_restoration(const Consensus& consensus, TimePoint now);
+  bool is_active() const { return phase_ != Phase::kIdle; }
   void advance_time(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
 
  private:

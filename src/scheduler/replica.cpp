@@ -363,6 +363,8 @@ void Replica::begin_recovery_check(std::uint64_t check_id, std::span<const ByteV
 
 // Thousands of nodes connect before a run and after a recovery. Another leader would be as slow.
 Duration Replica::get_busy_time(bool is_copy_imminent) const {
+  // A restoration is planned in one step, and a successor would have to begin it again.
+  if (restorer_.is_active()) return Duration::max();
   const bool is_farm_connecting =
       is_starting_ || !get_state().run.is_active() || survey_.is_active(now_);
   return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +

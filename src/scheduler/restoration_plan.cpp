@@ -306,7 +306,7 @@ class RestorationPlanner {
         }
         start_run(run);
         move_start(run);
-        restore_outcomes(checkpoint.outcomes);
+        restore_run_outcomes(checkpoint.outcomes, run.run_id);
       }
       for (const RunInfo& run : series) update_run(run);
     }
@@ -430,6 +430,13 @@ class RestorationPlanner {
   void restore_outcomes(const OutcomeRanges& outcomes) {
     for (const auto& [first, span] : outcomes.spans) {
       settle_frames({first.run_id, {first.frame_id, span.last}}, span.outcome);
+    }
+  }
+
+  void restore_run_outcomes(const OutcomeRanges& outcomes, RunId run_id) {
+    for (auto entry = outcomes.spans.lower_bound({run_id, 0});
+         entry != outcomes.spans.end() && entry->first.run_id == run_id; ++entry) {
+      settle_frames({run_id, {entry->first.frame_id, entry->second.last}}, entry->second.outcome);
     }
   }
 
