@@ -73,6 +73,21 @@ class _ExitMethod:
         return call
 
 
+class _EnterMethod:
+    """Only the bound method arms an _ExitCall: an ExitStack uses the class, and has none."""
+
+    def __get__(
+        self, frame: "AcquiredFrame | None", _owner: type
+    ) -> Callable[..., "AcquiredFrame"]:
+        if frame is None:
+            return self._enter_stack
+        return frame._enter_block
+
+    @staticmethod
+    def _enter_stack(frame: "AcquiredFrame") -> "AcquiredFrame":
+        return frame
+
+
 class AcquiredFrame(Frame):
     """A frame whose slot only this worker holds.
 
@@ -109,11 +124,13 @@ class AcquiredFrame(Frame):
             self._lease = lease = None
             self.pieces.clear()
 
-    def __enter__(self) -> "AcquiredFrame":
+    def _enter_block(self) -> "AcquiredFrame":
         if self._lease is not None and self._exit_call is not None:
             with contextlib.suppress(ReferenceError):  # The caller is not a with statement.
                 self._exit_call.finalize = self._lease._finalize
         return self
+
+    __enter__ = _EnterMethod()
 
     @_ExitMethod
     def __exit__(self, exception_type: type | None, *exception: object) -> None:

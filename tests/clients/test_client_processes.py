@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import inspect
 import itertools
 import json
 import os
@@ -197,6 +198,16 @@ def test_no_interruption_at_the_end_of_a_with_block_leaves_the_frame_held(direct
         if is_complete:
             break
     assert point_index > 2
+
+
+def test_exit_stack_keeps_a_frame_whose_members_a_debugger_has_listed(directory, start_replay):
+    start_replay("--frame-count", 1)
+    frame = tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S)
+    members = inspect.getmembers(frame)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(frame)
+        del members
+        assert frame._lease.pointer
 
 
 def test_exit_stack_releases_a_frame_only_at_its_end(directory, start_replay):
