@@ -11,6 +11,9 @@ times.
 waits for all answers. A test counts only for the request that caused it. A shorter keepalive was rejected: it narrows
 the window without closing it, and costs packets all the time.
 
+**Regression:** A second tester ran two `--include` commands at once. Each replaced the other's test, and both timed
+out. They now share a test of both senders; `ConcurrentRequestsShareOnePathTest`.
+
 **Cost:** One small packet per tested connection, and its acknowledgement. A start takes 20 ms more per 16 senders, and
 1 s more if a path has failed.
 

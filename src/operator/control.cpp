@@ -266,6 +266,7 @@ CommandResult ClusterControl::submit_start(const Request& request, bool waits_fo
     } catch (const OperatorError& error) {
       if (!waits_for_nodes || error.node_names.empty()) throw;
       if (get_current_time() < deadline_) continue;
+      if (error.kind == OperatorError::Kind::kUnavailable) throw;
       throw OperatorError(OperatorError::Kind::kUnavailable,
                           fmt::format("timeout: {}", error.what()), error.node_names);
     }

@@ -78,7 +78,17 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
 
 void Leader::request_path_test(const std::vector<SenderId>& senders, TimePoint now) {
   const bool is_repeat = now - std::exchange(path_request_time_, now) <= kReceiverHeartbeatPeriod;
-  if (!is_repeat || senders != state_.path_test.senders) propose_command(TestPaths{senders}, now);
+  if (!is_repeat) {
+    propose_command(TestPaths{senders}, now);
+    return;
+  }
+  // Concurrent requests share one test, so that neither replaces the other's.
+  const std::vector<SenderId>& current = state_.path_test.senders;
+  TestPaths combined;
+  if (!current.empty() && !senders.empty()) {
+    std::ranges::set_union(current, senders, std::back_inserter(combined.senders));
+  }
+  if (combined.senders != current) propose_command(combined, now);
 }
 
 void Leader::record_commit(LogPosition position, TimePoint now) {

@@ -48,6 +48,16 @@ TEST_F(CommandEvidenceTest, EachStartWaitsForItsOwnPathTest) {
   }
 }
 
+TEST_F(CommandEvidenceTest, ConcurrentRequestsShareOnePathTest) {
+  const auto request_tests = [&] {
+    for (const SenderId id : {SenderId{2}, SenderId{1}}) leader_->request_path_test({id}, now_);
+    return get_state().path_test.position;
+  };
+  const LogPosition position = request_tests();
+  EXPECT_EQ(request_tests(), position);
+  EXPECT_THAT(get_state().path_test.senders, ElementsAre(SenderId{1}, SenderId{2}));
+}
+
 TEST_F(CommandEvidenceTest, PathTestOfAnEarlierRequestIsNoEvidence) {
   stop_run();
   LogPosition tested_position = 0;
