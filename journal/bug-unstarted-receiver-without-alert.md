@@ -6,8 +6,9 @@
 
 **Cause:** The metric counted only registered receivers.
 
-**Fix:** It also counts those that only the leader's cluster file has.
+**Fix:** It also counts those that only the leader's cluster file has, while the active run selects them. The first fix
+counted them always, and a second tester showed that no command could then clear the alert.
 
 **Cost:** None.
 
-**Tests:** `test_receiver_that_has_never_started_counts_as_down`
+**Tests:** `test_receiver_that_has_never_started_is_down_in_a_run_that_selects_it`

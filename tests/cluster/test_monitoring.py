@@ -94,20 +94,29 @@ def test_pages_pass_promtool_and_match_the_rules_and_the_manual(monitored_cluste
     assert names <= set(re.findall(r"`(\w+)`", manual))
 
 
-def test_receiver_that_has_never_started_counts_as_down(tmp_path):
+def test_receiver_that_has_never_started_is_down_in_a_run_that_selects_it(tmp_path):
     cluster = create_monitored_cluster(tmp_path)
     try:
         cluster.initialize_cluster()
         for name in SCHEDULERS + SENDERS + RECEIVERS[1:]:
             cluster.start_node(name)
-        cluster.wait_for_status(lambda status: status["receivers"]["ready"] == len(RECEIVERS) - 1)
+        cluster.wait_for_status(
+            lambda status: (
+                status["receivers"]["ready"] == len(RECEIVERS) - 1
+                and status["senders"]["up"] == len(SENDERS)
+            )
+        )
         addresses = list_metrics_addresses(cluster)[: len(SCHEDULERS)]
 
         def list_down_counts():
             pages = "".join(fetch_text(f"http://{address}/metrics") for address in addresses)
             return re.findall(r"^tfb_farm_down_receivers\S* (\d+)$", pages, re.MULTILINE)
 
+        cluster.run_json("run", "start", "--allow-unready-receivers")
         wait_until(lambda: list_down_counts() == ["1"])
+        cluster.run_json("run", "stop", "--wait")
+        cluster.run_json("run", "start", "--receivers", "receiver-[1-3]", "--wait")
+        wait_until(lambda: list_down_counts() == ["0"])
     finally:
         cluster.stop_cluster()
 

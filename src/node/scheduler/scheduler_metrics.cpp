@@ -56,7 +56,11 @@ void add_drop_metrics(const ClusterStatus& status, MetricsPage& page) {
 void add_farm_metrics(const ClusterConfig& config, const ClusterStatus& status, MetricsPage& page) {
   std::set<std::string> unregistered_names;
   for (const NodeConfig& receiver : list_nodes(config, NodeRole::kReceiver)) {
-    unregistered_names.insert(receiver.name);
+    // It cannot be drained, so it counts only while a run expects it.
+    if (status.run.is_active() &&
+        matches_selector(status.run.receivers, receiver.name, receiver.settings.labels)) {
+      unregistered_names.insert(receiver.name);
+    }
   }
   double ready_count = 0;
   double down_count = 0;
