@@ -9,9 +9,14 @@ their cluster. The restored size included the largest possible padding.
 
 **Fix.** That rule is removed. A restoration that meets a backup of an unknown holder counts as incomplete, so a frame that is
 given up before its holder returns ends as `unknown`, and the holder delivers it. A restored frame has the size of its
-assignment if a journal has that, and its own payload size.
+assignment if a journal has that, and its own payload size. Otherwise the bound is capped by the largest slot when the frame
+is assigned.
 
 **Cost.** None.
 
+**Open.** If such a holder also restarts before it has registered again, nobody knows the token of its files. They stay in
+its directory, and can be replayed. Storing the token on the receiver was rejected: a new cluster on the same directories would
+then serve or delete them. `test_backup_of_a_restarted_holder_whose_name_is_lost_counts` is an expected failure.
+
 **Test.** `restoration_plan_test.cpp`: `TheBackupOfAnUnknownHolderIsTakenBackAndPreventsTheResultLost` and
-`TheFrameOfAnUnknownOwnerWaitsForASlot`.
+`TheFrameOfAnUnknownOwnerWaitsForASlot`; `restored_frame_test.cpp`.

@@ -26,8 +26,8 @@ as used, so no later frame gets its ids. Reopening the frame in the ledger was r
 log may know neither the run nor its senders.
 
 **Not covered.** The file stays in its directory if its holder was absent through two recoveries, if its run id was used
-again before the holder returned, or if the holder has restarted and the log has lost its first registration, with the token
-of its files. If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
+again before the holder returned, or if the holder has restarted and the log has
+[lost its first registration](bug-backups-on-forgotten-holders.md). If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
 
 **Cost.** About 12 bytes for each unreleased frame in a checkpoint and in a sender's snapshot, and one map entry in each
 sender. Both holders deliver an orphaned backup, and the ledger keeps `unknown` for it. The state has up to 4,096 more ranges.

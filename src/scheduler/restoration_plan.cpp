@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "scheduler/state/restored_size.h"
 
 namespace tfb {
 namespace {
@@ -168,16 +169,9 @@ class RestorationPlanner {
     return get_aligned_size(payload_bytes) + (sender_count - 1) * get_aligned_size(1);
   }
 
-  // The frame did fit a slot, which the bound of its padding may exceed.
   std::uint64_t estimate_frame_bytes(FrameKey key, std::uint64_t payload_bytes) const {
     if (assigned_sizes_.contains(key)) return assigned_sizes_.at(key);
-    std::uint64_t slot_bytes = 0;
-    for (const ReceiverRecord& receiver : state_.receivers) {
-      slot_bytes = std::max(slot_bytes, receiver.profile.slot_bytes);
-    }
-    const std::uint64_t max_bytes = get_max_frame_bytes(payload_bytes);
-    return slot_bytes >= get_aligned_size(payload_bytes) ? std::min(max_bytes, slot_bytes)
-                                                         : max_bytes;
+    return cap_restored_size(state_, get_max_frame_bytes(payload_bytes), payload_bytes);
   }
 
   // The lost log may have given a later id to another name.
@@ -358,6 +352,11 @@ class RestorationPlanner {
 
   std::vector<RunId> list_unrestored_runs() const {
     std::vector<RunId> run_ids;
+    for (const auto& [name, knowledge] : evidence_.receivers) {
+      for (const KnownFrame& frame : knowledge.frames) {
+        if (!state_.run_catalog.has_started(frame.key.run_id)) run_ids.push_back(frame.key.run_id);
+      }
+    }
     if (checkpoints_.empty()) return run_ids;
     for (const auto& [run_id, entry] : checkpoints_.rbegin()->second->run_catalog.entries) {
       if (!state_.run_catalog.has_started(run_id)) run_ids.push_back(run_id);

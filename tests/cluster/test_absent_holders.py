@@ -3,6 +3,7 @@
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SENDERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_lost_decisions import NEW_RECEIVER, LossCluster
 
 
@@ -46,3 +47,33 @@ def test_backup_of_a_holder_that_missed_the_recovery_is_delivered(
         assert cluster.get_status()["run"]["run_id"] == 2
     finally:
         cluster.stop_cluster()
+
+
+@mark_known_issue("the log has lost the token of the holder's files")
+def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkeypatch, capfd):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = LossCluster(tmp_path)
+    log_parts = []
+
+    def find_file_state():
+        log_parts.append(capfd.readouterr().err)
+        if "event=other_backup_files" in "".join(log_parts):
+            return "ignored"
+        return cluster.select_records("backup_saved") and "recorded"
+
+    try:
+        cluster.start_without_new_receiver()
+        cluster.start_run_at_zero()
+        cluster.stop_survivor()
+        cluster.save_frame()
+        for name in RECEIVERS[:-1]:
+            cluster.kill_node(name)
+        cluster.start_node(NEW_RECEIVER)
+        wait_until(lambda: cluster.select_records("pieces_released"))
+        cluster.kill_node(NEW_RECEIVER)
+        cluster.force_recovery()
+        cluster.start_node(NEW_RECEIVER)
+        file_state = wait_until(find_file_state)
+    finally:
+        cluster.stop_cluster()
+    check_known_issue(file_state, expected="recorded", defective="ignored")

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "scheduler/state/restored_size.h"
 
 namespace tfb {
 
@@ -248,8 +249,12 @@ bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, Duration
 
 // A saved frame cannot be reassigned, so it waits for a trusted receiver.
 void FrameAssigner::assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now) {
-  if (const auto choice = parts_.turns.choose_least_loaded(record.frame_bytes, now)) {
-    propose_assignment(key, *choice, record.frame_bytes, record.payload_bytes, now);
+  std::uint64_t frame_bytes = record.frame_bytes;
+  if (record.copies.retired_owner_id == kUnknownReceiverId) {
+    frame_bytes = cap_restored_size(state_, frame_bytes, record.payload_bytes);
+  }
+  if (const auto choice = parts_.turns.choose_least_loaded(frame_bytes, now)) {
+    propose_assignment(key, *choice, frame_bytes, record.payload_bytes, now);
   }
 }
 

@@ -295,6 +295,14 @@ TEST(RestorationPlan, LateSendersRestoreARunWhoseIdCountsAsUsed) {
   EXPECT_FALSE(log.kept.decision_loss.has_started_after(kRunId + 1, log.lost.position));
 }
 
+TEST(RestorationPlan, ARunThatOnlyAReceiversSlotShowsCountsAsUsed) {
+  DivergedLog log = make_log_with_lost_run();
+  log.add_receiver(0);
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  EXPECT_EQ(log.kept.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
+}
+
 TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {
   DivergedLog log = make_log_with_lost_run();
   log.apply_to_kept(RunChanged{log.lost.run});
