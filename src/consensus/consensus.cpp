@@ -19,6 +19,8 @@ namespace {
 constexpr int kQuorumLossTimeoutCount = 5;
 // Election timeouts for which a replica that gave up leadership does not campaign.
 constexpr int kAbstentionTimeoutCount = 5;
+// On equally loaded CPUs, a leader stalls up to this many times as much as a follower.
+constexpr int kLeaderLoadFactor = 5;
 // A leader whose disk is this far behind its followers' hands over, which bounds its write queue.
 constexpr std::uint64_t kMaxUnwrittenEntryCount = 4096;
 
@@ -49,7 +51,11 @@ class Consensus::Implementation : public RaftTransport {
     if (!message) return false;
     begin_input(now);
     peers_.record_message(peer, *message);
-    election_timer_.record_message(message->header, get_term());
+    // A replica that does not stall would lead better.
+    MessageHeader header = message->header;
+    header.stall_time =
+        std::min(header.stall_time, kLeaderLoadFactor * stall_meter_.get_estimate());
+    election_timer_.record_message(header, get_term());
     if (const auto* status = std::get_if<PeerStatus>(&message->body)) {
       // The survivor of the previous recovery may have added even an idle id to its membership.
       const bool may_be_member = !is_idle_ || get_forced_recovery_term() != 0;
@@ -120,8 +126,9 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   Duration get_leader_stall_time() {
+    if (raft_->is_leader()) return stall_meter_.get_estimate();
     const auto leader = get_leader_index();
-    return leader && !raft_->is_leader() ? peers_.get_peer(*leader).stall_time : 0s;
+    return leader ? peers_.get_peer(*leader).stall_time : 0s;
   }
 
   bool has_current_state() const { return applier_.has_current_state(); }

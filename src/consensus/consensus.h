@@ -97,7 +97,7 @@ class Consensus {
   // The leader, if this replica leads and is in contact with a quorum, or is in two-way contact
   // with the leader. Contact ends after the election timeout.
   std::optional<ReplicaIndex> get_leader_index() const;
-  // On a follower: how much later than usual the leader's messages may be, for its lack of CPU.
+  // How much longer than usual the leader, also this replica, may stall for its lack of CPU.
   Duration get_leader_stall_time() const;
   // True once the applied state is known to be current as of some time after this process started.
   bool has_current_state() const;

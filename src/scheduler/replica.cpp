@@ -229,7 +229,10 @@ ClusterStatus Replica::get_status(TimePoint now) const {
 }
 
 void Replica::set_time(TimePoint now) {
-  if (now - now_ > get_timing().replica_timeout) farm_.restart_timers(now_, now);
+  // A leader keeps its term through repeated stalls, and no timer would ever expire if each
+  // counted.
+  const Duration usual_stall = term_ ? consensus_.get_leader_stall_time() : 0s;
+  if (now - now_ > get_timing().replica_timeout + usual_stall) farm_.restart_timers(now_, now);
   now_ = now;
 }
 

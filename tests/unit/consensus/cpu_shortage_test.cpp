@@ -41,6 +41,18 @@ TEST_P(CpuShortageTest, LeaderKeepsItsTerm) {
   }
 }
 
+TEST_P(CpuShortageTest, LeaderThatStallsAloneIsReplaced) {
+  SimulatedCluster cluster({.replica_count = GetParam()});
+  ASSERT_TRUE(cluster.run_until_healthy());
+  const ReplicaIndex leader = cluster.get_leader_index();
+  for (Duration stall = 1ms; stall <= 50ms; stall += 1ms) {
+    cluster.get_replica(leader).pause_process(stall);
+    cluster.run_for(stall + 10ms);
+  }
+  ASSERT_TRUE(cluster.run_until_healthy());
+  EXPECT_NE(cluster.get_leader_index(), leader);
+}
+
 TEST_P(CpuShortageTest, FailoverFitsTheDropMarginAndIsQuickAgainLater) {
   const Timing timing;
   for (const auto& [delay, limit] : {std::pair<Duration, Duration>(100ms, timing.drop_margin),

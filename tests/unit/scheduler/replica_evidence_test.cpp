@@ -99,6 +99,17 @@ TEST_F(ReplicaEvidenceTest, OvertakenStatusDropsNoFrame) {
   EXPECT_EQ(drop_count_, 1);
 }
 
+TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingStillDropsAFrameInTime) {
+  replica_.submit_command(0, {"start", StartRunRequest{}}, now_);
+  advance_by(50ms);
+  send_message(make_status(0, {{0, 100}}));
+  for (const TimePoint deadline = now_ + Timing().frame_deadline; now_ < deadline;) {
+    now_ += 80ms;
+    advance_by(20ms);
+  }
+  EXPECT_EQ(drop_count_, 1);
+}
+
 TEST_F(ReplicaEvidenceTest, OnlyTheRegisteredSendersExitAdmitsASuccessor) {
   const Incarnation incarnation = get_status().senders[0].incarnation;
   for (const std::uint64_t exiting_token : {kToken + 1, kToken}) {
