@@ -12,11 +12,14 @@ the state refuses a second outcome, and a sender answers a repeated piece as bef
 report of the run that has its id, with the release that the earlier run recorded. So `total` is still the number of ids.
 
 Inheriting every drop was rejected: a readout with wrong ids would cost the next run one healthy frame for each. A drop is
-inherited up to the latest id of a readout that remains, or of an excluded one that went on while all of those stalled.
+inherited up to the latest id of a readout that remains, or of half of all readouts during a short stall of those. Trusting
+any excluded readout that went on was tried first. An independent tester, a model, then lost 600 healthy frames to one of four
+readouts that ran on in a pause. The same tester saw an archive change a final report, so that archive is refused.
 
-**What cannot be told apart.** An excluded readout skips id X while the others publish lower ids without a stall. Either they
-lag by a constant delay, and X is a real frame, or its counter is ahead, and the real X is yet to come. The messages are equal.
-The drop is void then: it is in the first run's `dropped_beyond_end`, and the next run saves the frame.
+**What cannot be told apart.** An excluded readout publishes or skips id X, and the others have not reached it. Either they
+lag or stall, and X is a real frame, or its counter is ahead, and the real X is yet to come. The messages are equal.
+The drop is void then: it is in the first run's `dropped_beyond_end`, and the next run decides the id again. Simulator
+seed 111,194 has such a real frame, which is dropped twice. The other answer would discard healthy frames.
 
 **Cost.** One more type of ledger record and command, written once per range and continuation. If a saved id was a stray,
 the real frame with that id is discarded as a duplicate, as it is without a restart.

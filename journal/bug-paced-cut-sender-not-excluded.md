@@ -9,6 +9,9 @@ exclusion counted every missing piece, so all senders seemed to fail, and a shar
 arrives still ends a sender's failure. One that is missing but not overdue does not, because two cut senders would then
 end each other's.
 
-**Cost.** None.
+That alone made a failure of the whole data network look like one of the few senders that were overdue first. Another tester,
+a model, saw healthy senders excluded. So such an attempt is no evidence until half of its pieces have arrived.
 
-**Test.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath`.
+**Cost.** The time counts only if an attempt gets that far at least once per drop age.
+
+**Tests.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath` and `SharedCutOfPacedPiecesExcludesNobody`.

@@ -5,8 +5,11 @@ next 0.6 s.
 
 **Cause.** A run has one boundary and one set of senders. The inclusion needs its boundary ahead, and the exclusion in the past.
 
-**Fix.** If an excluded sender is down or skips, or frames are waiting, the command starts two runs: one without either sender
+**Fix.** If an excluded sender keeps frames from completing, the command starts two runs: one without either sender
 at the exclusion's boundary, and the requested one at the inclusion's. The latter gets `--run-id`.
+
+At first, any waiting frame counted. An independent tester, a model, showed that a readout's latency then cost a healthy sender's
+pieces. Now the excluded sender must be down, cut off from most receivers, skipping, or responsible for an overdue frame.
 
 **Cost.** In that case, one more run id is used, and 0.6 s of frames have the piece of neither sender.
 

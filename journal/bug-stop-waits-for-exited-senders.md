@@ -8,9 +8,16 @@ but the frames that their readouts had published since were in no report.
 and still take pieces. Going on after a delay left frames out of a clean report, and waiting may never end.
 
 **Fix.** The command waits for silent senders for half of its timeout, and then stops the run at a provisional end, which
-keeps the report from being final. When half of the senders have reported again, the end moves up to their readouts' latest
-id, and the added frames are dropped. A sender tells whether that id follows its predecessor, so that a stray does not
+keeps the report from being final. When the senders have returned, the end moves up to the id that over half of the readouts
+have reached, and the added frames are dropped. A sender tells whether that id follows its predecessor, so that a stray does not
 raise the end. The next run, the removal of a sender or `--drop-incomplete` makes the end final as it is.
+
+The first half of the senders to return decided at first. An independent tester, a model, showed that a dead readout or one with
+wrong ids among them then set the end. It now stays provisional while the absent senders could still change it.
+
+**Open.** The end also covers what the readouts publish between the stop and their senders' return, because the run still looks
+active to them. A sender keeps no times of the pieces that it has expired, and the log has no time of the stop that a sender
+could compare. `test_provisional_end_omits_the_frames_after_the_stop` is expected to fail.
 
 **Cost.** Such a stop takes 2.5 s, or 30 s with `--wait`, unless `--timeout` is given. The ledger has one more type of record,
 and a stopped run can get another `run_changed`. Frames are still in no report if the end becomes final before the senders

@@ -82,6 +82,13 @@ class ArchivePlanner {
   void operator()(const FrameReleased& event) {
     erase_frames(event.key.run_id, {event.key.frame_id, event.key.frame_id});
   }
+  void operator()(const FramesInherited& event) {
+    if (event.run_id != kept_run_id_ || event.outcome != Outcome::kSaved) return;
+    throw std::runtime_error(
+        fmt::format("cannot archive: the report of run {} needs the records of frame {} in run {}; "
+                    "choose another --before-run",
+                    kept_run_id_, event.range.first, event.previous_run_id));
+  }
   void operator()(const FrameRecordsLost& event) { erase_frames(event.run_id, event.range); }
   void operator()(const SenderRegistered& event) { keep_name(to_integer(event.sender_id)); }
   void operator()(const ReceiverRegistered& event) { keep_name(to_integer(event.receiver_id)); }

@@ -153,11 +153,12 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
           const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
           // The record of a start may also be among the missing ones.
           const bool may_be_start = !run.end_frame_id || !missing_records_.empty();
+          const bool is_new = !started_run_ids.contains(run.run_id);
           if (may_be_start && entry.index < archive_end_index_) started_run_ids.insert(run.run_id);
           if (!started_run_ids.contains(run.run_id)) continue;
           // A run stops after the start of one that continues it.
-          const bool is_latest = !found || !found->is_active() || run.state == RunState::kRunning ||
-                                 run.run_id == found->run_id;
+          const bool is_latest = !found || (is_new && !found->is_active()) ||
+                                 run.state == RunState::kRunning || run.run_id == found->run_id;
           if (run_id ? run.run_id != run_id : !is_latest) continue;
           // The senders may have other ids by the time that a provisional end moves.
           const bool is_known = found && found->run_id == run.run_id;

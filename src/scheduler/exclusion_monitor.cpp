@@ -132,6 +132,12 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     const std::vector<SlotReport>& slots = farm_.get_receiver(*frame.receiver_id).report.slots;
     const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
     if (slot == slots.end() || !slot->forecast || !slot->forecast->is_stalled) continue;
+    // Until half of the pieces have arrived, a few overdue ones may be the first of a shared fault.
+    const std::size_t missing_count = slot->missing_senders.size();
+    if (2 * missing_count > state_.run.senders.size() && !slot->overdue_senders.empty() &&
+        slot->overdue_senders.size() < missing_count) {
+      continue;
+    }
     ++attempt_count;
     for (const SenderId id : slot->missing_senders) ++missing_counts[id];
     // The pieces that are paced and on time are missing too.

@@ -273,36 +273,50 @@ std::vector<FramesInherited> RunBoundaries::list_inherited_frames(const RunInfo&
 }
 
 // One past the ids beyond the boundary that are taken for real ones: those that a readout of `next`
-// has reached, or any readout that has gone on while all of those stall.
+// has reached, or that half of the readouts have reached in a short stall of all of those.
 FrameId RunBoundaries::find_published_end(const RunInfo& next) const {
+  const FrameId max_id = add_frames(next.first_frame_id, kOutlierDistance);
   TimePoint newest_time = kLongAgo;
-  for (const SenderId id : state_.run.senders) {
-    if (next.contains_sender(id))
-      newest_time = std::max(newest_time, tracker_.get_readout(id).publish_time);
-  }
-  const FrameId max_end = add_frames(next.first_frame_id, kOutlierDistance);
-  FrameId end = next.first_frame_id;
-  for (const SenderId id : state_.run.senders) {
+  std::optional<FrameId> published_id;
+  for (const SenderId id : next.senders) {
     const FrameTracker::Readout& readout = tracker_.get_readout(id);
     if (readout.publish_time == kLongAgo) continue;
-    const bool has_gone_on = readout.publish_time - timing_.get_lag_timeout() > newest_time;
-    if (next.contains_sender(id) || has_gone_on)
-      end = std::max(end, std::min(add_frames(readout.latest_frame_id, 1), max_end));
+    newest_time = std::max(newest_time, readout.publish_time);
+    if (readout.latest_frame_id < max_id)
+      published_id = std::max(published_id, std::optional(readout.latest_frame_id));
   }
-  return end;
+  std::vector<SenderId> publishing_senders = state_.run.senders;
+  std::erase_if(publishing_senders, [&](SenderId id) {
+    return tracker_.get_readout(id).publish_time <= newest_time + timing_.get_lag_timeout();
+  });
+  if (newest_time > now_ - timing_.get_drop_age() &&
+      2 * publishing_senders.size() >= state_.run.senders.size()) {
+    const std::optional<FrameId> reached_id = tracker_.find_reached_frame_id(publishing_senders);
+    if (reached_id < max_id) published_id = std::max(published_id, reached_id);
+  }
+  return published_id ? *published_id + 1 : 0;
 }
 
+// The end is the one that over half of the readouts have reached. It is known once the senders
+// that have not reported could move it by no more than the readouts' skew.
 std::optional<FrameId> RunBoundaries::find_confirmed_end(TimePoint time) const {
   const RunInfo& run = state_.run;
-  std::vector<SenderId> senders = select_reporting_senders(run.senders, now_ - time);
-  if (2 * senders.size() < run.senders.size()) return std::nullopt;
-  std::erase_if(senders, [&](SenderId id) {
+  std::vector<FrameId> ends;
+  for (const SenderId id : select_reporting_senders(run.senders, now_ - time)) {
     const FrameTracker::Readout& readout = tracker_.get_readout(id);
-    return readout.is_latest_piece_isolated &&
-           readout.latest_frame_id >= add_frames(*run.end_frame_id, kOutlierDistance);
-  });
-  const std::optional<FrameId> reached_id = tracker_.find_reached_frame_id(senders);
-  return reached_id && *reached_id <= kMaxFrameId ? *reached_id + 1 : 0;
+    const bool is_stray =
+        readout.is_latest_piece_isolated &&
+        readout.latest_frame_id >= add_frames(*run.end_frame_id, kOutlierDistance);
+    const bool has_position =
+        readout.publish_time != kLongAgo && !is_stray && readout.latest_frame_id <= kMaxFrameId;
+    ends.push_back(has_position ? readout.latest_frame_id + 1 : 0);
+  }
+  const std::size_t index = run.senders.size() / 2;
+  if (ends.size() <= index) return std::nullopt;
+  std::ranges::sort(ends, std::greater());
+  const FrameId max_end = ends[index - (run.senders.size() - ends.size())];
+  const bool is_known = max_end <= add_frames(ends[index], ReadoutPosition::kConfirmationCount);
+  return is_known ? std::optional(ends[index]) : std::nullopt;
 }
 
 // The next run takes over the frames that wait for an excluded sender, if they have half of their

@@ -36,7 +36,7 @@ class RunBoundaries {
 
   // The outcomes that `next`, which is about to continue the latest run, must not decide again.
   std::vector<FramesInherited> list_inherited_frames(const RunInfo& next) const;
-  // For a provisional end. Returns nullopt until half of the senders have reported since `time`.
+  // For a provisional end. Returns nullopt until enough senders have reported since `time`.
   std::optional<FrameId> find_confirmed_end(TimePoint time) const;
 
  private:

@@ -89,10 +89,8 @@ Refusal RunPlanner::operator()(const StopRunRequest& request) {
     plan_.message = fmt::format("run {} is not active; run {} is unchanged", run_id, run.run_id);
     return std::nullopt;
   }
-  if (!run.is_active()) {
-    if (request.drop_incomplete_frames) plan_.commands.emplace_back(ConfirmRunEnd{run.run_id});
-    return std::nullopt;
-  }
+  if (request.drop_incomplete_frames) plan_.commands.emplace_back(ConfirmRunEnd{run.run_id});
+  if (!run.is_active()) return std::nullopt;
   if (request.last_frame_id > kMaxFrameId) {
     return fmt::format("last_frame_id={} exceeds {}", *request.last_frame_id, kMaxFrameId);
   }

@@ -40,6 +40,30 @@ bool is_position_stale(const RunInfo& run, const FrameTracker& tracker, const Ti
   return std::cmp_greater(2 * stalled_count, run.senders.size());
 }
 
+// True if the sender keeps frames from completing. A readout with a constant latency does not.
+bool is_blocking_frames(const Leader& leader, const FarmMonitor& farm, SenderId id, TimePoint now) {
+  const Timing& timing = farm.get_timing();
+  const FrameTracker::Readout& readout = leader.get_tracker().get_readout(id);
+  if (farm.get_sender(id).is_disconnected || farm.get_sender_liveness(id, now) == Liveness::kDown ||
+      readout.skip_duration > timing.drop_margin) {
+    return true;
+  }
+  const auto is_cut_off = [&](const auto& entry) {
+    return std::ranges::binary_search(farm.get_receiver(entry.second).report.disconnected_senders,
+                                      id);
+  };
+  const auto& receiver_ids = leader.get_state().receiver_ids;
+  if (2 * std::ranges::count_if(receiver_ids, is_cut_off) > std::ssize(receiver_ids)) return true;
+  return std::ranges::any_of(leader.get_tracker().get_frames(), [&](const auto& entry) {
+    const FrameTracker::Frame& frame = entry.second;
+    const Duration max_age = readout.publish_time < frame.first_piece_time
+                                 ? timing.drop_margin
+                                 : timing.get_drop_age() / 2;
+    return now - frame.first_piece_time > max_age &&
+           std::ranges::count(leader.get_tracker().list_responsible_senders(frame), id) > 0;
+  });
+}
+
 // An inclusion takes effect only after a delay, in which a failed sender would block every frame.
 // Returns the continuation that excludes it at once, if `next` replaces senders in such a state.
 std::optional<ContinueRun> plan_early_exclusion(const Leader& leader, const FarmMonitor& farm,
@@ -51,16 +75,9 @@ std::optional<ContinueRun> plan_early_exclusion(const Leader& leader, const Farm
   if (remaining.empty() || remaining == state.run.senders || remaining == next.senders)
     return std::nullopt;
   const auto has_failed = [&](SenderId id) {
-    return !next.contains_sender(id) && (farm.get_sender_liveness(id, now) != Liveness::kUp ||
-                                         leader.get_tracker().get_readout(id).skip_duration > 0ns);
+    return !next.contains_sender(id) && is_blocking_frames(leader, farm, id, now);
   };
-  const auto is_waiting = [&](const auto& entry) {
-    return now - entry.second.first_piece_time > farm.get_timing().get_lag_timeout();
-  };
-  if (std::ranges::none_of(state.run.senders, has_failed) &&
-      std::ranges::none_of(leader.get_tracker().get_frames(), is_waiting)) {
-    return std::nullopt;
-  }
+  if (std::ranges::none_of(state.run.senders, has_failed)) return std::nullopt;
   RunId run_id = state.run_catalog.find_unused_run_id(state.run.run_id);
   if (run_id == next.run_id) run_id = state.run_catalog.find_unused_run_id(run_id);
   ContinueRun exclusion = boundaries.plan_continuation(run_id, std::move(remaining));

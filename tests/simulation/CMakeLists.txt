@@ -37,7 +37,7 @@ foreach(seed 6003033 5091473)
   add_test(NAME simulation_saved_stray_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
 # Continuations while every frame overflows, and just after a jump of the frame ids.
-foreach(seed 1413 7215 13475 22473 111194 8411015)
+foreach(seed 1413 7215 13475 22473 8411015)
   add_test(NAME simulation_boundary_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)

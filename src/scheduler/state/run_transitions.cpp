@@ -121,8 +121,8 @@ bool Transition::operator()(const OpenRunEnd& command) {
 }
 
 bool Transition::operator()(const ConfirmRunEnd& command) {
-  if (command.run_id != state_.run.run_id || state_.run.is_active() ||
-      state_.provisional_runs.empty()) {
+  if (command.run_id != state_.run.run_id || state_.provisional_runs.empty() ||
+      (state_.run.is_active() && command.min_end_frame_id > 0)) {
     return false;
   }
   confirm_run_end(command.min_end_frame_id);

@@ -69,6 +69,12 @@ class ArchivedRunTest : public testing::Test {
   std::vector<LedgerRecord> records;
 };
 
+TEST_F(ArchivedRunTest, RunThatInheritsASavedFrameKeepsItsPredecessor) {
+  add_event(FramesInherited{2, {500, 500}, Outcome::kSaved, 1});
+  finish_run_1();
+  EXPECT_THAT([&] { archive_ledger(data, 2, archive); }, throws_message("frame 500 in run 1"));
+}
+
 TEST_F(ArchivedRunTest, EachRunIsWholeInOnePlaceAndRefusedInTheOther) {
   finish_run_1();
   archive_ledger(data, 2, archive);

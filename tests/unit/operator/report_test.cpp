@@ -84,6 +84,15 @@ TEST_F(ReportTest, AnInheritedFrameCountsInTheRunThatHasItsId) {
   expect_members(describe_report(last), R"({"reconstructed": 1, "is_final": true})");
 }
 
+TEST_F(ReportTest, ARaisedEndDoesNotMakeAContinuedRunTheLatest) {
+  add_event(2s, RunChanged{{2, RunState::kRunning, 200}});
+  add_event(3s, RunChanged{{1, RunState::kStopped, 100, 150}});
+  add_event(3s, RunChanged{{2, RunState::kStopped, 200, 200}});
+  add_event(4s, RunChanged{{1, RunState::kStopped, 100, 180}});
+  EXPECT_EQ(open_ledger().find_run({}).run_id, 2);
+  EXPECT_EQ(open_ledger().find_run(1).end_frame_id, 180);
+}
+
 TEST_F(ReportTest, AStrayDropIsNotPartOfTheRun) {
   save_frames({100, 101}, ReleaseResult::kReconstructed);
   add_event(4s, FramesDropped{1, {1'000'000, 1'000'000}, Outcome::kMissingPiece});

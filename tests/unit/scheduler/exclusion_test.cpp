@@ -112,11 +112,26 @@ TEST_F(ExclusionTest, PiecesThatAreStillPacedDoNotHideACutDataPath) {
   start_excluding_run(4);
   sources_[2].has_cut_paths = true;
   change_report_ = [&](ReceiverReport& report) {
+    if (next_frame_id_ % 50 < 10) return;  // The other pieces have arrived.
     for (SlotReport& slot : report.slots)
       slot.overdue_senders = std::exchange(slot.missing_senders, get_run().senders);
   };
   advance_by(4s);
   EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
+TEST_F(ExclusionTest, SharedCutOfPacedPiecesExcludesNobody) {
+  start_excluding_run(8);
+  for (std::size_t index = 0; index < 5; ++index) sources_[index].has_cut_paths = true;
+  change_report_ = [](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) slot.overdue_senders = {slot.missing_senders.front()};
+  };
+  advance_by(10s);
+  for (auto source = sources_.rbegin(); source != sources_.rend(); ++source) {
+    source->has_cut_paths = false;
+    advance_by(200ms);
+  }
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
 }
 
 TEST_F(ExclusionTest, CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody) {

@@ -56,6 +56,26 @@ TEST_F(RunSeriesTest, DropsOfWrongIdsCostTheNextRunNoFrame) {
   expect_building(7s);
 }
 
+TEST_F(RunSeriesTest, WrongIdsThatGoOnInAPauseCostTheNextRunNoFrame) {
+  for (const auto& [sender_count, pause] : {std::pair(4, 0ms), std::pair(2, 2000ms)}) {
+    sources_.clear();
+    options_.senders.clear();
+    farm_.emplace(get_timing());
+    next_frame_id_ = 0;
+    saved_ids_.clear();
+    start_run(sender_count);
+    advance_by(1s);
+    sources_[0].skip_period = 1;
+    for (FrameId id = 100; id < 600; ++id) publish_piece(0, id);
+    pause_detector(200ms);
+    publish_stray(600, 1);
+    pause_detector(pause);
+    next_frame_id_ = exclude_sender(0).run.first_frame_id;
+    EXPECT_LT(next_frame_id_, 150);
+    expect_building(5s);
+  }
+}
+
 // As in the simulator's seeds 6,003,033 and 5,091,473: exclusions leave the stray's sender alone.
 TEST_F(RunSeriesTest, SavedStrayOfTheOnlyRemainingSenderMovesNeitherBoundaryNorEnd) {
   start_run(2);
@@ -106,9 +126,24 @@ TEST_F(RunSeriesTest, InclusionAfterAPauseBeginsAtTheNextFrame) {
   EXPECT_EQ(execute_request(ContinueRunRequest{kRunId, {}, {}, {"2"}}).run.first_frame_id, 100);
 }
 
+TEST_F(RunSeriesTest, ReplacementOfASilentReadoutDropsNoFrame) {
+  start_run(3);
+  exclude_sender(2);
+  advance_by(1s);
+  sources_[1].is_publishing = false;
+  advance_by(500ms);
+  execute_request(ContinueRunRequest{kRunId, {}, {"1"}, {"2"}});
+  advance_by(3s);
+  EXPECT_EQ(saved_ids_.size(), next_frame_id_);
+}
+
 TEST_F(RunSeriesTest, ReplacementOfAWorkingSenderUsesOneRunId) {
   start_run(3);
   exclude_sender(2);
+  advance_by(1s);
+  // Both readouts then have a constant latency.
+  sources_[0].id_offset = -20;
+  sources_[1].id_offset = -40;
   advance_by(1s);
   execute_request(ContinueRunRequest{kRunId, {}, {"1"}, {"2"}});
   EXPECT_THAT(get_state().run_catalog.list_series(kRunId),
@@ -194,6 +229,40 @@ TEST_F(ProvisionalEndTest, FramesOfTheOutageAreDroppedWhenTheSendersReturn) {
   return_senders();
   EXPECT_EQ(get_run().end_frame_id, 2100);
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 2000);
+}
+
+TEST_F(ProvisionalEndTest, ReadoutThatHasDiedDoesNotSetIt) {
+  set_senders_up(false);
+  sources_[0].is_publishing = false;
+  advance_by(1s);
+  stop_without_senders();
+  sources_[0].is_up = sources_[1].is_up = true;
+  pause_detector(1s);
+  return_senders();
+  EXPECT_EQ(get_run().end_frame_id, 200);
+}
+
+TEST_F(ProvisionalEndTest, WrongIdsOfTheFirstSenderToReturnDoNotRaiseIt) {
+  exclude_sender(2);
+  advance_by(1s);
+  set_senders_up(false);
+  sources_[0].id_offset = kFarFrameId;
+  advance_by(1s);
+  execute_request(StopRunRequest{.accepts_provisional_end = true});
+  pause_detector(2s);
+  sources_[0].is_up = true;
+  pause_detector(1s);
+  return_senders();
+  EXPECT_EQ(get_run().end_frame_id, 300);
+}
+
+TEST_F(ProvisionalEndTest, OperatorMakesItFinalWhileTheRunIsStopping) {
+  set_senders_up(false);
+  pause_detector(2s);
+  ASSERT_EQ(execute_request(StopRunRequest{.accepts_provisional_end = true}).run.state,
+            RunState::kStopping);
+  submit_command({"stop", StopRunRequest{.drop_incomplete_frames = true}});
+  EXPECT_TRUE(is_end_final());
 }
 
 TEST_F(ProvisionalEndTest, StrayIdDoesNotRaiseIt) {
