@@ -11,7 +11,7 @@ from before that position is of another run: it is not restored, taken back or d
 
 **Cost.** One position for each run of the catalog. The files stay in their directories.
 
-**Not covered.** The journal of a late sender is not filtered in this way. A late receiver still delivers the frames of the
+**Not covered.** A late receiver still delivers the frames of the
 lost run that are in its slots, marked as possible redeliveries.
 
 **Test.** `restoration_plan_test.cpp`: `ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId`; `copy_policy_test.cpp`:

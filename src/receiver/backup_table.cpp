@@ -59,6 +59,7 @@ void BackupTable::apply_view(const ReceiverView& view) {
     if (!backups_.contains(listed.attempt)) add_backup(listed);
     Backup& backup = backups_.at(listed.attempt);
     backup.is_listed = true;
+    backup.is_orphaned = false;
     backup.is_saved = listed.is_saved;
     backup.listed_position = view.position;
   }

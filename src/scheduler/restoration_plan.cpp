@@ -24,6 +24,18 @@ auto select_frames(const std::map<FrameKey, Value>& values, RunFrames frames) {
                                    values.upper_bound({frames.run_id, frames.range.last}));
 }
 
+// Returns 0 for an event that concerns no run.
+RunId get_run_id(const LedgerEvent& event) {
+  return std::visit(
+      [](const auto& alternative) -> RunId {
+        if constexpr (requires { alternative.key; }) return alternative.key.run_id;
+        if constexpr (requires { alternative.run_id; }) return alternative.run_id;
+        if constexpr (requires { alternative.run; }) return alternative.run.run_id;
+        return 0;
+      },
+      event);
+}
+
 // Applies the ordinary commands to a copy of the state, so that every rule is checked.
 class RestorationPlanner {
  public:
@@ -47,8 +59,10 @@ class RestorationPlanner {
       add_command(
           ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
     }
-    const std::vector<RunId> lost_run_ids = state_.decision_loss.lost_run_ids;
-    for (const RunId run_id : lost_run_ids) add_command(RecordLostRun{run_id, /*is_lost=*/false});
+    const bool has_later_run =
+        state_.decision_loss.has_started_after(state_.run.run_id, evidence_.known_position);
+    lost_run_ids_ = state_.decision_loss.lost_run_ids;
+    for (const RunId run_id : lost_run_ids_) add_command(RecordLostRun{run_id, /*is_lost=*/false});
     replay_journals();
     for (const auto& [key, frame] : saved_frames_) {
       restore_saved_frame(key, frame);
@@ -56,13 +70,14 @@ class RestorationPlanner {
     }
     for (const auto& [key, size_bytes] : backup_sizes_) restore_from_backup(key, size_bytes);
     settle_open_frames();
+    if (has_later_run && restored_run_ids_.contains(state_.run.run_id)) end_active_runs();
     RecordLoss loss{.known_position = evidence_.known_position,
                     .is_uncertain = is_incomplete_ || !evidence_.has_running_sender};
     for (const JournalReport& journal : evidence_.journals) {
       loss.restored_position = std::max(loss.restored_position, journal.position);
     }
     loss.used_run_ids = list_unrestored_runs();
-    loss.used_run_ids.insert(loss.used_run_ids.end(), lost_run_ids.begin(), lost_run_ids.end());
+    loss.used_run_ids.insert(loss.used_run_ids.end(), lost_run_ids_.begin(), lost_run_ids_.end());
     add_command(loss);
     return std::move(commands_);
   }
@@ -101,13 +116,18 @@ class RestorationPlanner {
   void read_journals() {
     for (const JournalReport& journal : evidence_.journals) {
       for (const JournalSegment& segment : journal.segments) {
-        checkpoints_[segment.checkpoint.position] = &segment.checkpoint;
+        if (!has_reused_run_id(segment.checkpoint)) {
+          checkpoints_[segment.checkpoint.position] = &segment.checkpoint;
+        }
         if (!segment.checkpoint.run.is_active()) {
           idle_position_ = std::max(idle_position_, segment.checkpoint.position);
         }
         Decoder decoder(segment.decisions, segment.checkpoint.format_version);
         for (Decisions decisions; decoder.read_value(decisions);) {
           if (decisions.position <= evidence_.kept_position) continue;
+          std::erase_if(decisions.events, [&](const LedgerEvent& event) {
+            return state_.decision_loss.has_started_after(get_run_id(event), decisions.position);
+          });
           read_decisions(decisions);
           if (has_version_3_fields(segment.checkpoint)) {
             open_run_ids_[decisions.position] = decisions.open_run_id;
@@ -115,6 +135,16 @@ class RestorationPlanner {
         }
       }
     }
+  }
+
+  // True if one of its runs is lost, and a later run has taken that id.
+  bool has_reused_run_id(const JournalCheckpoint& checkpoint) const {
+    const auto is_reused = [&](RunId run_id) {
+      return state_.decision_loss.has_started_after(run_id, checkpoint.position);
+    };
+    return is_reused(checkpoint.run.run_id) ||
+           std::ranges::any_of(checkpoint.run_catalog.entries,
+                               [&](const auto& entry) { return is_reused(entry.first); });
   }
 
   void read_decisions(const Decisions& decisions) {
@@ -217,8 +247,13 @@ class RestorationPlanner {
             [&](const AttemptRevoked& revocation) { revoke_attempt(revocation); },
             [&](const FrameSaved& save) { replay_save(save); },
             [&](const BackupSaved& backup) {
-              is_incomplete_ |= !is_original_receiver(backup.receiver_id);
-              if (!is_original_receiver(backup.receiver_id)) return;
+              // A holder may have delivered and deleted its file of a lost run. It reports the
+              // others.
+              if (!is_original_receiver(backup.receiver_id) ||
+                  std::ranges::count(lost_run_ids_, backup.key.run_id) > 0) {
+                is_incomplete_ = true;
+                return;
+              }
               add_command(SaveBackup{backup.key, backup.attempt});
               add_command(RestoreBackup{backup.key, backup.attempt, backup.receiver_id});
             },
@@ -546,12 +581,16 @@ class RestorationPlanner {
         (state_.run.is_active() && !may_end_active_run())) {
       return;
     }
-    for (const RunInfo& stopping : std::vector(state_.run_catalog.stopping_runs)) end_run(stopping);
-    if (state_.run.is_active()) end_run(state_.run);
+    end_active_runs();
     if (uses_present_list) add_command(evidence_.sender_list);
     run.state = RunState::kRunning;
     restored_run_ids_.insert(run.run_id);
     add_command(RunChanged{std::move(run)});
+  }
+
+  void end_active_runs() {
+    for (const RunInfo& stopping : std::vector(state_.run_catalog.stopping_runs)) end_run(stopping);
+    if (state_.run.is_active()) end_run(state_.run);
   }
 
   void move_start(const RunInfo& run) {
@@ -602,6 +641,7 @@ class RestorationPlanner {
   std::set<FrameKey> replayed_frames_;
   std::set<RunId> journal_run_ids_;
   std::set<RunId> restored_run_ids_;
+  std::vector<RunId> lost_run_ids_;  // Before this restoration.
   std::map<LogPosition, RunId> open_run_ids_;
   bool is_incomplete_ = false;  // Some lost decisions cannot be repeated.
   std::vector<Command> commands_;

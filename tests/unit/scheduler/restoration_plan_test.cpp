@@ -303,6 +303,44 @@ TEST(RestorationPlan, ARunThatOnlyAReceiversSlotShowsCountsAsUsed) {
   EXPECT_EQ(log.kept.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
 }
 
+TEST(RestorationPlan, ALateSenderChangesNoFrameOfAnotherRunWithTheSameId) {
+  for (const bool has_checkpoint : {false, true}) {
+    DivergedLog log = make_log_with_lost_run();
+    const FrameKey key{kRunId + 1, 0};
+    log.release_frame(0, 0);
+    if (has_checkpoint) log.begin_journal_segment();
+    log.assign_frame(1, 0);
+    log.save_frame(1);
+    log.apply_to_kept(RunChanged{log.lost.run});
+    log.apply_to_kept(AssignFrame{key, ReceiverId{0}, log.kept.receivers[0].incarnation, 1, 1});
+    log.apply_to_kept(SaveFrame{key, log.kept.frames.at(key).attempt});
+    log.add_running_sender();
+    for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+      log.apply_to_kept(command);
+    EXPECT_TRUE(log.kept.frames.contains(key));
+    EXPECT_EQ(log.find_outcome(1, key.run_id), std::nullopt);
+    EXPECT_EQ(log.kept.run.state, RunState::kRunning);
+  }
+}
+
+TEST(RestorationPlan, ARunThatIsRestoredAfterALaterOneIsStoppedAndAwaitsNoDeliveredBackup) {
+  DivergedLog log = make_log_with_lost_run();
+  const FrameKey key{kRunId + 1, 0};
+  log.commit_command(AssignBackup{key, ReceiverId{1}});
+  log.commit_command(SaveBackup{key, AttemptId{log.lost.position}});
+  log.apply_to_kept(RecordLostRun{key.run_id});
+  for (const RunState state : {RunState::kRunning, RunState::kStopping, RunState::kStopped}) {
+    log.apply_to_kept(RunChanged{{kRunId + 2, state, 0, 0, log.lost.run.senders}});
+  }
+  log.add_running_sender();
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  EXPECT_FALSE(log.kept.run.is_active());
+  EXPECT_TRUE(log.kept.frames.at(key).copies.backups.empty());
+  EXPECT_GT(log.kept.decision_loss.uncertain_position,
+            log.kept.frames.at(key).copies.save_position);
+}
+
 TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {
   DivergedLog log = make_log_with_lost_run();
   log.apply_to_kept(RunChanged{log.lost.run});
