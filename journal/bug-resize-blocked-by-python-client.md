@@ -9,7 +9,8 @@ pool's children had inherited the consumer's mapping.
 
 **Fix.** A published loan refers to its producer only weakly, and a released or abandoned frame not at
 all. If two buffers do not fit, the receiver waits up to 3 s for its clients to close the deleted
-file, and then punches holes in the slots that no worker holds. That also covers an idle or paused
+file. In any case it then punches holes in the slots that no worker holds: a first version did so only if
+this start needed the space, and a later resize failed. That also covers an idle or paused
 consumer. No mapping ends, and a held frame keeps its bytes.
 
 **Rejected.** Unmapping in every child breaks one that reads its parent's frames. Closing the file from

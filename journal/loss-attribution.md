@@ -11,7 +11,8 @@ The loss of a last delivery counts once nothing else in its process explains it 
 
 - Every frame that the process held at the same time has been released.
 - If the process had abandoned a frame before, and so may have been exiting, the worker has continued: the
-  consumer that abandoned this frame has asked for another, or the process has created a consumer.
+  consumer that abandoned this frame has asked for another. Or the process has
+  [abandoned this frame again](bug-corrupt-frame-ends-all-threads.md), alone, while it releases others or loses none.
 
 Until then the frame waits, and others do not. If the answer is no, it is offered again: in isolation at
 once after an exit or an abandoned batch, and after `max_delivery_count + 1` such losses if its workers continue.
@@ -26,6 +27,7 @@ The numbers are from `tests/unit/receiver/loss_attribution_test.cpp`, with 300 s
 | Count it if its thread differs from the other frames' | Rejected on paper. A supervisor can cancel healthy threads. |
 | Take overlap from the receiver's poll alone | A worker with one frame acquires the next before the poll, so its frames seemed shared, and new frames waited. Consumers now store the order. |
 | Treat a consumer that abandons a batch like independent threads | Corrupt frames stayed for six deliveries and filled the slots. With fixed pairs, a healthy frame failed in 40 of 1,500 runs. |
+| Take a new consumer as evidence that the worker has continued | Removed: a supervisor cancels healthy threads and then starts new ones. |
 | Offer the next last delivery as soon as one is lost | Rejected on paper. The exiting process takes it each time, so a frame that was lost that way goes first. |
 | Count a loss once the frames that were lost with it are released | Only after an isolated delivery. Otherwise one kill would count against the last frame of its batch. |
 
@@ -41,7 +43,7 @@ The numbers are from `tests/unit/receiver/loss_attribution_test.cpp`, with 300 s
 Rotation repeated the same six batches. Offering the frame with the fewest losses first starved others.
 Not charging the frames that only fill a batch gave 4 instead of 10, but removed their bound, and was not kept.
 
-With pairs and every 5th to 14th frame corrupt, 7 of 1,500 runs still fail a healthy frame if the worker
+With pairs and every 5th to 14th frame corrupt, 4 of 600 runs still fail a healthy frame if the worker
 continues after an error and exits later, and none in the six other styles.
 
 No rule is complete here. With five corrupt frames and a healthy one in six slots, every pair is lost,

@@ -20,8 +20,7 @@ class SlotHolder {
         worker_notifier_(Notifier::open_pipe(data_directory / kWorkerNotifierName, timeout)),
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
         open_timeout_(timeout) {
-    // This worker may replace one that abandoned a frame, or exited with one.
-    report_survival({latest_abandonment.exchange(0)});
+    // This worker may replace one that exited with a frame.
     receiver_notifier_.send_signal();
   }
 
@@ -99,7 +98,6 @@ class SlotHolder {
  private:
   void record_abandonment(SlotIndex index) noexcept {
     abandoned_slot_mask_ |= get_slot_bit(index);
-    latest_abandonment = delivery_tokens_[index].word;
     try {
       write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
     } catch (const std::system_error&) {
@@ -206,9 +204,8 @@ class SlotHolder {
                   SlotHeader::encode_field(table_checksums_[index], field, value));
   }
 
-  // Of all consumers of this process. The DeliveryToken is for a worker that replaces its consumer.
+  // Of all consumers of this process.
   static inline std::atomic<std::uint32_t> abandonment_count = 0;
-  static inline std::atomic<std::uint64_t> latest_abandonment = 0;
 
   OwnerProcess owner_;
   FrameBufferMapping buffer_;

@@ -168,11 +168,12 @@ MappedFile open_or_create_buffer(
       return kept_file;
     }
     remove(path);
-    if (free_space && needs_space() && !has_link(file)) {
+    if (free_space && !has_link(file)) {
       sync_directory(directory);  // A power loss must not restore the name of the emptied file.
+      // A client that still reads takes its pages again, for which the new file may leave no space.
       wait_for_clients([&] {
-        return file.is_locked_elsewhere(kClientLockOffset) ||
-               file.is_locked_elsewhere(kMonitorLockOffset);
+        return needs_space() && (file.is_locked_elsewhere(kClientLockOffset) ||
+                                 file.is_locked_elsewhere(kMonitorLockOffset));
       });
       free_space(file);
     }

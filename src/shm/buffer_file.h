@@ -63,7 +63,7 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 // appears atomically, and is zero after `header`. A file of another format or node is an error.
 // After save_previous_buffer, `carry_over` writes the saved content to the new file before that
 // appears. If it throws, or the process ends, the next call tries again.
-// `free_space` gets the deleted file if the new one needs its space, which clients may still keep.
+// `free_space` gets the deleted file, which clients may keep open, and no later call can reach.
 MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,

@@ -166,6 +166,7 @@ class FrameStore::Implementation {
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
       if (slot.is_released()) {
+        loss_observer_.record_release(index);
         events.push_back({SlotEvent::Kind::kReleased, index});
         continue;
       }

@@ -1,5 +1,6 @@
 #include "shm/loss_observer.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tfb {
@@ -7,15 +8,27 @@ namespace tfb {
 WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slot_mask) {
   SlotHeader& slot = slots_[slot_index];
   const std::uint32_t process_id = slot.worker_process_id.load();
-  const bool has_earlier_loss = std::erase(process_ids_, process_id) > 0;
-  process_ids_.push_back(process_id);
-  if (process_ids_.size() > kMaxProcessCount) process_ids_.pop_front();
-
   SlotRecord& record = records_[slot_index];
+  const bool has_lost_same_frame = std::ranges::count(record.process_ids, process_id) > 0;
+  if (!has_lost_same_frame) record.process_ids.push_back(process_id);
+
+  ProcessRecord process{process_id};
+  const auto stored = std::ranges::find(processes_, process_id, &ProcessRecord::id);
+  const bool has_earlier_loss = stored != processes_.end();
+  if (has_earlier_loss) {
+    process = *stored;
+    process.has_lost_several_frames |= !has_lost_same_frame;
+    processes_.erase(stored);
+  }
+  processes_.push_back(process);
+  if (processes_.size() > kMaxProcessCount) processes_.pop_front();
+
   // A new process can have the id of an earlier one, but has abandoned nothing.
   WorkerLoss loss{.follows_loss =
                       std::exchange(record.follows_loss, {}).value_or(has_earlier_loss) &&
                       slot.acquisition_epoch.load() != 0};
+  loss.is_repeat = has_lost_same_frame && slot.abandonment_epoch.load() != 0 &&
+                   (!process.has_lost_several_frames || process.has_released_later_frame);
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((acquired_slot_mask & get_slot_bit(index)) == 0 ||
         slots_[index].worker_process_id.load() != process_id) {
@@ -36,6 +49,14 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
   return loss;
+}
+
+void LossObserver::record_release(SlotIndex slot_index) {
+  const SlotHeader& slot = slots_[slot_index];
+  if (slot.acquisition_epoch.load() == 0) return;
+  const auto process =
+      std::ranges::find(processes_, slot.worker_process_id.load(), &ProcessRecord::id);
+  if (process != processes_.end()) process->has_released_later_frame = true;
 }
 
 std::optional<WorkerSurvival> LossObserver::take_survival(SlotIndex slot_index) {

@@ -30,5 +30,21 @@ TEST_F(FrameBufferTest, FreeingTheUnusedSlotsKeepsAHeldFrameAndEveryMapping) {
   EXPECT_THAT(released_payload, testing::Each(0));
 }
 
+TEST_F(FrameBufferTest, ReplacedBufferIsFreedAlsoIfTheNewOneFitsOrCannotBeCreated) {
+  for (const std::uint64_t slot_bytes : {std::uint64_t{2000}, std::uint64_t{1} << 40}) {
+    const auto file = open_file(directory.get_path() / kFrameBufferName, O_RDONLY);
+    options.slot_bytes = slot_bytes;
+    options.slot_count = slot_bytes == 2000 ? 3 : 64;
+    if (slot_bytes == 2000) {
+      store.emplace(options);
+    } else {
+      EXPECT_THAT([&] { store.emplace(options); }, throws_message("its file system has"));
+    }
+    struct stat status {};
+    check_system_call(fstat(file.get(), &status), "fstat");
+    EXPECT_LT(status.st_blocks * 512, status.st_size / 2) << "slot_bytes=" << slot_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace tfb

@@ -102,11 +102,24 @@ TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
                                                 make_survival(1, {.is_of_batch = true})));
 }
 
-TEST_F(FrameBufferTest, WorkerThatReplacesItsConsumerHasSurvived) {
-  offer_frame(0, 10);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
+TEST_F(FrameBufferTest, AbandonmentIsARepeatUnlessTheProcessMayBeAbandoningEveryFrame) {
+  const auto abandon_frame = [&](SlotIndex index) {
+    store->offer_slot(index, false);
+    EXPECT_TRUE(consumer.emplace(directory.get_path()).acquire_frame(0s));
+    const auto events = store->poll_events();
+    EXPECT_EQ(events.size(), 1);  // A new consumer does not show that a worker has survived.
+    return events.at(0).loss.is_repeat;
+  };
+  for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
+  EXPECT_FALSE(abandon_frame(0));
+  EXPECT_TRUE(abandon_frame(0));
+  EXPECT_FALSE(abandon_frame(1));
+  EXPECT_FALSE(abandon_frame(1));
+  offer_frame(2, 2);
   consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0)));
+  consumer->release_frame(consumer->acquire_frame(0s).value());
+  ASSERT_EQ(store->poll_events().size(), 1);
+  EXPECT_TRUE(abandon_frame(1));
 }
 
 TEST_F(FrameBufferTest, LateSurvivalAppliesOnlyToItsOwnDeliveryAndFrame) {

@@ -24,7 +24,8 @@ enum class ErrorStyle : std::uint8_t {
   kCatchAndExit,  // The same, but the thread continues too.
   kStopFlag,      // Each thread abandons what it holds or acquires next, and ends.
   kAbandonBatch,  // The thread abandons its batch, and continues after a pause.
-  kAbandonFrame,  // The same, but it releases the healthy frames.
+  kEndThread,     // The thread abandons its batch and ends. The process continues.
+  kAbandonFrame,  // It abandons the corrupt frames, releases the others, and continues.
 };
 
 struct FarmOptions {
@@ -98,7 +99,9 @@ class Farm : public StandaloneReceiver {
       }
     }
     if (now_ < process.exit_time) return;
-    for (Thread& thread : process.threads) end_thread(thread);
+    for (const Thread& thread : process.threads) {
+      for (const SlotIndex index : thread.batch) lost_slot_mask_ |= get_slot_bit(index);
+    }
     process = {.start_time = now_ + draw_duration(1s)};
   }
 
@@ -137,6 +140,7 @@ class Farm : public StandaloneReceiver {
         abandon_frame(thread, index);
       } else {
         acquired_slot_mask_ &= ~get_slot_bit(index);
+        observer_.record_release(index);
         get_receiver().release_slot(index);
       }
     }
@@ -160,6 +164,8 @@ class Farm : public StandaloneReceiver {
       case ErrorStyle::kStopFlag:
         end_thread(thread);
         return exit_after(draw_duration(2s));
+      case ErrorStyle::kEndThread:
+        return end_thread(thread);
       case ErrorStyle::kCatchAndExit:
         return exit_after(draw_duration(2s));
       case ErrorStyle::kAbandonBatch:
@@ -311,6 +317,17 @@ TEST(LossAttribution, NoNewFrameWaitsForTwoCorruptFramesOfThreadsThatContinue) {
     Farm farm({.style = ErrorStyle::kAbandonFrame, .thread_count = 4}, {10, 11}, random);
     farm.run_until_finished();
     EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10, 11)) << "seed=" << seed;
+    EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
+  }
+}
+
+TEST(LossAttribution, FrameThatEndsOnlyItsThreadFailsAfterMaxDeliveryCount) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm({.style = ErrorStyle::kEndThread, .thread_count = 12}, {0, 70}, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::ElementsAre(0, 70)) << "seed=" << seed;
+    EXPECT_EQ(farm.max_delivery_count, 3) << "seed=" << seed;
     EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
   }
 }
