@@ -14,6 +14,9 @@ the window without closing it, and costs packets all the time.
 **Regression:** A second tester ran two `--include` commands at once. Each replaced the other's test, and both timed
 out. They now share a test of both senders; `ConcurrentRequestsShareOnePathTest`.
 
+That tester also found that `--exclude A --include B` tested no receiver if none reached A. Only the senders that stay
+now exempt a receiver; `UnreachableSenderDoesNotReplaceAnother`.
+
 **Cost:** One small packet per tested connection, and its acknowledgement. A start takes 20 ms more per 16 senders, and
 1 s more if a path has failed.
 

@@ -66,9 +66,7 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
     return fmt::format("{} continued runs still have frames without an outcome",
                        state_.run_catalog.stopping_runs.size());
   }
-  std::vector<SenderId> included;
-  std::ranges::set_difference(senders, current.senders, std::back_inserter(included));
-  if (auto refusal = check_inclusion(included, request.allow_unready_receivers)) return refusal;
+  if (auto refusal = check_inclusion(senders, request.allow_unready_receivers)) return refusal;
   if (request.is_dry_run) return std::nullopt;
   plan_.commands = prepare_continuation(context_.leader, context_.farm, request.run_id,
                                         std::move(senders), /*is_automatic=*/false, context_.now);
@@ -170,15 +168,18 @@ Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_recei
   return require_nodes(std::move(names), cause).value_or(cause);
 }
 
-// A receiver that is down, or lacks a sender of the current run, is no worse off afterwards.
-Refusal RunPlanner::check_inclusion(const std::vector<SenderId>& included_senders,
+// A receiver that is down, or lacks a sender that stays in the run, is no worse off afterwards.
+Refusal RunPlanner::check_inclusion(const std::vector<SenderId>& senders,
                                     bool allow_unready_receivers) {
+  std::vector<SenderId> included_senders;
+  std::ranges::set_difference(senders, state_.run.senders, std::back_inserter(included_senders));
   if (included_senders.empty()) return std::nullopt;
   NodeNames names;
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const auto is_unreachable = [&](SenderId sender_id) {
       return state_.run.contains_sender(sender_id) &&
+             std::ranges::binary_search(senders, sender_id) &&
              context_.farm.is_sender_up(sender_id, context_.now);
     };
     if (receiver.is_selected && receiver.accepts_frames() &&

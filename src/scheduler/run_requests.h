@@ -21,8 +21,8 @@ class RunPlanner {
   Refusal check_run_id(RunId run_id) const;
   Refusal check_senders(const std::vector<SenderId>& senders);
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
-  Refusal check_inclusion(const std::vector<SenderId>& included_senders,
-                          bool allow_unready_receivers);
+  // `senders` are those of the next run.
+  Refusal check_inclusion(const std::vector<SenderId>& senders, bool allow_unready_receivers);
   // Defers the request until `receivers` have tested their paths to `senders`, or to all if that is
   // empty. A receiver whose test fails is no longer ready.
   Refusal require_path_test(const std::vector<std::string>& receivers,

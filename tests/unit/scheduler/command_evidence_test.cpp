@@ -152,6 +152,18 @@ TEST_F(CommandEvidenceTest, SenderThatTheReceiversFilesLackIsNotIncluded) {
   EXPECT_EQ(execute_request(kInclusion).status, CommandStatus::kRefused);
 }
 
+TEST_F(CommandEvidenceTest, UnreachableSenderDoesNotReplaceAnother) {
+  ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
+  advance_by(1s);
+  change_report_ = [](ReceiverReport& report) {
+    report.disconnected_senders = {SenderId{1}, SenderId{2}};
+  };
+  pause_detector(2 * kReceiverHeartbeatPeriod);
+  const ContinueRunRequest replacement{
+      .previous_run_id = kRunId, .excluded_patterns = {"1"}, .included_patterns = {"2"}};
+  EXPECT_EQ(execute_request(replacement).status, CommandStatus::kRefused);
+}
+
 TEST_F(CommandEvidenceTest, BacklogDoesNotPostponeAnInclusion) {
   ASSERT_EQ(exclude_sender(2).status, CommandStatus::kDone);
   for (Source& source : sources_) source.is_up = false;
