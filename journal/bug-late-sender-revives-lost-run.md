@@ -4,7 +4,7 @@
 and deleted the backups of a lost run. The third then restored it, and its frames waited for `holders` for ever. If another run
 had ended meanwhile, the old one was also running again.
 
-**Cause.** The [wait for half of the senders](bug-lost-run-blocks-restoration.md) does not show that no journal is left.
+**Cause.** The [wait for the senders](bug-lost-run-blocks-restoration.md) does not show that no journal is left.
 
 **Fix.** The backups of a run that counted as lost are not restored from a journal. A holder that still has its file reports
 it, and the log takes it back; otherwise the frame ends as `unknown`. A run that is restored after a later one has begun is

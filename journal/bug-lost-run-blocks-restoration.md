@@ -7,9 +7,9 @@ senders connected 6 s later, but their run was not restored, and they released f
 a restoration starts no run that the catalog has.
 
 **Fix.** The state lists the runs of which only the id is known. A restoration frees those ids, and marks again what it could
-not restore, in one entry. Holders deliver orphaned backups only once half of the senders are up: the restored run would
-otherwise list files that they have deleted.
+not restore, in one entry. Holders deliver orphaned backups only once a sender is up, which avoids most second
+deliveries. Waiting for half of them would never end in a cluster that runs with fewer.
 
-**Cost.** Orphaned backups wait while most senders are down.
+**Cost.** Orphaned backups wait while all senders are down.
 
 **Test.** `restoration_plan_test.cpp`: `LateSendersRestoreARunWhoseIdCountsAsUsed`.

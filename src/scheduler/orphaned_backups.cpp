@@ -35,13 +35,10 @@ OrphanedBackups find_orphaned_backups(const ReceiverReport& report, const Cluste
 }
 
 bool have_senders_returned(const ClusterState& state, const FarmMonitor& farm, TimePoint now) {
-  const std::size_t sender_count =
-      state.listed_sender_count > 0 ? state.listed_sender_count : state.senders.size();
-  std::size_t up_count = 0;
-  for (std::size_t index = 0; index < sender_count; ++index) {
-    up_count += farm.is_sender_up(static_cast<SenderId>(index), now) ? 1 : 0;
+  for (std::size_t index = 0; index < state.senders.size(); ++index) {
+    if (farm.is_sender_up(static_cast<SenderId>(index), now)) return true;
   }
-  return 2 * up_count >= sender_count;
+  return false;
 }
 
 }  // namespace tfb

@@ -46,6 +46,7 @@ TEST_F(OrphanedBackupsTest, FramesWithLostRecordsCountAsUnknownForTheAlert) {
 
 TEST_F(OrphanedBackupsTest, HolderIsNotEmptyAndWaitsForTheSenders) {
   apply_to_state(RecordLostRun{kRunId + 1});
+  apply_to_state(RegisterSender{SenderId{2}, {"unused-sender"}, 1});
   const TimePoint now{1h};
   FarmMonitor farm{Timing{}};
   ReceiverReport report{ReceiverId{0}, state_.receivers[0].incarnation, 1};
