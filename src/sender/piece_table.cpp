@@ -48,8 +48,8 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   Piece& piece = pieces_[key] = added;
   piece.stamped_run_id = stamped_run_id;
   piece.sequence = ++latest_sequence_;
-  piece.published.publish_time = std::min(published.publish_time, now);
   counters_.held_bytes += published.size_bytes;
+  // If the process was paused after it had read the clock, the publication is later than `now`.
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
   undecided_.emplace_hint(undecided_.end(), key, expiry_time);
   next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
@@ -457,7 +457,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     const Piece& piece = entry->second;
     if (piece.published.kind != PieceKind::kData || !is_run_sender(key)) continue;
     status.pieces.push_back({key.frame_id, piece.published.size_bytes,
-                             to_microseconds(now - piece.published.publish_time)});
+                             to_microseconds(std::max(now - piece.published.publish_time, 0ns))});
   }
   unreported_.erase(unreported_.begin(),
                     unreported_.begin() + static_cast<std::ptrdiff_t>(report_count));

@@ -318,6 +318,16 @@ TEST_F(SenderTest, HoldsPiecesAfterTheLossOfItsStateUntilItKnowsTheSavedFrames) 
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSchedulerUnavailable));
 }
 
+// The node has read the clock just before a pause, and polls the buffer after it.
+TEST_F(SenderTest, PieceThatWasPublishedAfterTheCallersTimeKeepsItsDeadline) {
+  sender_->add_piece({kHandle, kKey, PieceKind::kData, 100, now_ + 1500ms}, now_);
+  now_ += 1500ms;
+  advance_by(1s);
+  EXPECT_THAT(output_.outcomes, IsEmpty());
+  receive_events({FrameAssigned{.key = kKey, .attempt = kAttempt}});
+  EXPECT_THAT(output_.transfers, ElementsAre(kAttempt));
+}
+
 TEST_F(SenderTest, ExpiresAStrayIdAsMissingWhileOtherFramesAreSaved) {
   sender_->add_piece({PieceHandle{1}, {1, 1'000'000}, PieceKind::kData, 100, now_}, now_);
   advance_by(1500ms);
