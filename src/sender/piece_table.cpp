@@ -316,6 +316,9 @@ void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
   }
   if (unavailable_.resolve_keys(catalog_)) store_state();
   for (const FrameKey key : list_undecided_keys()) {
+    // Only the catalog tells whether the piece is of the series of restored_key.
+    Piece& held = pieces_.at(key);
+    held.is_unsent_repeat |= options_.restored_key && is_unsent_repeat(held.published);
     FrameKey resolved = catalog_.resolve_key(key);
     if (inherited_keys.contains(resolved)) resolved = inherited_keys.at(resolved);
     if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "base/file_content.h"
@@ -247,16 +248,27 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
   next.producer->publish_count.store(count);
 }
 
-// Of the latest piece before `end_sequence`. One that was sent goes first: others may be strays.
-FrameKey find_latest_read_key(const PieceLayout& layout, std::uint64_t end_sequence) {
-  std::tuple<bool, std::uint64_t, FrameKey> latest;
+// The run of the latest piece before `end_sequence`, and the highest frame since that run's first
+// piece. If any piece was sent, only those count: the others may be strays.
+FrameKey find_highest_read_key(const PieceLayout& layout, std::uint64_t end_sequence) {
+  std::map<std::uint64_t, FrameKey> sent_keys;
+  std::map<std::uint64_t, FrameKey> unsent_keys;
   for (const PieceRecord& record : layout.records) {
     const std::uint64_t sequence = record.get_verified_sequence();
     if (sequence == 0 || sequence >= end_sequence) continue;
-    const bool is_sent = record.payload_checksum.load() != PieceRecord::kNoChecksum;
-    latest = std::max(latest, {is_sent, sequence, {record.run_id.load(), record.frame_id.load()}});
+    auto& keys =
+        record.payload_checksum.load() != PieceRecord::kNoChecksum ? sent_keys : unsent_keys;
+    keys[sequence] = {record.run_id.load(), record.frame_id.load()};
   }
-  return std::get<FrameKey>(latest);
+  const auto& keys = sent_keys.empty() ? unsent_keys : sent_keys;
+  if (keys.empty()) return {};
+  FrameKey highest = keys.rbegin()->second;
+  bool has_run_begun = false;
+  for (const auto& [sequence, key] : keys) {
+    has_run_begun = has_run_begun || key.run_id == highest.run_id;
+    if (has_run_begun) highest.frame_id = std::max(highest.frame_id, key.frame_id);
+  }
+  return highest;
 }
 
 }  // namespace
@@ -284,7 +296,7 @@ std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be
   // The key is stored, because reading the pieces overwrites the records.
   if (restore.sequence.load() < unsent.back().sequence) {
     if (!may_be_restored) return std::nullopt;
-    const FrameKey key = find_latest_read_key(layout, unsent.back().sequence);
+    const FrameKey key = find_highest_read_key(layout, unsent.back().sequence);
     restore.run_id.store(key.run_id);
     restore.frame_id.store(key.frame_id);
   }

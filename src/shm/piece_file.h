@@ -18,7 +18,7 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout);
 
 // A piece without a payload checksum was never sent, unless the file is a copy from before its
 // transfer. If that is possible for a held piece, by `may_be_restored` now or at an earlier start,
-// returns the key that a sender had last sent before such pieces.
+// returns the highest key of the latest run that a sender had sent before such pieces.
 std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be_restored);
 
 // Opens the buffer, after creating, upgrading or replacing it if necessary. Throws

@@ -211,8 +211,8 @@ TEST_F(RestoredKeyTest, BufferWithoutAStateVersionStillShowsItsReleasedFrames) {
   EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
 }
 
-TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunOrOfAStray) {
-  for (const PieceId id : {PieceId{100, 7}, {5, 3}, {5, 900}}) {
+TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunALatePieceOrAStray) {
+  for (const PieceId id : {PieceId{100, 7}, {5, 3}, {5, 2}, {5, 900}}) {
     std::ignore = producer->publish_piece(id, {});
   }
   for (const PublishedPiece& piece : poll_pieces()) {

@@ -122,6 +122,7 @@ class SenderTest : public testing::Test {
 TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
   for (const auto& [restored_key, expected] : {std::pair(kKey, Outcome::kDuplicatePiece),
                                                {{1, kKey.frame_id - 1}, Outcome::kSaved},
+                                               {{2, kKey.frame_id + 1}, Outcome::kDuplicatePiece},
                                                {{100, kKey.frame_id}, Outcome::kSaved}}) {
     RecordedOutput output;
     Sender sender(
@@ -138,6 +139,12 @@ TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
                             Incarnation{1},
                             kToken,
                             {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
+    RunInfo next_run = snapshot.run;
+    next_run.run_id = 2;
+    next_run.first_frame_id = kKey.frame_id + 1;
+    snapshot.run_catalog.record_change(snapshot.run);
+    snapshot.run_catalog.record_continuation(snapshot.run, next_run, /*is_automatic=*/false);
+    snapshot.run = next_run;
     snapshot.history.record_run(1, true);
     snapshot.history.record_outcome(1, {kKey.frame_id, kKey.frame_id}, Outcome::kSaved);
     ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
