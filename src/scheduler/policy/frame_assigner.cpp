@@ -182,8 +182,10 @@ bool FrameAssigner::has_room(std::size_t open_count, TimePoint now) const {
 // Attempts that share a CPU each need the time of all open ones, so the one that had the least
 // `available_time` limits the window. The result always permits the offered rate and a little more.
 Duration FrameAssigner::get_max_drain_time(Duration available_time) const {
-  const Duration margin = scale_duration(parts_.admission.get_allowance(), kSlackShare / 2);
-  return std::max(available_time - margin, parts_.admission.get_base_duration() + margin);
+  const Duration base_duration = parts_.admission.get_base_duration();
+  const Duration margin =
+      std::min(base_duration, scale_duration(parts_.admission.get_allowance(), kSlackShare / 2));
+  return std::max(available_time - margin, base_duration + margin);
 }
 
 // If such frames went first, one after the other would expire half built.

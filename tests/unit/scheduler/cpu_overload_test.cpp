@@ -1,4 +1,6 @@
 // A farm whose nodes share overloaded CPUs: statuses have gaps, and attempts end late together.
+#include <gtest/gtest-spi.h>
+
 #include "leader_fixture.h"
 
 namespace tfb {
@@ -13,9 +15,9 @@ class CpuOverloadTest : public LeaderTest {
     start_leader(std::vector<double>(kReceiverCount, 0.5));
     edit_report_ = [this](ReceiverReport& report) {
       for (SlotReport& slot : report.slots) {
-        if (slot.status != SlotStatus::kComplete ||
-            remaining_work_.try_emplace(slot.attempt, work_).first->second <= 0ns)
-          continue;
+        if (slot.status != SlotStatus::kComplete) continue;
+        const Duration work = remaining_work_.try_emplace(slot.attempt, work_).first->second;
+        if (work <= 0ns && !is_save_delayed_) continue;
         slot = {slot.key, slot.attempt,  SlotStatus::kBuilding,
                 1,        {SenderId{1}}, ProgressForecast{false, 20ms, 20ms}};
       }
@@ -52,6 +54,7 @@ class CpuOverloadTest : public LeaderTest {
   }
 
   Duration work_ = 4ms;  // Of each attempt: the load is 80%.
+  bool is_save_delayed_ = false;
   std::map<AttemptId, Duration> remaining_work_;
 };
 
@@ -107,7 +110,48 @@ TEST_F(CpuOverloadTest, SheddingLeavesTimeForTheStallsOfTheSenders) {
     run_farm(170ms, /*is_publishing=*/false);
   }
   ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 0);
-  EXPECT_LT(list_commands<SaveFrame>().back().age, 1200ms);
+  EXPECT_LT(list_commands<SaveFrame>().back().age, 1020ms);
+}
+
+// An expected failure: the attempts that a sudden overload finds open expire at the drop age.
+TEST_F(CpuOverloadTest, KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin) {
+  constexpr Duration kStall = 550ms;
+  run_farm(1s);
+  work_ = 25ms;
+  up_sender_count_ = 0;
+  Duration max_age{};
+  for (int count = 0; count < 8; ++count) {
+    // The senders run now, and learn the outcomes of the frames that are still open only next time.
+    publish_backlog(kStall);
+    const auto open = leader_->get_state().history.ranges.find_holes(kRunId, {0, next_frame_id_});
+    const auto open_count = static_cast<std::int64_t>(next_frame_id_ - open.front().first);
+    max_age = std::max(max_age, open_count * kFramePeriod + kStall);
+    run_farm(kStall, /*is_publishing=*/false);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_age, timing_.frame_deadline), "max_age");
+}
+
+// An expected failure: saves that come in bursts look like an overload, which starts the shedding.
+TEST_F(CpuOverloadTest, KnownIssueBacklogIsShedIfSavesComeInBursts) {
+  run_farm(1s);
+  publish_backlog(kToleratedOutage);
+  for (int count = 0; count < 20; ++count) {
+    is_save_delayed_ = true;
+    run_farm(195ms);
+    is_save_delayed_ = false;
+    run_farm(5ms);
+  }
+  const std::uint64_t drop_count = count_outcomes(Outcome::kNoBandwidth);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+}
+
+TEST_F(CpuOverloadTest, FastFarmSkipsNoFrameThatHasLittleTimeLeft) {
+  work_ = 1ms;
+  run_farm(1s);
+  publish_backlog(timing_.get_drop_age() - 80ms);
+  run_farm(1s);
+  run_farm(1s, /*is_publishing=*/false);
+  EXPECT_GE(count_outcomes(Outcome::kSaved), next_frame_id_ - 1);  // The oldest has no margin.
 }
 
 }  // namespace
