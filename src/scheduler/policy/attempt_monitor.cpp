@@ -232,7 +232,8 @@ void AttemptMonitor::check_announcement(AttemptId id, Attempt& attempt, TimePoin
 // many senders stall, the receivers may be short of CPU too.
 Duration AttemptMonitor::get_lag(const Attempt& attempt, TimePoint now) const {
   return now - std::max({attempt.due_time + saved_lateness_, context_.farm.get_restart_time(),
-                         senders_.get_shared_silence_time(),
+                         std::min(senders_.get_shared_silence_time(),
+                                  attempt.due_time + admission_.get_allowance()),
                          attempt.report_due_time > now ? get_resume_time(attempt) : kLongAgo});
 }
 
@@ -425,31 +426,45 @@ bool AttemptMonitor::is_silent(const Attempt& attempt, TimePoint now) const {
          now - context_.timing.get_lag_timeout();
 }
 
-// Behind such links, any sender can be the last. A base duration that is short, or that spares a
-// sender, may be latency instead, which occupies no link.
+// Behind such links, any sender can be the last. A duration that is short, or that spares a sender,
+// may be latency instead, which occupies no link.
 void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now) {
-  // The base duration is the least that was seen, so it understates a link's time. One link that
-  // all frames pass would give the same duration, but only to one attempt at a time.
-  const Duration base_duration = admission_.get_base_duration();
-  const double busy_link_count = admission_.get_rate_hz() * to_seconds(base_duration);
-  const bool exceeds_links =
-      busy_link_count > kLagMargin && busy_link_count / admission_.get_carried_share() >=
-                                          (1 - kSlackShare) * static_cast<double>(link_count);
-  // Bytes that wait in the sockets for a delayed view raise the measured rates, so the result holds
-  // until the overload ends.
-  const bool is_saturated = find_saturated_receiver(now) ||
-                            (exceeds_links && base_duration > context_.timing.get_lag_timeout());
-  if (!is_saturated || open_count_ == 0 || senders_.is_any_undelayed()) return;
+  const FlowEstimate& estimate = admission_.get_estimate();
+  // The base duration may include the senders' queues. The peak rates do not, but they are too high
+  // by the burst that a link allows.
+  const double link_time_s =
+      std::min(to_seconds(admission_.get_base_duration()), kLagMargin * estimate.wire_time_s);
+  // One link that all frames pass would take the same time, but for one attempt at a time.
+  const double busy_link_count = admission_.get_rate_hz() * link_time_s;
+  // Bytes that wait in the sockets for a delayed view raise the peak rates, so a result that has
+  // been reached holds at a lower load.
+  const double min_load = find_saturated_receiver(now) ? kSlackShare : 1 - kSlackShare;
+  if (busy_link_count <= kLagMargin ||
+      link_time_s <= to_seconds(context_.timing.get_lag_timeout()) ||
+      busy_link_count / admission_.get_carried_share() <
+          min_load * static_cast<double>(link_count) ||
+      open_count_ == 0 || senders_.is_any_undelayed()) {
+    return;
+  }
   saturation_time_ = now;
   saturated_receiver_ = attempts_.begin()->second.receiver_id;
 }
 
 std::optional<ReceiverId> AttemptMonitor::find_saturated_receiver(TimePoint now) const {
   if (now - saturation_time_ > context_.timing.get_drop_age() || is_stalled(now) ||
+      now - senders_.get_shared_silence_time() <= context_.timing.get_drop_age() ||
       !senders_.list_down_senders(now).empty()) {
     return std::nullopt;
   }
   return saturated_receiver_;
+}
+
+// A limit that all senders share would have delayed the later attempts too.
+bool AttemptMonitor::is_path_at_fault(AttemptId id, TimePoint now) const {
+  const auto entry = attempts_.find(id);
+  const std::vector<SenderId>& senders = context_.state.run.senders;
+  return entry != attempts_.end() && has_later_success(entry->second, now) && senders.size() > 1 &&
+         !find_saturated_receiver(now) && list_bottleneck_senders(now) == senders;
 }
 
 std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) const {

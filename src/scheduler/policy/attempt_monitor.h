@@ -58,6 +58,8 @@ class AttemptMonitor {
   Duration get_recent_lag(TimePoint now) const;
   // Those that the attempt lacks, or those that hold up the farm if no report was due yet.
   std::vector<SenderId> list_responsible_senders(AttemptId id) const;
+  // True if no node holds up the farm, and later attempts have overtaken this one.
+  bool is_path_at_fault(AttemptId id, TimePoint now) const;
   // Those that hold up the farm. Silent receivers are no evidence against a sender that is up.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
   // A receiver whose report is overdue, if the farm is stalled and no attempt was reported since.

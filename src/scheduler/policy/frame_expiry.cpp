@@ -106,7 +106,9 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
     // have dropped the frame if it had known of it at the drop age.
     drop.senders = list_returned_senders(frame);
     if (drop.senders.empty()) drop.senders = {frame.last_sender};
-  } else if (record == nullptr || was_overloaded || !list_cut_excluded_senders(frame_id).empty()) {
+  } else if (record == nullptr ||
+             (was_overloaded && !attempts_.is_path_at_fault(record->attempt, now)) ||
+             !list_cut_excluded_senders(frame_id).empty()) {
     return create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;

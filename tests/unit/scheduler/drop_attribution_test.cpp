@@ -68,6 +68,27 @@ TEST_F(DropAttributionTest, AQueueThatDelaysAllSendersSinglesOutNone) {
     EXPECT_EQ(drop.senders.size(), kSenderCount);
 }
 
+// The inherited estimate makes the farm look overloaded at first. No other receiver can retry.
+TEST_F(DropAttributionTest, AnOvertakenAttemptThatExpiresIsNoSharedBottleneck) {
+  farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,
+                                .has_met_limit = true,
+                                .open_count = 1,
+                                .duration_s = 0.1,
+                                .frame_bytes = 384}});
+  edit_report_ = [](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.key.frame_id != 0) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = {SenderId{0}, SenderId{1}, SenderId{2}};
+      slot.forecast = ProgressForecast{.is_stalled = true};
+    }
+  };
+  start_leader({100});
+  publish_frames(20, 100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 19);
+  EXPECT_EQ(count_outcomes(Outcome::kTransferTimeout), 1);
+}
+
 TEST_F(DropAttributionTest, ALongBacklogTakesOneCommand) {
   start_leader({1});
   advance_by(100ms);

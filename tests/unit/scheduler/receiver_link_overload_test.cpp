@@ -26,6 +26,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
   }
 
   std::optional<ReceiverId> overestimated_receiver_;
+  Duration measured_link_time_ = kWireTime;
   std::vector<SenderId> missing_senders_{SenderId{0}, SenderId{1}, SenderId{2}};
 
  private:
@@ -46,7 +47,8 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       const bool is_overestimated = report.receiver_id == overestimated_receiver_;
       slot.forecast = {false, 20ms, to_microseconds(is_overestimated ? 20ms : end_delay)};
     }
-    const Duration wire_time = report.receiver_id == overestimated_receiver_ ? 1ms : kWireTime;
+    const Duration wire_time =
+        report.receiver_id == overestimated_receiver_ ? 1ms : measured_link_time_;
     report.peak_bytes_per_s = frame_bytes_ * 1s / wire_time;
     report.measured_frame_bytes = frame_bytes_;
   }
@@ -72,6 +74,19 @@ TEST_F(ReceiverLinkOverloadTest, LinksThatPassTheOtherPiecesAtOnceAreNotNamed) {
     ASSERT_EQ(drop.senders, missing_senders_);
     ASSERT_FALSE(drop.receiver_id);
   }
+}
+
+// The senders' queues have become a part of the base duration.
+TEST_F(ReceiverLinkOverloadTest, LinksThatHaveShownSpareCapacityAreNotNamed) {
+  farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,
+                                .open_count = 20,
+                                .duration_s = 0.3,
+                                .frame_bytes = 384,
+                                .overhead_s_per_byte = 0.3 / 384}});
+  measured_link_time_ = 10ms;
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) ASSERT_FALSE(drop.receiver_id);
 }
 
 TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {
