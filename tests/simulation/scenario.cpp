@@ -21,13 +21,6 @@ void draw_receivers(Scenario& scenario, std::uint32_t count, double utilisation,
   std::vector<double> weights(count);
   double weight_sum = 0;
   for (double& weight : weights) weight_sum += weight = random.draw_real(1, max_weight);
-  if (is_balance) {
-    // In a farm this small, stride scheduling can be 1.5 frames from an uneven share, and 1.2 from
-    // an even one. See journal/simulator.md.
-    const double min_share = max_weight > 1 ? 20 : 12;
-    scenario.frame_period =
-        std::min(scenario.frame_period, scale_duration(60s, 1 / (weight_sum * min_share)));
-  }
   for (const double weight : weights) {
     ReceiverShape receiver{.slot_count = is_balance ? 6 : random.draw_integer(1, 6)};
     if (receiver.slot_count > 2 && random.draw_bool(0.3)) receiver.worker_count = 2;

@@ -46,7 +46,34 @@ def test_real_size_frames_survive_tolerated_faults():
     run_seeds("real-size", 8200569, 1000, ["P3:", "P6:", "avoidable drop:"])
 
 
-@mark_open_bug("stride scheduling can miss a share below 11 frames by over 1.1 frames")
+@pytest.mark.parametrize(
+    "start_s",
+    [0, pytest.param(3, marks=mark_open_bug("the rates measured before the limit hide it"))],
+)
+def test_overloaded_receiver_links_are_used_and_named(start_s):
+    arguments = (
+        "farm --senders 8 --receivers 40 --rate-hz 100 --piece-bytes 50e6 --sender-load 0.27"
+        " --utilisation 0.4 --bottleneck receiver-links --capacity-ratio 0.8"
+        f" --bottleneck-start-s {start_s}"
+    )
+    run_simulator("bin/tfb-simulate", arguments.split(), ["P9:"])
+
+
+def run_balance_test(program, name):
+    arguments = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
+    run_simulator(f"test-bin/{program}", arguments, ["P5:"])
+
+
+@mark_open_bug("after a failover, a small share can be missed by over 1.1 frames")
 def test_small_shares_stay_within_their_bound():
-    arguments = ["--gtest_also_run_disabled_tests", "--gtest_filter=OpenBugTest.*SmallShares*"]
-    run_simulator("test-bin/simulator_test", arguments, ["P5:"])
+    run_balance_test("simulator_test", "SmallSharesStayWithinTheirBoundThroughFailovers")
+
+
+@mark_open_bug("a receiver that keeps stalling for over 240 ms forfeits its turns")
+def test_receiver_with_long_stalls_keeps_its_share():
+    run_balance_test("simulator_test", "HostWithLongStallsKeepsItsShare")
+
+
+@mark_open_bug("above 1 kHz, one turn can exceed the bound of a window that is mostly idle")
+def test_long_turns_stay_within_the_bound_of_an_idle_window():
+    run_balance_test("scheduler_test", "StaysWithinTheBoundOfAWindowThatIsMostlyIdle")

@@ -14,7 +14,7 @@ constexpr VirtualTime kMaxCompensatedStride = kMaxTurnDuration.count() / 2;
 }  // namespace
 
 TurnQueue::TurnQueue(const ClusterState& state, const FarmMonitor& monitor)
-    : state_(state), monitor_(monitor), host_links_(state, monitor) {}
+    : state_(state), monitor_(monitor), host_links_(state, monitor), window_(state, monitor) {}
 
 void TurnQueue::update_receiver(ReceiverId receiver_id, TimePoint now) {
   Entry& entry = get_entry(receiver_id);
@@ -83,6 +83,7 @@ void TurnQueue::end_backoff(ReceiverId receiver_id) { get_entry(receiver_id).fai
 void TurnQueue::record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now) {
   end_backoff(receiver_id);
   Entry& entry = get_entry(receiver_id);
+  window_.record_save(receiver_id, now);
   entry.has_lagged = has_lagged;
   if (!has_lagged) entry.timely_save_time = now;
 }
@@ -96,13 +97,30 @@ bool TurnQueue::is_credit_in_transit(TimePoint now) const {
 std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_bytes,
                                                             const Preference& preference,
                                                             TimePoint now) {
+  window_.update_limits(now);
+  if (const auto urgent = choose_urgent(frame_bytes, preference, now))
+    return take_turn(*urgent, frame_bytes, now);
+  return choose_by_turn(frame_bytes, preference, now);
+}
+
+// A lead must not become the virtual time, or a receiver that was passed over for its queue would
+// forfeit it.
+VirtualTime TurnQueue::get_virtual_time(VirtualTime turn, const Preference& preference) const {
+  const auto [first_turn, first_id] = *trusted_.begin();
+  const VirtualTime lead = state_.has_unsaved_frame(first_id) ? turn - first_turn : 0;
+  return turn - std::min(lead, preference.max_lead);
+}
+
+std::optional<TurnQueue::Choice> TurnQueue::choose_by_turn(std::uint64_t frame_bytes,
+                                                           const Preference& preference,
+                                                           TimePoint now) {
   std::size_t passed_count = 0;
   std::optional<Choice> earliest;
   std::optional<Choice> reliable;  // The earliest that `preference` does not avoid.
   Duration min_duration = Duration::max();
   std::optional<Choice> fastest;
   std::optional<Choice> on_busy_host;
-  std::optional<Choice> crowded;
+  std::optional<Choice> passed;  // Of the crowded or deferred ones, that with the fewest attempts.
   std::size_t waiting_count = 0;
   int slow_count = 0;
   for (auto next = trusted_.begin(); next != trusted_.end();) {
@@ -115,9 +133,9 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
     }
     ++next;
     if (state_.get_receiver(receiver_id).profile.slot_bytes < frame_bytes) continue;
-    if (is_crowded(receiver_id, preference)) {
-      if (!crowded || count_open_attempts(receiver_id) < count_open_attempts(crowded->receiver_id))
-        crowded = {receiver_id, turn, crowded ? crowded->virtual_time : turn};
+    if (is_crowded(receiver_id, preference) || is_deferred(receiver_id, turn, preference)) {
+      if (!passed || count_open_attempts(receiver_id) < count_open_attempts(passed->receiver_id))
+        passed = {receiver_id, turn, passed ? passed->virtual_time : turn};
       continue;
     }
     const Duration host_wait =
@@ -145,17 +163,18 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
       // back neither the lookahead nor the virtual time; more mean that the links are too slow.
       if (++waiting_count < host_links_.get_host_count()) continue;
     }
-    if (!earliest) earliest = {receiver_id, turn, turn};
-    const Choice choice{receiver_id, turn, earliest->turn};
-    const bool is_acceptable = host_wait == 0ns && is_preferred(choice, preference);
+    if (!earliest) earliest = {receiver_id, turn, get_virtual_time(turn, preference)};
+    const Choice choice{receiver_id, turn, earliest->virtual_time};
+    const bool is_acceptable =
+        host_wait == 0ns && is_preferred({receiver_id, turn, earliest->turn}, preference);
     if (is_acceptable && get_entry(receiver_id).failure_count >= 2)
       return take_turn(choose_oldest_failure(choice, frame_bytes, preference, now), frame_bytes,
                        now);
     if (is_acceptable)
       return take_turn(choose_shortest_queue(choice, frame_bytes, preference, now), frame_bytes,
                        now);
-    if (preference.avoids_failures() && !reliable && host_wait == 0ns && is_turn_near(choice) &&
-        !is_avoided(receiver_id, preference)) {
+    if (preference.avoids_failures() && !reliable && host_wait == 0ns &&
+        is_turn_near({receiver_id, turn, earliest->turn}) && !is_avoided(receiver_id, preference)) {
       reliable = choice;
     }
     // Revoked turns collect at the head of the queue, where they can fill the whole lookahead.
@@ -170,9 +189,34 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_receiver(std::uint64_t frame_
   if (earliest)
     return take_turn(choose_oldest_failure(*earliest, frame_bytes, preference, now), frame_bytes,
                      now);
-  if (!fastest) fastest = crowded;
+  if (!fastest) fastest = passed;
   if (fastest) reserve_link(fastest->receiver_id, frame_bytes, now);
   return fastest;
+}
+
+// The receiver takes its turn early, and keeps its phase.
+std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_bytes,
+                                                          const Preference& preference,
+                                                          TimePoint now) {
+  if (preference.avoids_failures()) return std::nullopt;
+  for (const ReceiverId id : window_.list_urgent_receivers()) {
+    const Choice choice{id, get_next_turn(id), state_.virtual_time};
+    if (trusted_.contains({get_entry(id).turn, id}) && is_trusted(id, now) &&
+        is_turn_near(choice) && !is_crowded(id, preference) && !window_.is_turn_early(id) &&
+        state_.get_receiver(id).profile.slot_bytes >= frame_bytes &&
+        host_links_.get_wait_time(id, now) == 0ns &&
+        predict_duration(id, frame_bytes, preference.overhead) <= preference.max_duration) {
+      return choice;
+    }
+  }
+  return std::nullopt;
+}
+
+// A turn waits only for as long as it stays due.
+bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn,
+                            const Preference& preference) const {
+  return !preference.avoids_failures() && window_.is_turn_early(receiver_id) &&
+         state_.virtual_time < turn + state_.get_receiver(receiver_id).get_stride() / 2;
 }
 
 // A failed attempt gives its turn back, so by their turns the same few of the receivers that keep
@@ -198,6 +242,12 @@ TurnQueue::Choice TurnQueue::choose_oldest_failure(Choice choice, std::uint64_t 
 TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
                                                    const Preference& preference, TimePoint now) {
   if (preference.max_lead == 0 || !state_.has_unsaved_frame(first.receiver_id)) return first;
+  // Behind the senders' queues, the measured rates differ by chance, and would always pass over the
+  // same receivers.
+  const auto count_attempts_per_hz = [&](ReceiverId id) {
+    return static_cast<double>(count_open_attempts(id)) / state_.get_receiver(id).capacity_hz;
+  };
+  const double max_attempts_per_hz = count_attempts_per_hz(first.receiver_id);
   Choice best = first;
   Duration min_duration = predict_duration(first.receiver_id, frame_bytes, preference.overhead);
   auto next = trusted_.upper_bound({first.turn, first.receiver_id});
@@ -205,10 +255,11 @@ TurnQueue::Choice TurnQueue::choose_shortest_queue(const Choice& first, std::uin
     const auto [turn, receiver_id] = *next;
     if (turn > first.virtual_time + preference.max_lead) break;
     const Duration duration = predict_duration(receiver_id, frame_bytes, preference.overhead);
-    if (duration < min_duration &&
+    if (duration < min_duration && count_attempts_per_hz(receiver_id) < max_attempts_per_hz &&
         state_.get_receiver(receiver_id).profile.slot_bytes >= frame_bytes &&
         host_links_.get_wait_time(receiver_id, now) == 0ns && is_trusted(receiver_id, now) &&
-        !is_avoided(receiver_id, preference) && !is_crowded(receiver_id, preference)) {
+        !is_avoided(receiver_id, preference) && !is_crowded(receiver_id, preference) &&
+        !is_deferred(receiver_id, turn, preference)) {
       best = {receiver_id, turn, first.virtual_time};
       min_duration = duration;
     }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "scheduler/policy/balance_window.h"
 #include "scheduler/policy/farm_monitor.h"
 #include "scheduler/policy/host_links.h"
 #include "scheduler/policy/return_pacer.h"
@@ -92,6 +93,12 @@ class TurnQueue {
   Entry& get_entry(ReceiverId receiver_id);
   std::size_t count_open_attempts(ReceiverId receiver_id) const;
   bool is_crowded(ReceiverId receiver_id, const Preference& preference) const;
+  VirtualTime get_virtual_time(VirtualTime turn, const Preference& preference) const;
+  std::optional<Choice> choose_by_turn(std::uint64_t frame_bytes, const Preference& preference,
+                                       TimePoint now);
+  std::optional<Choice> choose_urgent(std::uint64_t frame_bytes, const Preference& preference,
+                                      TimePoint now);
+  bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference) const;
   bool is_avoided(ReceiverId receiver_id, const Preference& preference);
   bool is_turn_near(const Choice& choice) const;
   bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
@@ -128,6 +135,7 @@ class TurnQueue {
   // Of any receiver so far. An undeclared link is unlimited.
   std::uint64_t max_link_bytes_per_s_ = 0;
   HostLinks host_links_;
+  BalanceWindow window_;
   ReturnPacer return_pacer_;
 };
 

@@ -55,6 +55,11 @@ TEST_F(TurnExtenderTest, StaysWithinFourPercentOfTheShare) {
   EXPECT_EQ(count_turn_frames(), 2);
 }
 
+TEST_F(TurnExtenderTest, DISABLED_StaysWithinTheBoundOfAWindowThatIsMostlyIdle) {
+  run_farm(1400, 3.2, 250us);
+  EXPECT_LE(count_turn_frames(), 4000.0 / 1400 + 1.1) << "P5: one turn exceeds the share's bound";
+}
+
 TEST_F(TurnExtenderTest, NeverExtendsATurnOfASlowReceiver) {
   run_farm(1400, 1 / 3.5, 100us);  // As when the readouts publish a backlog.
   EXPECT_EQ(count_turn_frames(), 1);

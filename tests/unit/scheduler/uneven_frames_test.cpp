@@ -60,5 +60,40 @@ TEST_F(LeaderTest, UnderOverloadAnIdleLinkTakesItsTurnEarly) {
   EXPECT_EQ(choice.virtual_time, 0) << "the turn that was passed over stays due";
 }
 
+class LeadTest : public LeaderTest {
+ protected:
+  // Each receiver has one open attempt. Turns are 1,000 apart.
+  TurnQueue::Choice choose_receiver(const std::vector<std::uint64_t>& link_rates,
+                                    const TurnQueue::Preference& preference) {
+    ClusterState state = make_running_cluster(1, std::vector<double>(link_rates.size(), 1));
+    TurnQueue turns(state, farm_);
+    for (std::uint32_t index = 0; index < link_rates.size(); ++index) {
+      const ReceiverId id{index};
+      const Incarnation incarnation = state.get_receiver(id).incarnation;
+      Effects effects;
+      EXPECT_TRUE(apply_command(
+          state, AssignFrame{{kRunId, index}, id, incarnation, 1, 1, 100, 100}, effects));
+      state.receivers[index].copy_address = "10.0.0." + std::to_string(index) + ":1";
+      state.receivers[index].next_turn = VirtualTime{1000} * index;
+      ReceiverReport report{id, incarnation, 1, kSlotCount};
+      report.link_bytes_per_s = link_rates[index];
+      farm_.record_report(report, true, now_);
+      turns.update_receiver(id, now_);
+    }
+    return turns.choose_receiver(100, preference, now_).value();
+  }
+};
+
+TEST_F(LeadTest, AHigherRateAloneTakesNoTurnEarly) {
+  EXPECT_EQ(choose_receiver({1000, 2000}, {.max_lead = 1000}).receiver_id, ReceiverId{0});
+}
+
+TEST_F(LeadTest, AReceiverThatIsTooSlowForOneFrameForfeitsNoLead) {
+  const TurnQueue::Choice choice =
+      choose_receiver({1000, 2000}, {.max_duration = 150ms, .max_lead = 1000});
+  EXPECT_EQ(choice.receiver_id, ReceiverId{1});
+  EXPECT_EQ(choice.virtual_time, 0);
+}
+
 }  // namespace
 }  // namespace tfb

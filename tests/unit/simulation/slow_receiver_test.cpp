@@ -52,5 +52,9 @@ TEST(SlowReceiverTest, HostThatStallsOnceASecondKeepsItsShare) {
   expect_share_despite_stalls(230ms, 1s);
 }
 
+TEST(SlowReceiverTest, DISABLED_HostWithLongStallsKeepsItsShare) {
+  expect_share_despite_stalls(700ms, 1s);
+}
+
 }  // namespace
 }  // namespace tfb::simulation
