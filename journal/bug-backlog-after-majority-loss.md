@@ -1,12 +1,32 @@
-# On slow hosts, the backlog of a majority loss expires (open)
+# On slow hosts, the backlog of a majority loss expired (partly open)
 
 **Found by.** Earlier audits and sweeps, by models.
 
-**Symptom.** On 43 small machines, 2 of 14 audits passed. The others had avoidable drops and late outcomes.
+**Symptom.** On 43 small machines, 2 of 14 audits passed. The others had avoidable drops and late outcomes. On one machine
+it shows with 96 senders and 280 receivers on one core at 222 Hz, after two replicas are killed for 3 s or paused for 1 s.
 
-**Cause.** Not confirmed. After the outage, the leader assigns several hundred frames within 0.5 s, which then take up
-to 1.1 s.
+**Cause.** The new leader gave a full window to the frames nearest their deadline. Attempts that share a CPU all take the
+time of the whole window, so they expired half built, and the next oldest took their place. The receivers waited for the
+CPU too, so about 100 attempts were revoked as silent at once, and sent again.
 
-**Fix.** None. It was not attempted, and was not reproduced on one machine.
+**Fix.** The open attempt that had the least time limits the window, which grows as the backlog gets younger. While there is a
+backlog, frames with under about three base durations left are passed over, at most 0.1 s beyond the base duration. Time in which
+many senders stall is [no lag of a receiver](bug-cpu-overload-collapse.md).
 
-**Tests.** None.
+| Three runs each, 3,778 frames | Avoidable drops | Late outcomes at readouts |
+|---|---|---|
+| Before | 458, 345, 168 | 224, 159, 90 |
+| After | 0, 0, 87 | 0, 0, 39 |
+
+The audits on separate machines were not repeated.
+
+**Failed attempts.** Passing over the frames that do not fit changed nothing, because the later ones filled the window.
+Limiting it by the oldest waiting frame did not either: that time grows with each admission. A fixed margin of 0.1 s
+dropped 12 frames per outage of 1.62 s on a fast farm, as a tester showed.
+
+**Cost.** The oldest frames of a backlog on a slow farm are not tried.
+
+**Still open.** Saves that come in bursts make the measured rate fall below the offered one for a moment. That can start the
+shedding, which cuts back the whole backlog although it was shrinking.
+
+**Tests.** `tests/unit/scheduler/cpu_overload_test.cpp`; `KnownIssueBacklogIsShedIfSavesComeInBursts` is an expected failure.

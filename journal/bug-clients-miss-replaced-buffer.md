@@ -19,7 +19,9 @@ readout that still writes then gets SIGBUS.
 
 **Cost.** One thread in each producer and each event-loop or Python consumer, with two or three
 `stat` calls every 0.1 s. Pieces that are published in the 0.1 s after a deletion, while no sender
-runs, share the fate of the deleted ones.
+runs, share the fate of the deleted ones. That stays open (`test_piece_published_just_after_a_deletion_is_refused_or_saved`):
+only a system call can show the deletion at once, and the producer cannot report those pieces as dropped, because the file
+may have been moved, and its pieces still be saved.
 
 **Tests.** `tests/unit/client/buffer_replacement_test.cpp`, and
 `tests/cluster/test_buffer_replacement.py`.

@@ -154,5 +154,20 @@ TEST_F(CpuOverloadTest, FastFarmSkipsNoFrameThatHasLittleTimeLeft) {
   EXPECT_GE(count_outcomes(Outcome::kSaved), next_frame_id_ - 1);  // The oldest has no margin.
 }
 
+TEST_F(CpuOverloadTest, SenderThatKeepsStallingDoesNotHideASilentReceiver) {
+  constexpr FrameId kFrameId = 20;
+  up_sender_count_ = kSenderCount - 1;
+  work_ = 70ms;  // So each save falls into a stall.
+  for (; next_frame_id_ < 2 * kFrameId; ++next_frame_id_) {
+    publish_frame(next_frame_id_);  // The last sender's only status in this period.
+    advance_by(1ms);
+    if (next_frame_id_ == kFrameId) {
+      silent_receivers_.insert(list_commands<AssignFrame>().back().receiver_id);
+    }
+    run_farm(99ms, /*is_publishing=*/false);
+  }
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, kFrameId}), Outcome::kSaved);
+}
+
 }  // namespace
 }  // namespace tfb
