@@ -12,7 +12,7 @@ that the process acquired between an abandonment and its exit.
 are released, and the worker has continued if the process may be exiting.
 
 **Cost:** A corrupt frame keeps its slot until the other frames of its process end. A process that has abandoned a frame
-makes one more `pwrite` for each later one. The slot header has three new fields in its padding.
+makes one more `pwrite` for each later one. The slot header has four new fields in its padding.
 
 **Tests:** `ExactlyTheCorruptFramesFail` in `tests/unit/receiver/loss_attribution_test.cpp`, and
 `tests/unit/client/worker_process_test.cpp`.

@@ -99,6 +99,7 @@ class SlotHolder {
   void record_abandonment(SlotIndex index) noexcept {
     abandoned_slot_mask_ |= get_slot_bit(index);
     try {
+      write_integer(buffer_.get_layout().slots[index].consumer_epoch, creation_epoch_);
       write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
     } catch (const std::system_error&) {
       return;  // The receiver then assumes that the process's later frames overlap with this one.
@@ -207,6 +208,7 @@ class SlotHolder {
   // Of all consumers of this process.
   static inline std::atomic<std::uint32_t> abandonment_count = 0;
 
+  std::uint32_t creation_epoch_ = abandonment_count;
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;

@@ -76,6 +76,7 @@ struct alignas(128) SlotHeader {
   // They order the deliveries of one process, and each offer resets them: the number of frames that
   // it had abandoned before it acquired this one, and that number after it abandoned this one.
   Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
+  Shared<std::uint32_t> consumer_epoch;  // At the creation of the consumer that has abandoned it.
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,

@@ -107,6 +107,7 @@ class FrameStore::Implementation {
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
     slot.acquisition_epoch.store(0);
     slot.abandonment_epoch.store(0);
+    slot.consumer_epoch.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
     awaited_deliveries_[index] = delivery_count + 1;
@@ -257,6 +258,7 @@ class FrameStore::Implementation {
       stored.state = StoredSlotState::kReleased;
     } else if (is_locked) {
       stored.state = StoredSlotState::kHeld;
+      loss_observer_.record_inherited_delivery(index);
       awaited_deliveries_[index] = 0;
     }
     return is_intact || is_locked ? std::optional(stored) : std::nullopt;

@@ -5,6 +5,14 @@
 
 namespace tfb {
 
+// The workers of an earlier receiver process may have lost frames. Their epochs show that.
+LossObserver::LossObserver(std::span<SlotHeader> slots) : slots_(slots), records_(slots.size()) {
+  for (const SlotHeader& slot : slots) {
+    const std::uint32_t id = slot.worker_process_id.load();
+    if (std::ranges::count(processes_, id, &ProcessRecord::id) == 0) processes_.push_back({id});
+  }
+}
+
 WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slot_mask) {
   SlotHeader& slot = slots_[slot_index];
   const std::uint32_t process_id = slot.worker_process_id.load();
@@ -20,15 +28,22 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
     process.has_lost_several_frames |= !has_lost_same_frame;
     processes_.erase(stored);
   }
+  const bool is_consecutive = std::exchange(process.latest_slot_index, slot_index) == slot_index;
+  const std::uint32_t previous_epoch =
+      std::exchange(process.latest_abandonment_epoch, slot.abandonment_epoch.load());
+  const bool has_new_consumer = previous_epoch != 0 && slot.consumer_epoch.load() >= previous_epoch;
   processes_.push_back(process);
   if (processes_.size() > kMaxProcessCount) processes_.pop_front();
 
+  const bool has_overlapped_loss = record.follows_loss.has_value();
   // A new process can have the id of an earlier one, but has abandoned nothing.
   WorkerLoss loss{.follows_loss =
                       std::exchange(record.follows_loss, {}).value_or(has_earlier_loss) &&
                       slot.acquisition_epoch.load() != 0};
-  loss.is_repeat = has_lost_same_frame && slot.abandonment_epoch.load() != 0 &&
-                   (!process.has_lost_several_frames || process.has_released_later_frame);
+  loss.follows_loss |= std::exchange(record.is_inherited, false);
+  loss.is_repeat =
+      has_lost_same_frame && is_consecutive && slot.abandonment_epoch.load() != 0 &&
+      (!process.has_lost_several_frames || process.has_released_later_frame || has_new_consumer);
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((acquired_slot_mask & get_slot_bit(index)) == 0 ||
         slots_[index].worker_process_id.load() != process_id) {
@@ -45,7 +60,7 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
   }
   record.lost_delivery_count = slot.load_delivery_count();
   const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
-  if (!has_earlier_loss && loss == WorkerLoss{} && lost_count < record.lost_delivery_count) {
+  if (!has_overlapped_loss && loss == WorkerLoss{} && lost_count < record.lost_delivery_count) {
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
   return loss;

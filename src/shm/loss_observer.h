@@ -11,7 +11,10 @@ namespace tfb {
 // Reads from the slot headers what the workers' processes did before and after a lost delivery.
 class LossObserver {
  public:
-  explicit LossObserver(std::span<SlotHeader> slots) : slots_(slots), records_(slots.size()) {}
+  explicit LossObserver(std::span<SlotHeader> slots);
+
+  // A worker has held the slot since before the constructor, so its process's losses are unknown.
+  void record_inherited_delivery(SlotIndex slot_index) { records_[slot_index].is_inherited = true; }
 
   // `acquired_slot_mask` has the other unreleased deliveries whose end is not reported yet. Raises
   // SlotField::kLostWorkerCount if the process has had no other frame that could be the cause.
@@ -28,19 +31,22 @@ class LossObserver {
   struct SlotRecord {
     // WorkerLoss::follows_loss of the current delivery, from its process's first loss during it.
     std::optional<bool> follows_loss;
+    bool is_inherited = false;
     std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
     std::uint8_t survived_delivery_count = 0;
     std::vector<std::uint32_t> process_ids;  // Of its losses, which the delivery limit bounds.
   };
   struct ProcessRecord {
     std::uint32_t id = 0;
+    SlotIndex latest_slot_index = 0;  // Of its latest loss.
+    std::uint32_t latest_abandonment_epoch = 0;
     bool has_lost_several_frames = false;
     bool has_released_later_frame = false;
   };
 
   std::span<SlotHeader> slots_;
   std::vector<SlotRecord> records_;
-  std::deque<ProcessRecord> processes_;  // Those with a loss, by the time of their latest one.
+  std::deque<ProcessRecord> processes_;  // Those that may have had a loss, the latest last.
 };
 
 }  // namespace tfb

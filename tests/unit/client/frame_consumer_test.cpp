@@ -207,7 +207,8 @@ TEST_F(FrameBufferTest, CorruptMetadataNeverYieldsAWrongFrame) {
     store->offer_slot(0, false);
     ASSERT_EQ(read_text(consumer->acquire_frame(0s).value().get_view()),
               "frame " + std::to_string(id));
-    ASSERT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+    ASSERT_THAT(store->poll_events(), ElementsAre(testing::FieldsAre(SlotEvent::Kind::kWorkerLost,
+                                                                     0, testing::_, testing::_)));
     ++recovered_count;
   }
   EXPECT_THAT(recovered_count, testing::AllOf(testing::Gt(0), testing::Lt(150)));

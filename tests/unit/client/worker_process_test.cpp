@@ -103,9 +103,12 @@ TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
 }
 
 TEST_F(FrameBufferTest, AbandonmentIsARepeatUnlessTheProcessMayBeAbandoningEveryFrame) {
+  std::vector<FrameConsumer> consumers;  // Each is that of a thread that ends.
+  for (int count = 0; count < 6; ++count) consumers.emplace_back(directory.get_path());
   const auto abandon_frame = [&](SlotIndex index) {
     store->offer_slot(index, false);
-    EXPECT_TRUE(consumer.emplace(directory.get_path()).acquire_frame(0s));
+    EXPECT_TRUE(consumers.back().acquire_frame(0s));
+    consumers.pop_back();
     const auto events = store->poll_events();
     EXPECT_EQ(events.size(), 1);  // A new consumer does not show that a worker has survived.
     return events.at(0).loss.is_repeat;
@@ -115,11 +118,30 @@ TEST_F(FrameBufferTest, AbandonmentIsARepeatUnlessTheProcessMayBeAbandoningEvery
   EXPECT_TRUE(abandon_frame(0));
   EXPECT_FALSE(abandon_frame(1));
   EXPECT_FALSE(abandon_frame(1));
+  consumers.emplace_back(directory.get_path());
+  EXPECT_TRUE(abandon_frame(1));
   offer_frame(2, 2);
-  consumer.emplace(directory.get_path());
   consumer->release_frame(consumer->acquire_frame(0s).value());
   ASSERT_EQ(store->poll_events().size(), 1);
   EXPECT_TRUE(abandon_frame(1));
+  EXPECT_FALSE(abandon_frame(0));  // The loss of slot 1 lies between its two.
+}
+
+TEST_F(FrameBufferTest, RestartedReceiverKnowsThatAProcessMayBeExiting) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  FrameConsumer other_consumer(directory.get_path());
+  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
+  frames[0].reset();
+  store.emplace(options);
+  frames[1].reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
+
+  store.emplace(options);
+  offer_frame(2, 2);
+  ASSERT_TRUE(other_consumer.acquire_frame(0s));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(2, {.follows_loss = true})));
+  EXPECT_THAT(store.emplace(options).get_stored_slots(),
+              testing::Each(testing::Field(&StoredSlot::lost_worker_count, 0)));
 }
 
 TEST_F(FrameBufferTest, LateSurvivalAppliesOnlyToItsOwnDeliveryAndFrame) {
