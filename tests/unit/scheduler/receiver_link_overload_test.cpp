@@ -89,6 +89,22 @@ TEST_F(ReceiverLinkOverloadTest, LinksThatHaveShownSpareCapacityAreNotNamed) {
   for (const DropFrames& drop : list_commands<DropFrames>()) ASSERT_FALSE(drop.receiver_id);
 }
 
+// At their declared rate, the links could carry 120 frames per second.
+TEST_F(ReceiverLinkOverloadTest, DeclaredLinksThatCanCarryTheLoadAreNotNamed) {
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index)
+    link_rates_[ReceiverId{index}] = 384 * 6;
+  measured_link_time_ = 1000ms / 6;
+  farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,
+                                .open_count = 20,
+                                .duration_s = 0.17,
+                                .wire_time_s = 0.17,
+                                .frame_bytes = 384},
+                       .frame_rate_hz = 100});
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) ASSERT_FALSE(drop.receiver_id);
+}
+
 TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {
   overestimated_receiver_ = ReceiverId{3};
   run_overload(20s);
