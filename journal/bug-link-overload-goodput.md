@@ -1,12 +1,21 @@
-# Some overloads of a link save too little, or name other nodes (open)
+# Some overloads of a link save too little, or name other nodes (partly open)
 
 **Found by.** Earlier audits and sweeps, by models.
 
-**Symptom.** 13 of 240 new `overloaded` seeds fail in release 0.2.0, and 16 after the other fixes of flow control. The
-difference is within the noise of a reshuffle.
+**Symptom.** 12 of 300 new `overloaded` seeds failed.
 
-**Cause.** Not traced anew; see [flow-control-seeds.md](flow-control-seeds.md).
+| Seeds | Cause | State |
+|---|---|---|
+| 5 | A sender has an outage during the overload. The open attempts then share the bottleneck, and all expire | Open |
+| 3 | With 25 Gb/s receivers, the goodput is 91 to 95% without a fault. In the traced seed, admissions and saves come in waves | Open |
+| 4 | A rack of receivers is the bottleneck. Its attempts expired while the farm looked overloaded, and the drops named senders | Fixed if no sender stands out |
 
-**Fix.** None. It was not attempted, apart from [bug-receiver-overload-goodput.md](bug-receiver-overload-goodput.md).
+**Fix.** If no sender stands out, an attempt that later ones have overtaken is a `transfer_timeout` of its own path. With the other
+fixes of flow control, 6 of 200 further seeds fail, and 10 before. That is within the noise of a reshuffle.
 
-**Tests.** `test_open_flow_control_bugs.py`, as an expected failure.
+**Failed attempts.** A congested send window was shared among the oldest 2 or 8 pieces only, so that those end first. In the 22 seeds
+with the lowest goodput, the mean rose from 96.0 to 96.3%, and 3 failed instead of 4. That does not justify the risk to slow
+connections; see [long-wire-times.md](long-wire-times.md).
+
+**Tests.** `DropAttributionTest.AnOvertakenAttemptThatExpiresIsNoSharedBottleneck`. `test_overloaded_links_keep_their_goodput` is an
+expected failure.

@@ -8,6 +8,10 @@ flow control.
 **Cause.** In 16 traced seeds, most frames had a 25 Gb/s link or a late retry, and met a second fault or a backlog.
 [long-wire-times.md](long-wire-times.md) lists the kinds.
 
-**Fix.** None. A second attempt beside the first would cover several of them, and was not built.
+Of 19 failures in 2,000 later seeds, 12 vanished with an unrelated change. The other 7 had no common cause: retries that met a
+second fault, chains of `slow_transfer` revocations, and a fault during a sender's outage.
+
+**Fix.** None. A second attempt beside the first would cover several of them, and was not built. With the later fixes of flow
+control, 12 of 1,200 further seeds fail, and 17 before, which is within the noise.
 
 **Tests.** `test_open_flow_control_bugs.py`, as an expected failure.
