@@ -439,8 +439,9 @@ void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now
   // Bytes that wait in the sockets for a delayed view raise the peak rates, so a result that has
   // been reached holds at a lower load.
   // A declared rate limits the peak rate, and so needs no margin.
-  const double margin =
-      estimate.wire_time_s > 0 ? kSlackShare * estimate.undeclared_time_s / estimate.wire_time_s : 0;
+  const double margin = estimate.wire_time_s > 0
+                            ? kSlackShare * estimate.undeclared_time_s / estimate.wire_time_s
+                            : 0;
   const double min_load = find_saturated_receiver(now) ? kSlackShare : 1 - margin;
   if (busy_link_count <= kLagMargin ||
       link_time_s <= to_seconds(context_.timing.get_lag_timeout()) ||
