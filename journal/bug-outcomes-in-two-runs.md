@@ -20,6 +20,7 @@ readouts that ran on in a pause. The same tester saw an archive change a final r
 lag or stall, and X is a real frame, or its counter is ahead, and the real X is yet to come. The messages are equal.
 The drop is void then: it is in the first run's `dropped_beyond_end`, and the next run decides the id again. Simulator
 seed 111,194 has such a real frame, which is dropped twice. The other answer would discard healthy frames.
+`KnownIssueIdThatOnlyTheExcludedReadoutHadReachedIsDecidedTwice` is expected to fail.
 
 **Cost.** One more type of ledger record and command, written once per range and continuation. If a saved id was a stray,
 the real frame with that id is discarded as a duplicate, as it is without a restart.

@@ -15,3 +15,7 @@ a model, saw healthy senders excluded. So such an attempt is no evidence until h
 **Cost.** The time counts only if an attempt gets that far at least once per drop age.
 
 **Tests.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath` and `SharedCutOfPacedPiecesExcludesNobody`.
+
+**Open.** Until the exclusion, 36 to 73% of the tester's drops named all senders. By reading, a frame without an attempt names the
+senders whose pieces are missing most often, and paced pieces count as missing too. No fix was attempted.
+`KnownIssueDropsOfPacedFramesNameSendersWithoutACutLink` is expected to fail.

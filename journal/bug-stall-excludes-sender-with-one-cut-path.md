@@ -12,3 +12,6 @@ and their workers have no fault.
 **Cost.** A sender whose data link is cut during such a stall is excluded only after it.
 
 **Test.** `ExclusionTest.CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody`.
+
+**Open.** The frames that expire on those two receivers still name the sender, although the full farm would have dropped them as
+`no_credit` anyway. No fix was attempted. `KnownIssueDropsOfAFullFarmNameASenderWithTwoCutPaths` is expected to fail.

@@ -16,10 +16,7 @@ constexpr Duration kMinExpiryPeriod = 20ms;
 
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
     : options_(options), output_(output), unavailable_(options.stored_state) {
-  if (const auto& spans = unavailable_.get_ranges().spans; !spans.empty()) {
-    const auto& [first, span] = *spans.rbegin();
-    stored_frames_ = {first.run_id, {first.frame_id, span.last}};
-  }
+  stored_ranges_ = unavailable_.get_ranges();
   if (!options.may_have_lost_state) return;
   unavailable_.forget_releases();
   store_state();
@@ -430,14 +427,18 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.skip_duration = to_microseconds(std::max(latest_piece_->publish_time - data_time_, 0ns));
   }
   // A provisional end also needs the pieces that an earlier process has expired.
-  if (stored_frames_ && !run_.is_active() &&
-      catalog_.find_last_of_series(stored_frames_->run_id) == run_.run_id) {
-    const auto [first, last] = stored_frames_->range;
-    const FrameId latest_id = status.latest_piece ? status.latest_piece->frame_id : 0;
-    if (last > latest_id && (last > first || last - latest_id <= kMaxFrameIdStep)) {
-      status.latest_piece = {.frame_id = last};
-      status.is_latest_piece_isolated = false;
+  const FrameId latest_id = status.latest_piece ? status.latest_piece->frame_id : 0;
+  for (auto entry = stored_ranges_.spans.rbegin(); entry != stored_ranges_.spans.rend(); ++entry) {
+    const FrameId last = entry->second.last;
+    if (run_.is_active() || last <= latest_id ||
+        catalog_.find_last_of_series(entry->first.run_id) != run_.run_id) {
+      break;
     }
+    const bool is_stray = last == entry->first.frame_id && last - latest_id > kMaxFrameIdStep;
+    if (is_stray) continue;
+    status.latest_piece = {.frame_id = last};
+    status.is_latest_piece_isolated = false;
+    break;
   }
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;

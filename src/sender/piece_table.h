@@ -113,8 +113,8 @@ class PieceTable {
   std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
   bool is_latest_piece_isolated_ = false;
-  std::optional<RunFrames> stored_frames_;  // The highest that were unavailable at the start.
-  TimePoint data_time_ = kLongAgo;          // When the readout last published anything but a skip.
+  OutcomeRanges stored_ranges_;     // Those that were unavailable at the start.
+  TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;

@@ -141,9 +141,11 @@ void LedgerChecker::check_event(const RunContinued& event) {
     if (is_outside) run.stray_drops.insert_or_assign(first, entry.second);
     return is_outside;
   });
+  const bool is_before_planned_end =
+      run.info.state == RunState::kStopping && boundary < run.info.end_frame_id;
   require_property(
-      run.info.state == RunState::kRunning && run.info.run_id == event.previous_run_id &&
-          !run.parts.contains(event.run.run_id) &&
+      (run.info.state == RunState::kRunning || is_before_planned_end) &&
+          run.info.run_id == event.previous_run_id && !run.parts.contains(event.run.run_id) &&
           run.saved_end_frame_id <= event.run.first_frame_id,
       "ledger: run {} cannot continue run {}", event.run.run_id, event.previous_run_id);
 }

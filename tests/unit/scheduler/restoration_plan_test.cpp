@@ -1,5 +1,7 @@
 #include "scheduler/restoration_plan.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "base/codec.h"
@@ -368,6 +370,22 @@ TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
     EXPECT_EQ(encode(log.kept.run), encode(run));
     EXPECT_EQ(log.find_outcome(0, run.run_id), Outcome::kSaved);
   }
+}
+
+TEST(RestorationPlan, KnownIssueLostProvisionalEndIsRestoredAsFinal) {
+  DivergedLog log;
+  log.commit_command(OpenRunEnd{kRunId});
+  RunInfo run = log.lost.run;
+  run.end_frame_id = 0;
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    run.state = state;
+    log.commit_command(RunChanged{run});
+  }
+  ASSERT_EQ(log.lost.provisional_runs.size(), 1);
+  log.add_running_sender();
+  log.force_recovery();
+  ASSERT_EQ(log.kept.run.end_frame_id, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.kept.provisional_runs.size(), 1), "provisional_runs");
 }
 
 }  // namespace

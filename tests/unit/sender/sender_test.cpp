@@ -1,6 +1,7 @@
 #include "sender/sender.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "protocol/messages.h"
@@ -22,6 +23,7 @@ struct RecordedOutput : SenderOutput {
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
       piece_report_count += status->pieces.size();
+      if (status->latest_piece) latest_frame_id = status->latest_piece->frame_id;
       if (!status->unavailable.spans.empty()) unavailable = status->unavailable;
       unserved_attempts.clear();
       for (const AttemptKey& open : status->unserved_attempts) {
@@ -53,6 +55,7 @@ struct RecordedOutput : SenderOutput {
   Bytes stored_state;
   OutcomeRanges unavailable;  // Of the latest status that had any.
   std::size_t piece_report_count = 0;
+  std::optional<FrameId> latest_frame_id;
 };
 
 class SenderTest : public testing::Test {
@@ -524,6 +527,38 @@ TEST_F(SenderTest, AnotherNameAtItsIdDoesNotSupersedeIt) {
   EXPECT_FALSE(sender_->is_registered());
   receive_message(SenderSnapshot{++position_, Incarnation{1}, kToken});
   EXPECT_TRUE(sender_->is_registered());
+}
+
+class ProvisionalStopTest : public SenderTest {
+ protected:
+  void stop_run() {
+    receive_events({RunEndChanged{1, /*is_provisional=*/true},
+                    RunChanged{{1, RunState::kStopped, 0, 0, {SenderId{0}}}}});
+  }
+};
+
+TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesDespiteAStrayId) {
+  for (const FrameId id : {5, 6, 7, 1'000'000}) {
+    sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+  }
+  advance_by(3s);
+  ASSERT_EQ(output_.releases.size(), 4);
+  start_sender({});
+  output_.latest_frame_id.reset();
+  stop_run();
+  advance_by(100ms);
+  receive_events({});
+  EXPECT_EQ(output_.latest_frame_id, 7);
+}
+
+TEST_F(ProvisionalStopTest, KnownIssuePieceThatTheEndLaterCoversIsReportedOutsideTheRun) {
+  publish_piece();
+  stop_run();
+  receive_events({FramesDropped{1, {0, kKey.frame_id}, Outcome::kMissingPiece},
+                  RunChanged{{1, RunState::kStopped, 0, kKey.frame_id + 1, {SenderId{0}}}},
+                  RunEndChanged{1, /*is_provisional=*/false}});
+  ASSERT_EQ(output_.outcomes.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.outcomes.front(), Outcome::kMissingPiece), "outcomes");
 }
 
 }  // namespace
