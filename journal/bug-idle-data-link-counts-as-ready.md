@@ -17,8 +17,12 @@ out. They now share a test of both senders; `ConcurrentRequestsShareOnePathTest`
 That tester also found that `--exclude A --include B` tested no receiver if none reached A. Only the senders that stay
 now exempt a receiver; `UnreachableSenderDoesNotReplaceAnother`.
 
-**Cost:** One small packet per tested connection, and its acknowledgement. A start takes 20 ms more per 16 senders, and
-1 s more if a path has failed.
+Testing all 336,000 paths of the full shape starved the senders on 4 cores, so that `run start` timed out. A start now
+tests a few paths of each node, which finds a failed link but not every single failed path; a frame survives such a path
+by a retry. `RunTest.LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed`.
+
+**Cost:** One small packet per tested connection, and its acknowledgement: 5,600 at the full shape. A start waits for a
+commit and 20 ms, and 1 s more if a path has failed.
 
 **Tests:** `test_idle_data_paths.py`, `CommandEvidenceTest.EachStartWaitsForItsOwnPathTest` and
 `PathTestOfAnEarlierRequestIsNoEvidence`.

@@ -10,6 +10,8 @@ namespace tfb {
 struct PathTest {
   LogPosition position = 0;
   std::vector<SenderId> senders;  // Empty for all.
+  // Above 1, a receiver tests only the senders whose id equals its own modulo this.
+  std::uint32_t group_count = 1;
 };
 
 }  // namespace tfb

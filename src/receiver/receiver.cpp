@@ -68,7 +68,7 @@ class Receiver::Implementation {
     const LogPosition test_position = view_.path_test.position;
     if (options_.can_test_paths &&
         std::exchange(begun_test_position_, test_position) != test_position) {
-      output_.test_paths(view_.path_test.senders);
+      output_.test_paths(list_tested_senders());
     }
     if (view_.capacity_hz > 0) watchdog_.set_capacity(view_.capacity_hz);
     table_.apply_view(view_.frames);
@@ -102,6 +102,17 @@ class Receiver::Implementation {
     if (!is_change) return;
     if (!is_reachable) lost_senders_.insert(sender_id);
     are_connections_changed_ = true;
+  }
+
+  std::vector<SenderId> list_tested_senders() const {
+    const std::uint32_t group_count = view_.path_test.group_count;
+    if (group_count <= 1) return view_.path_test.senders;
+    std::vector<SenderId> senders;
+    for (std::size_t index = to_integer(view_.receiver_id) % group_count;
+         index < options_.sender_count; index += group_count) {
+      senders.push_back(static_cast<SenderId>(index));
+    }
+    return senders;
   }
 
   void complete_path_test() {

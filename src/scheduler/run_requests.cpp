@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "scheduler/run_supervisor.h"
 
 namespace tfb {
@@ -194,6 +196,19 @@ Refusal RunPlanner::check_inclusion(const std::vector<SenderId>& senders,
   return refusal ? refusal : require_path_test(names[Liveness::kUp], included_senders);
 }
 
+// A test of every path costs as much as one frame for each receiver, all at once. A few paths of
+// each node show whether its link works, if every group of senders has a ready receiver.
+std::uint32_t RunPlanner::count_path_groups(const std::vector<std::string>& receivers) const {
+  constexpr std::size_t kMinGroupSize = 4;
+  const std::size_t group_count = std::max<std::size_t>(
+      std::min(state_.listed_sender_count, state_.receivers.size()) / kMinGroupSize, 1);
+  std::set<std::size_t> groups;
+  for (const std::string& name : receivers) {
+    groups.insert(to_integer(state_.receiver_ids.at(name)) % group_count);
+  }
+  return groups.size() == group_count ? static_cast<std::uint32_t>(group_count) : 1;
+}
+
 // An idle connection stays open for minutes after its path has failed.
 Refusal RunPlanner::require_path_test(const std::vector<std::string>& receivers,
                                       const std::vector<SenderId>& senders) {
@@ -204,7 +219,8 @@ Refusal RunPlanner::require_path_test(const std::vector<std::string>& receivers,
     return get_test_position(name).has_value();
   };
   if (std::ranges::none_of(receivers, can_test)) return std::nullopt;
-  context_.leader.request_path_test(senders, context_.now);
+  context_.leader.request_path_test({senders, senders.empty() ? count_path_groups(receivers) : 1},
+                                    context_.now);
   std::vector<std::string> names;
   std::ranges::copy_if(receivers, std::back_inserter(names), [&](const std::string& name) {
     return can_test(name) && get_test_position(name) != state_.path_test.position;

@@ -23,6 +23,7 @@ class RunPlanner {
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
   // `senders` are those of the next run.
   Refusal check_inclusion(const std::vector<SenderId>& senders, bool allow_unready_receivers);
+  std::uint32_t count_path_groups(const std::vector<std::string>& receivers) const;
   // Defers the request until `receivers` have tested their paths to `senders`, or to all if that is
   // empty. A receiver whose test fails is no longer ready.
   Refusal require_path_test(const std::vector<std::string>& receivers,

@@ -76,19 +76,20 @@ bool Leader::propose_command(const Command& command, TimePoint now) {
   return true;
 }
 
-void Leader::request_path_test(const std::vector<SenderId>& senders, TimePoint now) {
-  const bool is_repeat = now - std::exchange(path_request_time_, now) <= kReceiverHeartbeatPeriod;
-  if (!is_repeat) {
-    propose_command(TestPaths{senders}, now);
+void Leader::request_path_test(const TestPaths& test, TimePoint now) {
+  if (now - std::exchange(path_request_time_, now) > kReceiverHeartbeatPeriod) {
+    propose_command(test, now);
     return;
   }
   // Concurrent requests share one test, so that neither replaces the other's.
-  const std::vector<SenderId>& current = state_.path_test.senders;
-  TestPaths combined;
-  if (!current.empty() && !senders.empty()) {
-    std::ranges::set_union(current, senders, std::back_inserter(combined.senders));
+  const PathTest& current = state_.path_test;
+  TestPaths combined{.group_count = test.group_count == current.group_count ? test.group_count : 1};
+  if (!current.senders.empty() && !test.senders.empty()) {
+    std::ranges::set_union(current.senders, test.senders, std::back_inserter(combined.senders));
   }
-  if (combined.senders != current) propose_command(combined, now);
+  if (combined.senders != current.senders || combined.group_count != current.group_count) {
+    propose_command(combined, now);
+  }
 }
 
 void Leader::record_commit(LogPosition position, TimePoint now) {

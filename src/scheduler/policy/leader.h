@@ -21,8 +21,9 @@ class Leader {
   // Acts on the FarmMonitor's latest knowledge of the receiver.
   void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
   void handle_handover(const HandoverReport& report, TimePoint now);
-  // Proposes a PathTest, unless a request that its client is still repeating has one for `senders`.
-  void request_path_test(const std::vector<SenderId>& senders, TimePoint now);
+  // Proposes a PathTest, unless a request that its client is still repeating has one that covers
+  // it.
+  void request_path_test(const TestPaths& test, TimePoint now);
   // The next request needs a new test.
   void end_path_test() { path_request_time_ = kLongAgo; }
   void record_commit(LogPosition position, TimePoint now);

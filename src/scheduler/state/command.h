@@ -125,7 +125,8 @@ struct ConfirmRunEnd {
 };
 
 struct TestPaths {
-  std::vector<SenderId> senders;  // As in PathTest.
+  std::vector<SenderId> senders;  // As in PathTest, like the next.
+  std::uint32_t group_count = 1;
 };
 
 using Command = std::variant<

@@ -93,7 +93,7 @@ bool Transition::operator()(const ProbeReceiver& command) {
 }
 
 bool Transition::operator()(const TestPaths& command) {
-  state_.path_test = {position_, command.senders};
+  state_.path_test = {position_, command.senders, command.group_count};
   for (const auto& [name, receiver_id] : state_.receiver_ids) change_receiver(receiver_id);
   return true;
 }

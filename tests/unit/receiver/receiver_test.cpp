@@ -26,6 +26,7 @@ struct RecordedOutput : ReceiverOutput {
     }
   }
   void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation /*incarnation*/) override {}
+  void test_paths(const std::vector<SenderId>& senders) override { path_tests.push_back(senders); }
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
   void set_log_position(LogPosition /*position*/) override {}
   AssemblyProgress get_progress(AttemptId /*attempt*/) override { return progress; }
@@ -49,6 +50,7 @@ struct RecordedOutput : ReceiverOutput {
   HandoverReport handover_report;
   std::vector<AttemptId> assemblies;
   std::vector<AttemptId> redials;
+  std::vector<std::vector<SenderId>> path_tests;
   std::vector<AttemptId> cancellations;
   std::vector<bool> redelivery_marks;  // One per offer.
   std::vector<SlotIndex> quarantined_slots;
@@ -123,6 +125,23 @@ class ReceiverTest : public testing::Test {
   RecordedOutput output_;
   std::optional<Receiver> receiver_;
 };
+
+TEST_F(ReceiverTest, TestsThePathsOfItsGroupOnceAndThenReportsThat) {
+  receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount, .capacity_hz = 1},
+                                    .sender_count = 8,
+                                    .process_token = kToken,
+                                    .can_test_paths = true},
+                    output_);
+  view_.receiver_id = ReceiverId{4};
+  view_.path_test = {.position = 7, .group_count = 3};
+  receive_view(0, {});
+  receive_view(0, {});
+  EXPECT_THAT(output_.path_tests, ElementsAre(ElementsAre(SenderId{1}, SenderId{4}, SenderId{7})));
+  EXPECT_EQ(output_.report.path_test_position, 0);
+  receiver_->complete_path_test();
+  receiver_->advance_time(now_);
+  EXPECT_EQ(output_.report.path_test_position, 7);
+}
 
 TEST_F(ReceiverTest, ReportsEachStallAndItsEndOnce) {
   start_receiver();

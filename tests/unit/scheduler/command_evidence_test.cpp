@@ -48,9 +48,28 @@ TEST_F(CommandEvidenceTest, EachStartWaitsForItsOwnPathTest) {
   }
 }
 
+TEST_F(RunTest, LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed) {
+  start_run(12, /*is_start_open=*/false, /*receiver_count=*/20);
+  ASSERT_EQ(execute_request(StopRunRequest{}).status, CommandStatus::kDone);
+  bool is_sender_cut = false;
+  change_report_ = [&](ReceiverReport& report) {
+    report.path_test_position = 0;
+    if (is_sender_cut && to_integer(report.receiver_id) % 3 == 1) {
+      report.disconnected_senders = {SenderId{4}};
+    }
+  };
+  pause_detector(4s);
+  const StartRunRequest request{.allow_unready_receivers = true};
+  EXPECT_EQ(execute_request(request).status, kDeferred);
+  EXPECT_EQ(get_state().path_test.group_count, 3);
+  is_sender_cut = true;
+  EXPECT_EQ(execute_request(request).status, kDeferred);
+  EXPECT_EQ(get_state().path_test.group_count, 1);
+}
+
 TEST_F(CommandEvidenceTest, ConcurrentRequestsShareOnePathTest) {
   const auto request_tests = [&] {
-    for (const SenderId id : {SenderId{2}, SenderId{1}}) leader_->request_path_test({id}, now_);
+    for (const SenderId id : {SenderId{2}, SenderId{1}}) leader_->request_path_test({{id}}, now_);
     return get_state().path_test.position;
   };
   const LogPosition position = request_tests();
