@@ -318,14 +318,24 @@ bool AttemptMonitor::is_as_fast_as_retry(const Attempt& attempt, TimePoint now) 
 // path.
 bool AttemptMonitor::is_retry_in_vain(const Attempt& attempt, TimePoint now) const {
   const Duration earlier_duration = get_history(attempt).min_duration;
-  if (earlier_duration == Duration::max() || !attempt.forecast_duration) return false;
+  const TimePoint drop_time = context_.get_drop_time(attempt.key);
+  // An attempt that is silent, or would end too late, has nothing to lose.
+  if (earlier_duration == Duration::max() || !attempt.forecast_duration ||
+      attempt.report_due_time <= now ||
+      attempt.start_time + *attempt.forecast_duration > drop_time) {
+    return false;
+  }
+  // The saves of frames of about its size show that the two links are at fault.
+  if (static_cast<double>(attempt.sample.frame_bytes) / kMaxExtrapolationFactor <
+      admission_.get_estimate().frame_bytes) {
+    return false;
+  }
   const Duration duration = std::min(earlier_duration, *attempt.forecast_duration);
   if (duration <=
       scale_duration(attempt.predicted_wire_time, kLagMargin) + context_.timing.get_lag_timeout()) {
     return false;
   }
-  return now + duration > context_.get_drop_time(attempt.key) ||
-         (attempt.report_due_time > now && now - attempt.start_time < duration);
+  return now + duration > drop_time || now - attempt.start_time < duration;
 }
 
 // The first bytes of an attempt may be late by a batch period, which a short sample takes for its

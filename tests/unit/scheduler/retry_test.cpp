@@ -106,6 +106,25 @@ TEST_F(RetryTest, AnAttemptStaysUntilItsMissingSenderHasTheAssignment) {
   EXPECT_FALSE(list_commands<RevokeAttempt>().empty());
 }
 
+// The first two attempts of one frame would take 2 s each. All others end at once.
+TEST_F(RetryTest, AFrameLeavesASecondSlowLink) {
+  constexpr FrameId kSlowFrameId = 10;
+  std::map<AttemptId, TimePoint> end_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.key.frame_id != kSlowFrameId || slot.status != SlotStatus::kComplete) continue;
+      if (end_times.size() < 2) end_times.try_emplace(slot.attempt, now_ + 2s);
+      if (!end_times.contains(slot.attempt)) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = {SenderId{0}};
+      slot.forecast = {false, 20ms, to_microseconds(end_times[slot.attempt] - now_)};
+    }
+  };
+  start_leader(std::vector<double>(12, 100));
+  publish_frames(200, 10ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 200);
+}
+
 // Every link needs 600 ms for frame 0. From 300 to 500 ms, one piece waits for a retransmission.
 TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatLosesPacketsOnASecondLink) {
   std::map<AttemptId, TimePoint> start_times;
@@ -121,7 +140,10 @@ TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatLosesPacketsOnASecondLink) {
     }
   };
   start_leader(std::vector<double>(12, 100));
-  publish_frames(200, 10ms);
+  for (std::size_t index = 0; index < kSenderCount; ++index)
+    send_status(index, {{next_frame_id_, 1000}});
+  ++next_frame_id_;
+  publish_frames(199, 10ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 200);
   EXPECT_LE(list_commands<RevokeAttempt>().size(), 1);
 }
