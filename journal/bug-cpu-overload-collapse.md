@@ -32,6 +32,7 @@ alone ended the elections on one core, and left 353 late outcomes (one run).
 - A window with 0.3 of the allowance made the controller take the queue for the base duration.
 - Followers first waited for any stalling leader, and each of its stalls restarted its timers. A tester showed frames without
   an outcome for 9.6 s. A follower that does not stall now takes over, and a leader's usual stalls restart no timer.
+- Those stalls were then recorded as the senders' silence, as another tester showed. That timeout now grows by them.
 - The excuse of silent receivers first had no bound, so one stalling sender of three hid a dead receiver.
 
 **Cost.** A leader that has been stalling, like its followers, and then fails silently is replaced after up to 0.2 s. While

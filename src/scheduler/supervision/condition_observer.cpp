@@ -40,6 +40,7 @@ std::vector<ConditionObserved> ConditionObserver::find_changes(const Consensus& 
     changes.push_back({NodeRole::kScheduler, index,
                        is_silent ? NodeCondition::kSilent : NodeCondition::kRecovered});
   }
+  leader_stall_time_ = consensus.get_leader_stall_time();
   const auto traffic = survey_senders(now);
   for (std::uint32_t index = 0; index < state_.senders.size(); ++index) {
     const auto condition = find_sender_condition(static_cast<SenderId>(index), traffic[index], now);
@@ -96,7 +97,10 @@ NodeCondition ConditionObserver::find_sender_condition(SenderId sender_id,
       farm_.get_sender_liveness(sender_id, now) != Liveness::kUp) {
     return NodeCondition::kDisconnected;
   }
-  if (!farm_.is_sender_up(sender_id, now)) return NodeCondition::kSilent;
+  // A sender answers the leader's batches, so it is also silent while the leader stalls.
+  const Duration timeout = farm_.get_sender_timeout() + leader_stall_time_;
+  if (!farm_.is_sender_up(sender_id, now) && !farm_.is_sender_heard(sender_id, timeout, now))
+    return NodeCondition::kSilent;
   // A reset also interrupts the sender's connection to the leader, so it counts after a return.
   if (traffic.lost_connection_count * kResetFractionDivisor > state_.receivers.size()) {
     return NodeCondition::kConnectionsReset;

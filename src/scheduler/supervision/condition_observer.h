@@ -29,6 +29,7 @@ class ConditionObserver {
   const FarmMonitor& farm_;
   TimePoint start_time_;
   TimePoint search_time_;
+  Duration leader_stall_time_{};  // At that search.
   std::vector<bool> is_replica_silent_;
   std::vector<std::uint64_t> worker_lost_counts_;  // Indexed by ReceiverId.
 };

@@ -55,6 +55,7 @@ class ReplicaEvidenceTest : public testing::Test, ReplicaOutput {
   std::uint8_t up_sender_count_ = 0;
   std::vector<FrameAssigned> assignments_;
   std::size_t drop_count_ = 0;
+  std::size_t silent_count_ = 0;
   std::uint64_t sequence_ = 0;
   std::uint64_t written_sequence_ = 0;
   Replica replica_{{.consensus = {.replica_count = 1}, .senders = {{"0"}, {"1"}, {"2"}}},
@@ -72,6 +73,8 @@ class ReplicaEvidenceTest : public testing::Test, ReplicaOutput {
                         std::span<const LedgerRecord> records) override {
     for (const LedgerRecord& record : records) {
       drop_count_ += std::holds_alternative<FramesDropped>(record.event);
+      const auto* observation = std::get_if<ConditionObserved>(&record.event);
+      silent_count_ += observation != nullptr && observation->condition == NodeCondition::kSilent;
       if (const auto* assignment = std::get_if<FrameAssigned>(&record.event)) {
         assignments_.push_back(*assignment);
       }
@@ -108,6 +111,20 @@ TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingStillDropsAFrameInTime) {
     advance_by(20ms);
   }
   EXPECT_EQ(drop_count_, 1);
+}
+
+// Senders answer the leader's batches, so its stall plus a round trip is their silence too.
+TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingCallsOnlyADeadSenderSilent) {
+  for (const std::uint8_t up_count : {3, 2}) {
+    for (int stall_count = 0; stall_count < 30; ++stall_count) {
+      now_ += 170ms;
+      up_sender_count_ = 0;
+      advance_by(15ms);
+      up_sender_count_ = up_count;
+      advance_by(3ms);
+    }
+    EXPECT_EQ(silent_count_, kSenderCount - up_count);
+  }
 }
 
 TEST_F(ReplicaEvidenceTest, OnlyTheRegisteredSendersExitAdmitsASuccessor) {
