@@ -12,9 +12,18 @@ end each other's.
 That alone made a failure of the whole data network look like one of the few senders that were overdue first. Another tester,
 a model, saw healthy senders excluded. So such an attempt is no evidence until half of its pieces have arrived.
 
-**Cost.** The time counts only if an attempt gets that far at least once per drop age.
+With 3 of 8 senders cut, hardly any attempt got that far, and a third tester, a model, saw no exclusion in 30 s. So the pieces of
+all attempts since the first stall count together: once half of the senders have delivered one, every stalled attempt is evidence.
 
-**Tests.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath` and `SharedCutOfPacedPiecesExcludesNobody`.
+**Cost.** The time counts only from then. If the other links fail as well before a frame is saved, that evidence is stale until
+their pieces are overdue.
+
+**Tests.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath`, `SharedCutOfPacedPiecesExcludesNobody`,
+`CutMinorityIsExcludedAlthoughEveryAttemptStallsEarly` and `CutMajorityIsNotExcludedAlthoughTheOthersDeliver`.
+
+**Open.** An attempt accuses only the senders that were overdue first, and each continuation starts the count again. So with a
+delay of 3 s, those three were excluded one by one, the last after 10 and 14 s in two runs.
+`KnownIssueCutSendersOfPacedFramesAreExcludedOneByOne` is expected to fail.
 
 **Open.** Until the exclusion, 36 to 73% of the tester's drops named all senders. By reading, a frame without an attempt names the
 senders whose pieces are missing most often, and paced pieces count as missing too. No fix was attempted.

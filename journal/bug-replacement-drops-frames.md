@@ -10,6 +10,8 @@ at the exclusion's boundary, and the requested one at the inclusion's. The latte
 
 At first, any waiting frame counted. An independent tester, a model, showed that a readout's latency then cost a healthy sender's
 pieces. Now the excluded sender must be down, cut off from most receivers, skipping, or responsible for an overdue frame.
+Another tester, a model, showed that this missed a data link in the first seconds after its failure. So it also counts if its piece
+stalls frames that are older than 0.3 s on two receivers.
 
 **Cost.** In that case, one more run id is used, and 0.6 s of frames have the piece of neither sender.
 

@@ -119,6 +119,15 @@ void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint
 }
 
 void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) {
+  const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
+  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
+  // The count restarts with each run, but the fault may outlast an exclusion.
+  if (has_saved_frame && saved_count > 0) {
+    stall_position_.reset();
+    delivering_senders_.clear();
+  }
+  std::erase_if(delivering_senders_, [&](SenderId id) { return !state_.run.contains_sender(id); });
+  const bool is_half_delivering = 2 * delivering_senders_.size() >= state_.run.senders.size();
   std::map<SenderId, std::set<ReceiverId>> stalled_receivers;
   std::size_t attempt_count = 0;
   std::map<SenderId, std::size_t> missing_counts;
@@ -132,10 +141,11 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     const std::vector<SlotReport>& slots = farm_.get_receiver(*frame.receiver_id).report.slots;
     const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
     if (slot == slots.end() || !slot->forecast || !slot->forecast->is_stalled) continue;
-    // Until half of the pieces have arrived, a few overdue ones may be the first of a shared fault.
+    record_arrivals(*slot);
+    // Until half of the senders deliver, a few overdue pieces may be the first of a shared fault.
     const std::size_t missing_count = slot->missing_senders.size();
-    if (2 * missing_count > state_.run.senders.size() && !slot->overdue_senders.empty() &&
-        slot->overdue_senders.size() < missing_count) {
+    if (!is_half_delivering && 2 * missing_count > state_.run.senders.size() &&
+        !slot->overdue_senders.empty() && slot->overdue_senders.size() < missing_count) {
       continue;
     }
     ++attempt_count;
@@ -146,8 +156,6 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
       stalled_receivers[id].insert(*frame.receiver_id);
     }
   }
-  const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
-  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
   // The few receivers that a sender does not reach are then the only ones with a free slot.
   const bool is_blocked = is_farm_blocked();
   // The fault of a single path may be the receiver's.
@@ -174,6 +182,15 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     evidence[to_integer(id)].has_cut_paths =
         is_stalled && failure.receiver_ids.size() >= min_receiver_count;
   }
+}
+
+// The pieces of an attempt from before the first stall may have arrived before the fault.
+void ExclusionMonitor::record_arrivals(const SlotReport& stalled_slot) {
+  if (!stall_position_) stall_position_ = state_.position;
+  if (to_integer(stalled_slot.attempt) <= *stall_position_) return;
+  std::ranges::set_difference(state_.run.senders, stalled_slot.missing_senders,
+                              std::inserter(delivering_senders_, delivering_senders_.end()));
+  for (const SenderId id : stalled_slot.overdue_senders) delivering_senders_.erase(id);
 }
 
 bool ExclusionMonitor::is_farm_blocked() const {

@@ -47,6 +47,7 @@ class ExclusionMonitor {
   std::vector<Evidence> collect_evidence(TimePoint now);
   void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
   void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now);
+  void record_arrivals(const SlotReport& stalled_slot);
   // True if reconstruction keeps at least half of the receivers from taking a frame.
   bool is_farm_blocked() const;
 
@@ -58,6 +59,9 @@ class ExclusionMonitor {
   TimePoint check_time_ = kLongAgo;
   TimePoint shared_fault_time_ = kLongAgo;
   std::uint64_t saved_count_ = 0;
+  std::optional<LogPosition> stall_position_;  // At the first stall since the latest save.
+  // Those whose piece has arrived in a later attempt, and has not been overdue since.
+  std::set<SenderId> delivering_senders_;
 };
 
 }  // namespace tfb

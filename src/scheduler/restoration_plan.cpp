@@ -70,7 +70,11 @@ class RestorationPlanner {
     }
     for (const auto& [key, size_bytes] : backup_sizes_) restore_from_backup(key, size_bytes);
     settle_open_frames();
-    if (has_later_run && restored_run_ids_.contains(state_.run.run_id)) end_active_runs();
+    if (has_later_run && restored_run_ids_.contains(state_.run.run_id)) {
+      // The run may have continued after the journals' last decision.
+      is_incomplete_ |= state_.run.is_active();
+      end_active_runs();
+    }
     RecordLoss loss{.known_position = evidence_.known_position,
                     .is_uncertain = is_incomplete_ || !evidence_.has_running_sender};
     for (const JournalReport& journal : evidence_.journals) {

@@ -54,6 +54,19 @@ bool is_blocking_frames(const Leader& leader, const FarmMonitor& farm, SenderId 
   };
   const auto& receiver_ids = leader.get_state().receiver_ids;
   if (2 * std::ranges::count_if(receiver_ids, is_cut_off) > std::ssize(receiver_ids)) return true;
+  const auto is_stalled_by_sender = [&](const SlotReport& slot) {
+    const auto frame = leader.get_tracker().get_frames().find(slot.key.frame_id);
+    return slot.forecast && slot.forecast->is_stalled &&
+           frame != leader.get_tracker().get_frames().end() &&
+           now - frame->second.first_piece_time > timing.drop_margin &&
+           std::ranges::binary_search(
+               slot.overdue_senders.empty() ? slot.missing_senders : slot.overdue_senders, id);
+  };
+  const auto has_stalled_slot = [&](const auto& entry) {
+    return std::ranges::any_of(farm.get_receiver(entry.second).report.slots, is_stalled_by_sender);
+  };
+  // The fault of a single path may be the receiver's.
+  if (std::ranges::count_if(receiver_ids, has_stalled_slot) > 1) return true;
   return std::ranges::any_of(leader.get_tracker().get_frames(), [&](const auto& entry) {
     const FrameTracker::Frame& frame = entry.second;
     const Duration max_age = readout.publish_time < frame.first_piece_time

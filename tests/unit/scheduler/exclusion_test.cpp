@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "run_fixture.h"
 
 namespace tfb {
@@ -9,6 +11,20 @@ class ExclusionTest : public RunTest {
     start_run(sender_count);
     enable_auto_exclusion();
     advance_by(1s);
+  }
+
+  // Of 8 senders. Each attempt stalls on one piece, when only one other has arrived.
+  void cut_paced_senders(std::size_t cut_count) {
+    for (std::size_t index = 0; index < cut_count; ++index) sources_[index].has_cut_paths = true;
+    change_report_ = [this](ReceiverReport& report) {
+      for (SlotReport& slot : report.slots) {
+        const auto arrived_id = static_cast<SenderId>(to_integer(report.receiver_id) % 8);
+        slot.overdue_senders = {slot.missing_senders.front()};
+        slot.missing_senders = get_state().run_senders.at(slot.key.run_id);
+        if (!sources_[to_integer(arrived_id)].has_cut_paths)
+          std::erase(slot.missing_senders, arrived_id);
+      }
+    };
   }
 
   std::vector<int> list_excluded_senders() const {
@@ -132,6 +148,29 @@ TEST_F(ExclusionTest, SharedCutOfPacedPiecesExcludesNobody) {
     advance_by(200ms);
   }
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+TEST_F(ExclusionTest, CutMinorityIsExcludedAlthoughEveryAttemptStallsEarly) {
+  start_excluding_run(8);
+  cut_paced_senders(3);
+  advance_by(20s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(ExclusionTest, CutMajorityIsNotExcludedAlthoughTheOthersDeliver) {
+  start_excluding_run(8);
+  cut_paced_senders(5);
+  advance_by(20s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+// An expected failure: an attempt accuses only the first sender whose piece is overdue.
+TEST_F(ExclusionTest, KnownIssueCutSendersOfPacedFramesAreExcludedOneByOne) {
+  start_excluding_run(8);
+  cut_paced_senders(3);
+  advance_by(5s);
+  const std::size_t excluded_count = list_excluded_senders().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 3), "excluded_count");
 }
 
 TEST_F(ExclusionTest, CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody) {

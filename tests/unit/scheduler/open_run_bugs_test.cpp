@@ -45,6 +45,18 @@ TEST_F(OpenRunBugsTest, KnownIssueExclusionInAPauseSkipsIdsOfAReadoutThatRanAhea
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
 }
 
+TEST_F(OpenRunBugsTest, KnownIssueConcurrentInclusionsAddUpTheirDelays) {
+  start_run(5);
+  execute_request(ContinueRunRequest{kRunId, {}, {"2", "3", "4"}});
+  advance_by(2s);
+  for (const char* name : {"2", "3", "4"}) {
+    ASSERT_EQ(execute_request(ContinueRunRequest{kRunId, {}, {}, {name}}).status,
+              CommandStatus::kDone);
+  }
+  const Duration delay = static_cast<int>(get_run().first_frame_id - next_frame_id_) * kFramePeriod;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 1s), "delay");
+}
+
 TEST_F(OpenRunBugsTest, KnownIssueStopOmitsSparseIdsOfAnOutage) {
   publish_sparse_ids_into_outage();
   set_senders_up(true);

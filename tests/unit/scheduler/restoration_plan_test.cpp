@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
+#include "scheduler/orphaned_backups.h"
 
 namespace tfb {
 namespace {
@@ -341,6 +342,35 @@ TEST(RestorationPlan, ARunThatIsRestoredAfterALaterOneIsStoppedAndAwaitsNoDelive
   EXPECT_TRUE(log.kept.frames.at(key).copies.backups.empty());
   EXPECT_GT(log.kept.decision_loss.uncertain_position,
             log.kept.frames.at(key).copies.save_position);
+}
+
+// The journal ends at frame 0 of the lost run, and a later run has ended before its sender returns.
+DivergedLog restore_lost_run_from_old_journal() {
+  DivergedLog log = make_log_with_lost_run();
+  log.apply_to_kept(RecordLostRun{kRunId + 1});
+  for (const RunState state : {RunState::kRunning, RunState::kStopping, RunState::kStopped}) {
+    log.apply_to_kept(RunChanged{{kRunId + 2, state, 0, 0, log.lost.run.senders}});
+  }
+  log.add_running_sender();
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  return log;
+}
+
+TEST(RestorationPlan, BackupsBeyondTheOldJournalOfARestoredRunAreOrphaned) {
+  const DivergedLog log = restore_lost_run_from_old_journal();
+  ReceiverReport report;
+  report.backups.push_back(
+      {{kRunId + 1, 10}, AttemptId{log.lost.position + 10}, SlotStatus::kComplete});
+  EXPECT_EQ(find_orphaned_backups(report, log.kept).attempts.size(), 1);
+}
+
+// An expected failure: such a backup is delivered, but no report has its frame.
+TEST(RestorationPlan, KnownIssueRunThatIsRestoredFromAnOldJournalEndsTooEarly) {
+  const DivergedLog log = restore_lost_run_from_old_journal();
+  ASSERT_EQ(log.kept.run.run_id, kRunId + 1);
+  const bool is_in_run = log.kept.run.contains_frame({kRunId + 1, 10});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in_run), "is_in_run");
 }
 
 TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {

@@ -137,6 +137,16 @@ TEST_F(RunSeriesTest, ReplacementOfASilentReadoutDropsNoFrame) {
   EXPECT_EQ(saved_ids_.size(), next_frame_id_);
 }
 
+TEST_F(RunSeriesTest, ReplacementOfASenderWithACutDataLinkExcludesItAtOnce) {
+  start_run(3);
+  exclude_sender(2);
+  advance_by(1s);
+  sources_[1].has_cut_paths = true;
+  advance_by(500ms);
+  execute_request(ContinueRunRequest{kRunId, {}, {"1"}, {"2"}});
+  EXPECT_THAT(get_state().get_run(next_frame_id_).senders, ElementsAre(SenderId{0}));
+}
+
 TEST_F(RunSeriesTest, ReplacementOfAWorkingSenderUsesOneRunId) {
   start_run(3);
   exclude_sender(2);
