@@ -20,7 +20,8 @@ class SlotHolder {
         worker_notifier_(Notifier::open_pipe(data_directory / kWorkerNotifierName, timeout)),
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
         open_timeout_(timeout) {
-    // This worker may replace one that exited with a frame.
+    // This worker may replace one that abandoned a frame, or exited with one.
+    report_survival({std::exchange(latest_abandonment, 0)});
     receiver_notifier_.send_signal();
   }
 
@@ -98,7 +99,10 @@ class SlotHolder {
  private:
   void record_abandonment(SlotIndex index) noexcept {
     abandoned_slot_mask_ |= get_slot_bit(index);
+    latest_abandonment = delivery_tokens_[index].word | get_batch_flag();
+    const std::uint8_t is_in_batch = std::popcount(held_slot_mask_ | abandoned_slot_mask_) > 1;
     try {
+      write_integer(buffer_.get_layout().slots[index].is_in_batch, is_in_batch);
       write_integer(buffer_.get_layout().slots[index].consumer_epoch, creation_epoch_);
       write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
     } catch (const std::system_error&) {
@@ -115,9 +119,12 @@ class SlotHolder {
     receiver_notifier_.send_signal();
   }
 
+  std::uint64_t get_batch_flag() const {
+    return std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
+  }
+
   void report_survivals() {
-    const std::uint64_t flag =
-        std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
+    const std::uint64_t flag = get_batch_flag();
     for (; abandoned_slot_mask_ != 0; abandoned_slot_mask_ &= abandoned_slot_mask_ - 1) {
       report_survival({delivery_tokens_[std::countr_zero(abandoned_slot_mask_)].word | flag});
     }
@@ -207,6 +214,8 @@ class SlotHolder {
 
   // Of all consumers of this process.
   static inline std::atomic<std::uint32_t> abandonment_count = 0;
+  // The DeliveryToken for a thread that replaces its consumer. A cancelled thread creates none.
+  static inline thread_local std::uint64_t latest_abandonment = 0;
 
   std::uint32_t creation_epoch_ = abandonment_count;
   OwnerProcess owner_;

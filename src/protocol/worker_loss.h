@@ -18,9 +18,8 @@ struct WorkerLoss {
   SlotMask held_slot_mask = 0;  // Its other deliveries whose end is not reported yet.
   // It had lost a frame before it acquired this one, so it may have been exiting already.
   bool follows_loss = false;
-  // It has abandoned this frame twice in a row, and does not abandon every frame: it has lost no
-  // other, has released one that it acquired after an abandonment, or has created the consumer
-  // between the two.
+  // It has abandoned this frame twice, each time as the only one of a consumer, and cannot have
+  // restarted its threads in between and then cancelled this one because of another frame.
   bool is_repeat = false;
 };
 

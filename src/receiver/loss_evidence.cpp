@@ -15,11 +15,11 @@ void LossEvidence::update_deliveries_with(SlotIndex slot_index, const Function& 
 }
 
 void LossEvidence::record_loss(const WorkerLoss& loss) {
-  // An error can end only its thread, which then never asks for a frame again.
-  const bool is_own_repeat = loss.is_repeat && !is_shared();
   losses_.push_back(std::exchange(delivery_, {}));
   losses_.back().unreleased_slot_mask |= loss.held_slot_mask;
-  losses_.back().follows_loss = loss.follows_loss && !is_own_repeat;
+  losses_.back().follows_loss = loss.follows_loss;
+  // An error can end only its thread, which then never asks for a frame again.
+  losses_.back().has_worker_survived = loss.is_repeat;
 }
 
 void LossEvidence::record_survival(const WorkerSurvival& survival) {

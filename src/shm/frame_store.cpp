@@ -108,6 +108,7 @@ class FrameStore::Implementation {
     slot.acquisition_epoch.store(0);
     slot.abandonment_epoch.store(0);
     slot.consumer_epoch.store(0);
+    slot.is_in_batch.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
     awaited_deliveries_[index] = delivery_count + 1;
@@ -167,7 +168,6 @@ class FrameStore::Implementation {
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
       if (slot.is_released()) {
-        loss_observer_.record_release(index);
         events.push_back({SlotEvent::Kind::kReleased, index});
         continue;
       }

@@ -9,7 +9,7 @@ namespace tfb {
 LossObserver::LossObserver(std::span<SlotHeader> slots) : slots_(slots), records_(slots.size()) {
   for (const SlotHeader& slot : slots) {
     const std::uint32_t id = slot.worker_process_id.load();
-    if (std::ranges::count(processes_, id, &ProcessRecord::id) == 0) processes_.push_back({id});
+    if (std::ranges::count(process_ids_, id) == 0) process_ids_.push_back(id);
   }
 }
 
@@ -17,23 +17,9 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
   SlotHeader& slot = slots_[slot_index];
   const std::uint32_t process_id = slot.worker_process_id.load();
   SlotRecord& record = records_[slot_index];
-  const bool has_lost_same_frame = std::ranges::count(record.process_ids, process_id) > 0;
-  if (!has_lost_same_frame) record.process_ids.push_back(process_id);
-
-  ProcessRecord process{process_id};
-  const auto stored = std::ranges::find(processes_, process_id, &ProcessRecord::id);
-  const bool has_earlier_loss = stored != processes_.end();
-  if (has_earlier_loss) {
-    process = *stored;
-    process.has_lost_several_frames |= !has_lost_same_frame;
-    processes_.erase(stored);
-  }
-  const bool is_consecutive = std::exchange(process.latest_slot_index, slot_index) == slot_index;
-  const std::uint32_t previous_epoch =
-      std::exchange(process.latest_abandonment_epoch, slot.abandonment_epoch.load());
-  const bool has_new_consumer = previous_epoch != 0 && slot.consumer_epoch.load() >= previous_epoch;
-  processes_.push_back(process);
-  if (processes_.size() > kMaxProcessCount) processes_.pop_front();
+  const bool has_earlier_loss = std::erase(process_ids_, process_id) > 0;
+  process_ids_.push_back(process_id);
+  if (process_ids_.size() > kMaxProcessCount) process_ids_.pop_front();
 
   const bool has_overlapped_loss = record.follows_loss.has_value();
   // A new process can have the id of an earlier one, but has abandoned nothing.
@@ -41,9 +27,13 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
                       std::exchange(record.follows_loss, {}).value_or(has_earlier_loss) &&
                       slot.acquisition_epoch.load() != 0};
   loss.follows_loss |= std::exchange(record.is_inherited, false);
-  loss.is_repeat =
-      has_lost_same_frame && is_consecutive && slot.abandonment_epoch.load() != 0 &&
-      (!process.has_lost_several_frames || process.has_released_later_frame || has_new_consumer);
+  const bool is_same_process = std::exchange(record.process_id, process_id) == process_id;
+  const std::uint32_t epoch = slot.is_in_batch.load() != 0 ? 0 : slot.abandonment_epoch.load();
+  const std::uint32_t previous_epoch = std::exchange(record.abandonment_epoch, epoch);
+  // A supervisor that restarts all threads can cancel a healthy frame after each corrupt one.
+  const std::uint32_t consumer_epoch = slot.consumer_epoch.load();
+  const bool may_be_cancelled = consumer_epoch >= previous_epoch && consumer_epoch + 1 < epoch;
+  loss.is_repeat = is_same_process && previous_epoch != 0 && epoch != 0 && !may_be_cancelled;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((acquired_slot_mask & get_slot_bit(index)) == 0 ||
         slots_[index].worker_process_id.load() != process_id) {
@@ -64,14 +54,6 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
   return loss;
-}
-
-void LossObserver::record_release(SlotIndex slot_index) {
-  const SlotHeader& slot = slots_[slot_index];
-  if (slot.acquisition_epoch.load() == 0) return;
-  const auto process =
-      std::ranges::find(processes_, slot.worker_process_id.load(), &ProcessRecord::id);
-  if (process != processes_.end()) process->has_released_later_frame = true;
 }
 
 std::optional<WorkerSurvival> LossObserver::take_survival(SlotIndex slot_index) {

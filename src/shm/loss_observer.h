@@ -19,7 +19,6 @@ class LossObserver {
   // `acquired_slot_mask` has the other unreleased deliveries whose end is not reported yet. Raises
   // SlotField::kLostWorkerCount if the process has had no other frame that could be the cause.
   WorkerLoss record_loss(SlotIndex slot_index, SlotMask acquired_slot_mask);
-  void record_release(SlotIndex slot_index);
   // Returns a value, once, if a worker has survived a recorded loss.
   std::optional<WorkerSurvival> take_survival(SlotIndex slot_index);
   void clear_slot(SlotIndex slot_index) { records_[slot_index] = {}; }
@@ -34,19 +33,14 @@ class LossObserver {
     bool is_inherited = false;
     std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
     std::uint8_t survived_delivery_count = 0;
-    std::vector<std::uint32_t> process_ids;  // Of its losses, which the delivery limit bounds.
-  };
-  struct ProcessRecord {
-    std::uint32_t id = 0;
-    SlotIndex latest_slot_index = 0;  // Of its latest loss.
-    std::uint32_t latest_abandonment_epoch = 0;
-    bool has_lost_several_frames = false;
-    bool has_released_later_frame = false;
+    // Of the latest loss. The epoch is 0 after an exit, and for a frame of a batch.
+    std::uint32_t process_id = 0;
+    std::uint32_t abandonment_epoch = 0;
   };
 
   std::span<SlotHeader> slots_;
   std::vector<SlotRecord> records_;
-  std::deque<ProcessRecord> processes_;  // Those that may have had a loss, the latest last.
+  std::deque<std::uint32_t> process_ids_;  // Those that may have had a loss, the latest last.
 };
 
 }  // namespace tfb

@@ -1,6 +1,8 @@
 // What the receiver learns about the process that holds a slot.
 #include <sched.h>
 
+#include <thread>
+
 #include "frame_fixture.h"
 
 namespace tfb {
@@ -102,29 +104,45 @@ TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
                                                 make_survival(1, {.is_of_batch = true})));
 }
 
-TEST_F(FrameBufferTest, AbandonmentIsARepeatUnlessTheProcessMayBeAbandoningEveryFrame) {
-  std::vector<FrameConsumer> consumers;  // Each is that of a thread that ends.
-  for (int count = 0; count < 6; ++count) consumers.emplace_back(directory.get_path());
-  const auto abandon_frame = [&](SlotIndex index) {
-    store->offer_slot(index, false);
-    EXPECT_TRUE(consumers.back().acquire_frame(0s));
+TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame) {
+  offer_frame(0, 10);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  consumer.reset();
+  std::thread([&] { const FrameConsumer other_consumer(directory.get_path()); }).join();
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  consumer.emplace(directory.get_path());
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0)));
+}
+
+TEST_F(FrameBufferTest, SecondAbandonmentIsARepeatUnlessItMayBeACancellationOrIsInABatch) {
+  std::vector<FrameConsumer> consumers;
+  const auto add_consumers = [&](int consumer_count) {
+    for (int count = 0; count < consumer_count; ++count) consumers.emplace_back(directory.get_path());
+  };
+  // A thread abandons the frames and ends. Returns whether one of the losses is a repeat.
+  const auto abandon_frames = [&](const std::vector<SlotIndex>& indices) {
+    for (const SlotIndex index : indices) store->offer_slot(index, false);
+    std::thread([&] {
+      std::vector<std::optional<AcquiredFrame>> frames(indices.size());
+      for (auto& frame : frames) frame = consumers.back().acquire_frame(0s);
+    }).join();
     consumers.pop_back();
     const auto events = store->poll_events();
-    EXPECT_EQ(events.size(), 1);  // A new consumer does not show that a worker has survived.
-    return events.at(0).loss.is_repeat;
+    EXPECT_EQ(events.size(), indices.size());
+    return std::ranges::any_of(events, [](const SlotEvent& event) { return event.loss.is_repeat; });
   };
   for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
-  EXPECT_FALSE(abandon_frame(0));
-  EXPECT_TRUE(abandon_frame(0));
-  EXPECT_FALSE(abandon_frame(1));
-  EXPECT_FALSE(abandon_frame(1));
-  consumers.emplace_back(directory.get_path());
-  EXPECT_TRUE(abandon_frame(1));
-  offer_frame(2, 2);
-  consumer->release_frame(consumer->acquire_frame(0s).value());
-  ASSERT_EQ(store->poll_events().size(), 1);
-  EXPECT_TRUE(abandon_frame(1));
-  EXPECT_FALSE(abandon_frame(0));  // The loss of slot 1 lies between its two.
+  add_consumers(3);
+  EXPECT_FALSE(abandon_frames({0}));
+  EXPECT_FALSE(abandon_frames({1}));
+  EXPECT_TRUE(abandon_frames({0}));
+  add_consumers(2);
+  EXPECT_TRUE(abandon_frames({0}));
+  EXPECT_FALSE(abandon_frames({1}));  // Its consumer is new, and the loss of slot 0 precedes it.
+  add_consumers(3);
+  EXPECT_FALSE(abandon_frames({0, 1}));
+  EXPECT_FALSE(abandon_frames({0}));
+  EXPECT_TRUE(abandon_frames({0}));
 }
 
 TEST_F(FrameBufferTest, RestartedReceiverKnowsThatAProcessMayBeExiting) {

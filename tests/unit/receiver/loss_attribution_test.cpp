@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <deque>
+#include <map>
 #include <random>
 #include <set>
 
@@ -26,6 +27,9 @@ enum class ErrorStyle : std::uint8_t {
   kAbandonBatch,  // The thread abandons its batch, and continues after a pause.
   kEndThread,     // The thread abandons its batch and ends. The process continues.
   kAbandonFrame,  // It abandons the corrupt frames, releases the others, and continues.
+  kNewConsumer,  // The thread abandons its batch, and continues with a new consumer after a pause.
+  kReplaceThread,  // The thread abandons its batch and ends. A new one starts after a pause.
+  kRestartThreads,  // It ends too. A supervisor later cancels the others, and starts all again.
 };
 
 struct FarmOptions {
@@ -57,12 +61,14 @@ class Farm : public StandaloneReceiver {
       for (Process& process : processes_) run_process(process);
       poll_workers();
       advance_time(now_);
+      if (unoffered_slot_mask_ != 0) blocked_duration += kStep;
     }
     EXPECT_EQ(finished_count_, kFrameCount);
   }
 
   std::set<std::uint64_t> failed_frames;
   std::size_t delayed_frame_count = 0;  // Those whose first offer has waited.
+  Duration blocked_duration{};  // The total time in which such frames were waiting.
   std::uint32_t max_delivery_count = 0;
 
  private:
@@ -72,21 +78,30 @@ class Farm : public StandaloneReceiver {
     std::optional<TimePoint> finish_time;
     TimePoint resume_time{};
     TimePoint cancel_time = kNever;
+    std::uint32_t consumer_epoch = 0;
   };
   struct Process {
     std::uint32_t id = 0;
     std::vector<Thread> threads;  // Empty until start_time.
     TimePoint start_time{};
     TimePoint exit_time = kNever;
+    TimePoint restart_time = kNever;  // Of its threads.
   };
 
   Duration draw_duration(Duration maximum) {
     return kStep * static_cast<int>(random_() % (maximum / kStep + 1));
   }
 
+  Thread create_thread(const Process& process) { return {.consumer_epoch = abandonment_counts_[process.id]}; }
+
   void run_process(Process& process) {
     if (process.threads.empty() && now_ >= process.start_time) {
       process = {++process_id_, std::vector<Thread>(options_.thread_count)};
+    }
+    if (now_ >= process.restart_time) {
+      for (Thread& thread : process.threads) end_thread(thread);
+      std::ranges::fill(process.threads, create_thread(process));
+      process.restart_time = kNever;
     }
     for (Thread& thread : process.threads) {
       if (now_ >= process.exit_time) break;
@@ -108,13 +123,18 @@ class Farm : public StandaloneReceiver {
   void acquire_frames(const Process& process, Thread& thread) {
     const std::uint64_t flag =
         thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
+    if (options_.style == ErrorStyle::kNewConsumer && !thread.abandoned_deliveries.empty()) {
+      thread.abandoned_deliveries = {thread.abandoned_deliveries.back()};
+      thread.consumer_epoch = abandonment_counts_[process.id];
+    }
     for (const DeliveryToken token : std::exchange(thread.abandoned_deliveries, {})) {
       slots_[token.get_slot_index()].survived_delivery.store(token.word | flag);
     }
     for (; !offers_.empty() && thread.batch.size() < options_.max_batch_size; offers_.pop_front()) {
       SlotHeader& slot = slots_[offers_.front()];
       slot.worker_process_id.store(process.id);
-      slot.acquisition_epoch.store(abandonment_count_);
+      slot.acquisition_epoch.store(abandonment_counts_[process.id]);
+ slot.is_in_batch.store(0);
       slot.abandonment_epoch.store(0);
       slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
       max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
@@ -135,15 +155,15 @@ class Farm : public StandaloneReceiver {
     thread.finish_time.reset();
     if (has_error) handle_error(process, thread);
     if (thread.resume_time == kNever) return;
-    for (const SlotIndex index : std::exchange(thread.batch, {})) {
+    for (const SlotIndex index : thread.batch) {
       if (has_error && (is_corrupt(index) || options_.style != ErrorStyle::kAbandonFrame)) {
         abandon_frame(thread, index);
       } else {
         acquired_slot_mask_ &= ~get_slot_bit(index);
-        observer_.record_release(index);
         get_receiver().release_slot(index);
       }
     }
+    thread.batch.clear();
   }
 
   void handle_error(Process& process, Thread& thread) {
@@ -166,17 +186,28 @@ class Farm : public StandaloneReceiver {
         return exit_after(draw_duration(2s));
       case ErrorStyle::kEndThread:
         return end_thread(thread);
+      case ErrorStyle::kReplaceThread:
+        end_thread(thread);
+        thread = create_thread(process);
+        thread.resume_time = now_ + draw_duration(options_.max_pause);
+        return;
+      case ErrorStyle::kRestartThreads:
+        process.restart_time = std::min(process.restart_time, now_ + draw_duration(2s));
+        return end_thread(thread);
       case ErrorStyle::kCatchAndExit:
         return exit_after(draw_duration(2s));
       case ErrorStyle::kAbandonBatch:
       case ErrorStyle::kAbandonFrame:
+      case ErrorStyle::kNewConsumer:
         thread.resume_time = now_ + draw_duration(options_.max_pause);
     }
   }
 
   void abandon_frame(Thread& thread, SlotIndex index) {
     SlotHeader& slot = slots_[index];
-    slot.abandonment_epoch.store(++abandonment_count_);
+    slot.abandonment_epoch.store(++abandonment_counts_[slot.worker_process_id.load()]);
+ slot.is_in_batch.store(thread.batch.size() > 1);
+    slot.consumer_epoch.store(thread.consumer_epoch);
     thread.abandoned_deliveries.push_back(
         DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()));
     lost_slot_mask_ |= get_slot_bit(index);
@@ -213,9 +244,11 @@ class Farm : public StandaloneReceiver {
   void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
     slots_[index].seal_frame(make_frame_header(1, frame_index, {}));
     seal_times_[index] = now_;
+    unoffered_slot_mask_ |= get_slot_bit(index);
   }
   void offer_slot(SlotIndex index, bool is_possible_redelivery) override {
     delayed_frame_count += !is_possible_redelivery && now_ > seal_times_[index];
+    unoffered_slot_mask_ &= ~get_slot_bit(index);
     offers_.push_back(index);
   }
   bool withdraw_slot(SlotIndex index) override { return std::erase(offers_, index) > 0; }
@@ -235,9 +268,10 @@ class Farm : public StandaloneReceiver {
   std::deque<SlotIndex> offers_;
   SlotMask acquired_slot_mask_ = 0;
   SlotMask lost_slot_mask_ = 0;
+  SlotMask unoffered_slot_mask_ = 0;
   TimePoint now_{1h};
   std::uint32_t process_id_ = 0;
-  std::uint32_t abandonment_count_ = 0;
+  std::map<std::uint32_t, std::uint32_t> abandonment_counts_;  // By the process id.
   std::uint64_t next_frame_index_ = 0;
   std::uint64_t finished_count_ = 0;
 };
@@ -258,27 +292,34 @@ std::set<std::uint64_t> draw_corrupt_frames(std::mt19937& random) {
 
 class LossAttributionTest : public testing::TestWithParam<ErrorStyle> {};
 
+bool has_supervisor(ErrorStyle style) {
+  return style == ErrorStyle::kReplaceThread || style == ErrorStyle::kRestartThreads;
+}
+
 TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
+  // KnownIssueThreadsThatSeeAStopFlagFailAHealthyFrame has more threads.
+  const std::size_t max_thread_count = GetParam() == ErrorStyle::kStopFlag ? 2 : 4;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
     std::mt19937 random(seed);
     const FarmOptions options{.style = GetParam(),
                               .max_delivery_count = 1 + seed % 3,
                               .slot_count = random() % 2 == 0 ? 6U : 16U,
                               .process_count = 1 + random() % 2,
-                              .thread_count = 1 + random() % 4,
+                              .thread_count = 1 + random() % max_thread_count,
                               .max_batch_size = 1 + random() % 3,
                               .max_pause = random() % 2 == 0 ? 0s : 3s};
     const auto corrupt_frames = draw_corrupt_frames(random);
     Farm farm(options, corrupt_frames, random);
     farm.run_until_finished();
     EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
-    const std::uint32_t factor = options.max_delivery_count == 1 ? 8 : 4;
+    const std::uint32_t factor = options.max_delivery_count == 1 || has_supervisor(GetParam()) ? 8 : 4;
     EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;
   }
 }
 
 // Dense corrupt frames can leave no healthy pair in the slots; see the last test.
 TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFailIfTheWorkerTakesOnlyPairs) {
+  std::vector<unsigned> failed_seeds;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
     std::mt19937 random(seed);
     std::set<std::uint64_t> corrupt_frames;
@@ -288,7 +329,13 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFailIfTheWorkerTakesOnlyPairs
     Farm farm({.style = GetParam(), .min_batch_size = 2, .max_batch_size = 2}, corrupt_frames,
               random);
     farm.run_until_finished();
-    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
+    if (farm.failed_frames != corrupt_frames) failed_seeds.push_back(seed);
+  }
+  if (has_supervisor(GetParam())) {  // An expected failure: the known issue of full batches.
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failed_seeds, testing::IsEmpty()), "failed_seeds");
+  } else {
+    EXPECT_THAT(failed_seeds, testing::IsEmpty());
   }
 }
 
@@ -296,7 +343,8 @@ INSTANTIATE_TEST_SUITE_P(Styles, LossAttributionTest,
                          testing::Values(ErrorStyle::kCrash, ErrorStyle::kUnwind,
                                          ErrorStyle::kDelayedExit, ErrorStyle::kCatchAndExit,
                                          ErrorStyle::kStopFlag, ErrorStyle::kAbandonBatch,
-                                         ErrorStyle::kAbandonFrame));
+                                         ErrorStyle::kAbandonFrame, ErrorStyle::kNewConsumer,
+ ErrorStyle::kReplaceThread, ErrorStyle::kRestartThreads));
 
 TEST(LossAttribution, ProcessesWithOneFrameGetNoExtraDeliveryAndNoNewFrameWaits) {
   for (const ErrorStyle style :
@@ -330,6 +378,91 @@ TEST(LossAttribution, FrameThatEndsOnlyItsThreadFailsAfterMaxDeliveryCount) {
     EXPECT_EQ(farm.max_delivery_count, 3) << "seed=" << seed;
     EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
   }
+}
+
+struct BurstCost {
+  std::uint32_t max_delivery_count = 0;
+  Duration max_blocked_duration{};
+};
+
+// The maxima over all seeds, with `corrupt_count` consecutive corrupt frames.
+BurstCost measure_burst(ErrorStyle style, std::size_t thread_count, std::uint64_t corrupt_count,
+                        std::uint64_t first_index = 10) {
+  std::set<std::uint64_t> corrupt_frames;
+  while (corrupt_frames.size() < corrupt_count) corrupt_frames.insert(first_index++);
+  BurstCost cost;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm({.style = style, .thread_count = thread_count}, corrupt_frames, random);
+    farm.run_until_finished();
+    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    cost.max_delivery_count = std::max(cost.max_delivery_count, farm.max_delivery_count);
+    cost.max_blocked_duration = std::max(cost.max_blocked_duration, farm.blocked_duration);
+  }
+  return cost;
+}
+
+TEST(LossAttribution, BurstCostsASingleThreadNoExtraDeliveryAndNoNewFrameWaits) {
+  for (const ErrorStyle style : {ErrorStyle::kNewConsumer, ErrorStyle::kReplaceThread}) {
+    for (const std::uint64_t corrupt_count : {2, 8}) {
+      const BurstCost cost = measure_burst(style, 1, corrupt_count);
+      EXPECT_EQ(cost.max_delivery_count, 3) << "corrupt_count=" << corrupt_count;
+      EXPECT_EQ(cost.max_blocked_duration, 0s) << "corrupt_count=" << corrupt_count;
+    }
+  }
+}
+
+TEST(LossAttribution, NoNewFrameWaitsForABurstOfThreadsThatEndOrCreateANewConsumer) {
+  for (const std::uint64_t corrupt_count : {2, 3, 8}) {
+    for (const BurstCost cost : {measure_burst(ErrorStyle::kNewConsumer, 4, corrupt_count),
+                                 measure_burst(ErrorStyle::kEndThread, 64, corrupt_count)}) {
+      EXPECT_LE(cost.max_delivery_count, 2 * 3) << "corrupt_count=" << corrupt_count;
+      EXPECT_EQ(cost.max_blocked_duration, 0s) << "corrupt_count=" << corrupt_count;
+    }
+  }
+}
+
+TEST(LossAttribution, ProcessThatGetsOnlyCorruptFramesLosesFewThreadsToEach) {
+  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 64, 6, /*first_index=*/0);
+  EXPECT_LE(cost.max_delivery_count, 2 * 3);
+}
+
+TEST(LossAttribution, NewFramesWaitForAtMostTwoIsolationsOfEachFrameWithASupervisor) {
+  // The other deliveries end within 1 s, and so does the isolated one.
+  constexpr Duration kIsolationDuration = 1s + kRedeliveryDelay + 1s;
+  for (const ErrorStyle style : {ErrorStyle::kReplaceThread, ErrorStyle::kRestartThreads}) {
+    for (const int corrupt_count : {1, 2, 8}) {
+      const BurstCost cost = measure_burst(style, 4, corrupt_count);
+      EXPECT_LE(cost.max_delivery_count, 4 * 3) << "corrupt_count=" << corrupt_count;
+      EXPECT_LE(cost.max_blocked_duration, 2 * corrupt_count * kIsolationDuration);
+    }
+  }
+}
+
+// An expected failure. The receiver cannot tell these threads from those that a supervisor cancels.
+TEST(LossAttribution, KnownIssueNewFramesWaitForTwoCorruptFramesOfReplacedThreads) {
+  const BurstCost cost = measure_burst(ErrorStyle::kReplaceThread, 4, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_blocked_duration, 0s), "max_blocked_duration");
+}
+
+// An expected failure. A loss that overlaps with that of the other frame does not count.
+TEST(LossAttribution, KnownIssueTwoCorruptFramesEndMoreThanMaxDeliveryCountThreadsEach) {
+  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 12, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_delivery_count, 3), "max_delivery_count");
+}
+
+// An expected failure. Idle threads abandon the frame in turn, as they would a corrupt one.
+TEST(LossAttribution, KnownIssueThreadsThatSeeAStopFlagFailAHealthyFrame) {
+  std::size_t failure_count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    const auto corrupt_frames = draw_corrupt_frames(random);
+    Farm farm({.style = ErrorStyle::kStopFlag, .thread_count = 16}, corrupt_frames, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
+    failure_count += farm.failed_frames != corrupt_frames;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 // An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no

@@ -1,6 +1,7 @@
 #include "receiver/receiver.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "protocol/messages.h"
@@ -367,6 +368,23 @@ TEST_F(ReceiverTest, QuarantinesAFrameThatAlwaysEndsTheReceiverToo) {
   receive_view(0, {{kKey, {}, true}});
   allow_quarantine();
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+// An expected failure. The evidence that doubles the total delivery limit is only in memory.
+TEST_F(ReceiverTest, KnownIssueRestartEndsTheDoubledDeliveryLimit) {
+  constexpr std::uint32_t kLossCount = 4 * 3;
+  start_receiver({{0, kKey, StoredSlotState::kSealed}});
+  receive_view(0, {{kKey, {}, true}});
+  for (std::uint32_t count = 0; count < kLossCount; ++count) {
+    receiver_->record_worker_loss(0, {.follows_loss = true});
+    lose_worker({});
+  }
+  ASSERT_EQ(output_.redelivery_marks.size(), kLossCount + 1);
+
+  start_receiver({{0, kKey, StoredSlotState::kSealed, kLossCount, 0}});
+  receive_view(0, {{kKey, {}, true}});
+  const auto& exhausted_frames = output_.report.workers.exhausted_frames;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exhausted_frames, IsEmpty()), "exhausted_frames");
 }
 
 TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
