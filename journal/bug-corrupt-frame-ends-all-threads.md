@@ -8,12 +8,15 @@ and 78 of 150 frames were dropped meanwhile.
 **Cause:** The first version of [the rule](loss-attribution.md) took a process for exiting after any abandonment, until
 the same consumer asked for a frame. The consumer of a thread that has ended never does.
 
-**Fix:** A process that abandons the same frame twice in a row is not exiting if it has lost no other frame, has released one
-that it acquired after an abandonment, or has created the second consumer in between. Counting every repeat was rejected: threads that see a stop flag abandon a healthy
-frame in turn. So was letting new frames pass a frame that its process loses again: with a supervisor that restarts all
-threads, 2 and 6 healthy frames failed in two runs.
+**Fix:** A process that abandons the same frame twice, neither time as part of a batch, is not exiting. A first version
+had more conditions, which [stalled other workers](bug-adjacent-corrupt-frames-stall-worker.md), and with which a process
+that got only corrupt frames lost up to 24 threads to one.
 
-**Cost:** If the first frames of a process are all corrupt, and it neither gets a healthy one nor replaces a thread, they can still end threads up
-to the total limit.
+**Cost:** A process that [cancels a healthy frame repeatedly](bug-healthy-frame-fails-after-other-abandonment.md) fails it.
 
-**Tests:** `FrameThatEndsOnlyItsThreadFailsAfterMaxDeliveryCount` in `tests/unit/receiver/loss_attribution_test.cpp`.
+**Open:** A last delivery that overlaps with the loss of another corrupt frame does not count, so a frame can end more than
+`max_delivery_count` threads: up to 7 in the model's bursts
+(`KnownIssueTwoCorruptFramesEndMoreThanMaxDeliveryCountThreadsEach`).
+
+**Tests:** `FrameThatEndsOnlyItsThreadFailsAfterMaxDeliveryCount` and `ProcessThatGetsOnlyCorruptFramesLosesFewThreadsToEach`
+in `tests/unit/receiver/loss_attribution_test.cpp`.

@@ -12,4 +12,7 @@ belonged to the list and not to a `with` statement.
 
 **Cost:** One more Python call for each block.
 
+**Open:** After such a listing, a direct call of `frame.__enter__()` makes the same calls as a `with` statement, so dropping the
+list still abandons the frame. `test_manual_enter_keeps_a_frame_whose_members_a_debugger_has_listed` is an expected failure.
+
 **Tests:** `test_exit_stack_keeps_a_frame_whose_members_a_debugger_has_listed`.

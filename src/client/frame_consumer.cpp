@@ -103,7 +103,6 @@ class SlotHolder {
     const std::uint8_t is_in_batch = std::popcount(held_slot_mask_ | abandoned_slot_mask_) > 1;
     try {
       write_integer(buffer_.get_layout().slots[index].is_in_batch, is_in_batch);
-      write_integer(buffer_.get_layout().slots[index].consumer_epoch, creation_epoch_);
       write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
     } catch (const std::system_error&) {
       return;  // The receiver then assumes that the process's later frames overlap with this one.
@@ -217,7 +216,6 @@ class SlotHolder {
   // The DeliveryToken for a thread that replaces its consumer. A cancelled thread creates none.
   static inline thread_local std::uint64_t latest_abandonment = 0;
 
-  std::uint32_t creation_epoch_ = abandonment_count;
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;

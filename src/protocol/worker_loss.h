@@ -18,8 +18,7 @@ struct WorkerLoss {
   SlotMask held_slot_mask = 0;  // Its other deliveries whose end is not reported yet.
   // It had lost a frame before it acquired this one, so it may have been exiting already.
   bool follows_loss = false;
-  // It has abandoned this frame twice, each time as the only one of a consumer, and cannot have
-  // restarted its threads in between and then cancelled this one because of another frame.
+  // It has abandoned this delivery and the frame's previous one, neither as part of a batch.
   bool is_repeat = false;
 };
 

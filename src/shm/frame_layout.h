@@ -76,8 +76,8 @@ struct alignas(128) SlotHeader {
   // They order the deliveries of one process, and each offer resets them: the number of frames that
   // it had abandoned before it acquired this one, and that number after it abandoned this one.
   Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
-  Shared<std::uint32_t> consumer_epoch;  // At the creation of the consumer that has abandoned it.
-  Shared<std::uint8_t> is_in_batch;  // That consumer held other frames, or had just abandoned some.
+  // The consumer that has abandoned it held other frames, or had just abandoned some.
+  Shared<std::uint8_t> is_in_batch;
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,

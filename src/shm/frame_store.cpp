@@ -107,7 +107,6 @@ class FrameStore::Implementation {
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
     slot.acquisition_epoch.store(0);
     slot.abandonment_epoch.store(0);
-    slot.consumer_epoch.store(0);
     slot.is_in_batch.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);

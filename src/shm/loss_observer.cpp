@@ -27,13 +27,9 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
                       std::exchange(record.follows_loss, {}).value_or(has_earlier_loss) &&
                       slot.acquisition_epoch.load() != 0};
   loss.follows_loss |= std::exchange(record.is_inherited, false);
-  const bool is_same_process = std::exchange(record.process_id, process_id) == process_id;
-  const std::uint32_t epoch = slot.is_in_batch.load() != 0 ? 0 : slot.abandonment_epoch.load();
-  const std::uint32_t previous_epoch = std::exchange(record.abandonment_epoch, epoch);
-  // A supervisor that restarts all threads can cancel a healthy frame after each corrupt one.
-  const std::uint32_t consumer_epoch = slot.consumer_epoch.load();
-  const bool may_be_cancelled = consumer_epoch >= previous_epoch && consumer_epoch + 1 < epoch;
-  loss.is_repeat = is_same_process && previous_epoch != 0 && epoch != 0 && !may_be_cancelled;
+  const bool is_single = slot.abandonment_epoch.load() != 0 && slot.is_in_batch.load() == 0;
+  loss.is_repeat = is_single && record.abandoning_process_id == process_id;
+  record.abandoning_process_id = is_single ? std::optional(process_id) : std::nullopt;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((acquired_slot_mask & get_slot_bit(index)) == 0 ||
         slots_[index].worker_process_id.load() != process_id) {

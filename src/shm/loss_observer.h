@@ -33,9 +33,8 @@ class LossObserver {
     bool is_inherited = false;
     std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
     std::uint8_t survived_delivery_count = 0;
-    // Of the latest loss. The epoch is 0 after an exit, and for a frame of a batch.
-    std::uint32_t process_id = 0;
-    std::uint32_t abandonment_epoch = 0;
+    // The process of the latest loss, unless that was an exit or part of a batch.
+    std::optional<std::uint32_t> abandoning_process_id;
   };
 
   std::span<SlotHeader> slots_;

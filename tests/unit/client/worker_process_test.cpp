@@ -114,32 +114,24 @@ TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedThe
   EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0)));
 }
 
-TEST_F(FrameBufferTest, SecondAbandonmentIsARepeatUnlessItMayBeACancellationOrIsInABatch) {
-  std::vector<FrameConsumer> consumers;
-  const auto add_consumers = [&](int consumer_count) {
-    for (int count = 0; count < consumer_count; ++count) consumers.emplace_back(directory.get_path());
-  };
+TEST_F(FrameBufferTest, SecondAbandonmentIsARepeatUnlessOneOfTheTwoIsInABatch) {
   // A thread abandons the frames and ends. Returns whether one of the losses is a repeat.
   const auto abandon_frames = [&](const std::vector<SlotIndex>& indices) {
     for (const SlotIndex index : indices) store->offer_slot(index, false);
     std::thread([&] {
+      FrameConsumer worker(directory.get_path());
       std::vector<std::optional<AcquiredFrame>> frames(indices.size());
-      for (auto& frame : frames) frame = consumers.back().acquire_frame(0s);
+      for (auto& frame : frames) frame = worker.acquire_frame(0s);
     }).join();
-    consumers.pop_back();
     const auto events = store->poll_events();
     EXPECT_EQ(events.size(), indices.size());
     return std::ranges::any_of(events, [](const SlotEvent& event) { return event.loss.is_repeat; });
   };
   for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
-  add_consumers(3);
   EXPECT_FALSE(abandon_frames({0}));
   EXPECT_FALSE(abandon_frames({1}));
   EXPECT_TRUE(abandon_frames({0}));
-  add_consumers(2);
-  EXPECT_TRUE(abandon_frames({0}));
-  EXPECT_FALSE(abandon_frames({1}));  // Its consumer is new, and the loss of slot 0 precedes it.
-  add_consumers(3);
+  EXPECT_TRUE(abandon_frames({1}));
   EXPECT_FALSE(abandon_frames({0, 1}));
   EXPECT_FALSE(abandon_frames({0}));
   EXPECT_TRUE(abandon_frames({0}));

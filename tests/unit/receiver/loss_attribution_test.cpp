@@ -27,8 +27,8 @@ enum class ErrorStyle : std::uint8_t {
   kAbandonBatch,  // The thread abandons its batch, and continues after a pause.
   kEndThread,     // The thread abandons its batch and ends. The process continues.
   kAbandonFrame,  // It abandons the corrupt frames, releases the others, and continues.
-  kNewConsumer,  // The thread abandons its batch, and continues with a new consumer after a pause.
-  kReplaceThread,  // The thread abandons its batch and ends. A new one starts after a pause.
+  kNewConsumer,   // The thread abandons its batch, and continues with a new consumer after a pause.
+  kReplaceThread,   // The thread abandons its batch and ends. A new one starts after a pause.
   kRestartThreads,  // It ends too. A supervisor later cancels the others, and starts all again.
 };
 
@@ -68,7 +68,7 @@ class Farm : public StandaloneReceiver {
 
   std::set<std::uint64_t> failed_frames;
   std::size_t delayed_frame_count = 0;  // Those whose first offer has waited.
-  Duration blocked_duration{};  // The total time in which such frames were waiting.
+  Duration blocked_duration{};          // The total time in which such frames were waiting.
   std::uint32_t max_delivery_count = 0;
 
  private:
@@ -78,7 +78,6 @@ class Farm : public StandaloneReceiver {
     std::optional<TimePoint> finish_time;
     TimePoint resume_time{};
     TimePoint cancel_time = kNever;
-    std::uint32_t consumer_epoch = 0;
   };
   struct Process {
     std::uint32_t id = 0;
@@ -92,15 +91,13 @@ class Farm : public StandaloneReceiver {
     return kStep * static_cast<int>(random_() % (maximum / kStep + 1));
   }
 
-  Thread create_thread(const Process& process) { return {.consumer_epoch = abandonment_counts_[process.id]}; }
-
   void run_process(Process& process) {
     if (process.threads.empty() && now_ >= process.start_time) {
       process = {++process_id_, std::vector<Thread>(options_.thread_count)};
     }
     if (now_ >= process.restart_time) {
       for (Thread& thread : process.threads) end_thread(thread);
-      std::ranges::fill(process.threads, create_thread(process));
+      std::ranges::fill(process.threads, Thread{});
       process.restart_time = kNever;
     }
     for (Thread& thread : process.threads) {
@@ -125,7 +122,6 @@ class Farm : public StandaloneReceiver {
         thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
     if (options_.style == ErrorStyle::kNewConsumer && !thread.abandoned_deliveries.empty()) {
       thread.abandoned_deliveries = {thread.abandoned_deliveries.back()};
-      thread.consumer_epoch = abandonment_counts_[process.id];
     }
     for (const DeliveryToken token : std::exchange(thread.abandoned_deliveries, {})) {
       slots_[token.get_slot_index()].survived_delivery.store(token.word | flag);
@@ -134,7 +130,7 @@ class Farm : public StandaloneReceiver {
       SlotHeader& slot = slots_[offers_.front()];
       slot.worker_process_id.store(process.id);
       slot.acquisition_epoch.store(abandonment_counts_[process.id]);
- slot.is_in_batch.store(0);
+      slot.is_in_batch.store(0);
       slot.abandonment_epoch.store(0);
       slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
       max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
@@ -188,7 +184,7 @@ class Farm : public StandaloneReceiver {
         return end_thread(thread);
       case ErrorStyle::kReplaceThread:
         end_thread(thread);
-        thread = create_thread(process);
+
         thread.resume_time = now_ + draw_duration(options_.max_pause);
         return;
       case ErrorStyle::kRestartThreads:
@@ -206,8 +202,7 @@ class Farm : public StandaloneReceiver {
   void abandon_frame(Thread& thread, SlotIndex index) {
     SlotHeader& slot = slots_[index];
     slot.abandonment_epoch.store(++abandonment_counts_[slot.worker_process_id.load()]);
- slot.is_in_batch.store(thread.batch.size() > 1);
-    slot.consumer_epoch.store(thread.consumer_epoch);
+    slot.is_in_batch.store(thread.batch.size() > 1);
     thread.abandoned_deliveries.push_back(
         DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()));
     lost_slot_mask_ |= get_slot_bit(index);
@@ -292,12 +287,8 @@ std::set<std::uint64_t> draw_corrupt_frames(std::mt19937& random) {
 
 class LossAttributionTest : public testing::TestWithParam<ErrorStyle> {};
 
-bool has_supervisor(ErrorStyle style) {
-  return style == ErrorStyle::kReplaceThread || style == ErrorStyle::kRestartThreads;
-}
-
 TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
-  // KnownIssueThreadsThatSeeAStopFlagFailAHealthyFrame has more threads.
+  // KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly has more threads.
   const std::size_t max_thread_count = GetParam() == ErrorStyle::kStopFlag ? 2 : 4;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
     std::mt19937 random(seed);
@@ -312,7 +303,8 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
     Farm farm(options, corrupt_frames, random);
     farm.run_until_finished();
     EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
-    const std::uint32_t factor = options.max_delivery_count == 1 || has_supervisor(GetParam()) ? 8 : 4;
+    const std::uint32_t factor =
+        options.max_delivery_count == 1 || GetParam() == ErrorStyle::kReplaceThread ? 8 : 4;
     EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;
   }
 }
@@ -332,7 +324,8 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFailIfTheWorkerTakesOnlyPairs
     EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
     if (farm.failed_frames != corrupt_frames) failed_seeds.push_back(seed);
   }
-  if (has_supervisor(GetParam())) {  // An expected failure: the known issue of full batches.
+  // An expected failure: the known issue of full batches.
+  if (GetParam() == ErrorStyle::kReplaceThread) {
     EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failed_seeds, testing::IsEmpty()), "failed_seeds");
   } else {
     EXPECT_THAT(failed_seeds, testing::IsEmpty());
@@ -344,7 +337,7 @@ INSTANTIATE_TEST_SUITE_P(Styles, LossAttributionTest,
                                          ErrorStyle::kDelayedExit, ErrorStyle::kCatchAndExit,
                                          ErrorStyle::kStopFlag, ErrorStyle::kAbandonBatch,
                                          ErrorStyle::kAbandonFrame, ErrorStyle::kNewConsumer,
- ErrorStyle::kReplaceThread, ErrorStyle::kRestartThreads));
+                                         ErrorStyle::kReplaceThread));
 
 TEST(LossAttribution, ProcessesWithOneFrameGetNoExtraDeliveryAndNoNewFrameWaits) {
   for (const ErrorStyle style :
@@ -412,36 +405,38 @@ TEST(LossAttribution, BurstCostsASingleThreadNoExtraDeliveryAndNoNewFrameWaits) 
   }
 }
 
-TEST(LossAttribution, NoNewFrameWaitsForABurstOfThreadsThatEndOrCreateANewConsumer) {
+// The other deliveries end within 1 s, and so does the isolated one.
+constexpr Duration kIsolationDuration = 1s + kRedeliveryDelay + 1s;
+
+TEST(LossAttribution, NewFramesWaitOnlyForALongBurstIfThreadsEndOrCreateANewConsumer) {
   for (const std::uint64_t corrupt_count : {2, 3, 8}) {
     for (const BurstCost cost : {measure_burst(ErrorStyle::kNewConsumer, 4, corrupt_count),
+                                 measure_burst(ErrorStyle::kReplaceThread, 4, corrupt_count),
                                  measure_burst(ErrorStyle::kEndThread, 64, corrupt_count)}) {
-      EXPECT_LE(cost.max_delivery_count, 2 * 3) << "corrupt_count=" << corrupt_count;
-      EXPECT_EQ(cost.max_blocked_duration, 0s) << "corrupt_count=" << corrupt_count;
+      // Two counted losses, max_delivery_count + 1 ambiguous ones, and the isolated delivery.
+      EXPECT_LE(cost.max_delivery_count, 2 + 4 + 1) << "corrupt_count=" << corrupt_count;
+      EXPECT_LE(cost.max_blocked_duration, corrupt_count == 8 ? kIsolationDuration : 0s)
+          << "corrupt_count=" << corrupt_count;
     }
   }
 }
 
 TEST(LossAttribution, ProcessThatGetsOnlyCorruptFramesLosesFewThreadsToEach) {
   const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 64, 6, /*first_index=*/0);
-  EXPECT_LE(cost.max_delivery_count, 2 * 3);
+  EXPECT_LE(cost.max_delivery_count, 2 + 4 + 1);
 }
 
-TEST(LossAttribution, NewFramesWaitForAtMostTwoIsolationsOfEachFrameWithASupervisor) {
-  // The other deliveries end within 1 s, and so does the isolated one.
-  constexpr Duration kIsolationDuration = 1s + kRedeliveryDelay + 1s;
-  for (const ErrorStyle style : {ErrorStyle::kReplaceThread, ErrorStyle::kRestartThreads}) {
-    for (const int corrupt_count : {1, 2, 8}) {
-      const BurstCost cost = measure_burst(style, 4, corrupt_count);
-      EXPECT_LE(cost.max_delivery_count, 4 * 3) << "corrupt_count=" << corrupt_count;
-      EXPECT_LE(cost.max_blocked_duration, 2 * corrupt_count * kIsolationDuration);
-    }
+TEST(LossAttribution, NewFramesWaitForAtMostTwoIsolationsOfEachFrameIfAllThreadsRestart) {
+  for (const int corrupt_count : {1, 2, 8}) {
+    const BurstCost cost = measure_burst(ErrorStyle::kRestartThreads, 4, corrupt_count);
+    EXPECT_LE(cost.max_delivery_count, 4 * 3) << "corrupt_count=" << corrupt_count;
+    EXPECT_LE(cost.max_blocked_duration, 2 * corrupt_count * kIsolationDuration);
   }
 }
 
-// An expected failure. The receiver cannot tell these threads from those that a supervisor cancels.
-TEST(LossAttribution, KnownIssueNewFramesWaitForTwoCorruptFramesOfReplacedThreads) {
-  const BurstCost cost = measure_burst(ErrorStyle::kReplaceThread, 4, 2);
+// An expected failure. The cancelled frames share the loss, so the last deliveries are isolated.
+TEST(LossAttribution, KnownIssueNewFramesWaitIfAllThreadsRestart) {
+  const BurstCost cost = measure_burst(ErrorStyle::kRestartThreads, 4, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_blocked_duration, 0s), "max_blocked_duration");
 }
 
@@ -451,18 +446,20 @@ TEST(LossAttribution, KnownIssueTwoCorruptFramesEndMoreThanMaxDeliveryCountThrea
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_delivery_count, 3), "max_delivery_count");
 }
 
-// An expected failure. Idle threads abandon the frame in turn, as they would a corrupt one.
-TEST(LossAttribution, KnownIssueThreadsThatSeeAStopFlagFailAHealthyFrame) {
-  std::size_t failure_count = 0;
-  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
-    std::mt19937 random(seed);
-    const auto corrupt_frames = draw_corrupt_frames(random);
-    Farm farm({.style = ErrorStyle::kStopFlag, .thread_count = 16}, corrupt_frames, random);
-    farm.run_until_finished();
-    EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
-    failure_count += farm.failed_frames != corrupt_frames;
+// An expected failure. The process abandons the frame again and again, as it would a corrupt one.
+TEST(LossAttribution, KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly) {
+  for (const ErrorStyle style : {ErrorStyle::kStopFlag, ErrorStyle::kRestartThreads}) {
+    std::size_t failure_count = 0;
+    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+      std::mt19937 random(seed);
+      const auto corrupt_frames = draw_corrupt_frames(random);
+      Farm farm({.style = style, .thread_count = 4}, corrupt_frames, random);
+      farm.run_until_finished();
+      EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
+      failure_count += farm.failed_frames != corrupt_frames;
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 // An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no
