@@ -25,3 +25,7 @@ return, or if the run had an open start and no frame.
 
 **Tests.** `ProvisionalEndTest`, `test_run_stops_without_an_option_if_only_the_schedulers_return` and
 `test_report_counts_frames_published_while_the_senders_had_exited`.
+
+A run whose start is still open, because no frame is known, gets a final end instead: the readouts' latest ids give no
+range. A reviewer, a model, noticed that no test showed this; `test_stop_of_an_open_start_without_its_senders_is_provisional`
+is an expected failure.

@@ -3,6 +3,7 @@
 import copy
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from tfb_audit.clock_steps import convert_unix_time
+from tfb_audit.frame_checks import FrameChecker
 from tfb_audit.history import History
 from tfb_audit.host_record import read_record
 from tfb_audit.plan import POISON_FRAME_ID
@@ -73,6 +75,10 @@ def test_nodes_with_buffers_on_a_disk_lose_no_frame(tmp_path):
     """All nodes share one disk with the other tests, and its stalls may delay or drop frames."""
     timing_promises = {"P1", "P3/P8", "P5", "P6", "P9"}
     history, message = run_audit(f"{ARGUMENTS} --is-on-disk", tmp_path, tmp_path, timing_promises)
+    outcome_violations = [text for key, text in FrameChecker(history).check_frames() if key == "P1"]
+    assert [
+        text for text in outcome_violations if not re.search(" s late|the drop names", text)
+    ] == []
     report = check_history(history)
     assert sum(report["outcomes"].values()) == 650, message
     assert sum(report["releases"].values()) == report["outcomes"]["saved"], message

@@ -49,14 +49,17 @@ class ManualCluster:
         self.children = []
         self.nodes = {}
 
-    def start_program(self, *arguments):
-        self.children.append(subprocess.Popen(list(map(str, arguments)), cwd=self.directory))
+    def start_program(self, *arguments, stderr=None):
+        command = list(map(str, arguments))
+        self.children.append(subprocess.Popen(command, cwd=self.directory, stderr=stderr))
         return self.children[-1]
 
-    def start_node(self, name, cluster_file=None):
+    def start_node(self, name, cluster_file=None, stderr=None):
         role = name.partition("-")[0]
         options = ("--config", cluster_file or self.cluster_file, "--name", name)
-        self.nodes[name] = self.start_program(PROGRAM_DIRECTORY / "tfb", role, *options)
+        self.nodes[name] = self.start_program(
+            PROGRAM_DIRECTORY / "tfb", role, *options, stderr=stderr
+        )
 
     def kill_node(self, name):
         self.nodes[name].kill()

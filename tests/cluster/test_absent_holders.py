@@ -50,14 +50,13 @@ def test_backup_of_a_holder_that_missed_the_recovery_is_delivered(
 
 
 @mark_known_issue("the log has lost the token of the holder's files")
-def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkeypatch, capfd):
+def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     cluster = LossCluster(tmp_path)
-    log_parts = []
+    log_file = tmp_path / "holder.log"
 
     def find_file_state():
-        log_parts.append(capfd.readouterr().err)
-        if "event=other_backup_files" in "".join(log_parts):
+        if "event=other_backup_files" in log_file.read_text():
             return "ignored"
         return cluster.select_records("backup_saved") and "recorded"
 
@@ -72,7 +71,8 @@ def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkey
         wait_until(lambda: cluster.select_records("pieces_released"))
         cluster.kill_node(NEW_RECEIVER)
         cluster.force_recovery()
-        cluster.start_node(NEW_RECEIVER)
+        with log_file.open("w") as log:
+            cluster.start_node(NEW_RECEIVER, stderr=log)
         file_state = wait_until(find_file_state)
     finally:
         cluster.stop_cluster()

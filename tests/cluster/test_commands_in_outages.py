@@ -1,5 +1,6 @@
 """Operator commands that wait through an election or an outage, and runs with long histories."""
 
+import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -48,24 +49,23 @@ def test_retirement_that_waits_through_an_outage_is_refused(operator_cluster):
     # The receiver reaches the new leader later than the command does.
     cluster.nodes["receiver-0"].send_signal(signal.SIGSTOP)
 
-    def retire_receiver():
-        result = cluster.run_command("retire", "receiver-0", "--timeout", 30)
-        return result, time.monotonic()
-
     with ThreadPoolExecutor() as pool:
-        command = pool.submit(retire_receiver)
+        command = pool.submit(
+            cluster.run_command, "retire", "receiver-0", "--timeout", 30, "--json"
+        )
         start_time = time.monotonic()
         for name in SCHEDULERS:
             cluster.start_node(name)
         cluster.wait_for_status(lambda status: status["has_majority"])
         wait([command], timeout=0.3)
         cluster.nodes["receiver-0"].send_signal(signal.SIGCONT)
-        result, end_time = command.result()
+        silence_s = time.monotonic() - start_time
+        result = command.result()
     if result.returncode == 0:
-        # Only a stall of this test keeps the receiver silent for the 3 s after which it is down.
-        assert end_time - start_time >= 3
+        # It is down after 3 s, and needs 1 s to reconnect. Only a stall of this test leads here.
+        assert silence_s >= 2
     else:
-        assert (result.returncode, "receiver-0" in result.stderr) == (1, True), result.stderr
+        assert (result.returncode, json.loads(result.stdout)["nodes"]) == (1, ["receiver-0"])
 
 
 @pytest.mark.parametrize("command", [("start", "--wait"), ("restart", "--include", "sender-1")])

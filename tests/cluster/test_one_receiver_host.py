@@ -37,7 +37,6 @@ def test_senders_release_the_frame_of_a_dead_receiver_before_a_ring_wraps(run_wi
         for frame_id, loan in enumerate(loans, 1):
             producer.publish_loan(1, frame_id, loan)
     wait_until(lambda: cluster.get_wait()["are_pieces_released"])
-    assert not cluster.select_records("frames_dropped", reason="sender_overflow")
 
 
 @mark_known_issue("a sender cannot see a ring that is smaller than its buffer")

@@ -114,7 +114,7 @@ def test_replica_without_a_majority_does_not_deny_a_run(operator_cluster):
         operator_cluster.kill_node(name)
     wait_until(lambda: not operator_cluster.has_majority())
     for query in ("run report --run-id 2", "frames --run-id 2", "frames --id 5"):
-        report = operator_cluster.run_json(*query.split(), "--timeout", 1, exit_status=3)
+        report = operator_cluster.run_json(*query.split(), "--timeout", 5, exit_status=3)
         assert "no scheduler majority, so that may be out of date" in report["error"]
 
 

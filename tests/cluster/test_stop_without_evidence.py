@@ -8,12 +8,12 @@ import pytest
 from cluster_harness import wait_until
 from operator_cluster import SCHEDULERS, SENDERS
 from test_commands_in_outages import open_producers, publish_frames, restart_nodes
+from test_known_issues import check_known_issue, mark_known_issue
 from test_scheduler_recovery import start_schedulers, wait_for_recovery
 
 
-def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_cluster):
-    cluster = operator_cluster
-    cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
+def stop_after_an_election_with_silent_senders(cluster):
+    """Returns the result of the stop."""
     for name in SENDERS:
         cluster.nodes[name].send_signal(signal.SIGSTOP)
     wait_until(
@@ -29,9 +29,23 @@ def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_clus
     restart_nodes(cluster, [cluster.get_status()["leader"]])
     wait_for_recovery(cluster)
     start_time = time.monotonic()
-    assert cluster.run_json("run", "stop", "--wait", "--timeout", 10)["nodes"] == SENDERS
+    result = cluster.run_json("run", "stop", "--wait", "--timeout", 10)
     assert time.monotonic() - start_time >= 5
-    assert not cluster.run_json("run", "report")["is_final"]
+    return result
+
+
+def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_cluster):
+    operator_cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
+    assert stop_after_an_election_with_silent_senders(operator_cluster)["nodes"] == SENDERS
+    assert not operator_cluster.run_json("run", "report")["is_final"]
+
+
+@mark_known_issue("without a first frame, the readouts' latest ids give no range")
+def test_stop_of_an_open_start_without_its_senders_is_provisional(operator_cluster):
+    operator_cluster.run_json("run", "start", "--wait")
+    stop_after_an_election_with_silent_senders(operator_cluster)
+    is_final = operator_cluster.run_json("run", "report")["is_final"]
+    check_known_issue(is_final, expected=False, defective=True)
 
 
 @pytest.mark.parametrize("frame_count", [10, 0])
