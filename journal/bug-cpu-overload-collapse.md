@@ -42,6 +42,9 @@ senders stall, a silent receiver's retry comes up to 0.4 s later. Consensus mess
 0.3 s then reports that late. The drops name the senders that waited longest for a CPU, also in a run in which only the receivers
 were confined.
 
+If every replica keeps stalling, a paused receiver's frames can be dropped without a retry, as in 0.2.0. Stalls above 0.2 s
+still restart every timer, so the drop is late: `KnownIssueLeaderWithRepeatedLongStallsDropsAFrameLate`.
+
 **Tests.** `tests/unit/consensus/cpu_shortage_test.cpp`, `tests/unit/scheduler/cpu_overload_test.cpp`, and
 `LeaderThatKeepsStallingStillDropsAFrameInTime`. `KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin` is an
 expected failure.

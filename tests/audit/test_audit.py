@@ -77,7 +77,7 @@ def test_nodes_with_buffers_on_a_disk_lose_no_frame(tmp_path):
     history, message = run_audit(f"{ARGUMENTS} --is-on-disk", tmp_path, tmp_path, timing_promises)
     outcome_violations = [text for key, text in FrameChecker(history).check_frames() if key == "P1"]
     assert [
-        text for text in outcome_violations if not re.search(" s late|the drop names", text)
+        text for text in outcome_violations if not re.search(" s late|the drop names sender-", text)
     ] == []
     report = check_history(history)
     assert sum(report["outcomes"].values()) == 650, message

@@ -1,6 +1,7 @@
 // A node's files in the data directory of another node.
 #include "base/file_owner.h"
 
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <fstream>
@@ -56,6 +57,16 @@ TEST_F(PieceOwnerTest, NoFlippedBitOfTheOwnerCostsAPiece) {
     store.emplace(options);
     ASSERT_EQ(read_text(poll_pieces().at(0)), "text") << bit;
   }
+}
+
+// An expected failure: nothing in a buffer of release 0.2.0 names its sender.
+TEST_F(PieceBufferTest, KnownIssueBufferWithoutAnOwnerIsAcceptedByAnySender) {
+  publish_text(0, "of the first sender");
+  store.reset();
+  write_identity(directory, "second");
+  store.emplace(options);
+  const std::size_t piece_count = poll_pieces().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 0), "piece_count");
 }
 
 using FrameOwnerTest = FrameBufferTest;

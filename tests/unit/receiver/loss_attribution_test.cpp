@@ -288,21 +288,24 @@ std::set<std::uint64_t> draw_corrupt_frames(std::mt19937& random) {
 class LossAttributionTest : public testing::TestWithParam<ErrorStyle> {};
 
 TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
-  // KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly has more threads.
-  const std::size_t max_thread_count = GetParam() == ErrorStyle::kStopFlag ? 2 : 4;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
     std::mt19937 random(seed);
     const FarmOptions options{.style = GetParam(),
                               .max_delivery_count = 1 + seed % 3,
                               .slot_count = random() % 2 == 0 ? 6U : 16U,
                               .process_count = 1 + random() % 2,
-                              .thread_count = 1 + random() % max_thread_count,
+                              .thread_count = 1 + random() % 4,
                               .max_batch_size = 1 + random() % 3,
                               .max_pause = random() % 2 == 0 ? 0s : 3s};
     const auto corrupt_frames = draw_corrupt_frames(random);
     Farm farm(options, corrupt_frames, random);
     farm.run_until_finished();
-    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    // See KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly.
+    if (GetParam() == ErrorStyle::kStopFlag && options.thread_count > 2) {
+      EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
+    } else {
+      EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    }
     const std::uint32_t factor =
         options.max_delivery_count == 1 || GetParam() == ErrorStyle::kReplaceThread ? 8 : 4;
     EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;

@@ -1,5 +1,7 @@
 #include "scheduler/orphaned_backups.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster_fixture.h"
 #include "scheduler/cluster_summary.h"
 
@@ -90,6 +92,17 @@ TEST_F(OrphanedBackupsTest, FrameOfALostRunIsOrphanedUnlessItsRunIdWasUsedAgain)
   Effects effects;
   EXPECT_FALSE(apply_command(state_, RecordLostRun{kRunId + 2}, effects));
   EXPECT_FALSE(is_orphaned({kRunId + 2, 0}));
+}
+
+// An expected failure: the file may also be of another frame with the same ids.
+TEST_F(OrphanedBackupsTest, KnownIssueBackupThatMissedTwoRecoveriesIsNotDelivered) {
+  apply_to_state(RecordLoss{.min_position = 120, .known_position = 50});
+  apply_to_state(SettleFrames{kRunId, {0, 5}});
+  const bool was_delivered = is_orphaned({kRunId, 3});
+  ASSERT_TRUE(was_delivered);
+  apply_to_state(RecordLoss{.min_position = 200, .known_position = 150});
+  const bool is_delivered = is_orphaned({kRunId, 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
 }
 
 TEST_F(OrphanedBackupsTest, FileFromBeforeAnEarlierRecoveryIsNotOrphaned) {

@@ -1,4 +1,5 @@
 // What a replica concludes from late messages and closed connections.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -111,6 +112,18 @@ TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingStillDropsAFrameInTime) {
     advance_by(20ms);
   }
   EXPECT_EQ(drop_count_, 1);
+}
+
+// An expected failure: each stall above the longest usual one restarts the timers.
+TEST_F(ReplicaEvidenceTest, KnownIssueLeaderWithRepeatedLongStallsDropsAFrameLate) {
+  replica_.submit_command(0, {"start", StartRunRequest{}}, now_);
+  advance_by(50ms);
+  send_message(make_status(0, {{0, 100}}));
+  for (const TimePoint deadline = now_ + Timing().frame_deadline; now_ < deadline;) {
+    now_ += 250ms;
+    advance_by(20ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count_, 1), "drop_count_");
 }
 
 // Senders answer the leader's batches, so its stall plus a round trip is their silence too.
