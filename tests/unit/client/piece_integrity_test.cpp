@@ -1,4 +1,5 @@
 // Restored, damaged and deleted files of a sender, and producers with another environment.
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include "piece_fixture.h"
@@ -221,6 +222,20 @@ TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunALatePieceOrAStray)
   }
   publish_text(4, "queued");
   EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{5, 3}));
+}
+
+// An expected failure: a wrong id that every readout has published is sent like any other.
+TEST_F(PieceIntegrityTest, KnownIssueRestoredKeyIsThatOfASavedStray) {
+  for (const PieceId id : {PieceId{1, 4}, {1, 1'000'000}, {1, 5}}) {
+    std::ignore = producer->publish_piece(id, {});
+  }
+  for (const PublishedPiece& piece : poll_pieces()) {
+    send_piece(piece);
+    finish_piece(piece);
+  }
+  publish_text(6, "queued");
+  const FrameId frame_id = store.emplace(options).get_restored_key().value().frame_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_id, 5), "1000000");
 }
 
 TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {

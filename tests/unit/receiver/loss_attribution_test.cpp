@@ -41,6 +41,7 @@ struct FarmOptions {
   std::size_t min_batch_size = 1;
   std::size_t max_batch_size = 1;
   Duration max_pause{};
+  bool is_prefetching = false;  // A thread processes only the first frame of its batch.
 };
 
 // One receiver and its workers. Frames arrive as fast as slots become free.
@@ -146,6 +147,12 @@ class Farm : public StandaloneReceiver {
   }
 
   void finish_batch(Process& process, Thread& thread) {
+    if (options_.is_prefetching && !is_corrupt(thread.batch.front())) {
+      thread.finish_time.reset();
+      release_frame(thread.batch.front());
+      thread.batch.erase(thread.batch.begin());
+      return;
+    }
     const bool has_error =
         std::ranges::any_of(thread.batch, std::bind_front(&Farm::is_corrupt, this));
     thread.finish_time.reset();
@@ -155,11 +162,15 @@ class Farm : public StandaloneReceiver {
       if (has_error && (is_corrupt(index) || options_.style != ErrorStyle::kAbandonFrame)) {
         abandon_frame(thread, index);
       } else {
-        acquired_slot_mask_ &= ~get_slot_bit(index);
-        get_receiver().release_slot(index);
+        release_frame(index);
       }
     }
     thread.batch.clear();
+  }
+
+  void release_frame(SlotIndex index) {
+    acquired_slot_mask_ &= ~get_slot_bit(index);
+    get_receiver().release_slot(index);
   }
 
   void handle_error(Process& process, Thread& thread) {
@@ -463,6 +474,17 @@ TEST(LossAttribution, KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly
     }
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
   }
+}
+
+// An expected failure. The isolation waits for a frame that its worker keeps until it gets another.
+TEST(LossAttribution, KnownIssueOneCorruptFrameStallsAPrefetchingWorker) {
+  std::mt19937 random(1);
+  Farm farm({.min_batch_size = 2, .max_batch_size = 2, .is_prefetching = true}, {10}, random);
+  farm.run_until_finished();
+  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10));
+  // New frames fill the 6 slots in 3 s.
+  const double blocked_s = to_seconds(farm.blocked_duration);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blocked_s, 3), "blocked_s");
 }
 
 // An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no
