@@ -21,6 +21,8 @@ Testing all 336,000 paths of the full shape starved the senders on 4 cores, so t
 tests a few paths of each node, which finds a failed link but not every single failed path; a frame survives such a path
 by a retry. `RunTest.LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed`.
 
+The refusal then named only the few receivers that had tested the failed sender, so it now names that sender too.
+
 **Cost:** One small packet per tested connection, and its acknowledgement: 5,600 at the full shape. A start waits for a
 commit and 20 ms, and 1 s more if a path has failed.
 

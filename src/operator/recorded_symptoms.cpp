@@ -1,6 +1,7 @@
 #include <set>
 
 #include "operator/symptom.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 namespace {
@@ -10,6 +11,8 @@ using std::chrono::microseconds;
 // A frame is dropped up to its deadline after the fault, and a fault is noticed with some delay.
 constexpr microseconds kAftermathTime = 2500ms;
 constexpr microseconds kDetectionTime = 1s;
+// Within it, a receiver's silence has become a condition.
+constexpr Duration kSilenceTimeout = kMissedPeriodCount * kReceiverHeartbeatPeriod + kDetectionTime;
 
 bool is_outage(FaultCause cause) {
   return cause == FaultCause::kReplicaUnreachable || cause == FaultCause::kSenderDown ||
@@ -98,6 +101,7 @@ class SymptomReader {
     if (retired_receivers_.contains(node)) return;
     // The connections of a silent node time out later, which is no new fault.
     if (event.condition == NodeCondition::kDisconnected && is_silent(node)) return;
+    if (is_silent(node)) silence_times_[node] = time_;
     end_condition(node);
     const auto cause = get_fault_cause(event.role, event.condition);
     if (!cause) return;
@@ -120,6 +124,12 @@ class SymptomReader {
     switch (event.cause) {
       case RevocationCause::kReceiverSilent:
         add_symptom(FaultCause::kReceiverSilent, {receiver}).cost.retry_count = 1;
+        silence_times_[receiver] = time_;
+        break;
+      case RevocationCause::kReceiverDisconnected:
+        add_symptom(was_silent(receiver) ? FaultCause::kReceiverSilent : FaultCause::kReceiverDown,
+                    {receiver})
+            .cost.retry_count = 1;
         break;
       case RevocationCause::kMissingSenders:
         add_path_symptom(event.missing_senders, receiver).cost.retry_count = 1;
@@ -134,7 +144,6 @@ class SymptomReader {
       case RevocationCause::kRecordsLost:
       case RevocationCause::kCount:
         break;
-      case RevocationCause::kReceiverDisconnected:
       case RevocationCause::kReceiverRestarted:
       case RevocationCause::kReceiverRetired:
         add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;
@@ -215,6 +224,13 @@ class SymptomReader {
            symptoms[entry->second].cause == get_fault_cause(node.role, NodeCondition::kSilent);
   }
 
+  // A connection can time out just as the silence ends, and before that has become a condition.
+  bool was_silent(NodeId node) const {
+    const auto entry = silence_times_.find(node);
+    return is_silent(node) ||
+           (entry != silence_times_.end() && time_ - entry->second < kSilenceTimeout);
+  }
+
   // Returns false if the node had no condition.
   bool end_condition(NodeId node) {
     const auto entry = open_conditions_.extract(node);
@@ -229,6 +245,7 @@ class SymptomReader {
   microseconds now_;
   microseconds time_{};
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
+  std::map<NodeId, microseconds> silence_times_;   // The latest evidence that a node was silent.
   std::set<NodeId> retired_receivers_;
 };
 

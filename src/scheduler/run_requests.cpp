@@ -161,13 +161,33 @@ Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_recei
       names[Liveness::kDown].push_back(profile.name);
     }
   }
+  const std::string detail = describe_unreached_sender(names[Liveness::kDown], run);
   if (!names[Liveness::kUp].empty()) {
-    const Refusal refusal =
-        require_nodes(names, "these receivers are not ready", allow_unready_receivers);
+    const std::string cause = "these receivers are not ready" + detail;
+    const Refusal refusal = require_nodes(names, cause.c_str(), allow_unready_receivers);
     return refusal ? refusal : require_path_test(names[Liveness::kUp], {});
   }
-  const char* cause = "no selected receiver is ready";
-  return require_nodes(std::move(names), cause).value_or(cause);
+  const std::string cause = "no selected receiver is ready" + detail;
+  return require_nodes(std::move(names), cause.c_str()).value_or(cause);
+}
+
+// Only some receivers test each sender, so their names alone would hide that sender's fault.
+std::string RunPlanner::describe_unreached_sender(const std::vector<std::string>& receivers,
+                                                  const RunInfo& run) const {
+  std::map<SenderId, std::size_t> counts;
+  for (const std::string& name : receivers) {
+    const auto entry = state_.receiver_ids.find(name);
+    if (entry == state_.receiver_ids.end()) continue;
+    for (const SenderId id :
+         context_.farm.get_receiver(entry->second).report.disconnected_senders) {
+      if (run.contains_sender(id)) ++counts[id];
+    }
+  }
+  const auto most =
+      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  if (most == counts.end()) return {};
+  return fmt::format(" ({} cannot reach {})", most->second,
+                     state_.senders.at(to_integer(most->first)).profile.name);
 }
 
 // A receiver that is down, or lacks a sender that stays in the run, is no worse off afterwards.

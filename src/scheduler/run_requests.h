@@ -21,6 +21,9 @@ class RunPlanner {
   Refusal check_run_id(RunId run_id) const;
   Refusal check_senders(const std::vector<SenderId>& senders);
   Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
+  // Names the sender of `run` that most of `receivers` have failed to reach, if any has.
+  std::string describe_unreached_sender(const std::vector<std::string>& receivers,
+                                        const RunInfo& run) const;
   // `senders` are those of the next run.
   Refusal check_inclusion(const std::vector<SenderId>& senders, bool allow_unready_receivers);
   std::uint32_t count_path_groups(const std::vector<std::string>& receivers) const;

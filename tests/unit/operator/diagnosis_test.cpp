@@ -102,6 +102,17 @@ TEST_F(DiagnosisTest, ANewFaultPrecedesAnOldOneUntilItIsHistory) {
   expect_members(find_faults(100s)[0], R"({"nodes": ["r0"], "is_active": true})");
 }
 
+TEST_F(DiagnosisTest, AConnectionThatTimesOutAtTheEndOfASilenceIsNoExit) {
+  const auto add_retry = [&](std::chrono::microseconds time, RevocationCause cause) {
+    add_event(time, AttemptRevoked{{}, {}, ReceiverId{2}, cause});
+  };
+  add_retry(10s, RevocationCause::kReceiverSilent);
+  add_retry(13100ms, RevocationCause::kReceiverDisconnected);
+  for (const Json& finding : find_faults(14s)) EXPECT_EQ(finding["cause"], "receiver_silent");
+  add_retry(60s, RevocationCause::kReceiverDisconnected);
+  expect_members(find_faults(61s)[0], R"({"cause": "receiver_down", "nodes": ["r2"]})");
+}
+
 TEST_F(DiagnosisTest, AnIsolatedReceiverIsOneFinding) {
   add_condition(10s, NodeRole::kReceiver, 2, NodeCondition::kSilent);
   add_condition(13s, NodeRole::kReceiver, 2, NodeCondition::kDisconnected);

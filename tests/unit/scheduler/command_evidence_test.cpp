@@ -65,6 +65,8 @@ TEST_F(RunTest, LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed) {
   is_sender_cut = true;
   EXPECT_EQ(execute_request(request).status, kDeferred);
   EXPECT_EQ(get_state().path_test.group_count, 1);
+  EXPECT_EQ(execute_request(StartRunRequest{}).message,
+            "these receivers are not ready (7 cannot reach 4)");
 }
 
 TEST_F(CommandEvidenceTest, ConcurrentRequestsShareOnePathTest) {

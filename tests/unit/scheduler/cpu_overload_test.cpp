@@ -145,6 +145,43 @@ TEST_F(CpuOverloadTest, KnownIssueBacklogIsShedIfSavesComeInBursts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
 }
 
+// An expected failure: the expired attempts have lowered the window, although no link is shared.
+TEST_F(CpuOverloadTest, KnownIssueFramesAfterTheRepairOfADataLinkAreShed) {
+  bool is_cut = false;
+  std::map<AttemptId, TimePoint> end_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.status != SlotStatus::kComplete) continue;
+      TimePoint& end_time = end_times.try_emplace(slot.attempt, now_ + 300ms).first->second;
+      if (is_cut) end_time = now_ + 300ms;
+      if (end_time <= now_) continue;
+      slot = {slot.key,
+              slot.attempt,
+              SlotStatus::kBuilding,
+              1,
+              {SenderId{1}},
+              ProgressForecast{is_cut, 20ms, to_microseconds(end_time - now_)}};
+    }
+  };
+  const auto publish_frames = [&](int count) {
+    for (; count > 0; --count) {
+      publish_frame(next_frame_id_++);
+      advance_by(66ms);
+    }
+  };
+  publish_frames(60);
+  is_cut = true;
+  publish_frames(30);
+  is_cut = false;
+  const FrameId first_frame_id = next_frame_id_;
+  publish_frames(60);
+  advance_by(2s);
+  const auto drop_count = std::ranges::count_if(list_commands<DropFrames>(), [&](const auto& drop) {
+    return drop.range.last >= first_frame_id;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+}
+
 TEST_F(CpuOverloadTest, FastFarmSkipsNoFrameThatHasLittleTimeLeft) {
   work_ = 1ms;
   run_farm(1s);

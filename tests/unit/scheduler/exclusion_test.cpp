@@ -173,6 +173,18 @@ TEST_F(ExclusionTest, KnownIssueCutSendersOfPacedFramesAreExcludedOneByOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 3), "excluded_count");
 }
 
+// An expected failure: the arrivals from before the shared fault still count.
+TEST_F(ExclusionTest, KnownIssueSharedCutAfterASingleOneExcludesASender) {
+  start_excluding_run(8);
+  cut_paced_senders(1);
+  advance_by(get_timing().frame_deadline);
+  ASSERT_THAT(list_excluded_senders(), IsEmpty());
+  cut_paced_senders(8);
+  advance_by(15s);
+  const std::size_t excluded_count = list_excluded_senders().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 0), "excluded_count");
+}
+
 TEST_F(ExclusionTest, CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody) {
   start_run(4, /*is_start_open=*/false, /*receiver_count=*/12);
   enable_auto_exclusion();
