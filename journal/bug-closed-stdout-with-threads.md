@@ -13,3 +13,7 @@ gets a standard descriptor anyway, because the program has just closed it, is mo
 **Cost.** A mutex is taken twice for each opened file, and is not held during `open`.
 
 **Tests.** `NoThreadOpensAFileAsAStandardStream` in `tests/unit/client/fork_test.cpp`.
+
+`NoThreadOpensAFileAsAStandardStream` failed once under the sanitizers, and not in 320 repeats. `strace` shows that their
+runtime opens a pipe as descriptor 1 when a thread ends, which the other threads of the test could see. Its threads now all
+start before standard output is closed, and end together.

@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <barrier>
 #include <future>
 #include <thread>
 
@@ -177,15 +178,22 @@ TEST_F(FrameBufferTest, ClientOpensNoFileAsAStandardStream) {
 
 TEST_F(FrameBufferTest, NoThreadOpensAFileAsAStandardStream) {
   EXPECT_TRUE(check_in_child([&] {
-    close(STDOUT_FILENO);
+    // The C library and the sanitizers use descriptors of their own when a thread starts or ends,
+    // so standard output is closed only between those times.
+    constexpr int kThreadCount = 4;
+    std::barrier started(kThreadCount, []() noexcept { close(STDOUT_FILENO); });
+    std::barrier finished(kThreadCount);
     const auto open_files = [&] {
+      open_file(directory.get_path() / kFrameBufferName, O_RDWR);
+      started.arrive_and_wait();
       for (int count = 0; count < 20'000; ++count) {
         const auto file = open_file(directory.get_path() / kFrameBufferName, O_RDWR);
         // ThreadSanitizer would report a write() to the closed descriptor as a race of this test.
         if (file.get() == STDOUT_FILENO || syscall(SYS_write, STDOUT_FILENO, "", 0) == 0) _exit(1);
       }
+      finished.arrive_and_wait();
     };
-    std::vector<std::thread> threads(4);
+    std::vector<std::thread> threads(kThreadCount);
     for (std::thread& thread : threads) thread = std::thread(open_files);
     for (std::thread& thread : threads) thread.join();
     return fcntl(STDOUT_FILENO, F_GETFD) < 0;
