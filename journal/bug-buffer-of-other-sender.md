@@ -14,7 +14,13 @@ sender's events and publish into its file. A journal is set aside, as a damaged 
 position or the host, so reordered and moved senders keep their pieces.
 
 **Cost:** The field lies in bytes that 0.2.0 leaves zero and ignores, so the format versions stay, and its clients keep
-working. A file that only 0.2.0 has used names no owner, and nothing else in it does: the first node that opens it takes
-it. Deleting `identity` alone no longer lets another node use a directory.
+working. Deleting `identity` alone no longer lets another node use a directory.
+
+**Open, and why no fix is possible:** A file that only 0.2.0 or 0.1.0 has used becomes that of the first node that opens it. No
+field of it depends on the sender: the run, the ids and the results are those of every sender of the run, the tags and
+payloads are the readout's, and the checksums cover only those. The boot id and the file id show at most that it is a copy, as
+is a sender's own backup or moved buffer, which must open. The log has no checksum of a piece to compare with. Refusing
+every such copy would lose stored data of a release. The first start of this release closes the gap for that file.
+`KnownIssueBufferWithoutAnOwnerIsAcceptedByAnySender` is an expected failure.
 
 **Tests:** `tests/cluster/test_foreign_piece_buffer.py`, `tests/unit/client/file_owner_test.cpp`.

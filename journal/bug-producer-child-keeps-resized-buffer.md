@@ -1,14 +1,19 @@
-# A producer's forked child keeps the space of a resized buffer (open)
+# A producer's forked child kept the space of a resized buffer
 
 **Found by:** A developer, a model, while fixing [the same defect of consumers](bug-resize-blocked-by-python-client.md).
 
-**How it shows:** A readout forks a child while its producer is open, and later closes the producer. If two buffers do not fit,
-the resized sender exits with `No space left on device` for as long as the child lives.
+**How it showed:** A readout forked a child while its producer was open, and later closed the producer. If two buffers did not
+fit, the resized sender exited with `No space left on device` for as long as the child lived.
 
-**Cause:** The child has inherited the mapping of the deleted `pieces.buffer`.
+**Cause:** The child had inherited the mapping of the deleted `pieces.buffer`.
 
-**Not fixed:** A receiver frees the slots that no worker holds. No lock tells a sender which part of the region a readout
-still uses, so it cannot do the same. No other fix was tried.
+**Fix:** No lock tells which part of the region a readout uses, but the producer's lock tells that it uses none. Whichever comes
+last, the sender that deletes the file or the producer that closes it, punches a hole in the whole region. Both require a file
+without a link, a piece, or another producer or sender.
 
-**Test:** `test_sender_resize_succeeds_if_only_one_buffer_fits` in `tests/cluster/test_resize_beside_producer_child.py`
-is an expected failure with the child, and passes without it.
+**Rejected:** `MADV_DONTFORK` breaks a child that fills the region for its parent.
+
+**Cost:** The old file's tables keep their space until the child ends. A child that still uses the freed region reads zeros, or gets
+SIGBUS if the file system is full. The child of a killed readout keeps the producer's lock, and so the space.
+
+**Tests:** `test_sender_resize_succeeds_if_only_one_buffer_fits`, and `tests/unit/client/unused_region_test.cpp`.

@@ -1,13 +1,21 @@
-# A saved stray id makes a restored buffer report duplicates (open)
+# A saved stray id made a restored buffer report duplicates
 
 **Found by:** An independent tester, a model.
 
 **How it showed:** After a frame with a wrong, high id was saved, the queued pieces of a restored `pieces.buffer` got
 `duplicate_piece`, although their frames were saved. Release 0.2.0 reports `saved`.
 
-**Cause:** By reading: the highest sent id stands for the sender's position, both in the state's version and in the
-[restored key](bug-restored-buffer-reports-duplicates.md).
+**Cause:** One highest id stood for all that the sender had released, both in `sender.state` and in the
+[restored key](bug-restored-buffer-reports-duplicates.md). So every id below the stray looked like a repeat.
 
-**Fix:** Not attempted.
+**Fix:** The buffer keeps the 16 highest keys of the saved pieces that it has released. Above the lowest of them, a piece is a
+repeat exactly if it is listed. The list is as old as the pieces, so it holds whether `sender.state` is kept, lost or
+restored with the buffer. At or below the lowest key, the earlier rules apply.
 
-**Tests:** `KnownIssueRestoredKeyIsThatOfASavedStray` is an expected failure.
+**Rejected:** Ignoring an id that is far above the latest one needs a threshold, and cannot tell a stray from a late piece.
+
+**Cost:** 16 comparisons for each release. The list lies in padding that 0.2.0 leaves zero, so the format version stays. It is
+no help after 16 saved strays, for a copy that 0.2.0 wrote, or for the few descriptor counts that leave no padding.
+
+**Tests:** `test_sent_pieces_of_a_restored_buffer_are_no_duplicates` with a stray, and
+`BufferKeepsTheHighestReleasedKeysOfSavedPieces`.

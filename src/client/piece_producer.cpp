@@ -8,6 +8,7 @@
 #include "client/loan_allocator.h"
 #include "protocol/ids.h"
 #include "shm/notifier.h"
+#include "shm/piece_file.h"
 
 namespace tfb {
 
@@ -91,9 +92,10 @@ class PieceProducer::Implementation {
 
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
-  // A forked child would keep the locks.
+  // A forked child would keep the locks, and the space of a replaced buffer.
   ~Implementation() {
     if (!owner.is_current()) return;
+    free_unused_region(file);
     for (const auto offset : {kProducerLockOffset, kClientLockOffset}) file.unlock(offset);
   }
 

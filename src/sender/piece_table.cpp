@@ -66,6 +66,11 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
 
 bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
   if (!published.is_checksum_missing || !unavailable_.may_be_released(published.key)) return false;
+  // The highest key alone may be that of a stray, which says nothing about the ids below it.
+  const std::vector<FrameKey>& released = options_.released_keys;
+  if (!released.empty() && published.key > released.front()) {
+    return std::ranges::binary_search(released, published.key);
+  }
   const std::optional<FrameKey>& restored = options_.restored_key;
   return !restored || (published.key.frame_id <= restored->frame_id &&
                        catalog_.find_last_of_series(published.key.run_id) ==

@@ -49,6 +49,8 @@ struct SenderOptions {
   // Set if the buffer may be an older copy, whose pieces may have been sent although they have no
   // checksum. Only those up to this frame of its series of runs can then be repeats.
   std::optional<FrameKey> restored_key;
+  // The highest keys of the saved pieces that were released from the buffer, in ascending order.
+  std::vector<FrameKey> released_keys;
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
 };
 

@@ -61,13 +61,13 @@ void wait_for_clients(const std::function<bool()>& is_waiting) {
   }
 }
 
+}  // namespace
+
 bool has_link(const MappedFile& file) {
   struct stat status {};
   check_system_call(fstat(file.get_descriptor(), &status), "fstat");
   return status.st_nlink > 0;
 }
-
-}  // namespace
 
 void check_buffer_format(const MappedFile& file, const BufferFormat& expected) {
   const std::string path = file.get_path().string();

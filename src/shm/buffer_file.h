@@ -71,6 +71,9 @@ MappedFile open_or_create_buffer(
     std::uint64_t owner_offset = kOwnerOffset,
     const std::function<void(const MappedFile& deleted)>& free_space = {});
 
+// False if no directory has a name for the file, so that no process can open it again.
+bool has_link(const MappedFile& file);
+
 // For `can_keep`, before it returns false: saves the `ranges` of `file` in a sparse copy, because
 // the file system may have no space for the old and the new buffer at once.
 void save_previous_buffer(const MappedFile& file, std::span<const ByteView> ranges);

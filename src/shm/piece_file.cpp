@@ -15,6 +15,8 @@ namespace tfb {
 
 namespace {
 
+FrameKey load_key(const SharedKey& key) { return {key.run_id.load(), key.frame_id.load()}; }
+
 // Version 1 has no checksums, so this is the first read of each piece.
 void add_checksums(const PieceLayout& old_layout, const PieceLayout& layout) {
   for (std::uint32_t index = 0; index < layout.descriptors.size(); ++index) {
@@ -304,12 +306,32 @@ std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be
   return FrameKey{restore.run_id.load(), restore.frame_id.load()};
 }
 
+void record_released_key(const PieceLayout& layout, FrameKey key) {
+  SharedKey* lowest = nullptr;
+  for (SharedKey& entry : layout.released_keys) {
+    if (load_key(entry) == key) return;
+    if (lowest == nullptr || load_key(entry) < load_key(*lowest)) lowest = &entry;
+  }
+  if (lowest == nullptr || key < load_key(*lowest)) return;
+  lowest->frame_id.store(key.frame_id);
+  lowest->run_id.store(key.run_id);
+}
+
+std::vector<FrameKey> list_released_keys(const PieceLayout& layout) {
+  std::vector<FrameKey> keys;
+  for (const SharedKey& entry : layout.released_keys) {
+    if (entry.run_id.load() != 0) keys.push_back(load_key(entry));
+  }
+  std::ranges::sort(keys);
+  return keys;
+}
+
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions) {
   const BufferHeader header = make_piece_buffer_header(dimensions);
   replace_unreadable_buffer(path, header);
   return open_or_create_buffer(
       path, header, [&](const MappedFile& file) { return prepare_existing_buffer(file, header); },
-      carry_over_events);
+      carry_over_events, kOwnerOffset, free_unused_region);
 }
 
 bool announce_replacement(const MappedFile& file) {
@@ -324,6 +346,22 @@ bool announce_replacement(const MappedFile& file) {
     std::this_thread::sleep_for(1ms);
   }
   return true;
+}
+
+void free_unused_region(const MappedFile& file) noexcept {
+  try {
+    if (has_link(file) || file.is_locked_elsewhere(kProducerLockOffset) ||
+        file.is_locked_elsewhere(kSenderLockOffset)) {
+      return;
+    }
+    const PieceLayout layout(file);
+    if (!find_unreleased_pieces(layout).empty()) return;
+    fallocate(file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(file.get_offset(layout.region.data())),
+              static_cast<off_t>(layout.region.size()));
+  } catch (const std::exception&) {
+    return;  // The space is then free once every process has closed the file.
+  }
 }
 
 void restore_piece_buffer(const MappedFile& deleted_file) {

@@ -21,6 +21,11 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout);
 // returns the highest key of the latest run that a sender had sent before such pieces.
 std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be_restored);
 
+// Call before the release of a saved piece. It replaces the lowest of the released keys.
+void record_released_key(const PieceLayout& layout, FrameKey key);
+// Ascending. No other saved piece above the first of them was released from this buffer.
+std::vector<FrameKey> list_released_keys(const PieceLayout& layout);
+
 // Opens the buffer, after creating, upgrading or replacing it if necessary. Throws
 // std::runtime_error if that would lose a piece, or an event that the producer has not polled.
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions);
@@ -28,6 +33,10 @@ MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions 
 // Makes the producer fail instead of publishing or polling, until a sender opens this buffer again.
 // Returns false if the producer is paused inside such a call, which may still change a descriptor.
 bool announce_replacement(const MappedFile& file);
+
+// Frees the region's space if the file is deleted and holds no piece, and if no producer or sender
+// has it open through another descriptor. A readout's forked child may still have it mapped.
+void free_unused_region(const MappedFile& file) noexcept;
 
 // Creates a deleted buffer again, with its unreleased pieces.
 void restore_piece_buffer(const MappedFile& deleted_file);

@@ -14,6 +14,7 @@ static_assert(sizeof(PieceDescriptor) == 64, "format version 1 has this descript
 // The low byte of a stored result is the outcome or kNoOutcome, and this flag.
 constexpr std::uint64_t kReleaseFlag = 0x80;
 constexpr std::uint64_t kNoOutcome = 0x7F;
+constexpr std::uint64_t kMaxReleasedKeyCount = 16;
 
 std::uint64_t seal_result(std::uint64_t sequence, std::uint64_t low_byte) {
   return compute_field_checksum(sequence, low_byte) << 8 | low_byte;
@@ -31,7 +32,8 @@ struct SectionOffsets {
       : sender(round_up(sizeof(BufferHeader), 64)),
         results(round_up(sender + sizeof(SenderState), 64)),
         event_ring(results + count * sizeof(SharedWord)),
-        producer(round_up(event_ring + count * sizeof(SharedIndex), kPageBytes)),
+        released_keys(round_up(event_ring + count * sizeof(SharedIndex), sizeof(SharedKey))),
+        producer(round_up(released_keys, kPageBytes)),
         descriptors(producer + sizeof(ProducerState)),
         segments(descriptors + count * sizeof(PieceDescriptor)),
         publish_ring(segments + count * kSegmentsPerDescriptor * sizeof(SegmentEntry)),
@@ -42,8 +44,8 @@ struct SectionOffsets {
         records(round_up(restore + sizeof(SharedRestore), 64)),
         end(records + count * sizeof(PieceRecord)) {}
 
-  std::uint64_t sender, results, event_ring, producer, descriptors, segments, publish_ring, region;
-  std::uint64_t overflow_checksums, clock, restore, records, end;
+  std::uint64_t sender, results, event_ring, released_keys, producer, descriptors, segments;
+  std::uint64_t publish_ring, region, overflow_checksums, clock, restore, records, end;
 };
 
 }  // namespace
@@ -69,6 +71,10 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   sender = file.get_array<SenderState>(offsets.sender, 1).data();
   results = file.get_array<SharedWord>(offsets.results, count);
   event_ring = file.get_array<SharedIndex>(offsets.event_ring, count);
+  released_keys = file.get_array<SharedKey>(
+      offsets.released_keys,
+      std::min(kMaxReleasedKeyCount,
+               (offsets.producer - offsets.released_keys) / sizeof(SharedKey)));
   producer = file.get_array<ProducerState>(offsets.producer, 1).data();
   descriptors = file.get_array<PieceDescriptor>(offsets.descriptors, count);
   segments = file.get_array<SegmentEntry>(offsets.segments, count * kSegmentsPerDescriptor);

@@ -139,6 +139,10 @@ struct SharedRestore {
   SharedWord run_id, frame_id;
 };
 
+struct SharedKey {
+  SharedWord run_id, frame_id;  // run_id is 0 in an unused entry.
+};
+
 struct SegmentEntry {
   SharedWord offset_bytes, size_bytes;
   SharedIndex next_index;
@@ -208,6 +212,9 @@ struct PieceLayout {
   SenderState* sender = nullptr;
   std::span<SharedWord> results;      // A second copy of each PieceRecord::result.
   std::span<SharedIndex> event_ring;  // Descriptors whose result changed.
+  // The highest keys of the saved pieces that were released, in any order. They lie in padding, of
+  // which a few descriptor counts leave too little for all of them.
+  std::span<SharedKey> released_keys;
   SharedClock* clock = nullptr;
   // Set from the creation or adoption of the file until a sender stores its state.
   SharedWord* is_state_outdated = nullptr;

@@ -161,6 +161,7 @@ class PieceStore::Implementation {
   }
 
   const MappedFile& get_file() const { return file_; }
+  const PieceLayout& get_layout() const { return layout_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
 
   void record_run_id(PieceHandle handle, RunId run_id) {
@@ -193,6 +194,7 @@ class PieceStore::Implementation {
     const std::uint32_t index = get_index(handle);
     Piece& piece = pieces_[index];
     check_invariant(piece.outcome.has_value(), "a piece has an outcome before its release");
+    if (piece.outcome == Outcome::kSaved) record_released_key(layout_, piece.key);
     write_result(index, piece.sequence, {piece.outcome, /*is_released=*/true});
     record_read(piece);
     held_segment_count_ -= piece.segments.size();
@@ -442,6 +444,9 @@ Bytes PieceStore::load_state() const { return implementation_->state_file.load_s
 bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
 std::optional<FrameKey> PieceStore::get_restored_key() const {
   return implementation_->restored_key;
+}
+std::vector<FrameKey> PieceStore::get_released_keys() const {
+  return list_released_keys(implementation_->get_layout());
 }
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
 void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }

@@ -70,6 +70,8 @@ class PieceStore {
   bool may_have_lost_state() const;
   // For SenderOptions::restored_key.
   std::optional<FrameKey> get_restored_key() const;
+  // For SenderOptions::released_keys.
+  std::vector<FrameKey> get_released_keys() const;
 
   bool has_deleted_files() const;
   // Writes the deleted files again, and tells the producer. Only destruction may follow.

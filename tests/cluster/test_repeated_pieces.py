@@ -18,6 +18,21 @@ from test_sender_buffers import (
 import tfb
 
 
+def release_pieces(cluster, producer):
+    """Reconstructs frames, and polls the events, until `producer` holds no piece."""
+    consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
+
+    def are_all_pieces_released():
+        for frame in filter(None, [consumer.acquire_frame(0) for consumer in consumers]):
+            frame.release_frame()
+        producer.poll_events()
+        return not producer.get_held_pieces()
+
+    wait_until(are_all_pieces_released)
+    for consumer in consumers:
+        consumer.close()
+
+
 def complete_run(cluster, run_id):
     """Its only frame is reconstructed, and its events are polled."""
     cluster.run_json("run", "start", "--wait", "--run-id", run_id, "--first-frame-id", 0)
@@ -48,15 +63,7 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(
 ):
     producers = start_run(operator_cluster)
     publish_frames(producers, range(4))
-    consumers = [tfb.FrameConsumer(operator_cluster.get_data_directory(name)) for name in RECEIVERS]
-
-    def are_all_pieces_released():
-        for frame in filter(None, [consumer.acquire_frame(0) for consumer in consumers]):
-            frame.release_frame()
-        producers[0].poll_events()
-        return not producers[0].get_held_pieces()
-
-    wait_until(are_all_pieces_released)
+    release_pieces(operator_cluster, producers[0])
     if run_id != 1:  # The repeats belong to run 1, whichever id of the series they carry.
         operator_cluster.run_json("run", "restart", "--run-id", run_id)
     sender = operator_cluster.nodes[SENDERS[0]]
@@ -72,35 +79,44 @@ def test_piece_that_repeats_a_released_one_is_a_duplicate(
 
 
 @pytest.mark.parametrize(
-    ("is_state_lost", "has_higher_run"), [(False, False), (True, False), (False, True)]
+    ("state", "has_higher_run", "stray_ids"),
+    [
+        ("kept", False, []),
+        ("lost", False, []),
+        ("kept", True, []),
+        ("kept", False, [1_000_000]),
+        ("lost", False, [1_000_000]),
+        ("restored", False, [1_000_000]),
+    ],
 )
 def test_sent_pieces_of_a_restored_buffer_are_no_duplicates(
-    operator_cluster, tmp_path, is_state_lost, has_higher_run
+    operator_cluster, tmp_path, state, has_higher_run, stray_ids
 ):
     if has_higher_run:
         complete_run(operator_cluster, 100)
     operator_cluster.run_json("run", "start", "--wait", "--run-id", 1, "--first-frame-id", 0)
     producers = [open_producer(operator_cluster, name) for name in SENDERS]
-    publish_frames(producers, range(1))
+    publish_frames(producers, [0, *stray_ids])
+    if stray_ids:  # The copy must be from after the release.
+        release_pieces(operator_cluster, producers[0])
     path = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
     stop_node(operator_cluster, SENDERS[0])
     publish_pieces(producers, range(1, 4))
     shutil.copyfile(path, tmp_path / "backup")
+    shutil.copyfile(path.with_name("sender.state"), tmp_path / "state")
     operator_cluster.start_node(SENDERS[0])
     assert wait_for_outcomes(producers[0], 3) == dict.fromkeys(range(1, 4), "saved")
-    assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
-
-    def are_all_pieces_released():
-        producers[0].poll_events()
-        return not producers[0].get_held_pieces()
-
-    wait_until(are_all_pieces_released)
+    expected_ids = [1, 2, 3] if stray_ids else [0, 1, 2, 3]
+    assert consume_until_final(operator_cluster) == expected_ids
+    release_pieces(operator_cluster, producers[0])
     producers[0].close()
     stop_node(operator_cluster, SENDERS[0])
     shutil.copyfile(tmp_path / "backup", path)
-    if is_state_lost:
+    if state == "lost":
         path.with_name("sender.state").unlink()
+    elif state == "restored":
+        shutil.copyfile(tmp_path / "state", path.with_name("sender.state"))
     operator_cluster.start_node(SENDERS[0])
 
     producer = open_producer(operator_cluster, SENDERS[0])
-    assert wait_for_outcomes(producer, 4) == dict.fromkeys(range(4), "saved")
+    assert wait_for_outcomes(producer, len(expected_ids)) == dict.fromkeys(expected_ids, "saved")

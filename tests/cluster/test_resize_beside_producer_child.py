@@ -1,4 +1,4 @@
-"""An open defect: the forked child of a producer keeps the space of a resized pieces.buffer."""
+"""The forked child of a closed producer does not keep the space of a resized pieces.buffer."""
 
 import contextlib
 import multiprocessing
@@ -12,10 +12,6 @@ from operator_cluster import PROGRAM, SENDERS, OperatorCluster
 from test_idle_and_batch_workers import replace_in_cluster_file
 
 import tfb
-
-
-class NoSpaceError(Exception):
-    pass
 
 
 @run_on_isolated_host
@@ -48,13 +44,8 @@ def resize_after_closing_producer(directory, is_forked):
     (directory / "is_resized").write_text(str(is_resized()))
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=NoSpaceError, reason="the child keeps its mapping")
-
-
-@pytest.mark.parametrize("is_forked", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_forked", [False, True])
 def test_sender_resize_succeeds_if_only_one_buffer_fits(tmp_path, is_forked):
     resize_after_closing_producer(directory=tmp_path, is_forked=is_forked)
     output = (tmp_path / "resized-sender.log").read_text()
-    if "No space left on device" in output:
-        raise NoSpaceError(output)
     assert (tmp_path / "is_resized").read_text() == "True", output

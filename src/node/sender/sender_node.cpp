@@ -77,6 +77,7 @@ class SenderNode final : SenderOutput {
             .stored_state = store_.load_state(),
             .may_have_lost_state = store_.may_have_lost_state(),
             .restored_key = store_.get_restored_key(),
+            .released_keys = store_.get_released_keys(),
             .journal_memory = journal_file_.get_memory()};
   }
 

@@ -1,5 +1,4 @@
 // Restored, damaged and deleted files of a sender, and producers with another environment.
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include "piece_fixture.h"
@@ -224,18 +223,21 @@ TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunALatePieceOrAStray)
   EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{5, 3}));
 }
 
-// An expected failure: a wrong id that every readout has published is sent like any other.
-TEST_F(PieceIntegrityTest, KnownIssueRestoredKeyIsThatOfASavedStray) {
-  for (const PieceId id : {PieceId{1, 4}, {1, 1'000'000}, {1, 5}}) {
-    std::ignore = producer->publish_piece(id, {});
-  }
-  for (const PublishedPiece& piece : poll_pieces()) {
-    send_piece(piece);
-    finish_piece(piece);
-  }
-  publish_text(6, "queued");
-  const FrameId frame_id = store.emplace(options).get_restored_key().value().frame_id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_id, 5), "1000000");
+TEST_F(PieceIntegrityTest, BufferKeepsTheHighestReleasedKeysOfSavedPieces) {
+  const auto release_piece = [&](FrameId frame_id, Outcome outcome) {
+    std::ignore = producer->publish_piece({1, frame_id}, {});
+    finish_piece(poll_pieces().at(0), outcome);
+    poll_events();
+  };
+  release_piece(1'000'000, Outcome::kSaved);
+  for (FrameId frame_id = 0; frame_id < 100; ++frame_id) release_piece(frame_id, Outcome::kSaved);
+  release_piece(100, Outcome::kMissingPiece);
+  for (const FrameId late_id : {3, 99}) release_piece(late_id, Outcome::kSaved);
+
+  std::vector<FrameKey> expected;
+  for (FrameId frame_id = 85; frame_id < 100; ++frame_id) expected.push_back({1, frame_id});
+  expected.push_back({1, 1'000'000});
+  EXPECT_EQ(store.emplace(options).get_released_keys(), expected);
 }
 
 TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {

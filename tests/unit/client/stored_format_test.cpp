@@ -1,9 +1,10 @@
 // Later releases must keep reading the files in tests/samples.
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include "frame_fixture.h"
 #include "piece_fixture.h"
-#include "shm/buffer_file.h"
+#include "shm/piece_layout.h"
 
 namespace tfb {
 namespace {
@@ -24,6 +25,21 @@ TEST_F(PieceBufferTest, SampleOfVersion1IsRead) {
   EXPECT_EQ(read_text(piece), "sample");
   EXPECT_EQ(convert_to_text(store->load_state()), "state");
   EXPECT_EQ(producer.emplace(directory.get_path()).get_held_pieces().at(0).id.tag, 42);
+}
+
+// An expected failure: version 1 does not record whether a piece without an outcome was sent, so
+// a repeat that no sender has read counts as sent, and gets the outcome of its frame.
+TEST_F(PieceBufferTest, KnownIssueUnreadPieceOfVersion1CountsAsSent) {
+  install_sample("pieces-v1.buffer", buffer_path);
+  overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id),
+                       get_object_bytes(read_boot_id()));
+  {
+    const MappedFile file(buffer_path, O_RDWR, PROT_READ | PROT_WRITE);
+    for (SharedWord& result : PieceLayout(file).results) result.store(0);
+  }
+  store.emplace(options);
+  const PublishedPiece piece = poll_pieces().at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(piece.is_checksum_missing), "is_checksum_missing");
 }
 
 TEST_F(PieceBufferTest, Version1WithPiecesIsUpgradedOnlyAfterItsProducerHasClosedIt) {
