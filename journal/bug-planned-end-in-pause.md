@@ -16,4 +16,7 @@ has gone on, and readouts that see no active run publish nothing. A closed produ
 restart. So one of the two fails, and the first loses no data: the timeout of `--wait` names `--readout-ended`, which
 supplies the missing fact, and `tfb run stop` ends the run too. The changelog has this as an upgrade step.
 
+A second review, by a model, looked for an end that can be undone, like a provisional one. The next `run start` makes that final,
+and `--wait` must not return before the frames have their outcomes, so it fails the second history too.
+
 **Test.** `test_planned_end_whose_last_ids_no_readout_publishes_is_reached` is expected to fail.

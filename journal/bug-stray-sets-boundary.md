@@ -31,8 +31,8 @@ the first history of each, and the named test requires the answer to the second.
 | 0, 1, 2, then X far ahead, and the run is stopped | The run ends at X + 1 | X is a stray, which must not set the end. Since `total` is the number of the run's ids, that would add X drops | `SavedStrayDoesNotMoveTheEnd` |
 | 77, then 5000 and its successors | The run starts at 77 | 77 is a stray, which must add no drops | `StrayDoesNotSetTheStart` |
 | One id X, and then nothing | The start is X after 1.7 s | X is a stray above the real ids, which the senders would discard as outside the run | The same |
-| Nothing for a time, before `--include` | They all stall, so the boundary is above the ids of that time | The detector pauses with its counter, so such a boundary leaves the sender out for as long again | `InclusionAfterAPauseBeginsAtTheNextFrame` |
+| Nothing for over 1.7 s, before `--include` | They all stall, so the boundary is above the ids of that time | The detector pauses with its counter, so such a boundary leaves the sender out for as long again | `InclusionAfterAPauseBeginsAtTheNextFrame` |
 
-In the first three, the chosen answer loses nothing: the frame is delivered, and the report has it in `saved_beyond_end` and
+Simulator seed 100,456 is the first row, and 200,754 the second. In the first three, the chosen answer loses nothing: the frame is delivered, and the report has it in `saved_beyond_end` and
 `released_beyond_end`. The other answer loses frames, or reports up to 2^64 that never existed. For the same reason, the
 simulator's checker lets the end lie below a saved id that the detector has not generated, and only below such an id.

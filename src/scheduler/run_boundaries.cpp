@@ -131,7 +131,7 @@ FrameId RunBoundaries::extend_start(FrameId frame_id) const {
 }
 
 FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> reached_id,
-                                     std::optional<FrameId> majority_id) const {
+                                     std::optional<FrameId> majority_id, FrameId drop_limit) const {
   OutcomeRanges known = state_.history.ranges;
   for (const auto& [frame_id, frame] : tracker_.get_frames()) {
     const bool has_majority = has_most_pieces(frame_id, frame);
@@ -139,12 +139,8 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
     known.fill_range(state_.get_run(frame_id).run_id, {frame_id, frame_id},
                      has_majority ? Outcome::kSaved : Outcome::kMissingPiece);
   }
-  // A skip or an overflow drops its frame ahead of the other readouts, whose pieces are then gone.
-  const FrameId usual_gap =
-      add_frames(position_.estimate_usual_gap(), count_frames_in(timing_.drop_margin));
-  // There is no frame rate while every frame is skipped.
-  const FrameId skew_count = std::max<FrameId>(usual_gap, ReadoutPosition::kConfirmationCount);
-  const FrameId drop_limit = reached_id ? add_frames(*reached_id, skew_count) : UINT64_MAX;
+  const FrameId usual_gap = position_.estimate_usual_gap();
+  const FrameId max_gap = estimate_max_gap();
   const std::optional<FrameId> live_id = reached_id ? majority_id : find_live_frame_id(run);
   const std::optional<FrameId> newest_id = position_.get_newest_frame_id();
   const bool is_start_open = state_.is_run_start_open && run.run_id == state_.run.run_id;
@@ -161,7 +157,8 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
       // While the others are down, the remaining readouts alone confirm a jump.
       const bool is_confirmed = live_id >= first && live_id <= last + 1 &&
                                 *live_id - first + 1 >= ReadoutPosition::kConfirmationCount;
-      if (gap == 0 || is_passed || is_confirmed)
+      const bool is_usual_step = gap < usual_gap && live_id >= first;
+      if (gap == 0 || is_passed || is_confirmed || is_usual_step)
         end = std::max(end, std::min(last + 1, drop_limit));
       continue;
     }
@@ -174,9 +171,36 @@ FrameId RunBoundaries::find_position(const RunInfo& run, std::optional<FrameId> 
     const bool must_stay = !reached_id || state_.history.ranges.find_outcome({run.run_id, first});
     const bool is_plausible =
         is_isolated ? is_near && is_current && must_stay : is_current || (is_near && !reached_id);
-    if (gap <= usual_gap || is_plausible) end = last + 1;
+    if (gap <= max_gap || is_plausible) end = last + 1;
   }
   return std::min(end, run.end_frame_id.value_or(end));
+}
+
+FrameId RunBoundaries::estimate_max_gap() const {
+  return add_frames(position_.estimate_usual_gap(), count_frames_in(timing_.drop_margin));
+}
+
+// A skip or an overflow drops its frame ahead of the other readouts, whose pieces are then gone.
+// Readouts that have stood still for the drop age have no such piece on its way.
+FrameId RunBoundaries::find_drop_limit(const std::vector<SenderId>& senders,
+                                       std::optional<FrameId> reached_id) const {
+  std::vector<FrameTracker::Readout> readouts;
+  for (const SenderId id : senders) {
+    if (state_.run.contains_sender(id)) readouts.push_back(tracker_.get_readout(id));
+  }
+  if (!reached_id) {
+    const auto has_not_begun = [](const FrameTracker::Readout& readout) {
+      return readout.report_time != kLongAgo && readout.publish_time == kLongAgo;
+    };
+    return !readouts.empty() && std::ranges::all_of(readouts, has_not_begun) ? 0 : UINT64_MAX;
+  }
+  const bool is_paused = std::ranges::all_of(readouts, [&](const FrameTracker::Readout& readout) {
+    return readout.advance_time < now_ - timing_.get_drop_age();
+  });
+  // There is no frame rate while every frame is skipped.
+  const FrameId skew_count =
+      std::max<FrameId>(estimate_max_gap(), ReadoutPosition::kConfirmationCount);
+  return add_frames(*reached_id, is_paused ? 1 : skew_count);
 }
 
 std::vector<SenderId> RunBoundaries::select_reporting_senders(std::vector<SenderId> senders,
@@ -195,7 +219,8 @@ std::optional<FrameId> RunBoundaries::find_live_frame_id(const RunInfo& run) con
 std::optional<FrameId> RunBoundaries::find_last_saved_frame_id(const RunInfo& run) const {
   const auto& spans = state_.history.ranges.spans;
   const auto reached_id = tracker_.find_reached_frame_id(run.senders);
-  const FrameId end = find_position(run, reached_id, reached_id);
+  const FrameId end =
+      find_position(run, reached_id, reached_id, find_drop_limit(run.senders, reached_id));
   for (auto entry = std::make_reverse_iterator(spans.lower_bound({run.run_id, end}));
        entry != spans.rend() && entry->first >= FrameKey{run.run_id, run.first_frame_id}; ++entry) {
     if (entry->second.outcome == Outcome::kSaved) return entry->second.last;
@@ -241,13 +266,20 @@ ContinueRun RunBoundaries::plan_continuation(RunId run_id, std::vector<SenderId>
     if (2 * std::ranges::count_if(group, is_in_run) > std::ranges::count_if(senders, is_in_run))
       majority_id = std::max(majority_id, frame_id);
   }
-  const FrameId position = find_position(next, reached_id, majority_id);
+  const FrameId drop_limit = find_drop_limit(senders, reached_id);
+  FrameId position = find_position(next, reached_id, majority_id, drop_limit);
   if (std::ranges::includes(next.senders, senders)) {
     next.first_frame_id = find_exclusion_boundary(position, senders);
   } else {
+    // The readouts may not have reached the boundary of an earlier inclusion.
+    const std::vector<RunInfo>& runs = state_.run_catalog.stopping_runs;
+    for (auto run = runs.rbegin(); run != runs.rend() && position == run->end_frame_id; ++run) {
+      position = find_position(*run, reached_id, majority_id, drop_limit);
+    }
     // An included sender rejects its pieces until it has the decision, which one failover may
     // delay. Its readout, which may wait for the run, gets the same time again.
-    next.first_frame_id = add_frames(position, count_frames_in(2 * timing_.drop_margin));
+    next.first_frame_id = std::max(next.first_frame_id,
+                                   add_frames(position, count_frames_in(2 * timing_.drop_margin)));
   }
   next.run_id = run_id;
   next.state = RunState::kRunning;

@@ -25,7 +25,7 @@ class RunBoundaries {
   // Returns one past the highest frame id that most senders had, or that follows such an id without
   // a gap. Stray ids and one sender's wrong ids thus add no other ids to the run.
   FrameId find_end_frame_id(const RunInfo& run) const {
-    return find_position(run, std::nullopt, std::nullopt);
+    return find_position(run, std::nullopt, std::nullopt, UINT64_MAX);
   }
   // Returns the highest saved frame of `run` that is no stray.
   std::optional<FrameId> find_last_saved_frame_id(const RunInfo& run) const;
@@ -51,10 +51,16 @@ class RunBoundaries {
   bool has_start_timed_out() const;
   FrameId extend_start(FrameId frame_id) const;
   // The readouts' position in `run`: one past their last id. With `reached_id`, the latest id of
-  // the readouts that go on, it takes no frame ahead of them but those that clock skew explains.
+  // the readouts that go on, it takes no minority's frame ahead of them, and no drop from
+  // `drop_limit` on.
   // It passes a gap before incomplete frames only up to `majority_id`, which most of them have.
   FrameId find_position(const RunInfo& run, std::optional<FrameId> reached_id,
-                        std::optional<FrameId> majority_id) const;
+                        std::optional<FrameId> majority_id, FrameId drop_limit) const;
+  // One past the dropped ids that may be frames of the readouts of `senders`.
+  FrameId find_drop_limit(const std::vector<SenderId>& senders,
+                          std::optional<FrameId> reached_id) const;
+  // The position's tolerance for ids that the readouts leave out, or have not reported yet.
+  FrameId estimate_max_gap() const;
   std::vector<SenderId> select_reporting_senders(std::vector<SenderId> senders,
                                                  Duration max_age) const;
   // The latest id of most senders that still report, if they are at least half of the run's.

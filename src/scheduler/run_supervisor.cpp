@@ -206,8 +206,31 @@ bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint
   return can_continue_run(state_) &&
          (std::cmp_greater_equal(2 * backlog_count, state_.run.senders.size()) ||
           (continuation->excluded_patterns.empty() &&
-           is_position_stale(state_.run, tracker_, timing_, now)) ||
+           (must_defer_inclusion(*continuation, now) ||
+            is_position_stale(state_.run, tracker_, timing_, now))) ||
           (state_.is_run_start_open && get_boundaries(now).can_start_move_down()));
+}
+
+// A stall of all readouts looks like a pause, but puts the position in the past. So an inclusion
+// waits until the stall's first frames are at their deadline, by when the readouts have caught up.
+// It waits only once, because a detector with bursts pauses all the time.
+bool RunSupervisor::must_defer_inclusion(const ContinueRunRequest& request, TimePoint now) {
+  TimePoint publish_time = kLongAgo;
+  bool is_inclusion = false;
+  for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+    const auto id = static_cast<SenderId>(index);
+    if (state_.run.contains_sender(id)) {
+      publish_time = std::max(publish_time, tracker_.get_readout(id).publish_time);
+    } else {
+      is_inclusion |= request.selects_sender(state_.senders[index].profile.name, false);
+    }
+  }
+  if (!is_inclusion) return false;
+  if (now - timing_.frame_deadline > inclusion_time_ && publish_time < now - timing_.drop_margin &&
+      tracker_.estimate_frame_rate_hz(now) * to_seconds(now - publish_time) > kMissedPeriodCount) {
+    inclusion_time_ = publish_time + timing_.frame_deadline;
+  }
+  return now < inclusion_time_;
 }
 
 // The end needs reports from the request's round. After the drop age, none of the pieces

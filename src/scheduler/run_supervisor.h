@@ -17,12 +17,13 @@ class RunSupervisor {
 
   // Call before Leader::advance_time, which would drop the frames before an open start.
   void advance_time(TimePoint now);
-  // True if the frame ids that `command` depends on are not known yet. That ends within the drop
-  // age, if the command is repeated meanwhile.
+  // True if the frame ids that `command` depends on are not known yet. That ends within the frame
+  // deadline, if the command is repeated meanwhile.
   bool must_defer_command(const OperatorCommand& command, TimePoint now);
 
  private:
   bool must_defer_stop(const StopRunRequest& request, TimePoint now);
+  bool must_defer_inclusion(const ContinueRunRequest& request, TimePoint now);
   void confirm_provisional_end(TimePoint now);
   void exclude_failed_senders(TimePoint now);
   RunBoundaries get_boundaries(TimePoint now) const { return {state_, tracker_, timing_, now}; }
@@ -38,6 +39,7 @@ class RunSupervisor {
   TimePoint check_time_ = kLongAgo;
   TimePoint first_stop_time_ = kLongAgo;  // When the deferred stop was first requested.
   TimePoint latest_stop_time_ = kLongAgo;
+  TimePoint inclusion_time_ = kLongAgo;  // Until when inclusions wait for a stall of all readouts.
   TimePoint provisional_time_ = kNever;  // Since when the run is stopped at a provisional end.
 };
 

@@ -85,10 +85,12 @@ def test_provisional_end_omits_the_frames_after_the_stop(operator_cluster, produ
     require_bound(report["end_frame_id"] == 10, report)
 
 
-@mark_open_bug("a stall of all readouts looks like a pause of the detector")
+@mark_open_bug(
+    "a stall of all readouts beyond the frame deadline looks like a pause of the detector"
+)
 def test_inclusion_begins_above_the_frames_of_a_stall(operator_cluster, producers):
     save_frames(producers, range(10))
     operator_cluster.run_json("run", "restart", "--exclude", SENDERS[1])
-    time.sleep(1)  # The detector takes the frames 10 to 109, which the readout has not published.
+    time.sleep(2)  # The detector takes the frames 10 to 209, which the readout has not published.
     run = operator_cluster.run_json("run", "restart", "--include", SENDERS[1])["run"]
-    require_bound(run["first_frame_id"] > 109, run)
+    require_bound(run["first_frame_id"] > 209, run)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger_checker.h"
 #include "operator_client.h"
 #include "sender_host.h"
 
@@ -74,9 +75,10 @@ void Detector::stop_run() {
 }
 
 void Detector::request_stop(const StopRunRequest& request) {
-  repeat_until_done(context_, {"stop run", request}, [this, request] {
-    wait_until_stopped(request, context_.environment.get_time());
-  });
+  const bool is_planned = request.last_frame_id && !request.has_readout_ended;
+  repeat_until_done(
+      context_, {is_planned ? "plan end" : kFinalStopDescription, request},
+      [this, request] { wait_until_stopped(request, context_.environment.get_time()); });
 }
 
 void Detector::restart_run(Duration delay) {

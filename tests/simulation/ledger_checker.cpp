@@ -78,6 +78,7 @@ void LedgerChecker::check_event(const RunChanged& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: run {} is {}, frame ids [{}, {})",
                            info.run_id, kRunStateNames[to_integer(info.state)], info.first_frame_id,
                            info.end_frame_id.value_or(UINT64_MAX));
+  if (info.state == RunState::kRunning) is_end_final_ = false;
   RunHistory& run = history_.runs[info.run_id];
   run.parts[info.run_id] = info;
   run.info = run.parts.rbegin()->second;
@@ -142,11 +143,13 @@ void LedgerChecker::check_event(const RunContinued& event) {
     return is_outside;
   });
   const bool is_before_planned_end =
-      run.info.state == RunState::kStopping && boundary < run.info.end_frame_id;
+      run.info.state == RunState::kStopping && !is_end_final_ && boundary < run.info.end_frame_id;
+
   require_property(
       (run.info.state == RunState::kRunning || is_before_planned_end) &&
           run.info.run_id == event.previous_run_id && !run.parts.contains(event.run.run_id) &&
-          run.saved_end_frame_id <= event.run.first_frame_id,
+          boundary >= run.parts.at(event.previous_run_id).first_frame_id &&
+          !event.run.senders.empty() && run.saved_end_frame_id <= boundary,
       "ledger: run {} cannot continue run {}", event.run.run_id, event.previous_run_id);
 }
 
@@ -324,6 +327,7 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
 
 void LedgerChecker::check_event(const OperatorCommandLogged& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: command {}", event.description);
+  is_end_final_ |= event.description == kFinalStopDescription;
 }
 
 void LedgerChecker::check_event(const ConditionObserved& event) {

@@ -7,6 +7,9 @@
 
 namespace tfb::simulation {
 
+// Of a stop command after which the end is not merely planned.
+inline constexpr const char* kFinalStopDescription = "stop run";
+
 class LedgerChecker {
  public:
   LedgerChecker(Environment& environment, const Scenario& scenario, History& history)
@@ -60,6 +63,7 @@ class LedgerChecker {
   const Scenario& scenario_;
   History& history_;
   std::vector<std::uint64_t> record_hashes_;
+  bool is_end_final_ = false;  // Of the latest run, by a logged command.
   std::uint64_t term_ = 0;
   AttemptId last_attempt_{};
 };

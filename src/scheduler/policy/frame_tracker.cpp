@@ -43,6 +43,7 @@ void FrameTracker::restore_position(TimePoint now) {
   runs.push_back(state_.run);
   FrameId start = settled_end_ = runs.front().first_frame_id;
   std::vector<FrameId> frame_ids;
+  std::vector<FrameId> settled_ids;  // Complete frames since the last two adjacent ones.
   const auto& spans = state_.history.ranges.spans;
   for (const RunInfo& run : runs) {
     for (auto entry = spans.lower_bound({run.run_id, run.first_frame_id});
@@ -52,6 +53,9 @@ void FrameTracker::restore_position(TimePoint now) {
       if (first == settled_end_) {
         settled_end_ = last + 1;
         if (implies_all_pieces(outcome) || outcome == Outcome::kUnknown) start = settled_end_;
+        if (!implies_all_pieces(outcome)) continue;
+        if (first < last) settled_ids.clear();
+        settled_ids.push_back(last);
       } else if (implies_all_pieces(outcome) && state_.newest_frame.run_id == run.run_id &&
                  first <= state_.newest_frame.frame_id) {
         const FrameId count = std::min<FrameId>(last - first, ReadoutPosition::kConfirmationCount);
@@ -63,7 +67,7 @@ void FrameTracker::restore_position(TimePoint now) {
     if (!frame.is_saved) frame_ids.push_back(key.frame_id);
   }
   std::ranges::sort(frame_ids);
-  position_ = ReadoutPosition(timing_.get_drop_age());
+  position_ = ReadoutPosition(timing_.get_drop_age(), settled_ids);
   position_.set_start(start);
   for (const FrameId id : frame_ids) position_.record_frame(id, kLongAgo, now);
 }
@@ -137,6 +141,8 @@ void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   Readout& readout = readouts_.at(to_integer(status.sender_id));
   if (!status.has_unreported_pieces) readout.report_time = now;
   if (!status.latest_piece) return;
+  if (readout.publish_time == kLongAgo || readout.latest_frame_id != status.latest_piece->frame_id)
+    readout.advance_time = now;
   readout.latest_frame_id = status.latest_piece->frame_id;
   readout.is_latest_piece_isolated = status.is_latest_piece_isolated;
   readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);

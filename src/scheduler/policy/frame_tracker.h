@@ -32,6 +32,8 @@ class FrameTracker {
   struct Readout {
     FrameId latest_frame_id = 0;
     TimePoint publish_time = kLongAgo;
+    // When this leader saw latest_frame_id change. An overflow range has no publish_time.
+    TimePoint advance_time = kLongAgo;
     Duration skip_duration{};          // See SenderStatus.
     TimePoint report_time = kLongAgo;  // Of its sender's latest status that left no backlog.
     bool is_latest_piece_isolated = false;

@@ -1,6 +1,7 @@
 #include "scheduler/policy/readout_position.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -12,7 +13,27 @@ constexpr FrameId kUsualGapFactor = 4;
 // The median of this many steps is not that of a single jump. Nor are two equal steps.
 constexpr std::size_t kMinStepCount = 3;
 
+// From the last steps between the ascending ids of `frames`, if there are enough.
+template <typename Frames, typename Projection>
+std::optional<FrameId> estimate_gap(const Frames& frames, Projection get_id) {
+  std::vector<FrameId> steps;
+  for (std::size_t index = frames.size();
+       index > 1 && steps.size() < ReadoutPosition::kConfirmationCount; --index) {
+    steps.push_back(std::invoke(get_id, frames[index - 1]) -
+                    std::invoke(get_id, frames[index - 2]));
+  }
+  const bool is_regular = steps.size() == 2 && steps[0] == steps[1];
+  if (steps.size() < kMinStepCount && !is_regular) return std::nullopt;
+  std::ranges::sort(steps);
+  return kUsualGapFactor *
+         std::min(steps[(steps.size() - 1) / 2], kMaxFrameId / (2 * kUsualGapFactor));
+}
+
 }  // namespace
+
+ReadoutPosition::ReadoutPosition(Duration drop_age, std::span<const FrameId> earlier_ids)
+    : drop_age_(drop_age),
+      earlier_gap_(estimate_gap(earlier_ids, std::identity()).value_or(kUsualGapFactor)) {}
 
 void ReadoutPosition::set_start(FrameId frame_id) {
   passed_id_ = frame_id;
@@ -63,16 +84,7 @@ TimePoint ReadoutPosition::get_first_arrival_time() const {
 }
 
 FrameId ReadoutPosition::estimate_usual_gap() const {
-  std::vector<FrameId> steps;
-  for (std::size_t index = arrivals_.size(); index > 1 && steps.size() < kConfirmationCount;
-       --index) {
-    steps.push_back(arrivals_[index - 1].frame_id - arrivals_[index - 2].frame_id);
-  }
-  const bool is_regular = steps.size() == 2 && steps[0] == steps[1];
-  if (steps.size() < kMinStepCount && !is_regular) return kUsualGapFactor;
-  std::ranges::sort(steps);
-  return kUsualGapFactor *
-         std::min(steps[(steps.size() - 1) / 2], kMaxFrameId / (2 * kUsualGapFactor));
+  return estimate_gap(arrivals_, &Arrival::frame_id).value_or(earlier_gap_);
 }
 
 double ReadoutPosition::estimate_frame_rate_hz(Duration min_duration, TimePoint now) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "base/time.h"
 #include "protocol/run_catalog.h"
@@ -26,7 +27,8 @@ class ReadoutPosition {
   // After any gap, this many ascending ids do.
   static constexpr std::size_t kConfirmationCount = 16;
 
-  explicit ReadoutPosition(Duration drop_age) : drop_age_(drop_age) {}
+  // `earlier_ids` ascend. They give the usual gap until enough frames are recorded.
+  explicit ReadoutPosition(Duration drop_age, std::span<const FrameId> earlier_ids = {});
 
   // Moves the position up to `frame_id` without evidence, and forgets the lower ids.
   void set_start(FrameId frame_id);
@@ -54,6 +56,7 @@ class ReadoutPosition {
   };
 
   Duration drop_age_;
+  FrameId earlier_gap_;
   FrameId passed_id_ = 0;
   // Ids and times ascend: a lower id removes the higher ones before it.
   std::deque<Arrival> arrivals_;

@@ -8,15 +8,6 @@ namespace {
 
 class OpenRunBugsTest : public RunTest {
  protected:
-  // Readout 0 publishes 500 further ids while the detector pauses. Returns the boundary.
-  FrameId exclude_readout_that_runs_ahead() {
-    for (FrameId offset = 0; offset < 500; ++offset) publish_piece(0, next_frame_id_ + offset);
-    pause_detector(3s);
-    const CommandResult result = exclude_sender(0);
-    EXPECT_EQ(result.status, CommandStatus::kDone);
-    return result.run.first_frame_id;
-  }
-
   void set_senders_up(bool is_up) {
     for (Source& source : sources_) source.is_up = is_up;
   }
@@ -31,38 +22,16 @@ class OpenRunBugsTest : public RunTest {
   }
 };
 
-TEST_F(OpenRunBugsTest, KnownIssueWrongIdsBeforeTheFirstFrameSetTheBoundary) {
-  start_run(4);
-  const FrameId boundary = exclude_readout_that_runs_ahead();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
-}
-
-TEST_F(OpenRunBugsTest, KnownIssueExclusionInAPauseSkipsIdsOfAReadoutThatRanAhead) {
-  start_run(4);
-  advance_by(1s);
-  const FrameId boundary = exclude_readout_that_runs_ahead();
-  EXPECT_LE(boundary, next_frame_id_ + ReadoutPosition::kConfirmationCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
-}
-
-TEST_F(OpenRunBugsTest, KnownIssueConcurrentInclusionsAddUpTheirDelays) {
-  start_run(5);
-  execute_request(ContinueRunRequest{kRunId, {}, {"2", "3", "4"}});
+TEST_F(OpenRunBugsTest, KnownIssueExclusionJustAfterAnInclusionWaitsForItsBoundary) {
+  start_run(3);
+  exclude_sender(2);
   advance_by(2s);
-  for (const char* name : {"2", "3", "4"}) {
-    ASSERT_EQ(execute_request(ContinueRunRequest{kRunId, {}, {}, {name}}).status,
-              CommandStatus::kDone);
-  }
-  const Duration delay = static_cast<int>(get_run().first_frame_id - next_frame_id_) * kFramePeriod;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 1s), "delay");
-}
-
-TEST_F(OpenRunBugsTest, KnownIssueStopOmitsSparseIdsOfAnOutage) {
-  publish_sparse_ids_into_outage();
-  set_senders_up(true);
-  pause_detector(4s);
-  const FrameId end = execute_request(StopRunRequest{}).run.end_frame_id.value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, next_frame_id_ - id_step_ + 1), "end");
+  const FrameId inclusion_id =
+      execute_request(ContinueRunRequest{kRunId, {}, {}, {"2"}}).run.first_frame_id;
+  sources_[1].is_up = false;
+  const FrameId boundary = exclude_sender(1).run.first_frame_id;
+  EXPECT_LE(boundary, inclusion_id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
 }
 
 TEST_F(OpenRunBugsTest, KnownIssueProvisionalEndOmitsSparseIdsOfAnOutage) {

@@ -1,0 +1,47 @@
+#include <gtest/gtest.h>
+
+#include "ledger_checker.h"
+#include "process.h"
+
+namespace tfb::simulation {
+namespace {
+
+class UnusedHost : public Host {
+ public:
+  using Host::Host;
+  void wipe_disk() override {}
+  void restore_disk_copy() override {}
+  void save_disk_copy() override {}
+
+ private:
+  std::unique_ptr<Process> create_process() override { return nullptr; }
+  void handle_power_loss() override {}
+};
+
+// A run with the frame ids [10, 100) is stopped by a command, and then continued.
+void check_continuation(const char* stop_description, FrameId boundary) {
+  Environment environment(1, TraceLevel::kNone);
+  const Scenario scenario;
+  History history;
+  const std::vector senders{SenderId{0}};
+  const std::vector<LedgerRecord> records{
+      {{}, RunChanged{{1, RunState::kRunning, 10, {}, senders}}},
+      {{}, OperatorCommandLogged{stop_description}},
+      {{}, RunChanged{{1, RunState::kStopping, 10, 100, senders}}},
+      {{}, RunContinued{1, {2, RunState::kRunning, boundary, {}, senders}}}};
+  LedgerChecker(environment, scenario, history)
+      .check_records(UnusedHost(environment, "replica", 0s), 0, records);
+}
+
+TEST(ContinuationCheckerTest, AcceptsABoundaryOnlyWithinAPlannedRange) {
+  EXPECT_NO_THROW(check_continuation("plan end", 99));
+  EXPECT_THROW(check_continuation("plan end", 100), Violation);
+  EXPECT_THROW(check_continuation("plan end", 9), Violation);
+}
+
+TEST(ContinuationCheckerTest, RefusesAnyBoundaryAfterAFinalStop) {
+  EXPECT_THROW(check_continuation(kFinalStopDescription, 99), Violation);
+}
+
+}  // namespace
+}  // namespace tfb::simulation
