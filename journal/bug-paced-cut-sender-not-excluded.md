@@ -15,15 +15,15 @@ a model, saw healthy senders excluded. So such an attempt is no evidence until h
 With 3 of 8 senders cut, hardly any attempt got that far, and a third tester, a model, saw no exclusion in 30 s. So the pieces of
 all attempts since the first stall count together: once half of the senders have delivered one, every stalled attempt is evidence.
 
-**Cost.** The time counts only from then. If the other links fail as well before a frame is saved, that evidence is stale until
-their pieces are overdue.
+**Cost.** The time counts only from then. That evidence could become [stale](bug-staged-cut-excludes-sender.md).
 
 **Tests.** `ExclusionTest.PiecesThatAreStillPacedDoNotHideACutDataPath`, `SharedCutOfPacedPiecesExcludesNobody`,
 `CutMinorityIsExcludedAlthoughEveryAttemptStallsEarly` and `CutMajorityIsNotExcludedAlthoughTheOthersDeliver`.
 
-**Open.** An attempt accuses only the senders that were overdue first, and each continuation starts the count again. So with a
-delay of 3 s, those three were excluded one by one, the last after 10 and 14 s in two runs.
-`KnownIssueCutSendersOfPacedFramesAreExcludedOneByOne` is expected to fail.
+**Several cut senders** were then excluded one by one, the last after 9 to 18 s with a delay of 3 s (five runs with 3 or 4 cut
+senders): each continuation started the count again, and hid the attempts of the previous run. Neither does now, and the last
+went after 4.1 to 7.2 s. A sender's time still begins only when it is the first overdue one of two attempts, because an earlier
+start would count time without evidence. `CutSendersOfPacedFramesAreExcludedTogether` shows it, with the rotating order of real pieces.
 
 **Open.** Until the exclusion, 36 to 73% of the tester's drops named all senders. By reading, a frame without an attempt names the
 senders whose pieces are missing most often, and paced pieces count as missing too. No fix was attempted.

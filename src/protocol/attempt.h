@@ -52,6 +52,8 @@ struct AssemblyProgress {
   std::vector<SenderId> missing_senders;  // Those without a complete, verified piece.
   std::vector<SenderId> overdue_senders;  // Those whose next byte is overdue; ascending.
   bool exceeds_declared_rate = false;     // Grants have shown that the link is faster.
+  // While a piece is overdue: the missing ones that have begun and are on time; ascending.
+  std::vector<SenderId> progressing_senders;
 };
 
 // The location of one verified piece in its slot.

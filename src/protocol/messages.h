@@ -115,6 +115,7 @@ struct SlotReport {
   std::optional<ProgressForecast> forecast;  // With kBuilding, once the frame is complete.
   std::vector<SenderId> overdue_senders;     // Reported only if they have stalled the attempt.
   bool exceeds_declared_rate = false;        // See AssemblyProgress.
+  std::vector<SenderId> progressing_senders;  // The same; reported only with a stall.
 };
 
 struct ReceiverReport {

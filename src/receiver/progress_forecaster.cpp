@@ -189,10 +189,14 @@ void ProgressForecaster::add_forecasts(std::vector<SlotReport>& slots, TimePoint
   record_progress(slots, now);
   for (SlotReport& slot : slots) {
     slot.overdue_senders.clear();
+    std::vector<SenderId> progressing_senders = std::exchange(slot.progressing_senders, {});
     const auto entry = attempts_.find(slot.attempt);
     if (entry == attempts_.end() || slot.status != SlotStatus::kBuilding) continue;
     const Attempt& attempt = entry->second;
-    if (attempt.is_stalled) slot.overdue_senders = attempt.overdue_senders;
+    if (attempt.is_stalled) {
+      slot.overdue_senders = attempt.overdue_senders;
+      slot.progressing_senders = std::move(progressing_senders);
+    }
     slot.forecast = {attempt.is_stalled, to_microseconds(attempt.milestone_time - now),
                      to_microseconds(attempt.end_time - now)};
   }

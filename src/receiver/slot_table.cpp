@@ -619,7 +619,8 @@ std::vector<SlotReport> SlotTable::create_reports() {
     if (slot.state == State::kBuilding) progress = output_.get_progress(slot.attempt);
     reports.push_back({slot.key, slot.attempt, *status, progress.received_bytes,
                        std::move(progress.missing_senders), std::nullopt,
-                       std::move(progress.overdue_senders), progress.exceeds_declared_rate});
+                       std::move(progress.overdue_senders), progress.exceeds_declared_rate,
+                       std::move(progress.progressing_senders)});
   }
   return reports;
 }

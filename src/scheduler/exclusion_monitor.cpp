@@ -8,6 +8,7 @@ std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
   const Duration elapsed =
       std::min(now - std::exchange(check_time_, now), 2 * timing_.stall_timeout);
   const std::vector<SenderId>& senders = state_.run.senders;
+  const TimePoint previous_delivery_time = delivery_time_;
   const std::vector<Evidence> evidence = collect_evidence(now);
   std::erase_if(failures_,
                 [&](const auto& entry) { return !state_.run.contains_sender(entry.first); });
@@ -58,13 +59,15 @@ std::map<SenderId, Duration> ExclusionMonitor::update_failures(TimePoint now) {
       durations[id] = failure.piece_duration =
           std::min(failure.piece_duration + elapsed, tracker_.get_readout(id).skip_duration);
     }
-    // The time between two attempts counts only if the second one stalls too.
-    failure.unconfirmed_duration =
-        found.has_cut_paths ? failure.unconfirmed_duration + elapsed : 0ns;
+    // The time after a stall counts once other pieces have arrived since, and this sender has then
+    // stalled another attempt.
+    const TimePoint start_time = std::max(previous_delivery_time, failure.path.start_time);
+    if (start_time < delivery_time_ && start_time > delivery_time_ - timing_.get_drop_age())
+      failure.path.unconfirmed_duration += delivery_time_ - start_time;
     if (!found.has_cut_paths) continue;
     if (failure.stall_time == now)
-      failure.path_duration += std::exchange(failure.unconfirmed_duration, {});
-    durations[id] = std::max(durations[id], failure.path_duration);
+      failure.path.duration += std::exchange(failure.path.unconfirmed_duration, {});
+    durations[id] = std::max(durations[id], failure.path.duration);
   }
   return durations;
 }
@@ -120,20 +123,17 @@ void ExclusionMonitor::find_omissions(std::vector<Evidence>& evidence, TimePoint
 
 void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint now) {
   const std::uint64_t saved_count = state_.counters.outcome_counts.at(to_integer(Outcome::kSaved));
-  const bool has_saved_frame = std::exchange(saved_count_, saved_count) != saved_count;
   // The count restarts with each run, but the fault may outlast an exclusion.
-  if (has_saved_frame && saved_count > 0) {
-    stall_position_.reset();
-    delivering_senders_.clear();
-  }
-  std::erase_if(delivering_senders_, [&](SenderId id) { return !state_.run.contains_sender(id); });
-  const bool is_half_delivering = 2 * delivering_senders_.size() >= state_.run.senders.size();
+  const bool has_saved_frame =
+      std::exchange(saved_count_, saved_count) != saved_count && saved_count > 0;
+  if (has_saved_frame) stall_position_.reset();
+  const auto is_excluded = [&](SenderId id) { return !state_.run.contains_sender(id); };
+  std::erase_if(delivering_senders_, is_excluded);
+  const TimePoint previous_delivery_time = delivery_time_;
   std::map<SenderId, std::set<ReceiverId>> stalled_receivers;
-  std::size_t attempt_count = 0;
-  std::map<SenderId, std::size_t> missing_counts;
-  for (auto entry = state_.frames.lower_bound({state_.run.run_id, 0});
-       entry != state_.frames.end() && entry->first.run_id == state_.run.run_id; ++entry) {
-    const FrameRecord& frame = entry->second;
+  std::set<SenderId> arrived_senders;
+  // After an exclusion, the attempts are still those of the previous run.
+  for (const auto& [key, frame] : state_.frames) {
     if (frame.is_saved || frame.is_incomplete() || !frame.receiver_id ||
         farm_.get_receiver_liveness(state_, *frame.receiver_id, now) != Liveness::kUp) {
       continue;
@@ -141,21 +141,23 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     const std::vector<SlotReport>& slots = farm_.get_receiver(*frame.receiver_id).report.slots;
     const auto slot = std::ranges::find(slots, frame.attempt, &SlotReport::attempt);
     if (slot == slots.end() || !slot->forecast || !slot->forecast->is_stalled) continue;
-    record_arrivals(*slot);
-    // Until half of the senders deliver, a few overdue pieces may be the first of a shared fault.
-    const std::size_t missing_count = slot->missing_senders.size();
-    if (!is_half_delivering && 2 * missing_count > state_.run.senders.size() &&
-        !slot->overdue_senders.empty() && slot->overdue_senders.size() < missing_count) {
-      continue;
-    }
-    ++attempt_count;
-    for (const SenderId id : slot->missing_senders) ++missing_counts[id];
     // The pieces that are paced and on time are missing too.
-    for (const SenderId id :
-         slot->overdue_senders.empty() ? slot->missing_senders : slot->overdue_senders) {
-      stalled_receivers[id].insert(*frame.receiver_id);
-    }
+    const std::vector<SenderId>& overdue_senders =
+        slot->overdue_senders.empty() ? slot->missing_senders : slot->overdue_senders;
+    std::vector<SenderId> arrivals = slot->progressing_senders;
+    std::ranges::set_difference(state_.run_senders.at(key.run_id), slot->missing_senders,
+                                std::back_inserter(arrivals));
+    std::erase_if(arrivals, is_excluded);
+    record_arrivals(frame.attempt, arrivals, overdue_senders, now);
+    stall_time_ = now;
+    arrived_senders.insert(arrivals.begin(), arrivals.end());
+    for (const SenderId id : overdue_senders) stalled_receivers[id].insert(*frame.receiver_id);
   }
+  if (!is_stall_current(stall_time_, now)) idle_time_ = now;
+  // Attempts have stalled for long without a sign that half of the senders work.
+  const bool has_shared_fault_ended =
+      delivery_time_ > previous_delivery_time &&
+      std::max(previous_delivery_time, idle_time_) < now - timing_.get_drop_age();
   // The few receivers that a sender does not reach are then the only ones with a free slot.
   const bool is_blocked = is_farm_blocked();
   // The fault of a single path may be the receiver's.
@@ -166,31 +168,42 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
       std::ranges::count_if(state_.receivers, is_usable) > 1 ? 2 : 1;
   for (const SenderId id : state_.run.senders) {
     Failure& failure = failures_[id];
-    if (has_saved_frame || is_blocked || missing_counts[id] < attempt_count) {
-      failure.path_duration = {};
-      failure.receiver_ids.clear();
+    if (has_saved_frame || is_blocked || has_shared_fault_ended ||
+        arrived_senders.contains(id)) {
+      failure.path = {};
       continue;
     }
     for (const ReceiverId receiver_id : stalled_receivers[id]) {
       failure.stall_time = now;
-      if (failure.receiver_ids.size() < min_receiver_count)
-        failure.receiver_ids.insert(receiver_id);
+      if (failure.path.receiver_ids.size() < min_receiver_count)
+        failure.path.receiver_ids.insert(receiver_id);
     }
-    // While every attempt fails, the leader starts only a few, one at a time.
-    const bool is_stalled =
-        failure.stall_time > now - timing_.get_drop_age() && !tracker_.get_frames().empty();
-    evidence[to_integer(id)].has_cut_paths =
-        is_stalled && failure.receiver_ids.size() >= min_receiver_count;
+    if (failure.path.receiver_ids.size() < min_receiver_count) continue;
+    failure.path.start_time = std::min(failure.path.start_time, now);
+    evidence[to_integer(id)].has_cut_paths = is_stall_current(failure.stall_time, now);
   }
 }
 
-// The pieces of an attempt from before the first stall may have arrived before the fault.
-void ExclusionMonitor::record_arrivals(const SlotReport& stalled_slot) {
-  if (!stall_position_) stall_position_ = state_.position;
-  if (to_integer(stalled_slot.attempt) <= *stall_position_) return;
-  std::ranges::set_difference(state_.run.senders, stalled_slot.missing_senders,
-                              std::inserter(delivering_senders_, delivering_senders_.end()));
-  for (const SenderId id : stalled_slot.overdue_senders) delivering_senders_.erase(id);
+// While every attempt fails, the leader starts only a few, one at a time.
+bool ExclusionMonitor::is_stall_current(TimePoint stall_time, TimePoint now) const {
+  return stall_time > now - timing_.get_drop_age() && !tracker_.get_frames().empty();
+}
+
+// A paced attempt ends at its first overdue piece, so the arrivals of all attempts count together.
+// They are void once one of their senders is overdue too, because the fault has then spread.
+void ExclusionMonitor::record_arrivals(AttemptId attempt, const std::vector<SenderId>& arrived_senders,
+                                       const std::vector<SenderId>& overdue_senders,
+                                       TimePoint now) {
+  const auto has_delivered = [&](SenderId id) { return delivering_senders_.contains(id); };
+  if (!stall_position_ || std::ranges::any_of(overdue_senders, has_delivered)) {
+    stall_position_ = state_.position;
+    delivering_senders_.clear();
+  }
+  if (arrived_senders.empty()) return;
+  if (to_integer(attempt) > *stall_position_)
+    delivering_senders_.insert(arrived_senders.begin(), arrived_senders.end());
+  if (2 * std::max(arrived_senders.size(), delivering_senders_.size()) >= state_.run.senders.size())
+    delivery_time_ = now;
 }
 
 bool ExclusionMonitor::is_farm_blocked() const {

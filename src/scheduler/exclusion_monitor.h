@@ -32,22 +32,30 @@ class ExclusionMonitor {
     bool has_cut_paths = false;  // The latest stalled attempts all lacked its piece.
   };
 
+  // Without a path to the receivers, since the sender's last piece arrived.
+  struct PathFailure {
+    std::set<ReceiverId> receiver_ids;  // Up to two that its pieces have stalled.
+    TimePoint start_time = kNever;      // When it had stalled that many.
+    Duration duration{};
+    Duration unconfirmed_duration{};  // Since the last attempt that it stalled.
+  };
+
   struct Failure {
     TimePoint success_time = kLongAgo;
     Duration piece_duration{};                // Without a piece for any frame.
     std::optional<FrameId> omitted_frame_id;  // At the first check of that time.
     TimePoint first_omission_time;
-    Duration path_duration{};           // Without a path to the receivers.
-    Duration unconfirmed_duration{};    // Since the last stalled attempt.
-    TimePoint stall_time = kLongAgo;    // When its piece last stalled an attempt.
-    std::set<ReceiverId> receiver_ids;  // Up to two that its pieces have stalled meanwhile.
+    TimePoint stall_time = kLongAgo;  // When its piece last stalled an attempt.
+    PathFailure path;
   };
 
   // Indexed by SenderId.
   std::vector<Evidence> collect_evidence(TimePoint now);
   void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
   void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now);
-  void record_arrivals(const SlotReport& stalled_slot);
+  bool is_stall_current(TimePoint stall_time, TimePoint now) const;
+  void record_arrivals(AttemptId attempt, const std::vector<SenderId>& arrived_senders, const std::vector<SenderId>& overdue_senders,
+                       TimePoint now);
   // True if reconstruction keeps at least half of the receivers from taking a frame.
   bool is_farm_blocked() const;
 
@@ -59,9 +67,11 @@ class ExclusionMonitor {
   TimePoint check_time_ = kLongAgo;
   TimePoint shared_fault_time_ = kLongAgo;
   std::uint64_t saved_count_ = 0;
-  std::optional<LogPosition> stall_position_;  // At the first stall since the latest save.
-  // Those whose piece has arrived in a later attempt, and has not been overdue since.
-  std::set<SenderId> delivering_senders_;
+  std::optional<LogPosition> stall_position_;  // At the first stall of the current fault.
+  std::set<SenderId> delivering_senders_;      // Their bytes have arrived in a later attempt.
+  TimePoint delivery_time_ = kLongAgo;  // Of the latest arrival while half of the senders deliver.
+  TimePoint stall_time_ = kLongAgo;              // When any attempt was last stalled.
+  TimePoint idle_time_ = kLongAgo;               // When no stall was current.
 };
 
 }  // namespace tfb

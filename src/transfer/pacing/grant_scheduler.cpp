@@ -104,10 +104,16 @@ AssemblyProgress GrantScheduler::get_progress(const FrameAssembly& assembly, Tim
   const Assembly& description = assembly.get_assembly();
   // Each end assumes another size for an incomplete frame, so their schedules differ.
   const bool has_exact_schedule = !description.is_incomplete || requires_grants();
-  return {
+  AssemblyProgress progress{
       assembly.get_received_bytes(), assembly.get_missing_senders(),
       has_exact_schedule ? list_overdue_senders(description.attempt, now) : std::vector<SenderId>(),
       estimator_.exceeds_declared_rate()};
+  if (progress.overdue_senders.empty()) return progress;
+  std::ranges::set_difference(progress.missing_senders, progress.overdue_senders,
+                              std::back_inserter(progress.progressing_senders));
+  std::erase_if(progress.progressing_senders,
+                [&](SenderId id) { return assembly.get_received_bytes(id) == 0; });
+  return progress;
 }
 
 PartialPiece GrantScheduler::find_partial_piece(SenderId sender_id) const {

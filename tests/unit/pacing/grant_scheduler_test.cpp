@@ -112,6 +112,19 @@ TEST_F(GrantSchedulerTest, TellsOverduePiecesFromThoseThatAreNotYetDue) {
               SizeIs(1));
 }
 
+TEST_F(GrantSchedulerTest, ListsThePiecesThatHaveBegunAndAreOnTimeBesideAnOverdueOne) {
+  constexpr std::uint64_t kLargePieceBytes = 10 * kPieceBytes;
+  FrameAssembly& frame = add_frame(kLargePieceBytes);
+  for (const auto& [id, received_bytes] : {std::pair{SenderId{3}, kLargePieceBytes - 1},
+                                           std::pair{SenderId{5}, std::uint64_t{1}}}) {
+    frame.allocate_piece(id, kLargePieceBytes);
+    frame.record_progress(id, received_bytes, now_);
+  }
+  EXPECT_THAT(scheduler_.get_progress(frame, now_).progressing_senders, IsEmpty());
+  now_ += kLink.get_wire_time(kSenderCount * kLargePieceBytes) / 2;
+  EXPECT_THAT(scheduler_.get_progress(frame, now_).progressing_senders, ElementsAre(SenderId{3}));
+}
+
 TEST_F(GrantSchedulerTest, APieceIsNotOverdueWhileItsConnectionDeliversAnEarlierOne) {
   FrameAssembly& first = add_frame();
   add_frame();

@@ -55,6 +55,21 @@ TEST_F(ProgressForecasterTest, ReportsALateStallOnceAtTheNextMilestone) {
   EXPECT_TRUE(receive_bytes(1s, 0).empty());
 }
 
+TEST_F(ProgressForecasterTest, ReportsTheProgressingSendersOnlyWithAStall) {
+  list_attempts({AttemptId{1}});
+  for (Duration time{}; time < 400ms; time += 1ms) {
+    slots_.front().overdue_senders = {SenderId{0}};
+    receive_bytes(1ms, 1000);
+    std::vector<SlotReport> slots = slots_;
+    slots.front().overdue_senders = {SenderId{0}};
+    slots.front().progressing_senders = {SenderId{1}};
+    forecaster_.add_forecasts(slots, now_);
+    ASSERT_EQ(slots.front().progressing_senders.size(), slots.front().forecast->is_stalled);
+    if (slots.front().forecast->is_stalled) return;
+  }
+  FAIL() << "the attempt did not stall";
+}
+
 TEST_F(ProgressForecasterTest, ReportsACutPathOnceWhileOtherPiecesArrive) {
   list_attempts({AttemptId{1}});
   int stall_count = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "run_fixture.h"
 
 namespace tfb {
@@ -14,12 +12,13 @@ class ExclusionTest : public RunTest {
   }
 
   // Of 8 senders. Each attempt stalls on one piece, when only one other has arrived.
-  void cut_paced_senders(std::size_t cut_count) {
+  void cut_paced_senders(std::size_t cut_count, bool is_order_rotated = false) {
     for (std::size_t index = 0; index < cut_count; ++index) sources_[index].has_cut_paths = true;
-    change_report_ = [this](ReceiverReport& report) {
+    change_report_ = [this, is_order_rotated](ReceiverReport& report) {
       for (SlotReport& slot : report.slots) {
         const auto arrived_id = static_cast<SenderId>(to_integer(report.receiver_id) % 8);
-        slot.overdue_senders = {slot.missing_senders.front()};
+        const std::size_t index = is_order_rotated ? slot.key.frame_id : 0;
+        slot.overdue_senders = {slot.missing_senders[index % slot.missing_senders.size()]};
         slot.missing_senders = get_state().run_senders.at(slot.key.run_id);
         if (!sources_[to_integer(arrived_id)].has_cut_paths)
           std::erase(slot.missing_senders, arrived_id);
@@ -164,25 +163,63 @@ TEST_F(ExclusionTest, CutMajorityIsNotExcludedAlthoughTheOthersDeliver) {
   EXPECT_THAT(list_excluded_senders(), IsEmpty());
 }
 
-// An expected failure: an attempt accuses only the first sender whose piece is overdue.
-TEST_F(ExclusionTest, KnownIssueCutSendersOfPacedFramesAreExcludedOneByOne) {
+TEST_F(ExclusionTest, CutSendersOfPacedFramesAreExcludedTogether) {
   start_excluding_run(8);
-  cut_paced_senders(3);
+  cut_paced_senders(3, /*is_order_rotated=*/true);
   advance_by(5s);
-  const std::size_t excluded_count = list_excluded_senders().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 3), "excluded_count");
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(0, 1, 2));
 }
 
-// An expected failure: the arrivals from before the shared fault still count.
-TEST_F(ExclusionTest, KnownIssueSharedCutAfterASingleOneExcludesASender) {
+TEST_F(ExclusionTest, SharedCutAfterASingleOneExcludesNobody) {
   start_excluding_run(8);
-  cut_paced_senders(1);
-  advance_by(get_timing().frame_deadline);
-  ASSERT_THAT(list_excluded_senders(), IsEmpty());
-  cut_paced_senders(8);
-  advance_by(15s);
-  const std::size_t excluded_count = list_excluded_senders().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 0), "excluded_count");
+  for (const auto& [cut_count, is_order_rotated] :
+       {std::pair<std::size_t, bool>{8, false}, {8, true}, {5, true}}) {
+    cut_paced_senders(1, is_order_rotated);
+    advance_by(get_timing().frame_deadline);
+    cut_paced_senders(cut_count, is_order_rotated);
+    advance_by(15s);
+    // The first sender's time begins again after the shared fault.
+    for (std::size_t index = 1; index < cut_count; ++index) sources_[index].has_cut_paths = false;
+    advance_by(get_timing().frame_deadline);
+    sources_[0].has_cut_paths = false;
+    advance_by(5s);
+    ASSERT_THAT(list_excluded_senders(), IsEmpty()) << cut_count << " " << is_order_rotated;
+  }
+}
+
+TEST_F(ExclusionTest, SenderThatStaysCutAfterASharedCutIsExcluded) {
+  start_excluding_run(8);
+  cut_paced_senders(8, /*is_order_rotated=*/true);
+  advance_by(10s);
+  for (std::size_t index = 1; index < 8; ++index) sources_[index].has_cut_paths = false;
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(0));
+}
+
+TEST_F(ExclusionTest, CutSenderIsExcludedIfAttemptsEndBeforeAnyPieceIsComplete) {
+  start_excluding_run(4);
+  sources_[2].has_cut_paths = true;
+  change_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      slot.overdue_senders = std::exchange(slot.missing_senders, get_run().senders);
+      slot.progressing_senders = {SenderId{0}, SenderId{1}, SenderId{3}};
+    }
+  };
+  advance_by(4s);
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
+}
+
+TEST_F(ExclusionTest, SenderWithoutDataPathsIsExcludedIfFramesComeInBursts) {
+  start_excluding_run(4);
+  sources_[2].has_cut_paths = true;
+  advance_by(kFramePeriod);
+  pause_detector(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+  for (int burst = 0; burst < 2; ++burst) {
+    advance_by(500ms);
+    pause_detector(5s);
+  }
+  EXPECT_THAT(list_excluded_senders(), ElementsAre(2));
 }
 
 TEST_F(ExclusionTest, CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody) {
