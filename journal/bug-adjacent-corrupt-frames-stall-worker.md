@@ -13,7 +13,8 @@ frame or had released a later one. But the frame's isolation held up the frames 
 **Fix:** A new consumer on the thread that abandoned the frame is [evidence](loss-attribution.md) again. Every repeated
 abandonment outside a batch is evidence too, and the other conditions are removed. The consumer stores whether it had a batch.
 
-**Cost:** A process that [cancels a healthy frame repeatedly](bug-healthy-frame-fails-after-other-abandonment.md) fails it, as in 0.2.0.
+**Cost:** A process that [cancels a healthy frame repeatedly](bug-healthy-frame-fails-after-other-abandonment.md) failed it, as in 0.2.0, until
+the release of a later frame replaced the repeat as evidence.
 
 **Tests:** `NewFramesWaitOnlyForALongBurstIfThreadsEndOrCreateANewConsumer` and `BurstCostsASingleThreadNoExtraDeliveryAndNoNewFrameWaits`
 in `tests/unit/receiver/loss_attribution_test.cpp` bound the deliveries and the time for which new frames wait. Before the

@@ -1,4 +1,4 @@
-# One corrupt frame stalls a prefetching worker (open)
+# One corrupt frame stalled a prefetching worker
 
 **Found by:** An independent tester, a model.
 
@@ -6,9 +6,15 @@
 receiver at 40% load, one corrupt frame cost 21 to 43 of 100 healthy frames. Release 0.2.0 drops none, nor do two
 receivers. A worker that replaces its ended threads also dropped up to 5 of 120 frames, with 8% corrupt ones.
 
-**Cause:** The exit loses two frames, so the last delivery is [isolated](loss-attribution.md). That waits for the frame
-in progress, which the worker keeps until it gets another, and so runs into its timeout twice.
+**Cause:** The exit loses two frames, so the last delivery was isolated. That waited for the frame
+in progress, which the worker keeps until it gets another, and so ran into its timeout twice.
 
-**Fix:** Not attempted. The receiver needs to know that the holder of a frame is itself waiting for one.
+**Fix:** New frames no longer wait. The frame is [identified by elimination](loss-attribution.md), and isolation is the last resort.
 
-**Tests:** `KnownIssueOneCorruptFrameStallsAPrefetchingWorker` is an expected failure.
+**Cost:** A frame whose process was killed once, and that two corrupt frames then accompany, can move or fail.
+
+**Open:** The frame keeps its slot until the others of one of its losses have a result. So dense corrupt frames still cost a small farm
+more drops than in 0.2.0, which freed those slots without evidence. [The options](loss-attribution.md#elimination) did not close that gap.
+
+**Tests:** `OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame` and `NoNewFrameWaitsForOneCorruptFrame`.
+`KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker` is an expected failure.

@@ -8,11 +8,11 @@ dropped the list. The frame was offered again while the worker still used it. 0.
 **Cause:** `__enter__` armed the [finalizer](bug-signal-at-frame-exit.md) of the latest bound `__exit__`, which here
 belonged to the list and not to a `with` statement.
 
-**Fix:** Only the bound `__enter__` arms it. An `ExitStack` calls the function of the class.
+**Fix:** Only the bound `__enter__` arms it. An `ExitStack` calls the function of the class. A direct call of
+`frame.__enter__()` still armed it, so the look-up of `__exit__` must now also come from the same line of the same code.
+The order of the two look-ups would have been simpler evidence, but it is an implementation detail of the interpreter.
 
-**Cost:** One more Python call for each block.
+**Cost:** Three more Python calls for each block.
 
-**Open:** After such a listing, a direct call of `frame.__enter__()` makes the same calls as a `with` statement, so dropping the
-list still abandons the frame. `test_manual_enter_keeps_a_frame_whose_members_a_debugger_has_listed` is an expected failure.
-
-**Tests:** `test_exit_stack_keeps_a_frame_whose_members_a_debugger_has_listed`.
+**Tests:** `test_exit_stack_keeps_a_frame_whose_members_a_debugger_has_listed` and
+`test_manual_enter_keeps_a_frame_whose_members_a_debugger_has_listed`.

@@ -13,18 +13,24 @@ the loss of a delivery that began before its start as proof.
 
 **Cost:** A corrupt frame that a worker holds during a restart can get one more delivery.
 
-**Open:** A process that cancels a healthy frame twice in a row, the second time on its last delivery, fails it. That happens with a supervisor that
-restarts all threads, and with idle threads that see a stop flag in turn. The frame stays in the quarantine directory. The
-receiver sees the same events as for a corrupt frame that ends its threads, and each condition that spared the healthy frame
-[made other workers drop frames](loss-attribution.md#options). Such a supervisor also makes new frames wait, because
-its cancellations share the losses. With 4 threads, up to 20% corrupt frames and 130 frames, in two runs each:
+**Second fix:** A process that cancelled a healthy frame twice in a row still failed it: a supervisor that restarts all threads, or idle threads that
+see a stop flag in turn. A repeat is no longer evidence. The frame waits until [an older consumer continues](loss-attribution.md#the-rule), or the
+process is gone. A new consumer is no evidence if its thread has abandoned several frames, as an asyncio supervisor's does.
+
+**Open:** A stopping process that outlives the worker timeout, and then abandons the frame once more, fails it. Those are also the events of
+a corrupt frame that ends the threads of an idle worker, which must not end all of them.
+
+A supervisor with 4 threads, up to 20% corrupt frames and 130 frames:
 
 | Version | Failed healthy frames | Dropped frames |
 |---|---|---|
 | 0.2.0 | 12, 15 | 4, 4 |
 | A repeat by a new consumer after another loss does not count | 0, 0 | 52, 54 |
-| Every repeat counts (chosen) | 2, 3 | 31, 45 |
+| Every repeat counts | 2, 3 | 31, 45 |
+| An older consumer must continue (chosen) | 0 | 32 |
 
-**Tests:** `KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly` and `KnownIssueNewFramesWaitIfAllThreadsRestart` are expected failures.
-The fixes have `RestartedReceiverKnowsThatAProcessMayBeExiting` and `NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame`
+**Tests:** `HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly`, `FrameThatThreadsAbandonInTurnWaitsUntilTheirProcessIsGone` and
+`NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveralFrames`. `KnownIssueFrameFailsIfItsStoppingProcessOutlivesTheWorkerTimeout` and
+`KnownIssueNewFramesWaitIfAllThreadsRestart` are expected failures.
+The first fixes have `RestartedReceiverKnowsThatAProcessMayBeExiting` and `NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame`
 in `tests/unit/client/worker_process_test.cpp`.

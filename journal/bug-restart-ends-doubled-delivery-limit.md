@@ -1,14 +1,17 @@
-# A restarted receiver applies the plain delivery limit (open)
+# A restarted receiver applies the plain delivery limit
 
 **Found by:** A developer, a model, by reading the code.
 
-**How it shows:** Losses that [other frames explain](loss-attribution.md) raise a frame's total limit from 4 to as many as
-8 times `max_delivery_count`. If the receiver restarts between the two, the frame moves or fails at once, also if it is healthy.
-It stays in the quarantine directory.
+**How it showed:** Losses that [other frames explain](loss-attribution.md) raise a frame's total limit from 4 to as many as
+8 times `max_delivery_count`. If the receiver restarted between the two, the frame moved or failed at once, also if it was healthy.
+It stayed in the quarantine directory.
 
-**Cause:** `count_lost_workers` compares the slot's delivery count with the plain limit, because the evidence is only in memory.
+**Cause:** `count_lost_workers` compared the slot's delivery count with the plain limit, because the evidence is only in memory.
 
-**Not fixed:** Applying the doubled limit at every start would let a frame that ends its host do so twice as often.
-A fix has to store the number of explained losses in the slot header. That was not tried.
+**Fix:** The slot header counts the losses that a receiver has seen and another frame may have caused. A starting receiver
+takes them as explained. A frame that ends its host has no such losses, and keeps the plain limit.
 
-**Test:** `KnownIssueRestartEndsTheDoubledDeliveryLimit` in `tests/unit/receiver/receiver_test.cpp`, an expected failure.
+**Cost:** One byte of the header's padding. After a restart, a corrupt frame without evidence can get the doubled limit.
+A move still forgets the evidence.
+
+**Test:** `RestartKeepsTheDoubledDeliveryLimit` in `tests/unit/receiver/receiver_test.cpp`.

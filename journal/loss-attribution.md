@@ -7,17 +7,55 @@ the process id, from the consumer, and from the order of the abandonments. Each 
 
 ## The rule
 
-The loss of a last delivery counts once nothing else in its process explains it (`LossEvidence`):
+The loss of a last delivery counts once any one of the frame's losses has no other explanation (`LossEvidence`):
 
-- Every frame that the process held at the same time has been released.
-- If the process had abandoned a frame before, and so may have been exiting, the worker has continued: the
-  consumer that abandoned this frame has asked for another, or its thread has created a new consumer. Or the process has
-  [abandoned this frame again](bug-corrupt-frame-ends-all-threads.md), neither time as part of a batch.
+- Every frame that the process held at the same time has been released. A single loss of several frames is not enough, as it can be a kill.
+- If the process had abandoned a frame before, and so may have been stopping, the worker has continued. The
+  consumer that abandoned this frame has asked for another, or its thread has created a new consumer. Or, after two abandonments,
+  a consumer that already existed has acquired and released another frame. A consumer that was created after the earlier abandonment needs no such evidence.
+- The other frames do not matter if the worker has continued, and has abandoned this frame alone.
 
-Until then the frame waits, and others do not. If the answer is no, it is offered again: in isolation at
-once after an exit or an abandoned batch, and after `max_delivery_count + 1` such losses if its workers continue.
+Until then the frame waits, and others do not. If the answer is no, it is offered again, with whatever frames arrive. It is isolated only
+after `max_delivery_count + 1` such losses.
 
-## Options
+## Elimination
+
+At first, a last delivery after a shared loss was always isolated. That drained the worker for every corrupt frame, and
+[stalled one that waits for its next frame](bug-corrupt-frame-stalls-prefetching-worker.md).
+
+The table has the healthy frames of 80 that the model dropped (+ failed), with one receiver, 6 slots and 100 or 200 seeds. Each cell has
+0.2.0's rule / isolation / elimination. The first was emulated in the current receiver.
+
+| Worker | 1 corrupt frame | 3% | 8% | 20% | 4 in a row |
+|---|---|---|---|---|---|
+| Prefetches, and exits | 0.0 / 54.0 / 0.0 | 0.0 + 0.1 / 29.6 / 0.2 | 0.4 + 0.4 / 44.1 / 1.6 | 2.9 + 1.3 / 47.7 / 16.2 | 0.2 / 58.2 / 8.5 |
+| Only pairs, and exits | 0.0 / 17.3 / 0.0 | 0.3 + 0.1 / 19.8 / 1.1 | 3.0 + 0.5 / 36.8 / 7.1 | 11.0 + 2.5 / 46.5 / 27.4 | 4.8 / 62.8 / 45.2 |
+| Batches of up to 3, and exits | 1.1 / 4.6 / 2.1 | 3.4 + 0.4 / 7.7 / 5.4 | 10.9 + 1.5 / 18.8 / 16.8 | 21.1 + 4.7 / 31.0 / 31.3 | 13.3 / 15.6 / 15.8 |
+| Batches of up to 8, 32 slots | 0.0 / 0.0 / 0.0 | 0.0 + 1.7 / 0.3 / 0.2 | 1.3 + 5.7 / 3.7 / 4.8 | 11.6 + 9.9 / 15.3 / 22.5 | 0.0 + 0.5 / 0.1 / 0.2 |
+| 4 threads, and exits | 0.2 / 1.1 / 0.3 | 0.6 + 0.2 / 2.8 / 1.3 | 2.5 + 0.9 / 8.4 / 5.8 | 7.3 + 2.7 / 18.7 / 17.4 | 4.2 / 7.8 / 7.3 |
+| 4 threads that catch errors | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 | 0.0 / 1.1 / 0.1 | 1.2 / 11.2 / 2.8 | 1.0 / 1.8 / 1.1 |
+| Errors end their threads | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 | 0.0 / 1.0 / 0.1 | 1.2 / 12.3 / 2.0 | 0.9 / 1.7 / 1.0 |
+| Ended threads are replaced | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.1 | 0.2 / 1.7 / 0.5 | 4.9 / 14.3 / 14.3 | 3.0 / 4.0 / 4.0 |
+| A supervisor restarts all threads | 0.1 / 0.3 / 0.1 | 0.4 + 0.1 / 1.4 / 0.6 | 1.1 + 0.4 / 5.3 + 0.1 / 3.8 | 4.8 + 1.0 / 16.4 + 0.2 / 17.5 | 2.4 + 0.1 / 5.3 / 4.8 |
+| The same, at once | 0.3 / 2.2 / 0.4 | 0.6 + 0.2 / 4.4 / 1.3 | 2.2 + 0.9 / 11.4 / 5.6 | 6.3 + 2.7 / 21.7 / 16.0 | 3.2 / 10.5 / 5.8 |
+| Stop flag, then an exit | 2.4 + 0.3 / 8.0 + 0.5 / 2.9 | 4.8 + 0.7 / 11.5 + 0.8 / 7.5 | 10.1 + 2.1 / 22.4 + 1.4 / 17.4 | 18.4 + 4.7 / 31.0 + 1.9 / 32.7 | 6.7 + 0.5 / 16.9 + 0.3 / 21.3 |
+
+So elimination does not reach 0.2.0 where corrupt frames are dense: every frame that waits for evidence keeps a slot. In some such cells it is
+worse than isolation, which fails healthy frames in the supervisor's and the stop flag's rows.
+
+| Option | Verdict |
+|---|---|
+| No isolation at all | The same drops, but a frame followed a corrupt one into each stopping process until its total limit. |
+| Require two unexplained losses, or the latest one | With a kill every 5 s and 3% corrupt frames, 0.2 instead of 0.3 healthy frames failed (isolation: 0.1, 0.2.0: 0.5), but 2.7 instead of 2.0 were dropped. |
+| Do not wait for the others of a shared loss | More deliveries, and no fewer drops. |
+| Separate the frames from their second delivery on | Better for pairs, worse for large batches. |
+| Hold new frames only while a last delivery happens to be alone | No gain, and a prefetching worker lost more. |
+| Wait for a worker's delivery for a multiple of the declared processing time | A worker that waits 0.3 s for its batch never got a frame alone: 27 instead of 16 drops in a burst. The measured time is used. |
+| Let the client record that it waits in `acquire_frame` | Rejected on paper. Python, event loops and batch workers with a timeout all poll. |
+| Take one later release by another consumer as evidence | A process that cancels its threads over 0.3 s failed healthy frames. |
+| Count every shared loss as explained | A frame that moves after each exit got 26 instead of 24 deliveries. |
+
+## Earlier options
 
 The numbers are from `tests/unit/receiver/loss_attribution_test.cpp`, with 300 seeds for each style.
 
@@ -31,7 +69,7 @@ The numbers are from `tests/unit/receiver/loss_attribution_test.cpp`, with 300 s
 | Count a repeat only if the process has lost no other frame, or has released a later one | Removed: [two adjacent corrupt frames](bug-adjacent-corrupt-frames-stall-worker.md) held up the frames whose release was the evidence. |
 | Do not count a repeat if its consumer is new and another loss has followed its creation | Removed: it protected [cancelled frames](bug-healthy-frame-fails-after-other-abandonment.md), but a worker that replaces each ended thread had 2 and 4 of 60 frames dropped. |
 | Offer the next last delivery as soon as one is lost | Rejected on paper. The exiting process takes it each time, so a frame that was lost that way goes first. |
-| Count a loss once the frames that were lost with it are released | Only after an isolated delivery. Otherwise one kill would count against the last frame of its batch. |
+| Count a loss once the frames that were lost with it are released | At first only after an isolated delivery, because one kill would count against the last frame of its batch. |
 
 ## Workers that take only full batches
 
@@ -46,8 +84,7 @@ Rotation repeated the same six batches. Offering the frame with the fewest losse
 Not charging the frames that only fill a batch gave 4 instead of 10, but removed their bound, and was not kept.
 
 With pairs and every 5th to 14th frame corrupt, 4 of 600 runs still fail a healthy frame if the worker
-continues after an error and exits later, and none in the six other styles of that measurement. If each error
-replaces the thread, a few of 90 runs do.
+continues after an error and exits later, and none in the six other styles of that measurement. Those figures predate elimination.
 
 No rule is complete here. With five corrupt frames and a healthy one in six slots, every pair is lost,
 wherever the healthy one is. The receiver must give up a frame without evidence, or stop.

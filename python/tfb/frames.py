@@ -7,6 +7,7 @@ import operator
 import os
 import select
 import struct
+import sys
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -49,6 +50,12 @@ class Frame:
         }
 
 
+def _get_caller_location() -> tuple[object, int]:
+    """Returns the code and the line that have called the calling function."""
+    caller = sys._getframe(2)
+    return caller.f_code, caller.f_lineno
+
+
 class _ExitCall(functools.partial[None]):
     """The bound __exit__ of a with block, which drops it at its end. No traceback refers to it.
 
@@ -57,6 +64,7 @@ class _ExitCall(functools.partial[None]):
 
     __del__ = property(operator.attrgetter("finalize"))
     finalize: Callable[[], object] = int  # Until __enter__, which follows the look-up of __exit__.
+    location: tuple[object, int]  # Of that look-up.
 
 
 class _ExitMethod:
@@ -69,6 +77,7 @@ class _ExitMethod:
         if frame is None:
             return self._function
         call = _ExitCall(self._function, frame)
+        call.location = _get_caller_location()
         frame._exit_call = weakref.proxy(call)
         return call
 
@@ -127,7 +136,9 @@ class AcquiredFrame(Frame):
     def _enter_block(self) -> "AcquiredFrame":
         if self._lease is not None and self._exit_call is not None:
             with contextlib.suppress(ReferenceError):  # The caller is not a with statement.
-                self._exit_call.finalize = self._lease._finalize
+                # A debugger also looks up __exit__, and drops it at any time.
+                if self._exit_call.location == _get_caller_location():
+                    self._exit_call.finalize = self._lease._finalize
         return self
 
     __enter__ = _EnterMethod()

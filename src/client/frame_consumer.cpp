@@ -21,7 +21,7 @@ class SlotHolder {
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
         open_timeout_(timeout) {
     // This worker may replace one that abandoned a frame, or exited with one.
-    report_survival({std::exchange(latest_abandonment, 0)});
+    if (std::exchange(unreported_abandonment_count, 0) == 1) report_survival(latest_abandonment);
     receiver_notifier_.send_signal();
   }
 
@@ -83,23 +83,29 @@ class SlotHolder {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
     write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
-    delivery_tokens_[frame.holder_.get_deleter().slot_index] = {};
+    deliveries_[frame.holder_.get_deleter().slot_index] = {};
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
-    if (delivery_tokens_[index].word != 0) record_abandonment(index);
+    if (deliveries_[index].token.word != 0) record_abandonment(index);
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
  private:
+  struct Delivery {
+    DeliveryToken token;
+    std::uint32_t acquisition_epoch = 0;
+  };
+
   void record_abandonment(SlotIndex index) noexcept {
     abandoned_slot_mask_ |= get_slot_bit(index);
-    latest_abandonment = delivery_tokens_[index].word | get_batch_flag();
+    latest_abandonment = deliveries_[index];
+    ++unreported_abandonment_count;
     const std::uint8_t is_in_batch = std::popcount(held_slot_mask_ | abandoned_slot_mask_) > 1;
     try {
       write_integer(buffer_.get_layout().slots[index].is_in_batch, is_in_batch);
@@ -110,22 +116,21 @@ class SlotHolder {
   }
 
   // A worker that asks for a frame has handled its error: no exit made it abandon that delivery.
-  void report_survival(DeliveryToken token) const {
+  void report_survival(const Delivery& delivery) const {
+    const DeliveryToken token = delivery.token;
     const auto slots = buffer_.get_layout().slots;
     const SlotIndex index = token.get_slot_index();
     if (index >= slots.size() || !token.is_of_frame(slots[index].table_checksum.load())) return;
-    write_integer(slots[index].survived_delivery, token.word);
+    const bool is_only_abandonment = abandonment_count == delivery.acquisition_epoch + 1;
+    write_integer(slots[index].survived_delivery,
+                  token.word | (is_only_abandonment ? DeliveryToken::kOwnErrorFlag : 0));
     receiver_notifier_.send_signal();
   }
 
-  std::uint64_t get_batch_flag() const {
-    return std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
-  }
-
   void report_survivals() {
-    const std::uint64_t flag = get_batch_flag();
     for (; abandoned_slot_mask_ != 0; abandoned_slot_mask_ &= abandoned_slot_mask_ - 1) {
-      report_survival({delivery_tokens_[std::countr_zero(abandoned_slot_mask_)].word | flag});
+      report_survival(deliveries_[std::countr_zero(abandoned_slot_mask_)]);
+      if (unreported_abandonment_count > 0) --unreported_abandonment_count;
     }
   }
 
@@ -172,7 +177,7 @@ class SlotHolder {
     if (!has_live_offer(slot) || !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
       return std::nullopt;
     AcquiredFrame frame;
-    delivery_tokens_[index] = {};
+    deliveries_[index] = {};
     frame.holder_ = {this, {index}};
     held_slot_mask_ |= std::uint64_t{1} << index;
     // From here on, the receiver cannot withdraw the offer without seeing the lock.
@@ -181,10 +186,12 @@ class SlotHolder {
     table_checksums_[index] = header.checksum;
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
     write_integer(slot.worker_process_id, owner_.get_random_id());
-    if (const std::uint32_t epoch = abandonment_count) write_integer(slot.acquisition_epoch, epoch);
+    const std::uint32_t epoch = abandonment_count;
+    if (epoch != 0) write_integer(slot.acquisition_epoch, epoch);
+    if (consumer_epoch_ != 0) write_integer(slot.consumer_epoch, consumer_epoch_);
     const std::uint8_t delivery_count = slot.offered_delivery_count.load();
     write_field(index, SlotField::kDeliveryCount, delivery_count);
-    delivery_tokens_[index] = DeliveryToken::create(header.checksum, index, delivery_count);
+    deliveries_[index] = {DeliveryToken::create(header.checksum, index, delivery_count), epoch};
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -213,9 +220,12 @@ class SlotHolder {
 
   // Of all consumers of this process.
   static inline std::atomic<std::uint32_t> abandonment_count = 0;
-  // The DeliveryToken for a thread that replaces its consumer. A cancelled thread creates none.
-  static inline thread_local std::uint64_t latest_abandonment = 0;
+  // For a thread that replaces its consumer. A cancelled thread creates none, and one that runs
+  // several tasks may have cancelled all but the first that abandoned a frame.
+  static thread_local Delivery latest_abandonment;
+  static inline thread_local std::uint32_t unreported_abandonment_count = 0;
 
+  const std::uint32_t consumer_epoch_ = abandonment_count;
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;
@@ -225,10 +235,12 @@ class SlotHolder {
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;
-  SlotMask abandoned_slot_mask_ = 0;  // Since the last call of acquire_frame.
-  std::array<DeliveryToken, kMaxSlotCount> delivery_tokens_{};  // Of held and abandoned frames.
+  SlotMask abandoned_slot_mask_ = 0;                  // Since the last call of acquire_frame.
+  std::array<Delivery, kMaxSlotCount> deliveries_{};  // Of held and abandoned frames.
   std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
 };
+
+thread_local SlotHolder::Delivery SlotHolder::latest_abandonment;
 
 void AcquiredFrame::Deleter::operator()(SlotHolder* holder) const {
   holder->unlock_slot(slot_index);

@@ -36,6 +36,8 @@ struct StoredSlot {
   StoredSlotState state{};
   std::uint32_t delivery_count = 0;     // It saturates at 255.
   std::uint32_t lost_worker_count = 0;  // Worker exits that a running receiver process has seen.
+  // Losses that it has seen too, but that another frame may have caused.
+  std::uint32_t ambiguous_loss_count = 0;
 };
 
 }  // namespace tfb

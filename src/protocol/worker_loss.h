@@ -16,18 +16,20 @@ struct WorkerLoss {
   bool operator==(const WorkerLoss&) const = default;
 
   SlotMask held_slot_mask = 0;  // Its other deliveries whose end is not reported yet.
-  // It had lost a frame before it acquired this one, so it may have been exiting already.
+  // It had abandoned a frame before it acquired this one, so it may have been stopping already. A
+  // consumer that abandons its frame follows only the abandonments since its own creation.
   bool follows_loss = false;
-  // It has abandoned this delivery and the frame's previous one, neither as part of a batch.
+  // The consumer that has abandoned it existed when the process last abandoned the same frame.
   bool is_repeat = false;
 };
 
-// A consumer that has abandoned a frame has asked for another, so its process was not exiting.
+// The process was not stopping its consumers when one of them abandoned a frame: that consumer has
+// asked for another frame, or others have continued after two abandonments of this frame.
 struct WorkerSurvival {
   bool operator==(const WorkerSurvival&) const = default;
 
   std::uint32_t loss_age = 0;  // The number of the frame's later losses.
-  bool is_of_batch = false;    // The consumer had abandoned other frames with it.
+  bool is_own_error = false;   // The process has not abandoned it together with other frames.
 };
 
 }  // namespace tfb

@@ -18,15 +18,18 @@ void LossEvidence::record_loss(const WorkerLoss& loss) {
   losses_.push_back(std::exchange(delivery_, {}));
   losses_.back().unreleased_slot_mask |= loss.held_slot_mask;
   losses_.back().follows_loss = loss.follows_loss;
-  // An error can end only its thread, which then never asks for a frame again.
-  losses_.back().has_worker_survived = loss.is_repeat;
+  losses_.back().is_repeat = loss.is_repeat;
+  losses_.back().has_worker_survived = loss.is_repeat && has_survival_timed_out_;
+  has_survival_timed_out_ &= loss.is_repeat;
 }
 
 void LossEvidence::record_survival(const WorkerSurvival& survival) {
   if (survival.loss_age >= losses_.size()) return;
   Delivery& loss = losses_.rbegin()[survival.loss_age];
   loss.has_worker_survived = true;
-  loss.is_in_batch = survival.is_of_batch;
+  if (!survival.is_own_error) return;
+  loss.unreleased_slot_mask = 0;
+  loss.is_shared = loss.has_unknown_result = false;
 }
 
 void LossEvidence::record_other_loss(SlotIndex slot_index, bool is_same_process) {
@@ -56,9 +59,10 @@ std::size_t LossEvidence::count_losses_with(SlotMask slot_mask) const {
 }
 
 std::uint32_t LossEvidence::count_explained_losses() const {
-  return static_cast<std::uint32_t>(std::ranges::count_if(losses_, [](const Delivery& loss) {
-    return loss.is_explained || (loss.follows_loss && !loss.has_worker_survived);
-  }));
+  return earlier_loss_count_ +
+         static_cast<std::uint32_t>(std::ranges::count_if(losses_, [](const Delivery& loss) {
+           return loss.is_explained || (loss.follows_loss && !loss.has_worker_survived);
+         }));
 }
 
 // A worker may pause after an error. The survival of an earlier loss then stands for the latest
@@ -75,24 +79,26 @@ bool LossEvidence::may_follow_exit() const {
   return has_loss() && losses_.back().follows_loss && !has_worker_survived();
 }
 
-bool LossEvidence::can_be_attributed() const {
-  return has_loss() && !losses_.back().has_unknown_result && (!is_shared() || was_isolated());
+bool LossEvidence::awaits_survival() const {
+  return has_loss() && losses_.back().is_repeat && !has_worker_survived();
 }
 
 SlotMask LossEvidence::get_awaited_slot_mask() const {
-  return can_be_attributed() ? losses_.back().unreleased_slot_mask : 0;
+  const bool can_be_attributed =
+      has_loss() && !losses_.back().has_unknown_result && !may_follow_exit();
+  return can_be_attributed ? losses_.back().unreleased_slot_mask : 0;
 }
 
 bool LossEvidence::is_cause(SlotMask hung_slot_mask) const {
-  // A kill also loses several frames that are all released later. So the release of a lost frame
-  // is evidence only if the worker has refused to process this one alone.
-  if (is_shared()) {
-    return was_isolated() && std::ranges::any_of(losses_, &Delivery::has_no_other_cause);
+  // One kill also loses several frames that are all released later.
+  if (!has_loss() || (losses_.size() == 1 && losses_.back().is_shared) || awaits_survival()) {
+    return false;
   }
   // A hung frame can make its process exit, but does not cause a loss that the worker survives.
-  const SlotMask ignored_slot_mask = has_worker_survived() ? hung_slot_mask : 0;
-  return can_be_attributed() && !may_follow_exit() &&
-         (get_awaited_slot_mask() & ~ignored_slot_mask) == 0;
+  const bool awaits_only_hung_frames = has_worker_survived() &&
+                                       !losses_.back().has_unknown_result &&
+                                       (losses_.back().unreleased_slot_mask & ~hung_slot_mask) == 0;
+  return awaits_only_hung_frames || std::ranges::any_of(losses_, &Delivery::has_no_other_cause);
 }
 
 }  // namespace tfb

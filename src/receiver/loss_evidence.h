@@ -6,13 +6,17 @@
 
 namespace tfb {
 
-// Decides whether one frame has caused the loss of its latest delivery. It has if nothing else in
-// the worker's process explains the loss: the process's other frames were all released, and the
-// process was not exiting because of an earlier frame. See journal/loss-attribution.md.
+// Decides whether a frame causes its lost deliveries. It has caused one if nothing else in the
+// worker's process explains it: the process's other frames were all released, and the process was
+// not stopping because of an earlier frame. See journal/loss-attribution.md.
 class LossEvidence {
  public:
-  // With is_isolated, the worker gets other frames only if it does not finish this one alone.
-  void begin_delivery(bool is_isolated) { delivery_ = {.is_isolated = is_isolated}; }
+  // `earlier_loss_count` ambiguous losses precede this process, and are taken as explained.
+  explicit LossEvidence(std::uint32_t earlier_loss_count)
+      : earlier_loss_count_(earlier_loss_count) {}
+  LossEvidence() = default;
+
+  void begin_delivery() { delivery_ = {}; }
   void record_loss(const WorkerLoss& loss);
   void record_survival(const WorkerSurvival& survival);
 
@@ -28,26 +32,25 @@ class LossEvidence {
   std::uint32_t count_explained_losses() const;
   bool has_loss() const { return !losses_.empty(); }
 
-  // These describe the latest loss.
-  bool is_shared() const { return has_loss() && losses_.back().is_shared; }
-  bool was_isolated() const { return has_loss() && losses_.back().is_isolated; }
-  bool was_in_batch() const { return has_loss() && losses_.back().is_in_batch; }
-  bool has_worker_survived() const;
-  bool may_follow_exit() const;
+  bool may_follow_exit() const;  // Of the latest loss.
+  // Consumers that have not continued abandon this frame in turn: it ends their threads, or their
+  // process is stopping. Another delivery would only end a further thread.
+  bool awaits_survival() const;
+  // The process has outlived the wait for that survival, so a further repeat counts as survived.
+  void record_survival_timeout() { has_survival_timed_out_ = true; }
   // The slots whose release can still show that this frame is the cause.
   SlotMask get_awaited_slot_mask() const;
   bool is_cause(SlotMask hung_slot_mask) const;
 
  private:
   struct Delivery {
-    bool is_isolated = false;
     bool follows_loss = false;
+    bool is_repeat = false;
     SlotMask unreleased_slot_mask = 0;  // The frames that the process held at the same time.
     bool is_shared = false;             // One of them was lost too.
     bool is_explained = false;          // One of them is exhausted.
     bool has_unknown_result = false;    // One of them left its slot without a release.
     bool has_worker_survived = false;
-    bool is_in_batch = false;  // Its consumer abandoned several frames at once.
 
     bool has_no_other_cause() const {
       return unreleased_slot_mask == 0 && !has_unknown_result &&
@@ -55,12 +58,14 @@ class LossEvidence {
     }
   };
 
-  bool can_be_attributed() const;
+  bool has_worker_survived() const;
   template <typename Function>
   void update_deliveries_with(SlotIndex slot_index, const Function& update_delivery);
 
+  std::uint32_t earlier_loss_count_ = 0;
   Delivery delivery_;
   std::vector<Delivery> losses_;  // The total delivery limit bounds them.
+  bool has_survival_timed_out_ = false;
 };
 
 }  // namespace tfb

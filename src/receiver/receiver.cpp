@@ -143,7 +143,7 @@ class Receiver::Implementation {
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
     if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);
-    table_.advance_isolation(watchdog_, now);
+    table_.advance_deliveries(watchdog_, now);
     orphan_loader_.check_delivery(now);
     if (is_registered() && !is_superseded_ && !is_shutting_down_ &&
         backups_.has_orphaned_backup()) {

@@ -1,27 +1,34 @@
 #include "receiver/slot_table.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace tfb {
 
 namespace {
 
-std::uint32_t get_total_delivery_limit(std::uint32_t max_delivery_count) {
-  return std::min(4 * max_delivery_count, 255U);
+// Losses that another frame explains raise the limit, at most to twice its value.
+std::uint32_t get_total_delivery_limit(std::uint32_t max_delivery_count,
+                                       std::uint32_t explained_loss_count) {
+  const std::uint32_t limit = 4 * max_delivery_count;
+  return std::min(limit + std::min(explained_loss_count, limit), 255U);
 }
 
 // A delivery that ended while no receiver process ran points to a fault of the machine, and does
 // not count. A frame can cause that too, by exhausting the memory, so all deliveries have a limit.
 std::uint32_t count_lost_workers(const StoredSlot& stored, std::uint32_t max_delivery_count) {
-  const bool is_exhausted = stored.delivery_count >= get_total_delivery_limit(max_delivery_count);
+  const bool is_exhausted =
+      stored.delivery_count >=
+      get_total_delivery_limit(max_delivery_count, stored.ambiguous_loss_count);
   return is_exhausted ? max_delivery_count : stored.lost_worker_count;
 }
 
 std::uint32_t count_unobserved_exits(const StoredSlot& stored) {
   const int held_count = stored.state == StoredSlotState::kHeld ? 1 : 0;
-  return std::max(static_cast<int>(stored.delivery_count - stored.lost_worker_count) - held_count,
-                  0);
+  const auto observed_count =
+      static_cast<int>(stored.lost_worker_count + stored.ambiguous_loss_count);
+  return std::max(static_cast<int>(stored.delivery_count) - observed_count - held_count, 0);
 }
 
 }  // namespace
@@ -37,7 +44,8 @@ SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
         .key = stored.key,
         .is_possible_redelivery = true,
         .lost_worker_count = count_lost_workers(stored, options.max_delivery_count),
-        .unobserved_exit_count = count_unobserved_exits(stored)};
+        .unobserved_exit_count = count_unobserved_exits(stored),
+        .evidence = LossEvidence(stored.ambiguous_loss_count)};
   }
 }
 
@@ -209,10 +217,9 @@ bool SlotTable::is_exhausted(const Slot& slot) const {
   return slot.lost_worker_count >= options_.max_delivery_count;
 }
 
-// Losses that another frame explains raise the limit, at most to twice its value.
 bool SlotTable::has_reached_total_limit(const Slot& slot, std::uint32_t delivery_count) const {
-  const std::uint32_t limit = get_total_delivery_limit(options_.max_delivery_count);
-  return delivery_count >= limit + std::min(slot.evidence.count_explained_losses(), limit);
+  return delivery_count >= get_total_delivery_limit(options_.max_delivery_count,
+                                                    slot.evidence.count_explained_losses());
 }
 
 void SlotTable::count_loss(SlotIndex slot_index) {
@@ -230,29 +237,19 @@ bool SlotTable::is_last_delivery(const Slot& slot) const {
          slot.lost_worker_count + 1 == options_.max_delivery_count;
 }
 
-// Consumers that each abandon one frame and continue usually have corrupt frames, whose last
-// deliveries are apart anyway. So new frames wait for those only after repeated ambiguous losses.
-bool SlotTable::needs_isolation(const Slot& slot) const {
-  const bool may_be_independent = slot.evidence.has_worker_survived() &&
-                                  !slot.evidence.was_in_batch() &&
-                                  slot.refetch_count <= options_.max_delivery_count;
-  return is_last_delivery(slot) &&
-         (get_retry_priority(slot) > 0 || (slot.evidence.is_shared() && !may_be_independent));
-}
-
 bool SlotTable::is_in_progress(const Slot& slot) {
   return slot.state == State::kDelivered && slot.is_listed && !slot.is_hung;
 }
 
 // The frame is not offered again while the results of others can still identify it as the cause.
-// Two frames that were both lost in isolation would wait for each other.
+// It waits for none that waits for evidence itself, which could close a cycle.
 bool SlotTable::awaits_other_frames(const Slot& slot) const {
   if (!slot.is_loss_uncounted) return false;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((slot.evidence.get_awaited_slot_mask() & get_slot_bit(index)) == 0) continue;
     const Slot& other = slots_[index];
-    const bool will_be_offered = is_offerable(other) && !is_exhausted(other) &&
-                                 !(other.is_loss_uncounted && other.evidence.was_isolated());
+    const bool will_be_offered =
+        is_offerable(other) && !is_exhausted(other) && !other.is_loss_uncounted;
     if (is_in_progress(other) || will_be_offered) return true;
   }
   return false;
@@ -264,63 +261,113 @@ bool SlotTable::is_offerable(const Slot& slot) const {
          !is_handing_over_;
 }
 
-// A frame that was lost in an exiting process must be the first one of the next process. Otherwise
-// it could follow a corrupt frame each time. 0 for any other frame.
-std::uint32_t SlotTable::get_retry_priority(const Slot& slot) {
-  return slot.is_loss_uncounted && slot.evidence.may_follow_exit() ? slot.refetch_count : 0;
+// The last resort for a frame whose losses stay ambiguous: no other is offered until its next
+// delivery has ended. If it was lost in a stopping process, it must be the first frame of the next
+// process, so others also wait for its delays. Otherwise such frames take turns.
+const SlotTable::Slot* SlotTable::find_isolated_slot() const {
+  const auto get_priority = [](const Slot& slot) {
+    return std::tuple(slot.evidence.may_follow_exit() ? slot.refetch_count : 0,
+                      is_in_progress(slot), ~slot.offer_sequence);
+  };
+  const Slot* isolated = nullptr;
+  for (const Slot& slot : slots_) {
+    // One stopping process can lose it several times, which could reach a low total limit.
+    const bool stays_ambiguous =
+        slot.refetch_count > options_.max_delivery_count ||
+        (slot.evidence.may_follow_exit() && slot.refetch_count >= 2 * slot.lost_worker_count);
+    if (!slot.is_loss_uncounted || !stays_ambiguous || is_exhausted(slot)) continue;
+    // The first wait for a survival needs the release of other frames.
+    const bool is_ready = is_offerable(slot) && !awaits_other_frames(slot) &&
+                          (!slot.survival_deadline || slot.has_survival_timed_out) &&
+                          (!slot.redelivery_time || slot.evidence.may_follow_exit());
+    if (!is_ready && !is_in_progress(slot)) continue;
+    if (isolated == nullptr || get_priority(slot) > get_priority(*isolated)) isolated = &slot;
+  }
+  return isolated != nullptr && is_in_progress(*isolated) && isolated->is_overdue ? nullptr
+                                                                                  : isolated;
 }
 
-bool SlotTable::waits_for_isolation(const Slot& slot) const {
-  return needs_isolation(slot) && is_offerable(slot) && !is_exhausted(slot) &&
-         !awaits_other_frames(slot) && (!slot.redelivery_time || get_retry_priority(slot) > 0);
-}
-
-bool SlotTable::has_isolation() const {
-  return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    return waits_for_isolation(slot) || (needs_isolation(slot) && is_in_progress(slot));
-  });
+void SlotTable::withdraw_offers_for_isolation(const WorkerWatchdog& watchdog) {
+  const Slot* isolated = find_isolated_slot();
+  if (isolated == nullptr || is_in_progress(*isolated)) return;
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    if (is_in_progress(slots_[index]) && !watchdog.is_held(index)) withdraw_offer(index);
+  }
 }
 
 // One frame's crash ends every delivery of its worker, so last deliveries take place one at a time.
 // The release of the other frame causes the next view.
 bool SlotTable::must_wait_for_delivery(const Slot& slot) const {
-  const bool has_last_delivery = std::ranges::any_of(
-      slots_, [&](const Slot& other) { return is_in_progress(other) && is_last_delivery(other); });
-  if ((is_last_delivery(slot) && has_last_delivery) || awaits_other_frames(slot)) return true;
-  if (needs_isolation(slot)) {
-    const auto has_precedence = [&](const Slot& other) {
-      return get_retry_priority(other) > get_retry_priority(slot) && waits_for_isolation(other);
-    };
-    return std::ranges::any_of(slots_, has_precedence) ||
-           (!is_isolation_overdue_ && std::ranges::any_of(slots_, is_in_progress));
+  if (slot.survival_deadline || awaits_other_frames(slot)) return true;
+  const Slot* isolated = find_isolated_slot();
+  if (isolated != nullptr && isolated != &slot) return true;
+  return is_last_delivery(slot) && std::ranges::any_of(slots_, [&](const Slot& other) {
+           return is_in_progress(other) && !other.is_overdue &&
+                  (isolated != nullptr || is_last_delivery(other));
+         });
+}
+
+void SlotTable::end_survival_waits(const WorkerWatchdog& watchdog, TimePoint now) {
+  // No frame is left whose release could be the evidence.
+  const bool is_stalled = std::ranges::all_of(
+      slots_, [](const Slot& slot) { return slot.survival_deadline.has_value(); });
+  for (Slot& slot : slots_) {
+    if (!slot.survival_deadline) continue;
+    if (is_stalled) slot.evidence.record_survival({});
+    slot.survival_deadline = std::min(*slot.survival_deadline, now + watchdog.get_timeout());
+    const bool has_timed_out = now >= *slot.survival_deadline;
+    slot.has_survival_timed_out |= has_timed_out;
+    if (has_timed_out) slot.evidence.record_survival_timeout();
+    if (has_timed_out || watchdog.is_worker_absent() || !slot.evidence.awaits_survival()) {
+      slot.survival_deadline.reset();
+    }
   }
-  return has_isolation() && !(is_isolation_overdue_ && has_last_delivery);
 }
 
-void SlotTable::restart_isolation_timeout() {
-  is_isolation_overdue_ = false;
-  isolation_deadline_ = kNever;
+// A worker may keep a frame until it gets another. While no new frame can reach it, others
+// therefore wait for a delivery only for twice as long as the lost deliveries have taken.
+bool SlotTable::check_overdue_deliveries(const WorkerWatchdog& watchdog, TimePoint now) {
+  Duration max_duration{};
+  for (Slot& slot : slots_) {
+    if (slot.state == State::kDelivered) {
+      slot.offer_time = slot.offer_time.value_or(now);
+    } else if (const auto offer_time = std::exchange(slot.offer_time, {})) {
+      slot.max_delivery_duration = std::max(slot.max_delivery_duration, now - *offer_time);
+    }
+    if (slot.evidence.has_loss()) max_duration = std::max(max_duration, slot.max_delivery_duration);
+  }
+  const bool is_isolating = find_isolated_slot() != nullptr;
+  if (!is_isolating && get_counters().free_slot_count > 0) return false;
+  bool has_changed = false;
+  for (Slot& slot : slots_) {
+    if (!slot.offer_time || slot.is_overdue || (!is_isolating && !slot.evidence.has_loss()))
+      continue;
+    const Duration duration = is_isolating ? max_duration : slot.max_delivery_duration;
+    const TimePoint deadline =
+        *slot.offer_time + std::clamp(2 * duration, kRedeliveryDelay, watchdog.get_timeout() / 2);
+    slot.is_overdue = now >= deadline;
+    has_changed |= slot.is_overdue;
+    if (!slot.is_overdue) delivery_deadline_ = std::min(delivery_deadline_, deadline);
+  }
+  return has_changed;
 }
 
-void SlotTable::advance_isolation(const WorkerWatchdog& watchdog, TimePoint now) {
-  bool may_offer = was_isolating_;
+void SlotTable::advance_deliveries(const WorkerWatchdog& watchdog, TimePoint now) {
+  delivery_deadline_ = kNever;
+  bool may_offer = check_overdue_deliveries(watchdog, now);
+  end_survival_waits(watchdog, now);
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     const bool is_hung = watchdog.find_hung_worker(index, slot.key, now).has_value();
     may_offer |= (is_hung && !slot.is_hung) || slot.is_loss_uncounted;
     slot.is_hung = is_hung;
+    delivery_deadline_ = std::min(delivery_deadline_, slot.survival_deadline.value_or(kNever));
   }
   count_attributed_losses();
-  if (!has_isolation() || watchdog.is_worker_absent()) restart_isolation_timeout();
-  if (now >= isolation_deadline_) {
-    is_isolation_overdue_ = true;
-    isolation_deadline_ = kNever;
-  }
-  if ((may_offer || has_isolation()) && !is_handing_over_) deliver_sealed_frames();
-  was_isolating_ = has_isolation();
-  if (was_isolating_ && !is_isolation_overdue_ && !watchdog.is_worker_absent()) {
-    isolation_deadline_ = std::min(isolation_deadline_, now + watchdog.get_timeout() / 2);
-  }
+  withdraw_offers_for_isolation(watchdog);
+  if ((may_offer || was_isolating_) && !is_handing_over_) deliver_sealed_frames();
+  was_isolating_ = find_isolated_slot() != nullptr;
+  if (check_overdue_deliveries(watchdog, now) && !is_handing_over_) deliver_sealed_frames();
 }
 
 void SlotTable::deliver_frame(SlotIndex slot_index) {
@@ -335,14 +382,13 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
     // The offer counts, because a frame that ends the receiver leaves no record of its acquisition.
     slot.redelivery_time = kNever;
   } else if (!must_wait_for_delivery(slot)) {
-    if (needs_isolation(slot)) restart_isolation_timeout();
     if (std::exchange(slot.is_refetch_uncounted, false)) {
       ++slot.refetch_count;
       is_changed_ = true;
     }
     slot.offer_sequence = ++offer_count_;
-    slot.evidence.begin_delivery(needs_isolation(slot));
-    slot.is_hung = false;
+    slot.evidence.begin_delivery();
+    slot.is_hung = slot.is_overdue = false;
     slot.state = State::kDelivered;
     output_.offer_slot(slot_index, slot.is_possible_redelivery);
   }
@@ -379,7 +425,6 @@ void SlotTable::complete_assembly(AttemptId attempt) {
 void SlotTable::release_slot(SlotIndex slot_index) {
   if (slots_.at(slot_index).state != State::kDelivered) return;
   ++counters_.released_count;
-  if (needs_isolation(slots_[slot_index])) restart_isolation_timeout();
   slots_[slot_index].is_loss_uncounted = false;
   for (Slot& other : slots_) other.evidence.record_other_release(slot_index);
   finish_frame(slot_index, State::kReleased);
@@ -390,7 +435,6 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss)
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
-  if (needs_isolation(slot)) restart_isolation_timeout();
   slot.evidence.record_loss(loss);
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     slots_[index].evidence.record_other_loss(slot_index,
@@ -402,6 +446,7 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss)
   slot.is_loss_uncounted =
       is_ambiguous && !has_reached_total_limit(slot, slot.lost_worker_count + slot.refetch_count);
   if (!slot.is_loss_uncounted) count_loss(slot_index);
+  if (slot.is_loss_uncounted && slot.evidence.awaits_survival()) slot.survival_deadline = kNever;
   if (!is_exhausted(slot)) slot.redelivery_time = kNever;
   slot.is_possible_redelivery = true;
   is_changed_ = true;
@@ -484,7 +529,7 @@ void SlotTable::end_redelivery_delays(TimePoint now) {
 }
 
 TimePoint SlotTable::get_next_deadline() const {
-  TimePoint deadline = isolation_deadline_;
+  TimePoint deadline = delivery_deadline_;
   for (const Slot& slot : slots_)
     deadline = std::min(deadline, slot.redelivery_time.value_or(kNever));
   return deadline;

@@ -38,11 +38,8 @@ class SlotTable {
   // A worker is present: starts kRedeliveryDelay for the frames that have waited for one.
   void begin_redelivery_delays(TimePoint now);
   void end_redelivery_delays(TimePoint now);
-  // A frame whose worker has exited with other frames gets its last delivery in isolation: it waits
-  // for the other deliveries to end, and no frame is offered until it has ended. A worker may need
-  // a further frame before it releases one, so each wait ends after half of the watchdog's timeout.
-  // No frame waits for a hung worker.
-  void advance_isolation(const WorkerWatchdog& watchdog, TimePoint now);
+  // Ends the waits of lost frames for other deliveries and for evidence.
+  void advance_deliveries(const WorkerWatchdog& watchdog, TimePoint now);
   TimePoint get_next_deadline() const;
 
   // This process is superseded: it builds and offers nothing more, except by apply_handover.
@@ -99,6 +96,13 @@ class SlotTable {
     // cause.
     bool is_loss_uncounted = false;
     bool is_hung = false;
+    // Of the current delivery, from the next advance_deliveries on.
+    std::optional<TimePoint> offer_time;
+    Duration max_delivery_duration{};  // Of its lost deliveries, from the offer.
+    bool is_overdue = false;           // See check_overdue_deliveries.
+    // Set while LossEvidence::awaits_survival holds it back; kNever until the timeout begins.
+    std::optional<TimePoint> survival_deadline;
+    bool has_survival_timed_out = false;
     // Set from a worker's exit to the end of kRedeliveryDelay; kNever until that delay begins.
     std::optional<TimePoint> redelivery_time;
   };
@@ -112,16 +116,15 @@ class SlotTable {
   bool has_reached_total_limit(const Slot& slot, std::uint32_t delivery_count) const;
   void count_loss(SlotIndex slot_index);
   bool is_last_delivery(const Slot& slot) const;
-  bool needs_isolation(const Slot& slot) const;
   static bool is_in_progress(const Slot& slot);
   bool awaits_other_frames(const Slot& slot) const;
-  static std::uint32_t get_retry_priority(const Slot& slot);
   bool is_offerable(const Slot& slot) const;
-  bool waits_for_isolation(const Slot& slot) const;
-  bool has_isolation() const;
+  const Slot* find_isolated_slot() const;
+  void withdraw_offers_for_isolation(const WorkerWatchdog& watchdog);
+  bool check_overdue_deliveries(const WorkerWatchdog& watchdog, TimePoint now);
+  void end_survival_waits(const WorkerWatchdog& watchdog, TimePoint now);
   void count_attributed_losses();
   bool must_wait_for_delivery(const Slot& slot) const;
-  void restart_isolation_timeout();
   void withdraw_offer(SlotIndex slot_index);
   void deliver_frame(SlotIndex slot_index);
   void deliver_sealed_frames();
@@ -136,10 +139,9 @@ class SlotTable {
   bool is_handing_over_ = false;
   bool is_changed_ = false;
   bool is_worker_absent_ = false;
-  bool was_isolating_ = false;  // At the last advance_isolation.
-  bool is_isolation_overdue_ = false;
+  bool was_isolating_ = false;  // At the last advance_deliveries.
   std::uint64_t offer_count_ = 0;
-  TimePoint isolation_deadline_ = kNever;
+  TimePoint delivery_deadline_ = kNever;      // Of advance_deliveries.
   std::vector<ListedFrame> unplaced_frames_;  // Listed frames that wait for an empty slot.
   ReceiverCounters counters_;
 };

@@ -47,6 +47,7 @@ void SlotHeader::seal_frame(const FrameHeader& header) {
   store_field(SlotField::kIsReleased, 0);
   store_field(SlotField::kLostWorkerCount, 0);
   survived_delivery.store(0);
+  ambiguous_loss_count.store(0);
   store_field(SlotField::kIsSealed, 1);
 }
 

@@ -39,7 +39,7 @@ enum class SlotField : std::uint8_t {
 
 // Names one delivery of one frame in a word, which is never 0.
 struct DeliveryToken {
-  static constexpr std::uint64_t kBatchFlag = 1 << 15;  // See WorkerSurvival::is_of_batch.
+  static constexpr std::uint64_t kOwnErrorFlag = 1 << 15;  // See WorkerSurvival::is_own_error.
 
   static DeliveryToken create(std::uint64_t table_checksum, SlotIndex slot_index,
                               std::uint8_t delivery_count) {
@@ -76,8 +76,10 @@ struct alignas(128) SlotHeader {
   // They order the deliveries of one process, and each offer resets them: the number of frames that
   // it had abandoned before it acquired this one, and that number after it abandoned this one.
   Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
+  Shared<std::uint32_t> consumer_epoch;  // That number when the consumer was created.
   // The consumer that has abandoned it held other frames, or had just abandoned some.
   Shared<std::uint8_t> is_in_batch;
+  Shared<std::uint8_t> ambiguous_loss_count;  // See StoredSlot. Sealing resets it.
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,

@@ -107,6 +107,7 @@ class FrameStore::Implementation {
     slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
     slot.acquisition_epoch.store(0);
     slot.abandonment_epoch.store(0);
+    slot.consumer_epoch.store(0);
     slot.is_in_batch.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
@@ -161,18 +162,22 @@ class FrameStore::Implementation {
     receiver_notifier.clear_signal();
     std::vector<SlotEvent> events;
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
-      add_survival_event(index, events);
       if (!has_delivery_ended(index)) continue;
       SlotHeader& slot = get_slot(index);
       slot.offer_token.store(0);
       awaited_deliveries_[index].reset();
       if (slot.is_released()) {
+        loss_observer_.record_release(index);
         events.push_back({SlotEvent::Kind::kReleased, index});
         continue;
       }
       events.push_back({SlotEvent::Kind::kWorkerLost, index,
                         loss_observer_.record_loss(index, get_acquired_slot_mask())});
-      add_survival_event(index, events);
+    }
+    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+      while (const auto survival = loss_observer_.take_survival(index)) {
+        events.push_back({SlotEvent::Kind::kWorkerSurvived, index, {}, *survival});
+      }
     }
     // A worker may have exited after it cleared the signal and before it acquired the slot.
     if (std::ranges::any_of(layout.slots, &SlotHeader::has_open_offer)) {
@@ -251,8 +256,12 @@ class FrameStore::Implementation {
     const bool is_intact = pieces && (slot.is_released() || find_corrupt_piece(*pieces) == nullptr);
     if (has_damaged_field || !is_intact) damaged_slots.push_back(index);
     // A worker keeps its slot even if the frame is damaged: no view lists the key of run 0.
-    StoredSlot stored{index, is_intact ? slot.load_key() : FrameKey{}, StoredSlotState::kSealed,
-                      slot.load_delivery_count(), slot.load_field(SlotField::kLostWorkerCount)};
+    StoredSlot stored{index,
+                      is_intact ? slot.load_key() : FrameKey{},
+                      StoredSlotState::kSealed,
+                      slot.load_delivery_count(),
+                      slot.load_field(SlotField::kLostWorkerCount),
+                      slot.ambiguous_loss_count.load()};
     if (is_intact && slot.is_released()) {
       stored.state = StoredSlotState::kReleased;
     } else if (is_locked) {
@@ -273,12 +282,6 @@ class FrameStore::Implementation {
       }
     }
     return mask;
-  }
-
-  void add_survival_event(SlotIndex index, std::vector<SlotEvent>& events) {
-    if (const auto survival = loss_observer_.take_survival(index)) {
-      events.push_back({SlotEvent::Kind::kWorkerSurvived, index, {}, *survival});
-    }
   }
 
   bool has_delivery_ended(SlotIndex index) const {

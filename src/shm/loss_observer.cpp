@@ -5,6 +5,11 @@
 
 namespace tfb {
 
+bool LossObserver::Abandonment::precedes_delivery(const SlotHeader& slot) const {
+  return slot.worker_process_id.load() == process_id && slot.consumer_epoch.load() < epoch &&
+         epoch <= slot.acquisition_epoch.load();
+}
+
 // The workers of an earlier receiver process may have lost frames. Their epochs show that.
 LossObserver::LossObserver(std::span<SlotHeader> slots) : slots_(slots), records_(slots.size()) {
   for (const SlotHeader& slot : slots) {
@@ -26,17 +31,18 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
   WorkerLoss loss{.follows_loss =
                       std::exchange(record.follows_loss, {}).value_or(has_earlier_loss) &&
                       slot.acquisition_epoch.load() != 0};
-  loss.follows_loss |= std::exchange(record.is_inherited, false);
-  const bool is_single = slot.abandonment_epoch.load() != 0 && slot.is_in_batch.load() == 0;
-  loss.is_repeat = is_single && record.abandoning_process_id == process_id;
-  record.abandoning_process_id = is_single ? std::optional(process_id) : std::nullopt;
+  const bool was_inherited = std::exchange(record.is_inherited, false);
+  loss.follows_loss |= was_inherited;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     if ((acquired_slot_mask & get_slot_bit(index)) == 0 ||
         slots_[index].worker_process_id.load() != process_id) {
       continue;
     }
     // The receiver can see a loss only after the process has acquired, or lost, its next frame.
-    if (slot.was_abandoned_before(slots_[index])) continue;
+    if (slot.was_abandoned_before(slots_[index])) {
+      records_[index].follows_loss = true;
+      continue;
+    }
     records_[index].follows_loss = records_[index].follows_loss.value_or(has_earlier_loss);
     if (slots_[index].was_abandoned_before(slot)) {
       loss.follows_loss = true;
@@ -45,25 +51,57 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
     }
   }
   record.lost_delivery_count = slot.load_delivery_count();
+  if (const std::uint32_t epoch = slot.abandonment_epoch.load()) {
+    // A process that stops its consumers creates no new one first.
+    if (!was_inherited)
+      loss.follows_loss &= slot.consumer_epoch.load() < slot.acquisition_epoch.load();
+    loss.is_repeat =
+        !record.abandonments.empty() && record.abandonments.back().precedes_delivery(slot);
+    record.abandonments.push_back(
+        {process_id, epoch, record.lost_delivery_count, slot.is_in_batch.load() != 0});
+  }
   const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
-  if (!has_overlapped_loss && loss == WorkerLoss{} && lost_count < record.lost_delivery_count) {
+  if (has_overlapped_loss || loss != WorkerLoss{}) {
+    slot.ambiguous_loss_count.store(std::min(slot.ambiguous_loss_count.load() + 1, 255));
+  } else if (lost_count < record.lost_delivery_count) {
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
   return loss;
 }
 
+void LossObserver::record_release(SlotIndex slot_index) {
+  for (SlotRecord& record : records_) {
+    for (Abandonment& abandonment : record.abandonments) {
+      abandonment.has_other_consumer_continued |=
+          !abandonment.is_reported && abandonment.precedes_delivery(slots_[slot_index]);
+    }
+  }
+}
+
 std::optional<WorkerSurvival> LossObserver::take_survival(SlotIndex slot_index) {
   SlotRecord& record = records_[slot_index];
   const DeliveryToken token{slots_[slot_index].survived_delivery.load()};
-  const std::uint8_t delivery_count = token.get_delivery_count();
-  if (!token.is_of_frame(slots_[slot_index].table_checksum.load()) ||
-      delivery_count == record.survived_delivery_count ||
-      delivery_count > record.lost_delivery_count) {
-    return std::nullopt;
+  // An error can end its thread, which then never asks for a frame again. Once is no evidence: a
+  // process that stops its consumers one by one can finish a short frame meanwhile.
+  const bool ends_threads =
+      std::ranges::count(record.abandonments, true, &Abandonment::has_other_consumer_continued) > 1;
+  for (Abandonment& abandonment : record.abandonments) {
+    if (abandonment.is_reported) continue;
+    WorkerSurvival survival{
+        static_cast<std::uint32_t>(record.lost_delivery_count - abandonment.delivery_count)};
+    if (token.is_of_frame(slots_[slot_index].table_checksum.load()) &&
+        token.get_delivery_count() == abandonment.delivery_count) {
+      abandonment.has_other_consumer_continued = false;
+      survival.is_own_error = (token.word & DeliveryToken::kOwnErrorFlag) != 0;
+    } else if (ends_threads && abandonment.has_other_consumer_continued) {
+      survival.is_own_error = !abandonment.is_in_batch;
+    } else {
+      continue;
+    }
+    abandonment.is_reported = true;
+    return survival;
   }
-  record.survived_delivery_count = delivery_count;
-  return WorkerSurvival{static_cast<std::uint32_t>(record.lost_delivery_count - delivery_count),
-                        (token.word & DeliveryToken::kBatchFlag) != 0};
+  return std::nullopt;
 }
 
 }  // namespace tfb

@@ -17,9 +17,11 @@ class LossObserver {
   void record_inherited_delivery(SlotIndex slot_index) { records_[slot_index].is_inherited = true; }
 
   // `acquired_slot_mask` has the other unreleased deliveries whose end is not reported yet. Raises
-  // SlotField::kLostWorkerCount if the process has had no other frame that could be the cause.
+  // SlotField::kLostWorkerCount if the process has had no other frame that could be the cause,
+  // and otherwise SlotHeader::ambiguous_loss_count.
   WorkerLoss record_loss(SlotIndex slot_index, SlotMask acquired_slot_mask);
-  // Returns a value, once, if a worker has survived a recorded loss.
+  void record_release(SlotIndex slot_index);
+  // Returns a value, once, for each recorded loss that a worker has survived.
   std::optional<WorkerSurvival> take_survival(SlotIndex slot_index);
   void clear_slot(SlotIndex slot_index) { records_[slot_index] = {}; }
 
@@ -27,14 +29,23 @@ class LossObserver {
   // Far more than the processes that can lose a frame while one other process exits.
   static constexpr std::size_t kMaxProcessCount = 1024;
 
+  struct Abandonment {
+    std::uint32_t process_id = 0;
+    std::uint32_t epoch = 0;
+    std::uint8_t delivery_count = 0;
+    bool is_in_batch = false;
+    bool has_other_consumer_continued = false;
+    bool is_reported = false;
+
+    // The consumer of the delivery in `slot` existed at this abandonment, and acquired it later.
+    bool precedes_delivery(const SlotHeader& slot) const;
+  };
   struct SlotRecord {
     // WorkerLoss::follows_loss of the current delivery, from its process's first loss during it.
     std::optional<bool> follows_loss;
     bool is_inherited = false;
-    std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
-    std::uint8_t survived_delivery_count = 0;
-    // The process of the latest loss, unless that was an exit or part of a batch.
-    std::optional<std::uint32_t> abandoning_process_id;
+    std::uint8_t lost_delivery_count = 0;   // The slot's delivery count at the latest loss.
+    std::vector<Abandonment> abandonments;  // The total delivery limit bounds them.
   };
 
   std::span<SlotHeader> slots_;

@@ -210,19 +210,13 @@ def test_exit_stack_keeps_a_frame_whose_members_a_debugger_has_listed(directory,
         assert frame._lease.pointer
 
 
-class AbandonedFrameError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=AbandonedFrameError, reason="it looks like a with block")
 def test_manual_enter_keeps_a_frame_whose_members_a_debugger_has_listed(directory, start_replay):
     start_replay("--frame-count", 1)
     frame = tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S)
     members = inspect.getmembers(frame)
     frame.__enter__()
     del members
-    if not frame._lease.pointer:
-        raise AbandonedFrameError
+    assert frame._lease.pointer
 
 
 def test_exit_stack_releases_a_frame_only_at_its_end(directory, start_replay):

@@ -11,6 +11,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+constexpr WorkerSurvival kOwnError{.is_own_error = true};
+
 SlotEvent make_loss(SlotIndex slot_index, WorkerLoss loss = {}) {
   return {SlotEvent::Kind::kWorkerLost, slot_index, loss};
 }
@@ -57,6 +59,9 @@ TEST_F(FrameBufferTest, LossNamesTheOtherFramesOfItsProcess) {
   EXPECT_EQ(slots.at(0).lost_worker_count, 0);
   EXPECT_EQ(slots.at(1).lost_worker_count, 0);
   EXPECT_EQ(slots.at(2).lost_worker_count, 1);
+  EXPECT_EQ(slots.at(0).ambiguous_loss_count, 1);
+  EXPECT_EQ(slots.at(1).ambiguous_loss_count, 1);
+  EXPECT_EQ(slots.at(2).ambiguous_loss_count, 0);
 }
 
 TEST_F(FrameBufferTest, FramesThatAnExitAbandonsOneAtATimeHaveNoSurvivingWorker) {
@@ -89,19 +94,18 @@ TEST_F(FrameBufferTest, FrameThatIsAcquiredAfterAnAbandonmentAndBeforeThePollDoe
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   ASSERT_TRUE(consumer->acquire_frame(0s));
   std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0, kOwnError)));
   frame.reset();
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
 }
 
-TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
+TEST_F(FrameBufferTest, SurvivalOfABatchShowsNoOwnError) {
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
   for (auto& frame : frames) frame.reset();
   ASSERT_EQ(store->poll_events().size(), 2);
   EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.is_of_batch = true}),
-                                                make_survival(1, {.is_of_batch = true})));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0), make_survival(1)));
 }
 
 TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame) {
@@ -111,30 +115,53 @@ TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedThe
   std::thread([&] { const FrameConsumer other_consumer(directory.get_path()); }).join();
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
   consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, kOwnError)));
 }
 
-TEST_F(FrameBufferTest, SecondAbandonmentIsARepeatUnlessOneOfTheTwoIsInABatch) {
-  // A thread abandons the frames and ends. Returns whether one of the losses is a repeat.
-  const auto abandon_frames = [&](const std::vector<SlotIndex>& indices) {
-    for (const SlotIndex index : indices) store->offer_slot(index, false);
-    std::thread([&] {
-      FrameConsumer worker(directory.get_path());
-      std::vector<std::optional<AcquiredFrame>> frames(indices.size());
-      for (auto& frame : frames) frame = worker.acquire_frame(0s);
-    }).join();
-    const auto events = store->poll_events();
-    EXPECT_EQ(events.size(), indices.size());
-    return std::ranges::any_of(events, [](const SlotEvent& event) { return event.loss.is_repeat; });
+// As an asyncio supervisor does: one task fails, and it cancels another and starts new ones.
+TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveralFrames) {
+  FrameConsumer other_consumer(directory.get_path());
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  ASSERT_TRUE(other_consumer.acquire_frame(0s));
+  consumer.emplace(directory.get_path());
+  EXPECT_THAT(store->poll_events(),
+              ElementsAre(make_loss(0), make_loss(1, {.follows_loss = true})));
+}
+
+TEST_F(FrameBufferTest, AbandonmentFollowsNoLossFromBeforeItsConsumer) {
+  for (SlotIndex index = 0; index < 2; ++index) {
+    offer_frame(index, index);
+    std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
+    EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(index)));
+  }
+}
+
+TEST_F(FrameBufferTest, OnlyAnOlderConsumerShowsThatRepeatedAbandonmentsEndedOnlyTheirThreads) {
+  FrameConsumer first_consumer(directory.get_path());
+  FrameConsumer second_consumer(directory.get_path());
+  const auto process_frame = [&](FrameConsumer& worker, SlotIndex index) {
+    offer_frame(index, index);
+    worker.release_frame(worker.acquire_frame(0s).value());
+    return store->poll_events();
   };
-  for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
-  EXPECT_FALSE(abandon_frames({0}));
-  EXPECT_FALSE(abandon_frames({1}));
-  EXPECT_TRUE(abandon_frames({0}));
-  EXPECT_TRUE(abandon_frames({1}));
-  EXPECT_FALSE(abandon_frames({0, 1}));
-  EXPECT_FALSE(abandon_frames({0}));
-  EXPECT_TRUE(abandon_frames({0}));
+  const auto abandon_frame = [&](FrameConsumer& worker) {
+    store->offer_slot(0, false);
+    std::thread([&] { ASSERT_TRUE(worker.acquire_frame(0s)); }).join();
+    return store->poll_events();
+  };
+  seal_frame(0, 10);
+  EXPECT_THAT(abandon_frame(first_consumer), ElementsAre(make_loss(0)));
+  EXPECT_THAT(process_frame(*consumer, 1), testing::SizeIs(1));
+  EXPECT_THAT(abandon_frame(second_consumer),
+              ElementsAre(make_loss(0, {.follows_loss = true, .is_repeat = true})));
+  FrameConsumer new_consumer(directory.get_path());
+  EXPECT_THAT(process_frame(new_consumer, 2), testing::SizeIs(1));
+  store->clear_slot(1);
+  EXPECT_THAT(process_frame(*consumer, 1),
+              ElementsAre(SlotEvent{SlotEvent::Kind::kReleased, 1},
+                          make_survival(0, {.loss_age = 1, .is_own_error = true}),
+                          make_survival(0, kOwnError)));
 }
 
 TEST_F(FrameBufferTest, RestartedReceiverKnowsThatAProcessMayBeExiting) {

@@ -13,6 +13,7 @@
 namespace tfb {
 namespace {
 
+constexpr TimePoint kStartTime{1h};
 constexpr Duration kStep = 50ms;
 constexpr std::uint64_t kFrameCount = 80;
 constexpr unsigned kSeedCount = 90;
@@ -42,13 +43,20 @@ struct FarmOptions {
   std::size_t max_batch_size = 1;
   Duration max_pause{};
   bool is_prefetching = false;  // A thread processes only the first frame of its batch.
+  double capacity_hz = 2;
+  Duration max_processing_time = 1s;
+  Duration max_restart_time = 1s;     // Of a process.
+  Duration max_supervisor_time = 2s;  // From an error to the restart of all threads.
+  Duration batch_timeout{};           // The wait for each further frame beyond min_batch_size.
+  Duration frame_period{};            // With 0, frames arrive as fast as slots become free.
+  std::optional<Duration> kill_time;  // Of all processes, from the start.
 };
 
-// One receiver and its workers. Frames arrive as fast as slots become free.
+// One receiver and its workers.
 class Farm : public StandaloneReceiver {
  public:
   Farm(const FarmOptions& options, std::set<std::uint64_t> corrupt_frames, std::mt19937& random)
-      : StandaloneReceiver(options.slot_count, /*capacity_hz=*/2, options.max_delivery_count, {}),
+      : StandaloneReceiver(options.slot_count, options.capacity_hz, options.max_delivery_count, {}),
         options_(options),
         corrupt_frames_(std::move(corrupt_frames)),
         random_(random),
@@ -58,7 +66,7 @@ class Farm : public StandaloneReceiver {
   void run_until_finished() {
     const TimePoint deadline = now_ + 2h;
     for (; finished_count_ < kFrameCount && now_ < deadline; now_ += kStep) {
-      if (has_free_slot()) add_frame(next_frame_index_++, now_);
+      publish_frame();
       for (Process& process : processes_) run_process(process);
       poll_workers();
       advance_time(now_);
@@ -71,12 +79,15 @@ class Farm : public StandaloneReceiver {
   std::size_t delayed_frame_count = 0;  // Those whose first offer has waited.
   Duration blocked_duration{};          // The total time in which such frames were waiting.
   std::uint32_t max_delivery_count = 0;
+  std::size_t dropped_frame_count = 0;  // Healthy ones.
 
  private:
   struct Thread {
     std::vector<SlotIndex> batch;
-    std::vector<DeliveryToken> abandoned_deliveries;
+    std::vector<std::pair<DeliveryToken, std::uint32_t>> abandoned_deliveries;  // With the epoch.
+    std::optional<std::uint32_t> consumer_epoch;
     std::optional<TimePoint> finish_time;
+    TimePoint batch_deadline{};
     TimePoint resume_time{};
     TimePoint cancel_time = kNever;
   };
@@ -92,10 +103,21 @@ class Farm : public StandaloneReceiver {
     return kStep * static_cast<int>(random_() % (maximum / kStep + 1));
   }
 
+  void publish_frame() {
+    if (now_ < next_frame_time_) return;
+    next_frame_time_ = now_ + options_.frame_period;
+    if (has_free_slot()) return add_frame(next_frame_index_++, now_);
+    if (options_.frame_period == 0s) return;
+    const std::uint64_t index = next_frame_index_++;
+    finished_count_ += index < kFrameCount;
+    dropped_frame_count += index < kFrameCount && !corrupt_frames_.contains(index);
+  }
+
   void run_process(Process& process) {
     if (process.threads.empty() && now_ >= process.start_time) {
       process = {++process_id_, std::vector<Thread>(options_.thread_count)};
     }
+    if (options_.kill_time == now_ - kStartTime) process.exit_time = now_;
     if (now_ >= process.restart_time) {
       for (Thread& thread : process.threads) end_thread(thread);
       std::ranges::fill(process.threads, Thread{});
@@ -115,31 +137,37 @@ class Farm : public StandaloneReceiver {
     for (const Thread& thread : process.threads) {
       for (const SlotIndex index : thread.batch) lost_slot_mask_ |= get_slot_bit(index);
     }
-    process = {.start_time = now_ + draw_duration(1s)};
+    process = {.start_time = now_ + draw_duration(options_.max_restart_time)};
   }
 
   void acquire_frames(const Process& process, Thread& thread) {
-    const std::uint64_t flag =
-        thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
+    const std::uint32_t epoch = abandonment_counts_[process.id];
     if (options_.style == ErrorStyle::kNewConsumer && !thread.abandoned_deliveries.empty()) {
-      thread.abandoned_deliveries = {thread.abandoned_deliveries.back()};
+      thread.consumer_epoch.reset();
+      if (thread.abandoned_deliveries.size() > 1) thread.abandoned_deliveries.clear();
     }
-    for (const DeliveryToken token : std::exchange(thread.abandoned_deliveries, {})) {
+    thread.consumer_epoch = thread.consumer_epoch.value_or(epoch);
+    for (const auto& [token, acquisition_epoch] : std::exchange(thread.abandoned_deliveries, {})) {
+      const std::uint64_t flag = epoch == acquisition_epoch + 1 ? DeliveryToken::kOwnErrorFlag : 0;
       slots_[token.get_slot_index()].survived_delivery.store(token.word | flag);
     }
     for (; !offers_.empty() && thread.batch.size() < options_.max_batch_size; offers_.pop_front()) {
       SlotHeader& slot = slots_[offers_.front()];
       slot.worker_process_id.store(process.id);
-      slot.acquisition_epoch.store(abandonment_counts_[process.id]);
+      slot.acquisition_epoch.store(epoch);
+      slot.consumer_epoch.store(*thread.consumer_epoch);
       slot.is_in_batch.store(0);
       slot.abandonment_epoch.store(0);
       slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
       max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
       acquired_slot_mask_ |= get_slot_bit(offers_.front());
       thread.batch.push_back(offers_.front());
+      thread.batch_deadline = now_ + options_.batch_timeout;
     }
-    if (thread.batch.size() >= options_.min_batch_size)
-      thread.finish_time = now_ + draw_duration(1s);
+    if (thread.batch.size() == options_.max_batch_size ||
+        (thread.batch.size() >= options_.min_batch_size && now_ >= thread.batch_deadline)) {
+      thread.finish_time = now_ + draw_duration(options_.max_processing_time);
+    }
   }
 
   bool is_corrupt(SlotIndex index) const {
@@ -170,6 +198,7 @@ class Farm : public StandaloneReceiver {
 
   void release_frame(SlotIndex index) {
     acquired_slot_mask_ &= ~get_slot_bit(index);
+    observer_.record_release(index);
     get_receiver().release_slot(index);
   }
 
@@ -199,7 +228,8 @@ class Farm : public StandaloneReceiver {
         thread.resume_time = now_ + draw_duration(options_.max_pause);
         return;
       case ErrorStyle::kRestartThreads:
-        process.restart_time = std::min(process.restart_time, now_ + draw_duration(2s));
+        process.restart_time =
+            std::min(process.restart_time, now_ + draw_duration(options_.max_supervisor_time));
         return end_thread(thread);
       case ErrorStyle::kCatchAndExit:
         return exit_after(draw_duration(2s));
@@ -214,8 +244,9 @@ class Farm : public StandaloneReceiver {
     SlotHeader& slot = slots_[index];
     slot.abandonment_epoch.store(++abandonment_counts_[slot.worker_process_id.load()]);
     slot.is_in_batch.store(thread.batch.size() > 1);
-    thread.abandoned_deliveries.push_back(
-        DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()));
+    thread.abandoned_deliveries.emplace_back(
+        DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()),
+        slot.acquisition_epoch.load());
     lost_slot_mask_ |= get_slot_bit(index);
   }
 
@@ -229,21 +260,22 @@ class Farm : public StandaloneReceiver {
         .is_absent = std::ranges::all_of(processes_, [](auto& p) { return p.threads.empty(); }),
         .has_open_offer = !offers_.empty()};
     for (SlotIndex index = 0; index < slots_.size(); ++index) {
-      poll_survival(index);
       if ((lost_slot_mask_ & get_slot_bit(index)) != 0) {
         acquired_slot_mask_ &= ~get_slot_bit(index);
         get_receiver().record_worker_loss(index, observer_.record_loss(index, acquired_slot_mask_));
-        poll_survival(index);
       }
       if ((acquired_slot_mask_ & get_slot_bit(index)) != 0) status.held_slots.push_back({index});
     }
     lost_slot_mask_ = 0;
+    poll_survivals();
     get_receiver().set_worker_status(status);
   }
 
-  void poll_survival(SlotIndex index) {
-    if (const auto survival = observer_.take_survival(index)) {
-      get_receiver().record_worker_survival(index, *survival);
+  void poll_survivals() {
+    for (SlotIndex index = 0; index < slots_.size(); ++index) {
+      while (const auto survival = observer_.take_survival(index)) {
+        get_receiver().record_worker_survival(index, *survival);
+      }
     }
   }
 
@@ -275,7 +307,8 @@ class Farm : public StandaloneReceiver {
   SlotMask acquired_slot_mask_ = 0;
   SlotMask lost_slot_mask_ = 0;
   SlotMask unoffered_slot_mask_ = 0;
-  TimePoint now_{1h};
+  TimePoint now_ = kStartTime;
+  TimePoint next_frame_time_{};
   std::uint32_t process_id_ = 0;
   std::map<std::uint32_t, std::uint32_t> abandonment_counts_;  // By the process id.
   std::uint64_t next_frame_index_ = 0;
@@ -311,12 +344,7 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
     const auto corrupt_frames = draw_corrupt_frames(random);
     Farm farm(options, corrupt_frames, random);
     farm.run_until_finished();
-    // See KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly.
-    if (GetParam() == ErrorStyle::kStopFlag && options.thread_count > 2) {
-      EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
-    } else {
-      EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
-    }
+    EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
     const std::uint32_t factor =
         options.max_delivery_count == 1 || GetParam() == ErrorStyle::kReplaceThread ? 8 : 4;
     EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;
@@ -338,12 +366,7 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFailIfTheWorkerTakesOnlyPairs
     EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
     if (farm.failed_frames != corrupt_frames) failed_seeds.push_back(seed);
   }
-  // An expected failure: the known issue of full batches.
-  if (GetParam() == ErrorStyle::kReplaceThread) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failed_seeds, testing::IsEmpty()), "failed_seeds");
-  } else {
-    EXPECT_THAT(failed_seeds, testing::IsEmpty());
-  }
+  EXPECT_THAT(failed_seeds, testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Styles, LossAttributionTest,
@@ -448,43 +471,88 @@ TEST(LossAttribution, NewFramesWaitForAtMostTwoIsolationsOfEachFrameIfAllThreads
   }
 }
 
-// An expected failure. The cancelled frames share the loss, so the last deliveries are isolated.
+// An expected failure. In a long burst, the losses stay ambiguous until a delivery is isolated.
 TEST(LossAttribution, KnownIssueNewFramesWaitIfAllThreadsRestart) {
   const BurstCost cost = measure_burst(ErrorStyle::kRestartThreads, 4, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_blocked_duration, 0s), "max_blocked_duration");
 }
 
-// An expected failure. A loss that overlaps with that of the other frame does not count.
-TEST(LossAttribution, KnownIssueTwoCorruptFramesEndMoreThanMaxDeliveryCountThreadsEach) {
-  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 12, 2);
+TEST(LossAttribution, TwoCorruptFramesEndMaxDeliveryCountThreadsEach) {
+  EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 12, 2).max_delivery_count, 3);
+}
+
+// An expected failure. Only the release of a later frame shows that the process is not stopping.
+TEST(LossAttribution, KnownIssueLongBurstEndsMoreThanMaxDeliveryCountThreadsEach) {
+  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 64, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_delivery_count, 3), "max_delivery_count");
 }
 
-// An expected failure. The process abandons the frame again and again, as it would a corrupt one.
-TEST(LossAttribution, KnownIssueHealthyFrameFailsIfOneProcessCancelsItRepeatedly) {
+TEST(LossAttribution, HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly) {
   for (const ErrorStyle style : {ErrorStyle::kStopFlag, ErrorStyle::kRestartThreads}) {
-    std::size_t failure_count = 0;
     for (unsigned seed = 0; seed < kSeedCount; ++seed) {
       std::mt19937 random(seed);
       const auto corrupt_frames = draw_corrupt_frames(random);
       Farm farm({.style = style, .thread_count = 4}, corrupt_frames, random);
       farm.run_until_finished();
-      EXPECT_THAT(farm.failed_frames, testing::IsSupersetOf(corrupt_frames)) << "seed=" << seed;
-      failure_count += farm.failed_frames != corrupt_frames;
+      EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
   }
 }
 
-// An expected failure. The isolation waits for a frame that its worker keeps until it gets another.
-TEST(LossAttribution, KnownIssueOneCorruptFrameStallsAPrefetchingWorker) {
+// One thread at 40% load, which acquires its next frame before it processes the current one.
+constexpr FarmOptions kPrefetchingFarm{.min_batch_size = 2,
+                                       .max_batch_size = 2,
+                                       .is_prefetching = true,
+                                       .capacity_hz = 12,
+                                       .max_processing_time = 150ms,
+                                       .max_restart_time = 100ms,
+                                       .frame_period = 200ms};
+
+TEST(LossAttribution, OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm(kPrefetchingFarm, {10}, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
+    EXPECT_EQ(farm.max_delivery_count, 3) << "seed=" << seed;
+    EXPECT_EQ(farm.dropped_frame_count, 0) << "seed=" << seed;
+  }
+}
+
+TEST(LossAttribution, NoNewFrameWaitsForOneCorruptFrame) {
+  for (const ErrorStyle style : {ErrorStyle::kCrash, ErrorStyle::kUnwind, ErrorStyle::kAbandonBatch,
+                                 ErrorStyle::kNewConsumer, ErrorStyle::kRestartThreads}) {
+    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+      std::mt19937 random(seed);
+      Farm farm({.style = style,
+                 .thread_count = 1 + random() % 4,
+                 .max_batch_size = 1 + random() % 3,
+                 .batch_timeout = 300ms},
+                {10}, random);
+      farm.run_until_finished();
+      EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
+      EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(LossAttribution, OneKillOfAProcessWithSeveralFramesFailsNone) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm({.max_delivery_count = 1, .thread_count = 4, .kill_time = 3s}, {}, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::IsEmpty()) << "seed=" << seed;
+    EXPECT_EQ(farm.max_delivery_count, 2) << "seed=" << seed;
+  }
+}
+
+// An expected failure. The frames keep their slots until the others of their losses have a result.
+TEST(LossAttribution, KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker) {
   std::mt19937 random(1);
-  Farm farm({.min_batch_size = 2, .max_batch_size = 2, .is_prefetching = true}, {10}, random);
+  Farm farm(kPrefetchingFarm, {10, 11, 12, 13}, random);
   farm.run_until_finished();
-  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10));
-  // New frames fill the 6 slots in 3 s.
-  const double blocked_s = to_seconds(farm.blocked_duration);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blocked_s, 3), "blocked_s");
+  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10, 11, 12, 13));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm.dropped_frame_count, 0), "dropped_frame_count");
 }
 
 // An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no

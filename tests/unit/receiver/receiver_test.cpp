@@ -103,6 +103,14 @@ class ReceiverTest : public testing::Test {
     receiver_->advance_time(now_);
   }
 
+  // Threads of one process abandon slot 0, and end.
+  void abandon_in_turn(int thread_count) {
+    for (int index = 0; index < thread_count; ++index) {
+      receiver_->record_worker_loss(0, {.follows_loss = index > 0, .is_repeat = index > 0});
+      lose_worker({});
+    }
+  }
+
   // Reports the exit of the worker of these slots, and advances the time to their redelivery.
   void lose_worker(const std::vector<SlotIndex>& slot_indices) {
     for (const SlotIndex slot_index : slot_indices) receiver_->record_worker_loss(slot_index);
@@ -370,8 +378,7 @@ TEST_F(ReceiverTest, QuarantinesAFrameThatAlwaysEndsTheReceiverToo) {
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
 }
 
-// An expected failure. The evidence that doubles the total delivery limit is only in memory.
-TEST_F(ReceiverTest, KnownIssueRestartEndsTheDoubledDeliveryLimit) {
+TEST_F(ReceiverTest, RestartKeepsTheDoubledDeliveryLimit) {
   constexpr std::uint32_t kLossCount = 4 * 3;
   start_receiver({{0, kKey, StoredSlotState::kSealed}});
   receive_view(0, {{kKey, {}, true}});
@@ -381,8 +388,35 @@ TEST_F(ReceiverTest, KnownIssueRestartEndsTheDoubledDeliveryLimit) {
   }
   ASSERT_EQ(output_.redelivery_marks.size(), kLossCount + 1);
 
-  start_receiver({{0, kKey, StoredSlotState::kSealed, kLossCount, 0}});
+  start_receiver({{0, kKey, StoredSlotState::kSealed, kLossCount, 0, kLossCount}});
+  receive_view(0, {{.key = kKey, .is_saved = true, .delivery_counts = {2, kLossCount - 2}}});
+  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
+
+  start_receiver({{0, kKey, StoredSlotState::kSealed, 2 * kLossCount, 0, 2 * kLossCount}});
   receive_view(0, {{kKey, {}, true}});
+  EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+}
+
+TEST_F(ReceiverTest, FrameThatThreadsAbandonInTurnWaitsUntilTheirProcessIsGone) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  abandon_in_turn(3);
+  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
+  EXPECT_EQ(output_.redelivery_marks.size(), 3);
+  receiver_->set_worker_status({.is_absent = true});
+  receiver_->advance_time(now_);
+  EXPECT_EQ(output_.redelivery_marks.size(), 4);
+}
+
+// An expected failure. These are also the events of a corrupt frame that ends its threads.
+TEST_F(ReceiverTest, KnownIssueFrameFailsIfItsStoppingProcessOutlivesTheWorkerTimeout) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  abandon_in_turn(3);
+  receiver_->advance_time(now_ += 1h);
+  ASSERT_EQ(output_.redelivery_marks.size(), 4);
+  receiver_->record_worker_loss(0, {.follows_loss = true, .is_repeat = true});
+  receiver_->advance_time(now_);
   const auto& exhausted_frames = output_.report.workers.exhausted_frames;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exhausted_frames, IsEmpty()), "exhausted_frames");
 }
