@@ -27,6 +27,16 @@ dropped 12 frames per outage of 1.62 s on a fast farm, as a tester showed.
 **Cost.** The oldest frames of a backlog on a slow farm are not tried.
 
 **Still open.** Saves that come in bursts make the measured rate fall below the offered one for a moment. That can start the
-shedding, which cuts back the whole backlog although it was shrinking.
+shedding, which cuts back the whole backlog. But the shedding is not the cause in the test, which has a load of 80% and a burst every
+200 ms. An attempt that just misses a burst holds its place in the window for another period, so the CPU idles and the backlog
+grows, from 240 frames to 284 when the shedding starts. Three changes were tried on 40 combinations of load and burst period,
+of which 14 drop frames. None brought any of the 14 to zero:
+
+| Change | Drops in the test's combination, in 5 s |
+|---|---|
+| None | 154 |
+| No shedding at all | 632 |
+| A rate without the interval between saves | 141 |
+| That, and a window of at least the offered rate | 149 |
 
 **Tests.** `tests/unit/scheduler/cpu_overload_test.cpp`; `KnownIssueBacklogIsShedIfSavesComeInBursts` is an expected failure.

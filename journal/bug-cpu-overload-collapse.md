@@ -13,6 +13,7 @@ healthy senders.
 | Each such stall counted as an outage, which discarded the samples of all open attempts, so the window never shrank. | Only a stall beyond the sender timeout does. |
 | Attempts that share a CPU end together, so the window was overrun before the first sample. | While over a quarter of the statuses are overdue, it stays near its recent mean. |
 | Receivers in the run queue looked silent, and their retries added load. | That time does not count as lag, for up to the allowance. |
+| Each stall of the leader above 0.2 s began a new wait of 30 ms for queued reports, so no frame expired. | If a stall interrupts that wait, expired frames wait only 5 ms. |
 | A sender passed an outcome on only after a stall of up to 0.8 s. | Shedding leaves time for the stalls seen at recent saves. |
 
 240 senders, 200 receivers, 4 KiB pieces, 357 Hz for 16 s, with all nodes on one core for 11 s of it. Three runs each, on a
@@ -39,12 +40,14 @@ alone ended the elections on one core, and left 353 late outcomes (one run).
 senders stall, a silent receiver's retry comes up to 0.4 s later. Consensus messages have one more field.
 
 **Still open.** The attempts that a sudden overload finds open can expire at the drop age, and a sender that stalls for over
-0.3 s then reports that late. The drops name the senders that waited longest for a CPU, also in a run in which only the receivers
+0.3 s then reports that late. No fix is possible for the first such stalls: the leader cannot know of a stall that is yet to come, and
+a process that does not run reports nothing. A wider margin for all frames would drop those of a tolerated outage. The drops name the senders that waited longest for a CPU, also in a run in which only the receivers
 were confined.
 
 If every replica keeps stalling, a paused receiver's frames can be dropped without a retry, as in 0.2.0. Stalls above 0.2 s
-still restart every timer, so the drop is late: `KnownIssueLeaderWithRepeatedLongStallsDropsAFrameLate`.
+still restart the attempts' timeouts, because the receivers' reports wait in the leader's queue:
+`KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls`.
 
 **Tests.** `tests/unit/consensus/cpu_shortage_test.cpp`, `tests/unit/scheduler/cpu_overload_test.cpp`, and
-`LeaderThatKeepsStallingStillDropsAFrameInTime`. `KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin` is an
+`LeaderThatKeepsStallingStillDropsAFrameInTime` and `LeaderWithRepeatedLongStallsDropsAFrameInTime`. `KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin` is an
 expected failure.

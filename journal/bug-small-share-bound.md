@@ -19,15 +19,23 @@ leaves the other 0.1 frames for the error of the share.
 | 400 seeds with faults | 19 | 6 |
 
 The last two rows are of a prototype, and the seeds also chose its margin. The `balance` profile draws small shares again:
-3 of its seeds 1 to 400 fail, by at most 0.09 frames.
+2 of its seeds 1 to 400 fail, by at most 0.09 frames.
 
-**Open.** A new leader has no saves of the last window, the first window is extrapolated, and a fault that the leader does not see
-changes the shares.
+A new leader at first had no saves of the last window. Every replica now keeps them in `SaveHistory`. Their intervals come from the
+log entries' labels, so a replica that has restarted gets them by its replay, back to its latest snapshot.
+
+| Eight unequal receivers with shares of 6 to 12 frames, 96 seeds | The leader's own saves | Those that it saw as a follower | Those of the log |
+|---|---|---|---|
+| One leader is killed | 93 fail | 0 | 0 |
+| Three are killed, 25 s apart | 72 | 39 | 0 |
+
+**Open.** A share depends on which receivers turn out to be healthy for the whole window. A later fault changes it, after the
+frames were assigned, and the margin for that is 0.1 frames. The first window of a run is also extrapolated.
 
 **Failed attempts.** Aiming for the whole bound of 1.1 left 10 of the 400 seeds. Taking the window's total from its count
 alone, which can be off by one, left 7 of the 1,000 farms.
 
-**Cost.** The leader keeps 8 bytes per frame of the last minute, and visits about 32 receivers per frame.
+**Cost.** Each replica keeps 16 bytes per frame of the last minute. The leader keeps 8 more, and visits about 32 receivers per frame.
 
-**Tests.** `BalanceWindowTest.SmallSharesOfUnequalReceiversStayWithinTheirBound`. `test_small_shares_stay_within_their_bound`
-has failovers, and is an expected failure.
+**Tests.** `BalanceWindowTest.SmallSharesOfUnequalReceiversStayWithinTheirBound`. `FailoverBalanceTest` and `SaveHistoryTest`.
+`test_small_shares_stay_within_their_bound` has faults of receivers, and is an expected failure.

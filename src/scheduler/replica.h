@@ -36,7 +36,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void submit_command(std::uint64_t request_id, const OperatorCommand& command, TimePoint now);
   void transfer_leadership(TimePoint now);
 
-  // `unix_time` only labels ledger records.
+  // `unix_time` labels ledger records; only SaveHistory uses its intervals.
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
 

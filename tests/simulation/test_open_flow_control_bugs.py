@@ -64,9 +64,9 @@ def run_balance_test(program, name):
     run_simulator(f"test-bin/{program}", arguments, ["P5:"])
 
 
-@mark_open_bug("after a failover, a small share can be missed by over 1.1 frames")
+@mark_open_bug("when faults change the healthy receivers, a small share can be missed")
 def test_small_shares_stay_within_their_bound():
-    run_balance_test("simulator_test", "SmallSharesStayWithinTheirBoundThroughFailovers")
+    run_seeds("balance", 207, 600, ["P5:"])
 
 
 @mark_open_bug("a receiver that keeps stalling for over 240 ms forfeits its turns")

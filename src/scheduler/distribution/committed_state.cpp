@@ -51,12 +51,19 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     drops_ = {};
   }
   farm_.record_position(state_.position, now);
+  const bool is_new_term = std::ranges::any_of(entry.commands, [](const Command& command) {
+    return std::holds_alternative<BeginTerm>(command);
+  });
+  farm_.get_save_history().record_entry(entry.unix_time, is_new_term, now);
   for (const ReceiverId receiver_id : effects.changed_receivers) views_.mark_changed(receiver_id);
   std::vector<LedgerRecord> records;
   for (LedgerEvent& event : effects.events) {
     meter_.record_event(event);
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
       farm_.record_sender_registration(registration->sender_id, now);
+    }
+    if (const auto* save = std::get_if<FrameSaved>(&event); save != nullptr && !save->is_copy) {
+      farm_.get_save_history().record_save(save->receiver_id);
     }
     if (const auto* assigned = std::get_if<FrameAssigned>(&event)) {
       stream_.record_wire_time(
@@ -94,6 +101,7 @@ void CommittedState::restore_snapshot(ByteView snapshot) {
   const auto get_name = [](const SenderRecord& sender) { return sender.profile.name; };
   if (!std::ranges::equal(previous.senders, state_.senders, {}, get_name, get_name)) drops_ = {};
   stream_.clear_backlog();
+  farm_.get_save_history().clear_saves();
   views_.mark_all_changed();
   output_.append_to_ledger(state_.record_count, {});
 }

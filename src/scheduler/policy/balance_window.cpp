@@ -17,6 +17,14 @@ double compute_bound(double share) {
 
 }  // namespace
 
+BalanceWindow::BalanceWindow(const ClusterState& state, const FarmMonitor& farm)
+    : state_(state), farm_(farm) {
+  for (const auto [time, receiver_id] : farm.get_save_history().list_saves()) {
+    // A restoration may have saves of a receiver whose registration is lost.
+    if (to_integer(receiver_id) < state.receivers.size()) record_save(receiver_id, time);
+  }
+}
+
 void BalanceWindow::record_save(ReceiverId receiver_id, TimePoint now) {
   entries_.resize(state_.receivers.size());
   Entry& entry = entries_.at(to_integer(receiver_id));

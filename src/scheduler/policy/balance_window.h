@@ -6,13 +6,13 @@
 
 namespace tfb {
 
-// This term's saves of the last kBalanceWindow, and from them the period in which each receiver's
+// The saves of the last kBalanceWindow, and from them the period in which each receiver's
 // next save keeps its count within the bound of P5. An order of turns that ignores the window has
 // an error at both of its ends, which can exceed the bound of a small share. See
 // journal/small-farms.md.
 class BalanceWindow {
  public:
-  BalanceWindow(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
+  BalanceWindow(const ClusterState& state, const FarmMonitor& farm);
 
   void record_save(ReceiverId receiver_id, TimePoint now);
   // Call before each choice of a receiver.

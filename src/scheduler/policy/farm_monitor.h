@@ -5,6 +5,7 @@
 #include "protocol/timing.h"
 #include "scheduler/policy/admission_controller.h"
 #include "scheduler/policy/position_clock.h"
+#include "scheduler/policy/save_history.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -77,6 +78,8 @@ class FarmMonitor {
     position_clock_.merge_ages(ages, now);
   }
   const PositionClock& get_position_clock() const { return position_clock_; }
+  SaveHistory& get_save_history() { return save_history_; }
+  const SaveHistory& get_save_history() const { return save_history_; }
 
   void set_estimates(const LeaderEstimates& estimates) { estimates_ = estimates; }
   const LeaderEstimates& get_estimates() const { return estimates_; }
@@ -134,6 +137,7 @@ class FarmMonitor {
   Timing timing_;
   LeaderEstimates estimates_;
   PositionClock position_clock_;
+  SaveHistory save_history_;
   std::vector<ReceiverHealth> receivers_;
   std::vector<SenderHealth> senders_;
   std::map<std::uint64_t, LinkClass> link_classes_;  // By link_bytes_per_s. None is empty.

@@ -298,8 +298,14 @@ LeaderEstimates Leader::get_estimates(TimePoint now) const {
 
 void Leader::drop_expired_frames(TimePoint now) {
   const RunInfo& run = state_.run;
-  // A new leader first lets the senders' reports arrive.
-  if (!run.is_active() || now - farm_.get_restart_time() < timing_.replica_timeout) return;
+  // After an election or a stall, the queued reports arrive first. If another stall has cut that
+  // wait short, expired frames wait for only one check, or they would never get an outcome.
+  const Duration running_time = now - farm_.get_restart_time();
+  const bool awaits_reports = running_time < timing_.replica_timeout;
+  report_wait_time_ = awaits_reports ? std::min(report_wait_time_, now) : kNever;
+  const bool is_wait_over =
+      farm_.get_stall_start_time() >= report_wait_time_ && running_time >= timing_.batch_period / 2;
+  if (!run.is_active() || (awaits_reports && !is_wait_over)) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
     if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;
     const FrameKey key{drop.run_id, drop.range.first};
@@ -313,6 +319,7 @@ void Leader::drop_expired_frames(TimePoint now) {
     }
     propose_command(drop, now);
   }
+  if (awaits_reports) return;
   for (const FrameRange gap : tracker_.take_expired_gaps(now)) {
     for (const auto& [run_id, range] : state_.run_catalog.resolve_range(run.run_id, gap)) {
       propose_command(

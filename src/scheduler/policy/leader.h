@@ -65,6 +65,7 @@ class Leader {
   TimePoint submit_time_ = kNever;
   TimePoint check_time_;
   TimePoint probe_time_;
+  TimePoint report_wait_time_ = kNever;  // Since then, every check has awaited queued reports.
   TimePoint path_request_time_ = kLongAgo;
   bool was_credit_scarce_ = false;
 };

@@ -1,0 +1,59 @@
+// A leader that runs only briefly between long stalls.
+#include <gtest/gtest-spi.h>
+
+#include "leader_fixture.h"
+
+namespace tfb {
+namespace {
+
+class LeaderStallTest : public LeaderTest {
+ protected:
+  LeaderStallTest() {
+    start_leader({100, 100, 100});
+    publish_frames(20, 10ms);
+  }
+
+  void stall_leader(Duration duration) {
+    farm_.restart_timers(now_, now_ + duration);
+    now_ += duration;
+  }
+};
+
+TEST_F(LeaderStallTest, QueuedReportStillCountsAfterEachSingleStall) {
+  for (int count = 0; count < 2; ++count) {
+    const FrameId frame_id = next_frame_id_++;
+    publish_frame(frame_id, kSenderCount - 1);
+    stall_leader(timing_.get_drop_age());
+    advance_by(timing_.replica_timeout - 1ms);
+    EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, frame_id}), std::nullopt);
+    advance_by(100ms);
+  }
+}
+
+TEST_F(LeaderStallTest, QueuedSaveStillCountsAfterASecondStall) {
+  stall_leader(250ms);
+  publish_frame(next_frame_id_);
+  silent_receivers_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
+  advance_by(10ms);
+  stall_leader(timing_.get_drop_age());
+  silent_receivers_.clear();
+  advance_by(20ms);
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, next_frame_id_}), Outcome::kSaved);
+}
+
+// An expected failure: each stall restarts the timeout of the attempt.
+TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls) {
+  const FrameKey key{kRunId, next_frame_id_};
+  silent_receivers_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
+  publish_frames(1, 1ms);
+  silent_receivers_ = {list_commands<AssignFrame>().back().receiver_id};
+  for (int count = 0; count < 8; ++count) {
+    stall_leader(250ms);
+    publish_frames(2, 10ms);
+  }
+  const auto outcome = leader_->get_state().history.find_outcome(key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSaved), "outcome");
+}
+
+}  // namespace
+}  // namespace tfb
