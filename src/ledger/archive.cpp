@@ -241,6 +241,13 @@ void write_start_index(const fs::path& directory, std::uint64_t start_index) {
   write_marker(get_marker_path(directory, start_index, "start"));
 }
 
+void remove_start_markers(const fs::path& directory) {
+  while (const auto index = find_highest_marker(directory, "start")) {
+    fs::remove(get_marker_path(directory, *index, "start"));
+  }
+  sync_directory(directory);
+}
+
 std::optional<std::uint64_t> read_archive_end_index(const fs::path& directory) {
   return find_highest_marker(directory, "end");
 }

@@ -14,6 +14,8 @@ namespace tfb {
 std::uint64_t read_start_index(const std::filesystem::path& directory);
 // Durable. The highest index that was ever written counts.
 void write_start_index(const std::filesystem::path& directory, std::uint64_t start_index);
+// Durable. The start index is then 0.
+void remove_start_markers(const std::filesystem::path& directory);
 // Returns nullopt unless `directory` is an archive.
 std::optional<std::uint64_t> read_archive_end_index(const std::filesystem::path& directory);
 // In ledger order. Empty if the file is absent or damaged.

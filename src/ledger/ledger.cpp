@@ -28,6 +28,7 @@ constexpr Duration kMaxSalvagePeriod = 1h;
 struct QueuedBatch {
   RecordRange range;
   std::uint64_t replay_start_index = 0;  // See LedgerStore::append_records.
+  std::uint64_t own_record_count = 0;    // See Ledger::set_own_record_count.
   Bytes payload;
 };
 
@@ -66,10 +67,12 @@ class Ledger::Implementation {
     const std::lock_guard lock(mutex_);
     const bool is_trusted = std::exchange(is_next_append_trusted_, false);
     if (first_index != appended_end_ && !is_trusted) replay_start_index_ = first_index;
+    // Only the first jump is to the own snapshot.
+    if (std::exchange(has_appended_, true) && first_index != appended_end_) own_record_count_ = 0;
     appended_end_ = first_index + records.size();
     if (queue_.empty() || queue_.back().range.end != first_index ||
         queue_.back().payload.size() >= kMaxBatchBytes) {
-      queue_.push_back({{first_index, first_index}, replay_start_index_});
+      queue_.push_back({{first_index, first_index}, replay_start_index_, own_record_count_});
     }
     for (const LedgerRecord& record : records) append_encoded(record, queue_.back().payload);
     queue_.back().range.end += records.size();
@@ -78,6 +81,11 @@ class Ledger::Implementation {
   void trust_stored_records() {
     const std::lock_guard lock(mutex_);
     is_next_append_trusted_ = true;
+  }
+
+  void set_own_record_count(std::uint64_t record_count) {
+    const std::lock_guard lock(mutex_);
+    own_record_count_ = record_count;
   }
 
   std::uint64_t get_durable_record_count() const { return durable_count_; }
@@ -166,6 +174,11 @@ class Ledger::Implementation {
     }
     for (; written_batch_count_ < unsynced_batches_.size(); ++written_batch_count_) {
       const QueuedBatch& batch = unsynced_batches_[written_batch_count_];
+      // The archive may be of a history that a forced recovery has abandoned. If it is not, a peer
+      // supplies its records or its start again.
+      const std::uint64_t foreign_index = std::max(batch.range.first, batch.own_record_count);
+      if (foreign_index <= batch.range.end && foreign_index < store_.get_reader().get_start_index())
+        store_.clear_start_index();
       store_.append_records(batch.range.first, decode_batch(batch), batch.replay_start_index);
       const std::lock_guard lock(mutex_);
       written_end_ = std::max(written_end_.load(), batch.range.end);
@@ -271,7 +284,9 @@ class Ledger::Implementation {
       std::optional<LedgerPage> page = peer({range});
       has_unreachable_peer |= !page;
       if (!page || page->next_index <= range.first) break;
-      peer_start_index_ = std::max(peer_start_index_, page->start_index);
+      // A start beyond this replica's history may belong to an abandoned one.
+      if (page->start_index <= written_end_)
+        peer_start_index_ = std::max(peer_start_index_, page->start_index);
       if (!std::exchange(is_start_checked, true) && gap.first > 1) {
         const std::uint64_t common_index = find_common_index(peer, gap.first);
         if (std::exchange(range.first, common_index) != common_index) continue;
@@ -309,6 +324,8 @@ class Ledger::Implementation {
   std::deque<QueuedBatch> queue_;
   std::uint64_t appended_end_ = 0;
   std::uint64_t replay_start_index_ = 0;
+  std::uint64_t own_record_count_ = 0;
+  bool has_appended_ = false;
   bool is_next_append_trusted_ = false;
   std::set<std::uint64_t> damaged_segments_;
   bool is_write_requested_ = false;
@@ -334,6 +351,10 @@ Ledger::~Ledger() = default;
 void Ledger::append_records(std::uint64_t first_record_index,
                             std::span<const LedgerRecord> records) {
   implementation_->append_records(first_record_index, records);
+}
+
+void Ledger::set_own_record_count(std::uint64_t record_count) {
+  implementation_->set_own_record_count(record_count);
 }
 
 void Ledger::trust_stored_records() { implementation_->trust_stored_records(); }

@@ -109,6 +109,7 @@ std::optional<std::uint64_t> LedgerStore::find_difference(std::uint64_t first_in
 }
 
 void LedgerStore::cut_abandoned_records(std::uint64_t index) {
+  if (index <= reader_.get_start_index()) clear_start_index();  // The archive may differ too.
   salvage_files_.limit_files(index);
   const std::uint64_t first_index = reader_.find_segment(index).value().range.first;
   rewrite_tail(summarize_segment(directory_, first_index, index), index);
@@ -188,6 +189,13 @@ void LedgerStore::raise_start_index(std::uint64_t start_index) {
   if (start_index <= reader_.get_start_index()) return;
   write_start_index(directory_, start_index);
   reader_.set_start_index(start_index);
+}
+
+void LedgerStore::clear_start_index() {
+  if (reader_.get_start_index() == 0) return;
+  log_warning("ledger_start_cleared", {{"start_index", reader_.get_start_index()}});
+  remove_start_markers(directory_);
+  reader_.set_start_index(0);
 }
 
 void LedgerStore::repair_segment(std::uint64_t first_index) {

@@ -35,6 +35,8 @@ class LedgerStore {
   void seal_segments();
   // Marks the records below `start_index` as archived. It removes no file.
   void raise_start_index(std::uint64_t start_index);
+  // No record counts as archived any longer.
+  void clear_start_index();
   // Removes the damaged blocks of a segment. The intact ones after them go to new segments.
   // It changes nothing if the segment and its index file are intact.
   void repair_segment(std::uint64_t first_index);

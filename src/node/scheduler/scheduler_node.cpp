@@ -16,6 +16,7 @@
 #include "node/scheduler/scheduler_metrics.h"
 #include "operator/ledger_peers.h"
 #include "operator/service.h"
+#include "scheduler/committed_prefix.h"
 
 namespace tfb {
 namespace {
@@ -117,6 +118,7 @@ class SchedulerNode final : ReplicaOutput {
   StoredConsensusState take_stored_state() {
     StoredConsensusState state = store_.take_loaded_state();
     if (state.get_last_entry().index > 0) check_replica_index(context_.node);
+    ledger_.set_own_record_count(count_log_records(state));
     if (state.metadata.is_forced_recovery_pending) ledger_.trust_stored_records();
     return state;
   }

@@ -54,6 +54,58 @@ TEST_F(LedgerTest, CopiesNoRecordsThatThePeerHasArchived) {
   EXPECT_EQ(read_all_pages(reader, {{0, records.size()}}).records.size(), 270U);
 }
 
+TEST_F(LedgerTest, ReplayOfTheOwnLogKeepsTheArchivedRecordsArchived) {
+  LedgerStore(directory, 100).raise_start_index(230);
+  {
+    Ledger ledger(options);
+    ledger.set_own_record_count(records.size());
+    ledger.append_records(100, {});
+    ledger.append_records(100, std::span(records).subspan(100));
+  }
+  EXPECT_EQ(LedgerReader(directory).get_start_index(), 230U);
+}
+
+TEST_F(LedgerTest, RecordsOfAHistoryThatEndsBelowTheArchiveAreStored) {
+  for (const std::uint64_t own_record_count : {0, 120, 700}) {
+    std::filesystem::remove_all(directory);
+    LedgerStore(directory, 100).raise_start_index(600);
+    {
+      Ledger ledger(options);
+      ledger.set_own_record_count(own_record_count);
+      if (own_record_count > records.size()) ledger.append_records(own_record_count, {});
+      ledger.append_records(0, records);
+    }
+    const LedgerReader reader(directory);
+    EXPECT_EQ(read_all_pages(reader, {{0, records.size()}}).records.size(), records.size());
+  }
+}
+
+TEST_F(LedgerTest, ArchiveEndsIfTheFirstStoredRecordIsOfAnAbandonedHistory) {
+  std::vector<LedgerRecord> abandoned(records.begin(), records.begin() + 300);
+  for (LedgerRecord& record : abandoned) record.unix_time += 1h;
+  {
+    LedgerStore store(directory, 100);
+    store.raise_start_index(230);
+    store.write_records(0, abandoned);
+  }
+  Ledger ledger(options);
+  ledger.append_records(records.size(), {});
+  ASSERT_TRUE(wait_until([&] { return ledger.read_page({{0, 1}}).records.size() == 1; }));
+  ASSERT_TRUE(wait_until_complete(ledger));
+  EXPECT_EQ(read_all_pages(ledger, {{0, records.size()}}).records.size(), records.size());
+  EXPECT_THAT(verify_records(ledger, records), IsEmpty());
+}
+
+TEST_F(LedgerTest, AdoptsNoStartBeyondItsOwnHistory) {
+  peer->set_start_index(400);
+  {
+    Ledger ledger(options);
+    ledger.append_records(300, {});
+    ASSERT_TRUE(wait_until([&] { return ledger.get_durable_record_count() == 300; }));
+  }
+  EXPECT_EQ(LedgerReader(directory).get_start_index(), 0U);
+}
+
 TEST_F(LedgerTest, WritesItsQueueAtDestruction) {
   options.write_period = 1h;
   Ledger(options).append_records(0, records);
