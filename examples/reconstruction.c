@@ -3,7 +3,8 @@
 #include <stdio.h>
 #include <tfb/tfb.h>
 
-static void process_frame(const tfb_frame* frame) {
+/* Returns 0 if the result is stored. */
+static int process_frame(const tfb_frame* frame) {
   uint64_t sum = 0;
   for (const tfb_piece* piece = frame->pieces; piece < frame->pieces + frame->piece_count;
        ++piece) {
@@ -11,7 +12,7 @@ static void process_frame(const tfb_frame* frame) {
   }
   printf("run %" PRIu64 " frame %" PRIu64 " sum %" PRIu64 "\n", frame->run_id, frame->frame_id,
          sum);
-  fflush(stdout);
+  return fflush(stdout) != 0 || ferror(stdout);
 }
 
 int main(int argument_count, char** arguments) {
@@ -23,7 +24,11 @@ int main(int argument_count, char** arguments) {
   const tfb_frame* frame = NULL;
   tfb_status status = tfb_open_consumer(arguments[1], INT64_MAX, &consumer);
   while (status == TFB_OK && tfb_acquire_frame(consumer, INT64_MAX, &frame) == TFB_OK) {
-    process_frame(frame);
+    /* Store the result before the release, which lets the system discard the frame. */
+    if (process_frame(frame) != 0) {
+      perror("cannot write the result");
+      return 2;
+    }
     status = tfb_release_frame(consumer, frame);
   }
   fprintf(stderr, "%s\n", tfb_get_last_error());

@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) try {
     }
     // Store the result before the release, which lets the system discard the frame.
     std::cout << "run " << view.run_id << " frame " << view.frame_id << " sum " << sum << std::endl;
+    if (!std::cout) throw std::runtime_error("cannot write the result");
     consumer.release_frame(std::move(*frame));
   }
 } catch (const std::exception& error) {

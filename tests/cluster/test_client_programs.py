@@ -91,6 +91,21 @@ def test_examples_build_frames(tmp_path, start_program, reconstruction_command):
     assert lines == {f"run 1 frame {index} sum {index * 8192}\n" for index in range(50)}
 
 
+@pytest.mark.parametrize("program_name", ["example-reconstruction", "example-reconstruction-c"])
+def test_example_releases_no_frame_whose_result_it_cannot_write(
+    tmp_path, start_program, program_name
+):
+    command = ("sh", "-c", 'exec "$0" receiver-0 > /dev/full', PROGRAM_DIRECTORY / program_name)
+    reconstruction = start_program(*command)
+    for name in ("sender-0", "sender-1"):
+        start_program(PROGRAM_DIRECTORY / "example-readout", name, "1")
+    wait_until((tmp_path / "sender-1" / "producer.fifo").exists)
+    read_output(start_program(TFB, "run", "start", "--wait"))
+    assert reconstruction.wait(timeout=TIMEOUT_S) == 2
+    successor = start_program(PROGRAM_DIRECTORY / program_name, "receiver-0")
+    assert successor.stdout.readline() == "run 1 frame 0 sum 0\n"
+
+
 def test_recording_replayed_through_senders_is_recorded_again(tmp_path, start_program):
     sample = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
     options = ("--frame-count", "6", "--json")
