@@ -27,7 +27,7 @@ ExitStatus diagnose_cluster(const LedgerCommandOptions& options) {
       set_period(
           std::max(last.record.unix_time, is_live ? get_unix_time() : last.record.unix_time));
     }
-    evidence = collect_ledger_evidence(access.get_ledger(), period, access.count_replicas());
+    evidence = collect_ledger_evidence(access.get_ledger(), period);
   } catch (const OperatorError&) {
     if (!is_live || access.get_view()->has_majority() || access.get_view()->is_rejected()) throw;
   }

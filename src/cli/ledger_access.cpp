@@ -65,10 +65,6 @@ LedgerAccess::LedgerAccess(const LedgerCommandOptions& options) : options_(optio
     ledger_->add_registrations(nodes_);
 }
 
-std::uint32_t LedgerAccess::count_replicas() const {
-  return config_ ? count_nodes(*config_, NodeRole::kScheduler) : 0;
-}
-
 ExitStatus LedgerAccess::print_report(Json report, std::string (*format_text)(const Json&)) const {
   report["has_majority"] = view_ ? Json(view_->has_majority()) : Json();
   report["missing_record_count"] = ledger_->count_missing_records();

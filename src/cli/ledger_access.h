@@ -31,8 +31,6 @@ class LedgerAccess {
   // Both are set unless the command reads a data directory.
   const std::optional<ClusterConfig>& get_config() const { return config_; }
   const std::optional<ClusterView>& get_view() const { return view_; }
-  // 0 if there is no cluster file.
-  std::uint32_t count_replicas() const;
   // Prints the report with what limits it, and returns the exit status.
   ExitStatus print_report(Json report, std::string (*format_text)(const Json&)) const;
   // Warns on standard error if the answer may be old or incomplete.

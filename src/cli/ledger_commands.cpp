@@ -106,6 +106,12 @@ ExitStatus show_run_report(const QueryOptions& options) {
   return access.print_report(report, format_run_account);
 }
 
+// 0 if the record is about no run.
+RunId get_record_run_id(const LedgerRecord& record) {
+  if (const auto* change = std::get_if<RunChanged>(&record.event)) return change->run.run_id;
+  return get_record_frames(record).value_or(RunFrames{}).run_id;
+}
+
 ExitStatus export_ledger(const QueryOptions& options) {
   RecordFilter filter = options.make_time_filter();
   LedgerAccess access(options);
@@ -113,9 +119,11 @@ ExitStatus export_ledger(const QueryOptions& options) {
     access.get_ledger().reject_archived_run(*options.run_id);
     filter.frames = RunFrames{*options.run_id};
   }
+  const std::set<RunId> partial_run_ids = access.get_ledger().list_partial_runs();
   access.get_ledger().visit_records(
       filter,
       [&](const IndexedRecord& entry) {
+        if (partial_run_ids.contains(get_record_run_id(entry.record))) return true;
         fmt::print("{}\n", format_json(describe_record(entry, access.get_nodes())));
         return true;
       },

@@ -82,7 +82,10 @@ void prepare_forced_recovery(StoredConsensusState& state, const ForcedRecoveryOp
   }
   const EntryId last_entry = state.get_last_entry();
   if (last_entry.index == 0) {
-    throw std::runtime_error("cannot force recovery from an empty consensus log");
+    throw std::runtime_error(
+        "cannot force recovery from an empty consensus log; select a replica with a log, or if "
+        "none has one, move this replica's directory `ledger` away, run `tfb bootstrap` here and "
+        "repeat the command");
   }
   const std::uint64_t term = state.metadata.term + kForcedRecoveryTermMargin;
   if (term >= kTermLimit - kForcedRecoveryTermMargin) {

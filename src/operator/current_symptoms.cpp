@@ -50,10 +50,16 @@ class StatusReader {
         add_symptom(FaultCause::kReplicaRecovering, {node}, now_);
       }
     }
+    // The first entry of a log has term 1.
+    const auto has_empty_log = [](const auto& replica) {
+      return replica.status && replica.status->cluster.term == 0;
+    };
     if (status_.recovery_wait_reason == RecoveryWaitReason::kLogIncomplete) {
       add_symptom(FaultCause::kLogIncomplete, all, start_time_);
     } else if (status_.recovery_wait_reason == RecoveryWaitReason::kSendersAbsent) {
       add_symptom(FaultCause::kSendersAbsent, all, start_time_);
+    } else if (std::ranges::all_of(view_.replicas, has_empty_log)) {
+      add_symptom(FaultCause::kLogsEmpty, all, start_time_);
     } else if (!view_.has_majority()) {
       add_symptom(FaultCause::kNoMajority, unreachable.empty() ? all : unreachable, now_);
     }

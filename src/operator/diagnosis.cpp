@@ -23,6 +23,9 @@ constexpr CauseText kCauseTexts[] = {
      "Every replica's log lacks committed decisions. Restore a newer disk, or force a recovery."},
     {"scheduler", "senders_absent",
      "The recovery waits for half of the run's senders. Start or reconnect them."},
+    {"scheduler", "logs_empty",
+     "No replica has a readable log. Bootstrap a new cluster; otherwise restore a disk, or force a "
+     "recovery as the runbook says."},
     {"scheduler", "no_majority", "No scheduler majority. Start or reconnect the replicas."},
     {"scheduler", "replica_unreachable",
      "The leader does not reach the replica. Check its process, its host and the path."},
@@ -122,8 +125,7 @@ void set_outage_onsets(LedgerSession& ledger, const std::vector<IndexedRecord>& 
 
 }  // namespace
 
-LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter period,
-                                       std::uint32_t replica_count) {
+LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter period) {
   period.types = ~get_routine_type_mask();
   const std::vector<IndexedRecord> records = ledger.find_last_records(period, kMaxRecordCount);
   const bool is_truncated = records.size() == kMaxRecordCount;
@@ -133,7 +135,7 @@ LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter perio
   std::vector<Symptom> symptoms = find_recorded_symptoms(
       earlier_records, records,
       ledger.find_context_before(earlier_records.empty() ? records : earlier_records),
-      replica_count, period.min_unix_time, period.max_unix_time);
+      period.min_unix_time, period.max_unix_time);
   set_outage_onsets(ledger, records, period.min_unix_time, symptoms);
   return {std::move(symptoms), is_truncated};
 }

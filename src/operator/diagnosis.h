@@ -13,8 +13,7 @@ struct LedgerEvidence {
 };
 
 // Examines the period between the filter's times, whose end counts as the present.
-LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter period,
-                                       std::uint32_t replica_count);
+LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter period);
 
 Json describe_diagnosis(LedgerEvidence evidence, const NodeDirectory& nodes,
                         const RecordFilter& period, std::size_t limit);

@@ -176,6 +176,20 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
       archive_end_index_ != UINT64_MAX ? "; the later runs are not in this archive" : ""));
 }
 
+std::set<RunId> LedgerSession::list_partial_runs() {
+  std::set<RunId> run_ids;
+  visit_stored_pages({{std::min(archive_end_index_, record_count_), record_count_},
+                      {.types = get_type_mask<RunChanged>()}},
+                     [&](const LedgerPage& page) {
+                       for (const IndexedRecord& entry : page.records) {
+                         const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
+                         if (!run.end_frame_id) run_ids.insert(run.run_id);
+                       }
+                       return true;
+                     });
+  return run_ids;
+}
+
 void LedgerSession::reject_query(const std::string& message) const {
   if (!is_stale_) throw OperatorError(OperatorError::Kind::kRefused, message);
   throw OperatorError(OperatorError::Kind::kUnavailable,

@@ -1,6 +1,8 @@
 // Complete queries on one prefix of the ledger, from a running cluster or from a directory.
 #pragma once
 
+#include <set>
+
 #include "operator/cluster_client.h"
 #include "operator/sender_history.h"
 
@@ -49,6 +51,8 @@ class LedgerSession {
   RunInfo find_run(std::optional<RunId> run_id);
   // Throws OperatorError if an archive may have the records of the run instead.
   void reject_archived_run(RunId run_id);
+  // Of an archive: the runs that start at its end or later.
+  std::set<RunId> list_partial_runs();
   // The senders of a run that find_run has returned, in the same order, with translated ids.
   std::vector<SenderId> find_run_senders(RunId run_id);
   LedgerContext find_context_before(const std::vector<IndexedRecord>& records);

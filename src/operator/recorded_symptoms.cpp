@@ -1,5 +1,6 @@
 #include <set>
 
+#include "consensus/membership.h"
 #include "operator/symptom.h"
 #include "protocol/tuning.h"
 
@@ -35,8 +36,7 @@ std::vector<NodeId> get_node_ids(const std::vector<SenderId>& senders) {
 // One method per record type.
 class SymptomReader {
  public:
-  SymptomReader(const LedgerContext& context, std::uint32_t replica_count, microseconds now)
-      : context_(context), replica_count_(replica_count), now_(now) {}
+  SymptomReader(const LedgerContext& context, microseconds now) : context_(context), now_(now) {}
 
   void read_record(const LedgerRecord& record) {
     time_ = record.unix_time;
@@ -54,7 +54,7 @@ class SymptomReader {
 
   void operator()(const LeaderElected& event) {
     // Each leader observes the replicas anew.
-    for (std::uint32_t index = 0; index < replica_count_; ++index) {
+    for (std::uint32_t index = 0; index < kMaxReplicaCount; ++index) {
       end_condition({NodeRole::kScheduler, index});
     }
     if (const auto previous = std::exchange(context_.leader_index, event.replica_index)) {
@@ -105,6 +105,10 @@ class SymptomReader {
     end_condition(node);
     const auto cause = get_fault_cause(event.role, event.condition);
     if (!cause) return;
+    if (cause == FaultCause::kDecisionsLost) {
+      add_symptom(*cause, {});  // No record ends it.
+      return;
+    }
     open_conditions_[node] = symptoms.size();
     Symptom& symptom = add_symptom(*cause, {node});
     symptom.end_time = std::max(now_, time_);
@@ -241,7 +245,6 @@ class SymptomReader {
   }
 
   LedgerContext context_;
-  std::uint32_t replica_count_;
   microseconds now_;
   microseconds time_{};
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
@@ -274,7 +277,8 @@ void attribute_to_outage(Symptom& symptom, const Outages& outages) {
 std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition) {
   const bool is_sender = role == NodeRole::kSender;
   if (condition == NodeCondition::kRecovered) return std::nullopt;
-  if (role == NodeRole::kScheduler) return FaultCause::kReplicaUnreachable;
+  if (role == NodeRole::kScheduler && condition != NodeCondition::kDecisionsLost)
+    return FaultCause::kReplicaUnreachable;
   switch (condition) {
     case NodeCondition::kSilent:
       return is_sender ? FaultCause::kSenderSilent : FaultCause::kReceiverSilent;
@@ -314,10 +318,9 @@ RecordTypeMask get_condition_record_types() {
 
 std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
                                             const std::vector<IndexedRecord>& records,
-                                            const LedgerContext& context,
-                                            std::uint32_t replica_count, microseconds start_time,
+                                            const LedgerContext& context, microseconds start_time,
                                             microseconds now) {
-  SymptomReader reader(context, replica_count, now);
+  SymptomReader reader(context, now);
   for (const IndexedRecord& entry : earlier_records) reader.read_record(entry.record);
   reader.begin_period(start_time);
   for (const IndexedRecord& entry : records) reader.read_record(entry.record);

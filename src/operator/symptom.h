@@ -10,6 +10,7 @@ enum class FaultCause : std::uint8_t {
   kDecisionsLost,
   kLogIncomplete,
   kSendersAbsent,
+  kLogsEmpty,
   kNoMajority,
   kReplicaUnreachable,
   kReplicaPath,
@@ -78,7 +79,6 @@ RecordTypeMask get_condition_record_types();
 std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
                                             const std::vector<IndexedRecord>& records,
                                             const LedgerContext& context,
-                                            std::uint32_t replica_count,
                                             std::chrono::microseconds start_time,
                                             std::chrono::microseconds now);
 

@@ -177,7 +177,8 @@ std::string RunPlanner::describe_unreached_sender(const std::vector<std::string>
   std::map<SenderId, std::size_t> counts;
   for (const std::string& name : receivers) {
     const auto entry = state_.receiver_ids.find(name);
-    if (entry == state_.receiver_ids.end()) continue;
+    if (entry == state_.receiver_ids.end() || get_readiness(entry->second, {}) != Liveness::kUp)
+      continue;
     for (const SenderId id :
          context_.farm.get_receiver(entry->second).report.disconnected_senders) {
       if (run.contains_sender(id)) ++counts[id];

@@ -6,6 +6,7 @@ import re
 import pytest
 
 from tfb_cluster.report import write_ledger_report
+from tfb_cluster.report.ledger_content import build_ledger_content
 
 
 def make_run(run_id, state, first_frame_id, end_frame_id=None):
@@ -115,3 +116,29 @@ def test_totals_are_those_of_the_run_report(render_ledger):
     ]
     expected = {"Saved": "3", "Reconstructed": "1", "Pending": "0", "Unknown": "3", "Dropped": "2"}
     assert expected.items() <= parse_figures(render_ledger(records)).items()
+
+
+def test_moved_frame_frees_the_slot_of_its_former_owner():
+    frame = {"run_id": 1, "frame_id": 0, "payload_bytes": 1, "age_us": 1}
+    records = [*REGISTRATIONS, make_run(1, "running", 0)]
+    for receiver in "ab":
+        records.append({"type": "frame_assigned", "receiver": receiver, **frame})
+        records.append(
+            {"type": "frame_saved", "receiver": receiver, "is_copy": receiver == "b", **frame}
+        )
+    records.append({"type": "frame_released", "receiver": "b", "result": "reconstructed", **frame})
+
+    def count_occupied_slots(record_count):
+        lines = [json.dumps({"unix_time_us": 0, **record}) for record in records[:record_count]]
+        return sum(build_ledger_content(lines, None).slot_change_by_bin.values())
+
+    assert [count_occupied_slots(count) for count in range(4, 9)] == [1, 1, 2, 1, 0]
+
+
+def test_drop_says_how_many_senders_it_does_not_list(render_ledger):
+    senders = [f"s{index}" for index in range(7)]
+    drop = make_range(
+        "frames_dropped", 0, 3, reason="missing_piece", senders=senders, receiver=None
+    )
+    page = render_ledger([*REGISTRATIONS, make_run(1, "running", 0), drop])
+    assert "s0, s1, s2, s3, s4, 2 more senders" in page

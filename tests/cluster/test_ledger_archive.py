@@ -37,3 +37,8 @@ def test_archived_run_is_read_from_the_archive(operator_cluster, tmp_path):
         "run_changed",
         2,
     )
+    export = cluster.run_command(
+        "ledger", "export", "--data-directory", tmp_path / "archive" / SCHEDULERS[0]
+    )
+    records = [json.loads(line) for line in export.stdout.splitlines()]
+    assert {record["run_id"] for record in records if "run_id" in record} == {1}

@@ -193,3 +193,29 @@ def test_run_continues_with_a_sender_list_whose_change_is_lost(cluster, senders)
     cluster.deliver_frame(owner)
     assert cluster.wait_for_result() == "reconstructed"
     cluster.deliver_frame(cluster.save_frame(1))
+
+
+def test_saved_frame_is_delivered_after_every_log_is_lost(cluster):
+    cluster.start_run_at_zero()
+    owner = cluster.save_frame()
+    for name in SCHEDULERS:
+        cluster.kill_node(name, wipes_disk=True)
+    cluster.remove_restart_records()
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    cluster.wait_for_output(
+        ["diagnose"], lambda report: "logs_empty" in [item["cause"] for item in report["findings"]]
+    )
+    for name in SCHEDULERS:
+        cluster.kill_node(name, wipes_disk=True)
+    cluster.get_data_directory(SURVIVOR).mkdir()
+    refusal = cluster.run_command("replica", "recover", "--force", "--name", SURVIVOR)
+    assert (refusal.returncode, "tfb bootstrap" in refusal.stderr) == (1, True)
+    cluster.run_operator("bootstrap", "--name", SURVIVOR)
+    cluster.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.deliver_frame(owner)
+    cluster.wait_for_nodes()
+    cluster.deliver_frame(cluster.save_frame(1))

@@ -25,6 +25,7 @@ _FRAME_RECORD_TYPES = frozenset(
     }
 )
 MARKER_MERGE_S = 1.0  # Events of one kind that are closer than this share a marker.
+MAX_LISTED_SENDER_COUNT = 5
 
 
 @dataclass
@@ -103,7 +104,8 @@ class _RunReader:
         self._saved_counts: Counter[str] = Counter()  # By receiver.
         self._saved_bytes = 0
         self._missing_record_count = 0
-        self._occupied_slots: dict[tuple[int, str], bool] = {}  # By frame and receiver: is saved.
+        self._occupied_slots: set[tuple[int, str]] = set()  # Of frame and receiver.
+        self._owners: dict[int, str] = {}  # By saved frame.
         self._events: list[tuple[float, str, str]] = []  # Time, kind and subject.
         for name, receiver in receivers.items():
             self.record_receiver(name, receiver)
@@ -133,9 +135,15 @@ class _RunReader:
         change = int(is_occupied) - int(slot in self._occupied_slots)
         self._content.slot_change_by_bin[get_bin(self._time_s)] += change
         if is_occupied:
-            self._occupied_slots.setdefault(slot, False)
+            self._occupied_slots.add(slot)
         else:
-            self._occupied_slots.pop(slot, None)
+            self._occupied_slots.discard(slot)
+
+    def _set_owner(self, frame_id: int, receiver: str) -> None:
+        if frame_id in self._owners:
+            self._set_slot((frame_id, self._owners[frame_id]), False)
+        self._owners[frame_id] = receiver
+        self._set_slot((frame_id, receiver), True)
 
     def _read_frame_record(self, record: Record) -> None:
         if record["type"] == "frames_dropped":
@@ -156,15 +164,16 @@ class _RunReader:
                 self._unknown_outcome_count += _count_frames(record)
             return
         slot = (record["frame_id"], record["receiver"])
+        if record["type"] == "frame_saved":
+            self._set_owner(*slot)
         if record["type"] == "frame_assigned":
             self._set_slot(slot, True)
         elif record["type"] == "attempt_revoked":
-            self._set_slot(slot, self._occupied_slots.get(slot, False))
+            self._set_slot(slot, self._owners.get(slot[0]) == slot[1])
         elif record["type"] == "frame_released":
             self._frame_ids[record["result"]].append(record["frame_id"])
-            self._set_slot(slot, False)
+            self._set_slot((slot[0], self._owners.pop(slot[0], slot[1])), False)
         elif not record["is_copy"]:
-            self._occupied_slots[slot] = True
             self._saved_counts[record["receiver"]] += 1
             self._frame_ids["saved"].append(record["frame_id"])
             self._has_unknown_capacity |= record["receiver"] not in self._slot_counts
@@ -232,7 +241,10 @@ class _RunReader:
         counts: Counter[tuple[str, str]] = Counter()
         for time_s, record in self._drops:
             count = _count_frames(record, self._run["first_frame_id"], self._run["end_frame_id"])
-            nodes = ", ".join(filter(None, [*record["senders"][:5], record["receiver"]]))
+            senders = record["senders"][:MAX_LISTED_SENDER_COUNT]
+            if omitted_count := len(record["senders"]) - len(senders):
+                senders.append(f"{omitted_count} more senders")
+            nodes = ", ".join(filter(None, [*senders, record["receiver"]]))
             counts[record["reason"], nodes] += count
             self._content.drop_count_by_bin[get_bin(time_s)] += count
         return +counts

@@ -1,5 +1,6 @@
 #include "operator/diagnosis.h"
 
+#include "consensus/membership.h"
 #include "history_fixture.h"
 
 namespace tfb {
@@ -10,7 +11,7 @@ class DiagnosisTest : public HistoryTest {
   Json find_faults(std::chrono::microseconds now, const std::optional<ClusterView>& view = {}) {
     const RecordFilter period{.min_unix_time = 2s, .max_unix_time = now};
     LedgerSession ledger = open_ledger();
-    LedgerEvidence evidence = collect_ledger_evidence(ledger, period, 3);
+    LedgerEvidence evidence = collect_ledger_evidence(ledger, period);
     if (view) add_current_symptoms({}, *view, period.min_unix_time, now, nodes, evidence.symptoms);
     return describe_diagnosis(evidence, nodes, period, 10)["findings"];
   }
@@ -162,6 +163,26 @@ TEST_F(DiagnosisTest, WithoutAMajorityASenderThatEveryReceiverLostIsDown) {
   const Json findings = find_faults(20s, ClusterView{{{}, {.status = ReplicaStatus{status}}, {}}});
   ASSERT_EQ(findings.size(), 2);
   expect_members(findings[1], R"({"cause": "sender_down", "nodes": ["s0"]})");
+}
+
+TEST_F(DiagnosisTest, LostDecisionsAreNoFaultOfTheLeadersPath) {
+  add_condition(10s, NodeRole::kScheduler, 0, NodeCondition::kDecisionsLost);
+  const Json findings = find_faults(60s);
+  ASSERT_EQ(findings.size(), 1);
+  expect_members(findings[0], R"({"cause": "decisions_lost", "is_active": false})");
+}
+
+TEST_F(DiagnosisTest, AnElectionEndsTheConditionOfEveryReplica) {
+  add_condition(10s, NodeRole::kScheduler, kMaxReplicaCount - 1, NodeCondition::kSilent);
+  add_event(11s, LeaderElected{2, 0});
+  expect_members(find_faults(60s)[0], R"({"cause": "replica_unreachable", "is_active": false})");
+}
+
+TEST_F(DiagnosisTest, ReplicasThatAllRunWithoutALogAreNotCalledAbsent) {
+  ClusterView view{{3, {.status = ReplicaStatus{}}}};
+  expect_members(find_faults(20s, view)[0], R"({"cause": "logs_empty"})");
+  view.replicas[1].status->cluster.term = 1;
+  expect_members(find_faults(20s, view)[0], R"({"cause": "no_majority"})");
 }
 
 TEST_F(DiagnosisTest, AChangeOfACopysSourceIsNoOutageOfItsReceiver) {

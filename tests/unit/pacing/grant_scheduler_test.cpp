@@ -113,10 +113,10 @@ TEST_F(GrantSchedulerTest, TellsOverduePiecesFromThoseThatAreNotYetDue) {
 }
 
 TEST_F(GrantSchedulerTest, ListsThePiecesThatHaveBegunAndAreOnTimeBesideAnOverdueOne) {
-  constexpr std::uint64_t kLargePieceBytes = 10 * kPieceBytes;
+  constexpr std::uint64_t kLargePieceBytes = 2 * kPieceBytes;
   FrameAssembly& frame = add_frame(kLargePieceBytes);
-  for (const auto& [id, received_bytes] : {std::pair{SenderId{3}, kLargePieceBytes - 1},
-                                           std::pair{SenderId{5}, std::uint64_t{1}}}) {
+  for (const auto& [id, received_bytes] :
+       {std::pair{SenderId{3}, kLargePieceBytes - 1}, std::pair{SenderId{5}, std::uint64_t{1}}}) {
     frame.allocate_piece(id, kLargePieceBytes);
     frame.record_progress(id, received_bytes, now_);
   }

@@ -67,6 +67,10 @@ TEST_F(RunTest, LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed) {
   EXPECT_EQ(get_state().path_test.group_count, 1);
   EXPECT_EQ(execute_request(StartRunRequest{}).message,
             "these receivers are not ready (7 cannot reach 4)");
+  // The last reports of receivers that are down are no evidence against a sender.
+  for (std::uint32_t index = 1; index < 20; index += 3) silent_receivers_.insert(ReceiverId{index});
+  pause_detector(4s);
+  EXPECT_EQ(execute_request(StartRunRequest{}).message, "these receivers are not ready");
 }
 
 TEST_F(CommandEvidenceTest, ConcurrentRequestsShareOnePathTest) {
