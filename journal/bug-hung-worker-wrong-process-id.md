@@ -8,8 +8,13 @@ process 3 for the worker that was process 28 on the host, and the runbook says t
 **Fix.** The worker also holds a POSIX lock for its slot. The kernel reports its holder with the id
 of the caller's namespace. Without such an id, the status has `null`.
 
-**Cost.** Two more `fcntl` calls for each frame in the worker, and one for each held slot at each poll
-of the receiver. The id is `null` for a worker with the library of 0.2.0, and for a frame during which
-the worker's process has closed another client of the same buffer.
+The kernel drops that lock when the process closes any descriptor of the buffer, so a second tester, a model, got `null`
+for a worker that had closed another consumer. The worker now also stores its id and its PID namespace, and a
+receiver in the same namespace uses that id. Taking the locks again after each close would need a process-wide
+list with a mutex that survives a fork.
 
-**Tests.** `StatusHasTheIdOfAWorkerInTheReceiversPidNamespace` in `tests/unit/client/worker_process_test.cpp`.
+**Cost.** Two more `fcntl` calls and one write for each frame in the worker, and at most one call for each held slot at each poll
+of the receiver. The id is `null` for a worker with the library of 0.2.0, and for a frame during which
+a worker in another PID namespace has closed another client of the same buffer.
+
+**Tests.** `StatusHasTheIdOfAWorkerInTheReceiversPidNamespace` and `StatusHasTheIdOfAWorkerWhoseProcessHasClosedAnotherConsumer` in `tests/unit/client/worker_process_test.cpp`.

@@ -186,6 +186,7 @@ class SlotHolder {
     table_checksums_[index] = header.checksum;
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
     write_integer(slot.worker_process_id, owner_.get_random_id());
+    write_integer(slot.worker_identity, process_identity_);
     const std::uint32_t epoch = abandonment_count;
     if (epoch != 0) write_integer(slot.acquisition_epoch, epoch);
     if (consumer_epoch_ != 0) write_integer(slot.consumer_epoch, consumer_epoch_);
@@ -226,6 +227,7 @@ class SlotHolder {
   static inline thread_local std::uint32_t unreported_abandonment_count = 0;
 
   const std::uint32_t consumer_epoch_ = abandonment_count;
+  const std::uint64_t process_identity_ = read_process_identity();
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;

@@ -1,6 +1,8 @@
 #include "shm/frame_layout.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/checksum.h"
 
@@ -8,6 +10,7 @@ namespace tfb {
 
 namespace {
 
+static_assert(sizeof(SlotHeader) == 128);
 constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader) + 1, sizeof(SlotHeader));
 
 std::uint64_t get_tables_offset(FrameDimensions dimensions) {
@@ -36,6 +39,12 @@ std::optional<std::uint8_t> SlotHeader::decode_field(SlotField field) const {
   const auto value = static_cast<std::uint8_t>(word);
   if (word != encode_field(table_checksum.load(), field, value)) return std::nullopt;
   return value;
+}
+
+std::uint64_t read_process_identity() {
+  struct stat status {};
+  if (stat("/proc/self/ns/pid", &status) != 0) return 0;
+  return std::uint64_t{status.st_ino} << 32 | static_cast<std::uint32_t>(getpid());
 }
 
 void SlotHeader::seal_frame(const FrameHeader& header) {

@@ -24,6 +24,10 @@ constexpr std::int64_t get_process_lock_offset(SlotIndex slot_index) {
   return get_slot_lock_offset(slot_index) + 1;
 }
 
+// The inode number of this process's PID namespace in the high half, and its id there in the low
+// half. 0 without /proc. The kernel drops the lock above if the process closes any of its clients.
+std::uint64_t read_process_identity();
+
 // A receiver process locks a random offset in this range, its token, while it lives.
 inline constexpr std::int64_t kMinProcessToken = 1024;
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
@@ -80,6 +84,7 @@ struct alignas(128) SlotHeader {
   // The consumer that has abandoned it held other frames, or had just abandoned some.
   Shared<std::uint8_t> is_in_batch;
   Shared<std::uint8_t> ambiguous_loss_count;  // See StoredSlot. Sealing resets it.
+  Shared<std::uint64_t> worker_identity;      // See read_process_identity. Each offer resets it.
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,

@@ -109,6 +109,7 @@ class FrameStore::Implementation {
     slot.abandonment_epoch.store(0);
     slot.consumer_epoch.store(0);
     slot.is_in_batch.store(0);
+    slot.worker_identity.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
     awaited_deliveries_[index] = delivery_count + 1;
@@ -194,8 +195,7 @@ class FrameStore::Implementation {
       if (slot.has_open_offer()) {
         status.has_open_offer = true;
       } else if (awaited_deliveries_[index]) {
-        status.held_slots.push_back(
-            {index, file.find_locking_process(get_process_lock_offset(index))});
+        status.held_slots.push_back({index, find_worker_process(index)});
       } else if (slot.is_sealed() && !slot.is_released()) {
         has_waiting_frame = true;
       }
@@ -224,6 +224,14 @@ class FrameStore::Implementation {
  private:
   bool is_locked_by_worker(SlotIndex index) const {
     return file.is_locked_elsewhere(get_slot_lock_offset(index));
+  }
+
+  std::uint32_t find_worker_process(SlotIndex index) const {
+    const std::uint64_t identity = get_slot(index).worker_identity.load();
+    if (identity != 0 && identity >> 32 == process_identity_ >> 32) {
+      return static_cast<std::uint32_t>(identity);
+    }
+    return file.find_locking_process(get_process_lock_offset(index));
   }
 
   // A worker locks the slot and then reads the offer. So if this returns false, no worker holds the
@@ -293,6 +301,7 @@ class FrameStore::Implementation {
 
   const Notifier worker_notifier_;
   const std::int64_t process_token_ = generate_process_token();
+  const std::uint64_t process_identity_ = read_process_identity();
   // For a slot that is offered or held: the delivery_count from which it counts as acquired.
   std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
   LossObserver loss_observer_;

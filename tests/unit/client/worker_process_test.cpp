@@ -41,6 +41,13 @@ TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerInTheReceiversPidNamespace) {
   EXPECT_EQ(status, 0);
 }
 
+TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerWhoseProcessHasClosedAnotherConsumer) {
+  offer_frame(0, 10);
+  const auto frame = consumer->acquire_frame(0s);
+  { const FrameConsumer other_consumer(directory.get_path()); }
+  EXPECT_EQ(store->get_worker_status().held_slots.at(0).process_id, getpid());
+}
+
 TEST_F(FrameBufferTest, LossNamesTheOtherFramesOfItsProcess) {
   for (SlotIndex index = 0; index < 3; ++index) offer_frame(index, index);
   FrameConsumer other_consumer(directory.get_path());
