@@ -43,6 +43,27 @@ The table has the healthy frames of 80 that the model dropped (+ failed), with o
 So elimination does not reach 0.2.0 where corrupt frames are dense: every frame that waits for evidence keeps a slot. In some such cells it is
 worse than isolation, which fails healthy frames in the supervisor's and the stop flag's rows.
 
+The testers' workers on real clusters, mostly with one receiver and 6 slots. Each figure is one run: dropped frames (+ failed healthy ones).
+
+| Worker, and corrupt frames | 0.2.0 | Isolation | Elimination |
+|---|---|---|---|
+| Prefetches: 1 of 100; 4 of 150; 10 of 150 | 0; 0; 0 | 43; 63; 76 | 0; 0; 0 |
+| Replaces ended threads: 10 of 120 | 0, 0, 0 | 2, 1, 5 | 0, 0, 0 |
+| The same, and the receiver is killed repeatedly | 0, 0, 0 | 2, 2, 2 | 7, 13, 6, 4 |
+| 4 threads, and exits: 10 of 120 | 1 + 3 | 6 | 6 |
+| The same on two receivers: 20 of 300 | 38 | 39 | 30 |
+| A pool that cancels all tasks: 10 of 120 | 4 + 4 | 73 (0.2.0 then: 58 + 3) | 6 |
+| Batches of up to 3, and exits: 10 of 150 | 10 + 3, 10 + 3, 5 + 2 | 32, 21 | 27, 26, 18 |
+| The same, and catches the error | 9 + 3, 3 + 4, 3 + 1 | 27, 8 | 20, 16, 12 |
+| The same, with a new consumer | 10 + 2, 10 + 3, 9 + 3 | 25, 18 | 17, 17, 19 |
+| A supervisor restarts all threads: 6 of 130; 28 of 130 | 3 + 3; 6 + 12 | not run; 31 + 2 | 10; 32 |
+| A stop flag at SIGTERM | 0 + 1 | 0 + 1 | 0 |
+| An exception exits with 4 tasks: every fifth | + 7 | + 0 | + 0 |
+| One thread: 8 in a row | 3 | 3 | 3 |
+| Threads or tasks that catch errors, end, pause or create a new consumer: 15 other scripts | 0 | not run again | 0 |
+
+A frame that ends workers with a slow restart still fails after 6 or 24 exits, and in 0.2.0 never.
+
 | Option | Verdict |
 |---|---|
 | No isolation at all | The same drops, but a frame followed a corrupt one into each stopping process until its total limit. |
