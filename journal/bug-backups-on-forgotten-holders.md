@@ -14,9 +14,11 @@ is assigned.
 
 **Cost.** None.
 
-**Open.** If such a holder also restarts before it has registered again, nobody knows the token of its files. They stay in
-its directory, and can be replayed. Storing the token on the receiver was rejected: a new cluster on the same directories would
-then serve or delete them. `test_backup_of_a_restarted_holder_whose_name_is_lost_counts` is an expected failure.
+**A holder that has restarted.** The token of its files was fixed at its first registration, so it was lost with that. The
+log now has one token from its first term on, and every receiver gets that. Storing the token on the receiver was rejected: a
+reboot loses it, and a new cluster on the same directories would serve or delete the files. A recovered log without any term
+of this release cannot be told from a new cluster's, and gets a new token.
 
 **Test.** `restoration_plan_test.cpp`: `TheBackupOfAnUnknownHolderIsTakenBackAndPreventsTheResultLost` and
-`TheFrameOfAnUnknownOwnerWaitsForASlot`; `restored_frame_test.cpp`.
+`TheFrameOfAnUnknownOwnerWaitsForASlot`; `restored_frame_test.cpp`;
+`test_backup_of_a_restarted_holder_whose_name_is_lost_counts`.

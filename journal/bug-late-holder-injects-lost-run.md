@@ -11,8 +11,10 @@ from before that position is of another run: it is not restored, taken back or d
 
 **Cost.** One position for each run of the catalog. The files stay in their directories.
 
-**Not covered.** A late receiver still delivers the frames of the
-lost run that are in its slots, marked as possible redeliveries.
+**Its slots.** A late receiver also delivered the lost run's frames in its slots, marked, so they replaced the output of the new
+run's frames. Its view now lists those whose ids the new run uses, and it writes them to the quarantine directory. If the id is
+still unused, it now counts as used. A receiver that cannot reach a replica cannot know this, and its offers stand until it
+does. So does one that restarts before that file is written.
 
 **Test.** `restoration_plan_test.cpp`: `ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId`; `copy_policy_test.cpp`:
-`FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration`.
+`FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration`; `test_late_receiver_delivers_no_frame_as_that_of_another_run`.

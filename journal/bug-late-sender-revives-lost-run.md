@@ -10,6 +10,6 @@ had ended meanwhile, the old one was also running again.
 it, and the log takes it back; otherwise the frame ends as `unknown`. A run that is restored after a later one has begun is
 stopped at its last known frame.
 
-**Cost.** `tfb status` then shows the restored run as the latest.
+**Cost.** None; the later run [stays the latest](bug-late-journal-rewrites-continued-run.md).
 
 **Test.** `restoration_plan_test.cpp`: `ARunThatIsRestoredAfterALaterOneIsStoppedAndAwaitsNoDeliveredBackup`.

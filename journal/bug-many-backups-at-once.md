@@ -11,5 +11,9 @@ returns to 8 when a sender reports a queue of more than a batch period, when new
 **Cost.** The senders' queues grow until they report it. If their links or a small farm cannot carry the backups in 7 s,
 these still take longer, because new frames go first; the senders keep their pieces meanwhile.
 
+**Open, and no fix is possible.** A link that new frames fill cannot also carry the backups in time. Preferring the backups
+would drop new frames to copy ones that the senders still hold.
+`KnownIssueBackupsAreLateIfTheSendersHaveNoSpareBandwidth` is an expected failure, and shows that no piece is released meanwhile.
+
 **Test.** `copy_policy_test.cpp`: `FramesOfAWholeRackHaveABackupWithinTenSeconds` and
 `SendersWithAQueueGetNoMoreBackupsThanTheLimit`.

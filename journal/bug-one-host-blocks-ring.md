@@ -14,9 +14,13 @@ senders have room, as they do with loans.
 
 **Cost.** One map entry per held piece. The released frames do not survive the loss of that host's disk.
 
-**Open.** A sender cannot see a ring that is smaller than three quarters of its buffer.
-Such a ring still drops the frames of one overflow, which release 0.2.0 avoided. `tfb config check` warns of such a farm.
+**A ring that is smaller than its buffer.** A sender takes the length of the latest lap for the ring's size. The allocator of the
+loans also returns to low offsets, so a lap counts only if it took 10 s and went on while its first half was free.
+
+**Open, and no fix is possible.** Until a sender has seen it wrap, a small ring publishes exactly what a large one does. Releasing
+then would give up P7 for the large one, so the small one still drops the frames of one overflow, which release 0.2.0 avoided.
+`tfb config check` warns of such a farm.
 
 **Test.** `ring_monitor_test.cpp`; `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows` and
-`NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup`; `test_one_receiver_host.py`, with the small ring as an
-expected failure.
+`NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup`; `test_one_receiver_host.py`.
+`KnownIssueSmallRingIsUnknownInItsFirstLap` is an expected failure.

@@ -25,9 +25,13 @@ it into a free slot, delivers it as a possible redelivery, and deletes it after 
 as used, so no later frame gets its ids. Reopening the frame in the ledger was rejected: it changes a final report, and the
 log may know neither the run nor its senders.
 
-**Not covered.** The file stays in its directory if its holder was absent through two recoveries, if its run id was used
-again before the holder returned, or if the holder has restarted and the log has
-[lost its first registration](bug-backups-on-forgotten-holders.md). If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
+**Two recoveries, and a reused run id.** A file from before an earlier recovery was never used, because a restored run had no
+start position to show whose file it is. It now has a lower bound, and a frame's record says whether its save was restored. So
+only that comparison remains. A file of another run with the same id is delivered too, unless that run has its frame id. Then
+no delivery can be right: a worker knows a frame only by these ids, and would replace the other frame's output. The file stays,
+and can be replayed.
+
+If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
 
 **Cost.** About 12 bytes for each unreleased frame in a checkpoint and in a sender's snapshot, and one map entry in each
 sender. Both holders deliver an orphaned backup, and the ledger keeps `unknown` for it. The state has up to 4,096 more ranges.

@@ -6,11 +6,10 @@ then reused. The old files became the backups of the new frame 0, and a worker g
 **Cause.** A restored backup had to be older than the recovery, but its frame did not. A holder served
 any file with the frame's ids.
 
-**Fix.** A file that is older than the frame's save is restored only if the latest recovery restored
+**Fix.** A file that is older than the frame's save is restored only if a recovery restored
 that save. A holder serves only the attempt that its view lists. The check is in the leader, because old
 logs must replay unchanged.
 
-**Cost.** A holder that is absent through two forced recoveries keeps such a file, but the log does not
-take it back.
+**Cost.** One flag in a frame's record.
 
 **Test.** `copy_policy_test.cpp`: `FileFromBeforeARecoveryIsNoBackupOfALaterFrameWithItsIds`.

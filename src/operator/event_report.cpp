@@ -66,6 +66,9 @@ class EventReader {
   }
 
   Event operator()(const RunEndChanged& event) {
+    if (event.end_frame_id) {
+      return {fmt::format("run {} had frames up to {}", event.run_id, *event.end_frame_id - 1)};
+    }
     return {fmt::format("the end of run {} is {}", event.run_id,
                         event.is_provisional ? "provisional" : "final")};
   }

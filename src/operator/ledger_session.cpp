@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <set>
+#include <tuple>
 
 #include "ledger/archive.h"
 #include "ledger/reader.h"
@@ -147,17 +148,29 @@ std::vector<IndexedRecord> LedgerSession::find_last_records(const RecordFilter& 
 RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   std::optional<RunInfo> found;
   std::set<RunId> started_run_ids;
+  std::set<std::tuple<RunId, FrameId, std::optional<FrameId>>> stops;
   visit_stored_pages(
-      {{0, record_count_}, {.types = get_type_mask<RunChanged>()}}, [&](const LedgerPage& page) {
+      {{0, record_count_}, {.types = get_type_mask<RunChanged, RunEndChanged>()}},
+      [&](const LedgerPage& page) {
         for (const IndexedRecord& entry : page.records) {
+          if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
+            if (change->end_frame_id && found && found->run_id == change->run_id) {
+              found->end_frame_id = change->end_frame_id;
+            }
+            continue;
+          }
           const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
           // The record of a start may also be among the missing ones.
           const bool may_be_start = !run.end_frame_id || !missing_records_.empty();
           const bool is_new = !started_run_ids.contains(run.run_id);
           if (may_be_start && entry.index < archive_end_index_) started_run_ids.insert(run.run_id);
           if (!started_run_ids.contains(run.run_id)) continue;
+          // A stop is repeated after the restoration of earlier runs.
+          const bool is_repeated =
+              !run.is_active() &&
+              !stops.emplace(run.run_id, run.first_frame_id, run.end_frame_id).second;
           // A run stops after the start of one that continues it.
-          const bool is_latest = !found || (is_new && !found->is_active()) ||
+          const bool is_latest = !found || is_repeated || (is_new && !found->is_active()) ||
                                  run.state == RunState::kRunning || run.run_id == found->run_id;
           if (run_id ? run.run_id != run_id : !is_latest) continue;
           // The senders may have other ids by the time that a provisional end moves.

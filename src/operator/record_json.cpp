@@ -69,6 +69,7 @@ struct FieldWriter {
   void operator()(const RunEndChanged& event) {
     json["run_id"] = event.run_id;
     json["is_provisional"] = event.is_provisional;
+    if (event.end_frame_id) json["end_frame_id"] = *event.end_frame_id;
   }
 
   void operator()(const SendersListed& event) {

@@ -28,7 +28,7 @@ struct Transfer {
 struct CopySource {
   std::string name;
   std::string address;  // HOST:PORT.
-  // Random, and fixed at the name's first registration. It tells the receiver's copies from those
+  // Random, and fixed in the log's first term. It tells the receiver's copies from those
   // of another cluster with the same cluster_id and names. 0: the log has none.
   std::uint64_t copy_token = 0;
 };

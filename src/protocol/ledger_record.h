@@ -234,6 +234,8 @@ struct FramesInherited {
 struct RunEndChanged {
   RunId run_id = 0;
   bool is_provisional = false;
+  // Set if a late node has shown that a run whose stop a recovery has lost had further frames.
+  std::optional<FrameId> end_frame_id;
 };
 
 using LedgerEvent =

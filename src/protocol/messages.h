@@ -40,7 +40,7 @@ struct RegisterReceiver {
   std::string copy_address;      // HOST:PORT, where other receivers fetch saved frames.
   bool is_restart = false;       // As in RegisterSender.
   std::string host;              // Its entry in the cluster file's `hosts`.
-  std::uint64_t copy_token = 0;  // Applies if the name has none yet. See CopySource.
+  std::uint64_t copy_token = 0;  // Of an earlier view, or 0. Applies if the name has none yet.
 };
 
 struct PieceReport {
@@ -112,9 +112,9 @@ struct SlotReport {
   SlotStatus status{};
   std::uint64_t received_bytes = 0;
   std::vector<SenderId> missing_senders;
-  std::optional<ProgressForecast> forecast;  // With kBuilding, once the frame is complete.
-  std::vector<SenderId> overdue_senders;     // Reported only if they have stalled the attempt.
-  bool exceeds_declared_rate = false;        // See AssemblyProgress.
+  std::optional<ProgressForecast> forecast;   // With kBuilding, once the frame is complete.
+  std::vector<SenderId> overdue_senders;      // Reported only if they have stalled the attempt.
+  bool exceeds_declared_rate = false;         // See AssemblyProgress.
   std::vector<SenderId> progressing_senders;  // The same; reported only with a stall.
 };
 
@@ -239,8 +239,9 @@ struct SenderSnapshot {
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
   std::vector<RunId> excluded_run_ids;       // The runs of the catalog that lack this sender.
   std::string sender_name;  // At the addressed id in the log's list; empty if there is none.
-  RunId open_run_id = 0;    // As in Decisions. It is for the journal, like the next.
+  RunId open_run_id = 0;    // As in Decisions. It is for the journal, like the next two.
   OwnedFrames owned_frames;
+  bool is_end_provisional = false;  // Of `run`.
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.
@@ -290,6 +291,8 @@ struct ReceiverView {
   std::uint64_t copy_token = 0;  // See CopySource.
   double capacity_hz = 0;  // As the log has it: an operator may have changed the declared one.
   PathTest path_test;
+  // The subscription's frames of a lost run whose ids are now those of another run's frames.
+  std::vector<FrameKey> conflicting_frames;
 };
 
 struct RequiredFrame {

@@ -34,14 +34,17 @@ struct NodeKnowledge {
 struct OwnedFrame {
   ReceiverId receiver_id{};
   std::uint64_t payload_bytes = 0;
+  std::uint64_t frame_bytes = 0;  // With the pieces' padding, or 0 if that is unknown.
 };
 
 using OwnedFrames = std::map<FrameKey, OwnedFrame>;
 
-inline void update_owned_frames(const LedgerEvent& event, OwnedFrames& frames) {
+// `frame_bytes` applies if `event` is a frame's first save.
+inline void update_owned_frames(const LedgerEvent& event, OwnedFrames& frames,
+                                std::uint64_t frame_bytes = 0) {
   if (const auto* save = std::get_if<FrameSaved>(&event)) {
-    frames.insert_or_assign(frames.end(), save->key,
-                            OwnedFrame{save->receiver_id, save->payload_bytes});
+    OwnedFrame& frame = frames.try_emplace(frames.end(), save->key)->second;
+    frame = {save->receiver_id, save->payload_bytes, std::max(frame.frame_bytes, frame_bytes)};
   } else if (const auto* release = std::get_if<FrameReleased>(&event)) {
     frames.erase(release->key);
   }
@@ -62,6 +65,7 @@ struct JournalCheckpoint {
   RunCatalog run_catalog;
   std::vector<RunInfo> earlier_runs;  // The latest that the sender has seen, oldest first.
   OwnedFrames unreleased_frames;      // The lowest kMaxFrameCount.
+  bool is_end_provisional = false;    // Of `run`.
 };
 
 struct JournalSegment {

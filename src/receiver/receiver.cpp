@@ -59,6 +59,7 @@ class Receiver::Implementation {
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
     if (!is_superseded_ && !is_registered()) return;
     auto orphaned_frames = table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
+    table_.mark_conflicting_frames(view_.conflicting_frames);
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
       return table_.begin_handover();
@@ -176,8 +177,7 @@ class Receiver::Implementation {
     if (view_.position != 0) {
       const bool is_restart = journal_.get_knowledge().position >= to_integer(view_.incarnation);
       send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_, is_restart, options_.host,
-                                        copy_token_ != 0 ? copy_token_ : options_.process_token});
+                                        copy_address_, is_restart, options_.host, copy_token_});
     }
   }
 

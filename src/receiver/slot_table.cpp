@@ -65,6 +65,17 @@ std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey
   return marked_keys;
 }
 
+void SlotTable::mark_conflicting_frames(const std::vector<FrameKey>& keys) {
+  for (SlotIndex index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.is_orphaned || slot.is_from_backup || std::ranges::count(keys, slot.key) == 0)
+      continue;
+    slot.lost_worker_count = options_.max_delivery_count;
+    slot.redelivery_time.reset();
+    withdraw_offer(index);
+  }
+}
+
 void SlotTable::apply_view(const std::vector<ListedFrame>& frames) {
   has_view_ = true;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {

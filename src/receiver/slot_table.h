@@ -15,6 +15,8 @@ class SlotTable {
   // These frames are delivered although no view or HandoverReply lists them. Returns those of
   // `keys` that wait in a slot. Nothing is output before the next apply_view or apply_handover.
   std::vector<FrameKey> mark_orphaned_frames(const std::vector<FrameKey>& keys);
+  // These orphaned frames go to the quarantine: a worker would take them for another run's.
+  void mark_conflicting_frames(const std::vector<FrameKey>& keys);
   // Makes the slots match `frames`, the receiver's frames in the committed log.
   void apply_view(const std::vector<ListedFrame>& frames);
   void complete_assembly(AttemptId attempt);

@@ -19,8 +19,9 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
       consensus_(consensus),
       output_(output),
       number_(consensus.get_term()),
-      leader_(committed_state, BeginTerm{number_, options.consensus.replica_index}, farm,
-              options.consensus.timing, outage_start_time, now),
+      leader_(committed_state,
+              BeginTerm{number_, options.consensus.replica_index, options.consensus.random_seed},
+              farm, options.consensus.timing, outage_start_time, now),
       runs_(leader_, farm, options, now),
       supervisor_(leader_, farm, options.consensus.timing, now),
       observer_(leader_, farm, now) {}

@@ -3,35 +3,40 @@
 namespace tfb {
 namespace {
 
-// The log will never list the frame, and has no record of its reconstruction.
-bool is_unrecorded(FrameKey key, const ClusterState& state) {
+// The log will never list the frame that was saved at `position`, and has no record of its
+// reconstruction. An operator who stops a run after the recovery does not know its last frame.
+bool is_unrecorded(FrameKey key, LogPosition position, const ClusterState& state) {
   const DecisionLoss& loss = state.decision_loss;
-  if (loss.unrecorded_frames.find_outcome(key) ||
-      std::ranges::count(loss.lost_run_ids, key.run_id) > 0) {
-    return true;
-  }
-  // An operator who stops the run after the recovery does not know its last frame either.
-  const RunInfo& run = state.get_run(key.frame_id);
-  return key.run_id == loss.uncertain_end.run_id && key < loss.uncertain_end &&
-         !state.history.find_outcome(key) && !(run.is_active() && run.contains_frame(key));
+  if (std::ranges::count(loss.lost_run_ids, key.run_id) > 0) return true;
+  if (loss.unrecorded_frames.find_outcome(key))
+    return !loss.has_started_after(key.run_id, position);
+  return state.run_catalog.has_started(key.run_id) && !state.is_frame_key_used(key);
 }
 
 }  // namespace
 
-// A file from before an earlier recovery, or before its run's start, may be of another frame with
-// the same ids.
 OrphanedBackups find_orphaned_backups(const ReceiverReport& report, const ClusterState& state) {
   OrphanedBackups orphans;
   for (const SlotReport& backup : report.backups) {
     const LogPosition position = to_integer(backup.attempt);
     if (backup.status == SlotStatus::kComplete && position < state.decision_loss.command_position &&
-        !state.decision_loss.has_later_loss(position) &&
-        !state.decision_loss.has_started_after(backup.key.run_id, position) &&
-        is_unrecorded(backup.key, state)) {
+        is_unrecorded(backup.key, position, state)) {
       orphans.attempts.push_back(backup.attempt);
     }
   }
   return orphans;
+}
+
+std::vector<RecordLostRun> list_lost_runs(const NodeKnowledge& knowledge,
+                                          const ClusterState& state) {
+  const DecisionLoss& loss = state.decision_loss;
+  std::vector<RecordLostRun> commands;
+  if (loss.find_gap(knowledge.position) == nullptr) return commands;
+  for (const KnownFrame& frame : knowledge.frames) {
+    if (!frame.is_saved || loss.has_started_after(frame.key.run_id, knowledge.position)) continue;
+    commands.push_back({frame.key.run_id, /*is_lost=*/true, frame.key.frame_id + 1});
+  }
+  return commands;
 }
 
 bool have_senders_returned(const ClusterState& state, const FarmMonitor& farm, TimePoint now) {

@@ -79,6 +79,10 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           process_tokens_[connection] = subscription.process_token;
                           survey_.add_receiver(connection, subscription.name, now);
                           restorer_.add_node(connection, subscription.name, subscription.knowledge);
+                          for (const RecordLostRun& command :
+                               list_lost_runs(subscription.knowledge, get_state())) {
+                            if (update_term()) term_->get_leader().propose_command(command, now);
+                          }
                           return true;
                         },
                         [&](const KnownPosition& answer) {

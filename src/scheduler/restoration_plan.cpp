@@ -1,6 +1,7 @@
 #include "scheduler/restoration_plan.h"
 
 #include <set>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -60,7 +61,8 @@ class RestorationPlanner {
           ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
     }
     const bool has_later_run =
-        state_.decision_loss.has_started_after(state_.run.run_id, evidence_.known_position);
+        state_.decision_loss.has_started_after(state_.run.run_id, evidence_.known_position) ||
+        state_.decision_loss.has_saved_after(state_.run.run_id, evidence_.known_position);
     lost_run_ids_ = state_.decision_loss.lost_run_ids;
     for (const RunId run_id : lost_run_ids_) add_command(RecordLostRun{run_id, /*is_lost=*/false});
     replay_journals();
@@ -70,10 +72,11 @@ class RestorationPlanner {
     }
     for (const auto& [key, size_bytes] : backup_sizes_) restore_from_backup(key, size_bytes);
     settle_open_frames();
-    if (has_later_run && restored_run_ids_.contains(state_.run.run_id)) {
+    if (has_later_run && start_positions_.contains(state_.run.run_id)) {
       // The run may have continued after the journals' last decision.
       is_incomplete_ |= state_.run.is_active();
       end_active_runs();
+      if (replaced_run_) add_command(*replaced_run_);
     }
     RecordLoss loss{.known_position = evidence_.known_position,
                     .is_uncertain = is_incomplete_ || !evidence_.has_running_sender};
@@ -82,7 +85,12 @@ class RestorationPlanner {
     }
     loss.used_run_ids = list_unrestored_runs();
     loss.used_run_ids.insert(loss.used_run_ids.end(), lost_run_ids_.begin(), lost_run_ids_.end());
+    loss.run_start_positions = start_positions_;
+    loss.presumed_ends = presumed_ends_;
     add_command(loss);
+    for (const auto& [run_id, end] : list_known_ends()) {
+      add_command(RecordLostRun{run_id, /*is_lost=*/true, end});
+    }
     return std::move(commands_);
   }
 
@@ -120,7 +128,11 @@ class RestorationPlanner {
   void read_journals() {
     for (const JournalReport& journal : evidence_.journals) {
       for (const JournalSegment& segment : journal.segments) {
-        if (!has_reused_run_id(segment.checkpoint)) {
+        for (const auto& entry : segment.checkpoint.run_catalog.entries) {
+          if (segment.checkpoint.position > evidence_.kept_position)
+            used_run_ids_.insert(entry.first);
+        }
+        if (!has_diverged_run(segment.checkpoint, journal.position)) {
           checkpoints_[segment.checkpoint.position] = &segment.checkpoint;
         }
         if (!segment.checkpoint.run.is_active()) {
@@ -129,8 +141,9 @@ class RestorationPlanner {
         Decoder decoder(segment.decisions, segment.checkpoint.format_version);
         for (Decisions decisions; decoder.read_value(decisions);) {
           if (decisions.position <= evidence_.kept_position) continue;
+          for (const LedgerEvent& event : decisions.events) used_run_ids_.insert(get_run_id(event));
           std::erase_if(decisions.events, [&](const LedgerEvent& event) {
-            return state_.decision_loss.has_started_after(get_run_id(event), decisions.position);
+            return is_overruled(event, decisions.position);
           });
           read_decisions(decisions);
           if (has_version_3_fields(segment.checkpoint)) {
@@ -141,14 +154,30 @@ class RestorationPlanner {
     }
   }
 
-  // True if one of its runs is lost, and a later run has taken that id.
-  bool has_reused_run_id(const JournalCheckpoint& checkpoint) const {
-    const auto is_reused = [&](RunId run_id) {
-      return state_.decision_loss.has_started_after(run_id, checkpoint.position);
+  // True if a later run has taken the id of one of its runs, or that run has gone on in the log.
+  bool has_diverged_run(const JournalCheckpoint& checkpoint, LogPosition journal_position) const {
+    const auto has_diverged = [&](RunId run_id) {
+      return state_.decision_loss.has_started_after(run_id, checkpoint.position) ||
+             state_.decision_loss.has_saved_after(run_id, journal_position);
     };
-    return is_reused(checkpoint.run.run_id) ||
+    return has_diverged(checkpoint.run.run_id) ||
            std::ranges::any_of(checkpoint.run_catalog.entries,
-                               [&](const auto& entry) { return is_reused(entry.first); });
+                               [&](const auto& entry) { return has_diverged(entry.first); });
+  }
+
+  // Of a run that has gone on since the recovery, only the release of an earlier frame applies.
+  bool is_overruled(const LedgerEvent& event, LogPosition position) const {
+    const DecisionLoss& loss = state_.decision_loss;
+    if (loss.has_started_after(get_run_id(event), position)) return true;
+    if (const auto* continuation = std::get_if<RunContinued>(&event)) {
+      return loss.has_started_after(continuation->previous_run_id, position) ||
+             loss.has_saved_after(continuation->previous_run_id, position);
+    }
+    if (!loss.has_saved_after(get_run_id(event), position)) return false;
+    const auto* release = std::get_if<FrameReleased>(&event);
+    const FrameRecord* frame = release != nullptr ? state_.find_frame(release->key) : nullptr;
+    return frame == nullptr || !frame->is_saved ||
+           (frame->copies.save_position > position && !frame->copies.is_save_restored);
   }
 
   void read_decisions(const Decisions& decisions) {
@@ -186,6 +215,7 @@ class RestorationPlanner {
     }
     for (const auto& [key, frame] : frames) {
       payload_sizes_[key] = frame.payload_bytes;
+      if (frame.frame_bytes != 0) assigned_sizes_[key] = frame.frame_bytes;
       if (!is_original_receiver(frame.receiver_id))
         backup_sizes_.try_emplace(key, estimate_frame_bytes(key, frame.payload_bytes));
     }
@@ -279,6 +309,14 @@ class RestorationPlanner {
             [&](const RunChanged& change) {
               start_run(change.run);
               update_run(change.run);
+              record_confirmed_end(change.run);
+            },
+            [&](const RunEndChanged& change) {
+              if (change.end_frame_id) {
+                add_command(RecordLostRun{change.run_id, /*is_lost=*/true, *change.end_frame_id});
+              } else {
+                restore_provisional_end(change.run_id, change.is_provisional);
+              }
             },
             [](const auto&) {},
         },
@@ -341,9 +379,14 @@ class RestorationPlanner {
         move_start(run);
         restore_run_outcomes(checkpoint.outcomes, run.run_id);
       }
+      if (checkpoint.is_end_provisional) restore_provisional_end(checkpoint.run.run_id, true);
       for (const RunInfo& run : series) update_run(run);
     }
     if (has_version_3_fields(checkpoint)) restore_open_start(checkpoint.open_run_id);
+    if (!checkpoint.is_end_provisional && !checkpoint.run.is_active()) {
+      record_confirmed_end(checkpoint.run);
+      restore_provisional_end(checkpoint.run.run_id, false);
+    }
     is_incomplete_ |= commands_.size() > command_count;
   }
 
@@ -396,11 +439,21 @@ class RestorationPlanner {
         if (!state_.run_catalog.has_started(frame.key.run_id)) run_ids.push_back(frame.key.run_id);
       }
     }
-    if (checkpoints_.empty()) return run_ids;
-    for (const auto& [run_id, entry] : checkpoints_.rbegin()->second->run_catalog.entries) {
+    for (const RunId run_id : used_run_ids_) {
       if (!state_.run_catalog.has_started(run_id)) run_ids.push_back(run_id);
     }
     return run_ids;
+  }
+
+  // One above the highest frame of each run that a node has, or has had.
+  std::map<RunId, FrameId> list_known_ends() const {
+    std::map<RunId, FrameId> ends = state_.decision_loss.presumed_ends;
+    const auto add_key = [&](FrameKey key) {
+      ends[key.run_id] = std::max(ends[key.run_id], key.frame_id + 1);
+    };
+    for (const auto& entry : saved_frames_) add_key(entry.first);
+    for (const auto& entry : backup_sizes_) add_key(entry.first);
+    return ends;
   }
 
   static bool has_version_3_fields(const JournalCheckpoint& checkpoint) {
@@ -412,8 +465,26 @@ class RestorationPlanner {
     const RunInfo& run = state_.run;
     if (open_run_id == 0 && may_end_active_run()) {
       add_command(SetRunStart{run.run_id, run.first_frame_id});
-    } else if (open_run_id == run.run_id && restored_run_ids_.contains(run.run_id)) {
+    } else if (open_run_id == run.run_id && start_positions_.contains(run.run_id)) {
       add_command(SetRunStart{run.run_id});
+    }
+  }
+
+  // The stopped runs of a series change once more just before their provisional end is confirmed.
+  void record_confirmed_end(const RunInfo& run) {
+    for (const ProvisionalRun& provisional : state_.provisional_runs) {
+      if (provisional.run.run_id == run.run_id && run.end_frame_id > provisional.run.end_frame_id) {
+        confirmed_end_ = *run.end_frame_id;
+      }
+    }
+  }
+
+  // Both apply only to the latest run. The journals do not say which senders were down.
+  void restore_provisional_end(RunId run_id, bool is_provisional) {
+    if (is_provisional) {
+      add_command(OpenRunEnd{run_id});
+    } else if (run_id == state_.run.run_id) {
+      add_command(ConfirmRunEnd{run_id, std::exchange(confirmed_end_, 0)});
     }
   }
 
@@ -426,7 +497,14 @@ class RestorationPlanner {
     continuation.run.state = RunState::kRunning;
     continuation.run.end_frame_id.reset();
     add_command(continuation);
-    restored_run_ids_.insert(continuation.run.run_id);
+    record_restored_start(continuation.run.run_id);
+  }
+
+  // The run began after the last decision that the log had kept at that time.
+  void record_restored_start(RunId run_id) {
+    const PositionGap* gap = state_.decision_loss.find_original_gap(replayed_position_);
+    if (state_.run.run_id != run_id) return;
+    start_positions_.try_emplace(run_id, gap != nullptr ? gap->kept_position : 0);
   }
 
   // A run that the journals do not mention may have started after the recovery.
@@ -496,7 +574,7 @@ class RestorationPlanner {
       restore_from_backup(key, backup_sizes_.at(key));
     }
     const std::uint64_t frame_bytes =
-        frame.is_size_aligned ? frame.size_bytes : get_max_frame_bytes(frame.size_bytes);
+        frame.is_size_aligned ? frame.size_bytes : estimate_frame_bytes(key, frame.size_bytes);
     save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes},
                std::min(frame_bytes, state_.get_receiver(frame.receiver_id).profile.slot_bytes));
     if (frame.result) {
@@ -587,9 +665,10 @@ class RestorationPlanner {
     }
     end_active_runs();
     if (uses_present_list) add_command(evidence_.sender_list);
+    if (!replaced_run_) replaced_run_ = {state_.run, state_.counters};
     run.state = RunState::kRunning;
-    restored_run_ids_.insert(run.run_id);
-    add_command(RunChanged{std::move(run)});
+    add_command(RunChanged{run});
+    record_restored_start(run.run_id);
   }
 
   void end_active_runs() {
@@ -618,7 +697,9 @@ class RestorationPlanner {
     for (const auto& [key, frame] : state_.frames) {
       if (key.run_id == run.run_id) end = std::max(end, key.frame_id + 1);
     }
-    end = run.end_frame_id.value_or(end);
+    if (!run.end_frame_id)
+      presumed_ends_[run.run_id] = std::max(end, list_known_ends()[run.run_id]);
+    end = run.end_frame_id ? *run.end_frame_id : presumed_ends_.at(run.run_id);
     if (end > run.first_frame_id)
       settle_frames({run.run_id, {run.first_frame_id, end - 1}}, Outcome::kUnknown);
     run.end_frame_id = end;
@@ -644,7 +725,11 @@ class RestorationPlanner {
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
   std::set<RunId> journal_run_ids_;
-  std::set<RunId> restored_run_ids_;
+  std::set<RunId> used_run_ids_;                  // Also of the decisions that do not apply.
+  std::optional<ReinstateRun> replaced_run_;      // By the first restored run.
+  std::map<RunId, LogPosition> start_positions_;  // Of the restored runs.
+  std::map<RunId, FrameId> presumed_ends_;
+  FrameId confirmed_end_ = 0;
   std::vector<RunId> lost_run_ids_;  // Before this restoration.
   std::map<LogPosition, RunId> open_run_ids_;
   bool is_incomplete_ = false;  // Some lost decisions cannot be repeated.

@@ -52,7 +52,10 @@ DecisionJournal::DecisionJournal(std::span<std::uint8_t> memory) : records_(memo
 void DecisionJournal::record_snapshot(const SenderSnapshot& snapshot) {
   knowledge_ = {.position = snapshot.position, .journal_position = snapshot.position};
   open_run_id_ = snapshot.open_run_id;
+  provisional_run_id_ = snapshot.is_end_provisional ? snapshot.run.run_id : 0;
   unreleased_frames_ = snapshot.owned_frames;
+  attempt_sizes_.clear();
+  for (const FrameAssigned& attempt : snapshot.open_attempts) follow_attempt(attempt);
   // The catalog lacks the runs of lost decisions.
   std::erase_if(runs_, [&](const RunInfo& run) {
     return !snapshot.run_catalog.entries.contains(run.run_id);
@@ -80,8 +83,26 @@ void DecisionJournal::follow_decisions(const Decisions& decisions) {
   open_run_id_ = decisions.open_run_id;
   for (const LedgerEvent& event : decisions.events) {
     if (const auto* change = std::get_if<RunChanged>(&event)) follow_run(change->run);
-    update_owned_frames(event, unreleased_frames_);
+    if (const auto* end = std::get_if<RunEndChanged>(&event);
+        end != nullptr && !end->end_frame_id) {
+      provisional_run_id_ = end->is_provisional ? end->run_id : 0;
+    }
+    update_owned_frames(event, unreleased_frames_, follow_attempt(event));
   }
+}
+
+std::uint64_t DecisionJournal::follow_attempt(const LedgerEvent& event) {
+  if (const auto* assignment = std::get_if<FrameAssigned>(&event)) {
+    if (!assignment->is_saved && assignment->payload_bytes != kUnknownBytes) {
+      attempt_sizes_.insert_or_assign(attempt_sizes_.end(), assignment->key,
+                                      assignment->frame_bytes);
+    }
+  } else if (const auto* revocation = std::get_if<AttemptRevoked>(&event)) {
+    attempt_sizes_.erase(revocation->key);
+  } else if (const auto* save = std::get_if<FrameSaved>(&event)) {
+    if (const auto entry = attempt_sizes_.extract(save->key)) return entry.mapped();
+  }
+  return 0;
 }
 
 void DecisionJournal::follow_run(const RunInfo& run) {
@@ -107,11 +128,13 @@ JournalReport DecisionJournal::create_report() const {
 
 void DecisionJournal::write_checkpoint(const RunInfo& run, const OutcomeHistory& history,
                                        const RunCatalog& catalog) {
-  JournalCheckpoint checkpoint{.position = knowledge_.position,
-                               .run = run,
-                               .open_run_id = open_run_id_,
-                               .run_catalog = catalog,
-                               .earlier_runs = runs_};
+  JournalCheckpoint checkpoint{
+      .position = knowledge_.position,
+      .run = run,
+      .open_run_id = open_run_id_,
+      .run_catalog = catalog,
+      .earlier_runs = runs_,
+      .is_end_provisional = run.run_id != 0 && run.run_id == provisional_run_id_};
   std::erase_if(checkpoint.earlier_runs,
                 [&](const RunInfo& earlier) { return earlier.run_id == run.run_id; });
   // The latest runs first, whose ids need not be the highest.

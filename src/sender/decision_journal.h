@@ -24,13 +24,17 @@ class DecisionJournal {
   void write_checkpoint(const RunInfo& run, const OutcomeHistory& history,
                         const RunCatalog& catalog);
   void follow_run(const RunInfo& run);
+  // Returns the frame_bytes of the attempt that `event` saves, or 0.
+  std::uint64_t follow_attempt(const LedgerEvent& event);
 
   RecordJournal records_;
   LogPosition checkpoint_position_ = 0;
   // What the next checkpoint needs, and the sender does not keep.
   RunId open_run_id_ = 0;
-  std::vector<RunInfo> runs_;  // In the order of their starts.
+  RunId provisional_run_id_ = 0;  // The latest run while its end is provisional.
+  std::vector<RunInfo> runs_;     // In the order of their starts.
   OwnedFrames unreleased_frames_;
+  std::map<FrameKey, std::uint64_t> attempt_sizes_;  // The frame_bytes of the open attempts.
   NodeKnowledge knowledge_{.is_stored = true};
 };
 

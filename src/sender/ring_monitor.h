@@ -2,14 +2,17 @@
 
 #include <map>
 
+#include "protocol/backup_timing.h"
 #include "protocol/buffer_content.h"
 
 namespace tfb {
 
 // Notices that a readout which fills its region in order is about to reach its oldest held piece.
+// A ring that is smaller than the region is known from its first wrap on.
 class RingMonitor {
  public:
-  explicit RingMonitor(std::uint64_t region_bytes) : region_bytes_(region_bytes) {}
+  explicit RingMonitor(std::uint64_t region_bytes)
+      : region_bytes_(region_bytes), ring_bytes_(region_bytes) {}
 
   // Call in the order of publication, which is that of the handles.
   void add_piece(const PublishedPiece& piece) {
@@ -19,9 +22,14 @@ class RingMonitor {
     position_.passed_bytes +=
         std::max(is_ahead ? piece.offset_bytes - offset_bytes_ : 0, size_bytes_);
     position_.wrap_count += is_ahead ? 0 : 1;
+    if (!is_ahead || size_bytes_ == 0) begin_lap(piece);
     offset_bytes_ = piece.offset_bytes;
     size_bytes_ = piece.size_bytes;
     held_pieces_.emplace_hint(held_pieces_.end(), piece.handle, position_);
+    const std::uint64_t oldest_bytes = held_pieces_.begin()->second.passed_bytes;
+    lap_.has_skipped_free_space |=
+        oldest_bytes > lap_.start_bytes && 2 * (oldest_bytes - lap_.start_bytes) >= get_lap_bytes();
+    lap_.end_time = piece.publish_time;
   }
   void remove_piece(PieceHandle handle) { held_pieces_.erase(handle); }
 
@@ -29,8 +37,9 @@ class RingMonitor {
   bool is_nearly_full() const {
     if (held_pieces_.empty()) return false;
     const Position& oldest = held_pieces_.begin()->second;
+    const std::uint64_t ring_bytes = get_lap_bytes() < ring_bytes_ ? ring_bytes_ : region_bytes_;
     return position_.wrap_count - oldest.wrap_count <= 1 &&
-           position_.passed_bytes + size_bytes_ - oldest.passed_bytes >= region_bytes_ / 4 * 3;
+           position_.passed_bytes + size_bytes_ - oldest.passed_bytes >= ring_bytes / 4 * 3;
   }
 
  private:
@@ -39,8 +48,30 @@ class RingMonitor {
     std::uint64_t passed_bytes = 0;
     std::uint64_t wrap_count = 0;
   };
+  // The pieces since the latest wrap.
+  struct Lap {
+    std::uint64_t start_bytes = 0;  // As Position::passed_bytes.
+    TimePoint start_time;
+    TimePoint end_time;
+    bool has_skipped_free_space = false;  // It went on while its first half was released.
+  };
+
+  std::uint64_t get_lap_bytes() const { return position_.passed_bytes - lap_.start_bytes; }
+
+  // An allocator, like that of the loans, also returns to low offsets, but as soon as they are
+  // free. And a ring must outlast the backups. The first lap may have begun before this process.
+  void begin_lap(const PublishedPiece& piece) {
+    if (lap_.has_skipped_free_space &&
+        lap_.end_time - lap_.start_time >= kBackupDelay + kBackupCopyTime) {
+      ring_bytes_ = std::min(region_bytes_, std::max(get_lap_bytes(), offset_bytes_ + size_bytes_ -
+                                                                          piece.offset_bytes));
+    }
+    lap_ = {position_.passed_bytes, piece.publish_time};
+  }
 
   std::uint64_t region_bytes_;
+  std::uint64_t ring_bytes_;
+  Lap lap_;
   // Of the latest piece.
   Position position_;
   std::uint64_t offset_bytes_ = 0;

@@ -3,8 +3,9 @@
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SENDERS
-from test_known_issues import check_known_issue, mark_known_issue
-from test_lost_decisions import NEW_RECEIVER, LossCluster
+from test_lost_decisions import NEW_RECEIVER, TIMEOUT_S, LossCluster
+
+import tfb
 
 
 @pytest.mark.parametrize("is_run_lost", [False, True])
@@ -49,17 +50,9 @@ def test_backup_of_a_holder_that_missed_the_recovery_is_delivered(
         cluster.stop_cluster()
 
 
-@mark_known_issue("the log has lost the token of the holder's files")
 def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     cluster = LossCluster(tmp_path)
-    log_file = tmp_path / "holder.log"
-
-    def find_file_state():
-        if "event=other_backup_files" in log_file.read_text():
-            return "ignored"
-        return cluster.select_records("backup_saved") and "recorded"
-
     try:
         cluster.start_without_new_receiver()
         cluster.start_run_at_zero()
@@ -70,10 +63,41 @@ def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkey
         cluster.start_node(NEW_RECEIVER)
         wait_until(lambda: cluster.select_records("pieces_released"))
         cluster.kill_node(NEW_RECEIVER)
+        (cluster.get_data_directory(NEW_RECEIVER) / "decisions.journal").unlink()
         cluster.force_recovery()
-        with log_file.open("w") as log:
-            cluster.start_node(NEW_RECEIVER, stderr=log)
-        file_state = wait_until(find_file_state)
+        cluster.start_node(NEW_RECEIVER)
+        wait_until(lambda: cluster.select_records("backup_saved", receiver=NEW_RECEIVER))
     finally:
         cluster.stop_cluster()
-    check_known_issue(file_state, expected="recorded", defective="ignored")
+
+
+@pytest.mark.parametrize("is_run_id_reused", [False, True])
+def test_late_receiver_delivers_no_frame_as_that_of_another_run(
+    tmp_path, monkeypatch, is_run_id_reused
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = LossCluster(tmp_path)
+    try:
+        cluster.start_without_new_receiver()
+        cluster.stop_survivor()
+        cluster.start_run_at_zero()
+        owner = cluster.save_frame()
+        with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+            consumer.acquire_frame(TIMEOUT_S).abandon_frame()  # The owner knows of the save.
+        for name in RECEIVERS[:-1] + SENDERS:
+            cluster.kill_node(name, wipes_disk=name != owner)
+        cluster.force_recovery()
+        for name in [*SENDERS, NEW_RECEIVER]:
+            cluster.start_node(name)
+        if is_run_id_reused:
+            cluster.start_run_at_zero()
+            assert cluster.get_status()["run"]["run_id"] == 1
+        cluster.start_node(owner)
+        if is_run_id_reused:
+            wait_until(lambda: list(tmp_path.glob(f"**/{owner}/quarantine/run-1-frame-0.tfb")))
+            with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+                assert consumer.acquire_frame(0) is None
+        else:
+            cluster.deliver_frame(owner)
+    finally:
+        cluster.stop_cluster()

@@ -1,15 +1,11 @@
 """A farm whose receivers are all on one host."""
 
 import subprocess
-import time
 
 from cluster_harness import PROGRAM_DIRECTORY, wait_until
 from test_backups import BackupCluster
-from test_known_issues import check_known_issue, mark_known_issue
 
 import tfb
-
-HOLD_LIMIT_S = 10
 
 
 class OneHostCluster(BackupCluster):
@@ -37,15 +33,3 @@ def test_senders_release_the_frame_of_a_dead_receiver_before_a_ring_wraps(run_wi
         for frame_id, loan in enumerate(loans, 1):
             producer.publish_loan(1, frame_id, loan)
     wait_until(lambda: cluster.get_wait()["are_pieces_released"])
-
-
-@mark_known_issue("a sender cannot see a ring that is smaller than its buffer")
-def test_senders_release_the_frame_of_a_dead_receiver_within_the_hold_limit(run_with_saved_frame):
-    cluster = run_with_saved_frame(OneHostCluster)
-    cluster.kill_node(cluster.owner)
-    deadline_s = time.monotonic() + HOLD_LIMIT_S
-    while not (is_released := cluster.get_wait()["are_pieces_released"]):
-        if time.monotonic() >= deadline_s:
-            break
-        time.sleep(0.02)
-    check_known_issue(is_released, expected=True, defective=False)

@@ -23,7 +23,6 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const OperatorCommandLogged&) { return false; },
                         [](const ConditionObserved&) { return false; },
                         [](const PiecesDiscarded&) { return false; },
-                        [](const RunEndChanged&) { return false; },
                         [](const FrameReturned&) { return false; },
                         [](const auto&) { return true; },
                     },
@@ -195,6 +194,7 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
       .position = state_.position, .run = state_.run, .history = state_.history};
   snapshot.run_catalog = state_.run_catalog;
   snapshot.open_run_id = get_open_run_id(state_);
+  snapshot.is_end_provisional = !state_.provisional_runs.empty();
   if (to_integer(sender_id) < state_.listed_sender_count) {
     snapshot.sender_name = state_.senders[to_integer(sender_id)].profile.name;
   }
@@ -206,8 +206,9 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   for (const auto& [key, frame] : state_.frames) {
     if (frame.is_saved) {
       const ReceiverId owner_id = frame.receiver_id.value_or(kUnknownReceiverId);
-      snapshot.owned_frames.emplace_hint(snapshot.owned_frames.end(), key,
-                                         OwnedFrame{owner_id, frame.payload_bytes});
+      snapshot.owned_frames.emplace_hint(
+          snapshot.owned_frames.end(), key,
+          OwnedFrame{owner_id, frame.payload_bytes, frame.frame_bytes});
     }
     if (frame.is_saved && !frame.copies.are_pieces_released)
       snapshot.unreleased_frames.push_back(key);

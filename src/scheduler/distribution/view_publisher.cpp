@@ -55,7 +55,8 @@ ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
 
 void ViewPublisher::add_subscriber(ConnectionId connection, const SubscribeReceiver& subscription) {
   remove_subscriber(connection);
-  subscribers_[connection] = {subscription.name, subscription.knowledge.position};
+  subscribers_[connection] = {subscription.name, subscription.knowledge.position,
+                              subscription.knowledge.frames};
   index_subscriber(connection);
 }
 
@@ -101,6 +102,12 @@ void ViewPublisher::send_views() {
     if (gap == nullptr || gap->is_loss_recorded) {
       ReceiverView view = create_view(subscriber.receiver_id);
       view.gap_end_position = gap != nullptr ? gap->last : 0;
+      for (const KnownFrame& frame : subscriber.known_frames) {
+        if (gap != nullptr && loss.has_started_after(frame.key.run_id, subscriber.known_position) &&
+            state_.is_frame_key_used(frame.key)) {
+          view.conflicting_frames.push_back(frame.key);
+        }
+      }
       output_.send_to_node(outdated_.front(), encode(ReceiverMessage{std::move(view)}));
     }
     outdated_.pop_front();

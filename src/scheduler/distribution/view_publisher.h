@@ -29,6 +29,7 @@ class ViewPublisher {
   struct Subscriber {
     std::string name;
     LogPosition known_position = 0;
+    std::vector<KnownFrame> known_frames;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;
   };

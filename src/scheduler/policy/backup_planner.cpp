@@ -19,17 +19,11 @@ constexpr std::uint64_t kMinDiskBytesPerMillisecond = 100'000;
 // Each failure doubles a frame's retry delay, up to this many times.
 constexpr int kMaxBackoffExponent = 5;
 
-// A recovery that has lost a whole run lets a later one reuse its ids. So a file that is older than
-// the frame's save belongs to it only if the latest recovery has restored that save.
-bool may_be_backup_of_frame(const ClusterState& state, FrameKey key, AttemptId attempt) {
-  const FrameRecord* frame = state.find_frame(key);
-  if (frame == nullptr || state.decision_loss.has_started_after(key.run_id, to_integer(attempt))) {
-    return false;
-  }
-  const LogPosition save_position = frame->copies.save_position;
-  return save_position < to_integer(attempt) ||
-         (save_position <= state.decision_loss.command_position &&
-          !state.decision_loss.has_later_loss(save_position));
+// A file that is older than the frame's save belongs to it only if a recovery has restored that
+// save.
+bool may_be_backup_of_frame(const FrameRecord* frame, AttemptId attempt) {
+  return frame != nullptr &&
+         (frame->copies.save_position < to_integer(attempt) || frame->copies.is_save_restored);
 }
 
 }  // namespace
@@ -58,10 +52,15 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
         save_times_[report.receiver_id] = now;
         ++extra_transfer_count_;
       }
-      if (to_integer(backup.attempt) < state_.decision_loss.command_position) {
-        propose_command_(RecordLostRun{backup.key.run_id}, now);
+      // A recovery that has lost a whole run lets a later one reuse its id.
+      const LogPosition position = to_integer(backup.attempt);
+      if (position >= state_.decision_loss.command_position ||
+          state_.decision_loss.has_started_after(backup.key.run_id, position)) {
+        continue;
       }
-      if (may_be_backup_of_frame(state_, backup.key, backup.attempt)) {
+      propose_command_(RecordLostRun{backup.key.run_id, /*is_lost=*/true, backup.key.frame_id + 1},
+                       now);
+      if (may_be_backup_of_frame(state_.find_frame(backup.key), backup.attempt)) {
         propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
       }
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {

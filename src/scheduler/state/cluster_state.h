@@ -108,6 +108,11 @@ struct ClusterState {
   bool has_position(LogPosition known_position) const {
     return known_position <= position && decision_loss.find_gap(known_position) == nullptr;
   }
+  // True if a frame with `key` has an outcome, or will get one.
+  bool is_frame_key_used(FrameKey key) const {
+    const RunInfo& key_run = get_run(key.frame_id);
+    return history.find_outcome(key) || (key_run.is_active() && key_run.contains_frame(key));
+  }
   // True if the run has stopped and released its frames, so that its report may not change.
   bool is_run_final(RunId run_id) const {
     const auto frame = frames.lower_bound({run_id, 0});

@@ -13,8 +13,11 @@ namespace tfb {
 using VirtualTime = std::uint64_t;
 
 struct BeginTerm {
+  static constexpr std::size_t kVersion2FieldCount = 2;
+
   std::uint64_t term = 0;
   ReplicaIndex replica_index = 0;
+  std::uint64_t copy_token = 0;  // Random. It applies if the log has none yet.
 };
 
 struct AssignFrame {
@@ -129,6 +132,12 @@ struct TestPaths {
   std::uint32_t group_count = 1;
 };
 
+// Makes a stopped run the latest again, after the restoration of runs that came before it.
+struct ReinstateRun {
+  RunInfo run;
+  RunCounters counters;
+};
+
 using Command = std::variant<
     BeginTerm, RegisterSender, RegisterReceiver, AssignFrame, RefetchFrame, RevokeAttempt,
     SaveFrame, DropFrames, ReleaseFrame, ShutDownReceiver, ProbeReceiver, RunChanged,
@@ -137,7 +146,7 @@ using Command = std::variant<
     ChangeSource, AbandonFrame, BeginMove, FinishMove, CancelMove, AllowQuarantine, SetWorkerFault,
     DiscardReport, RecordLoss, SettleFrames, DeferDelivery, RestoreBackup, RestoreOwner,
     RelocateBackup, ReachRunEnd, RecordDeliveries, RestoreFrame, RecordLostRun, ChangeCopyAddress,
-    FramesInherited, OpenRunEnd, ConfirmRunEnd, TestPaths>;
+    FramesInherited, OpenRunEnd, ConfirmRunEnd, TestPaths, ReinstateRun>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 3;

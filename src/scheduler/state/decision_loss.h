@@ -32,16 +32,14 @@ struct DecisionLoss {
     const PositionGap* gap = find_original_gap(position);
     return gap != nullptr && position > gap->before ? gap : nullptr;
   }
-  // True if a recovery is known to have lost decisions while the log had `position` or a later one.
-  bool has_later_loss(LogPosition position) const {
-    return std::ranges::any_of(gaps, [&](const PositionGap& gap) {
-      return gap.is_loss_recorded && gap.kept_position >= position;
-    });
-  }
   // True if the run began after `position`, so a run with its id at that position was another one.
   bool has_started_after(RunId run_id, LogPosition position) const {
     const auto start = run_start_positions.find(run_id);
     return start != run_start_positions.end() && start->second > position;
+  }
+  // True if the run has gone on in this log since the lost decisions at `position`.
+  bool has_saved_after(RunId run_id, LogPosition position) const {
+    return run_id == latest_save_run_id && latest_save_position > position;
   }
   // Between the two RecordLoss of one entry.
   bool is_restoring() const { return command_count % 2 == 1; }
@@ -64,8 +62,17 @@ struct DecisionLoss {
   OutcomeRanges unrecorded_frames;
   // The runs of the catalog of which only the id is known.
   std::vector<RunId> lost_run_ids;
-  // Of the catalog's runs, except the restored ones. It is like unrecorded_frames.
+  // Of the catalog's runs; for a restored one, a lower bound. It is like unrecorded_frames.
   std::map<RunId, LogPosition> run_start_positions;
+  // One above the highest known frame of each lost run, and of each restored run whose stop is
+  // lost.
+  std::map<RunId, FrameId> presumed_ends;
+  // From the log's first term, so a receiver whose registration is lost gets it again. See
+  // CopySource.
+  std::uint64_t copy_token = 0;
+  // Of the latest frame that was saved, and not restored. They are like unrecorded_frames.
+  RunId latest_save_run_id = 0;
+  LogPosition latest_save_position = 0;
 };
 
 // Precedes and follows the commands that restore lost decisions.
@@ -77,6 +84,9 @@ struct RecordLoss {
   LogPosition restored_position = 0;  // The highest of a sender's journal.
   bool is_uncertain = false;          // There may have been decisions that no node knows.
   std::vector<RunId> used_run_ids;    // Of runs of which nothing else is known.
+  // Of the restored runs, as in DecisionLoss.
+  std::map<RunId, LogPosition> run_start_positions;
+  std::map<RunId, FrameId> presumed_ends;
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.
@@ -93,10 +103,11 @@ struct RestoreFrame {
   std::uint64_t payload_bytes = 0;
 };
 
-// A backup file shows that lost decisions have started this run.
+// A node's frame or file shows that lost decisions have started this run.
 struct RecordLostRun {
   RunId run_id = 0;
   bool is_lost = true;  // False frees the id again, so that a restoration can start the run.
+  FrameId min_end_frame_id = 0;  // Raises the run's presumed end, by frames that end as unknown.
 };
 
 // Lost decisions have copied a saved frame into a slot of `receiver_id`.

@@ -21,6 +21,7 @@ struct BackupRecord {
 };
 
 struct FrameCopies {
+  static constexpr std::size_t kVersion2FieldCount = 6;
   // A holder that cannot find its file writes another, and either directory may be mounted later.
   static constexpr std::ptrdiff_t kMaxCountPerHolder = 4;
 
@@ -46,6 +47,7 @@ struct FrameCopies {
   bool are_pieces_released = false;
   std::optional<ReceiverId> source_id;  // Of the owner's open attempt. Empty: the senders.
   std::vector<BackupRecord> backups;    // Oldest first. Only a holder's newest can be open.
+  bool is_save_restored = false;        // Lost decisions have saved the frame before save_position.
 };
 
 }  // namespace tfb

@@ -79,6 +79,12 @@ bool Transition::operator()(const SaveFrame& command) {
 void Transition::record_first_save(FrameKey key, FrameRecord& frame) {
   frame.is_saved = true;
   frame.copies.save_position = position_;
+  DecisionLoss& loss = state_.decision_loss;
+  frame.copies.is_save_restored = loss.is_restoring();
+  if (!loss.is_restoring()) {
+    loss.latest_save_run_id = key.run_id;
+    loss.latest_save_position = position_;
+  }
   record_outcome({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kSaved);
   if (key.run_id == state_.run.run_id) state_.counters.saved_bytes += frame.payload_bytes;
 }

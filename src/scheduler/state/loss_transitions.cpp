@@ -20,6 +20,11 @@ bool Transition::operator()(const RecordLoss& command) {
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
   }
   for (const RunId run_id : command.used_run_ids) (*this)(RecordLostRun{run_id});
+  for (const auto& [run_id, position] : command.run_start_positions) {
+    loss.run_start_positions.try_emplace(run_id, position);
+    loss.presumed_ends.erase(run_id);
+  }
+  for (const auto& [run_id, end] : command.presumed_ends) loss.presumed_ends[run_id] = end;
   if (command.is_uncertain) {
     loss.uncertain_position = position_;
     loss.uncertain_end = {state_.run.run_id, kMaxFrameId};
@@ -43,11 +48,46 @@ bool Transition::operator()(const RecordLostRun& command) {
     catalog.entries.erase(command.run_id);
     return true;
   }
-  if (catalog.has_started(command.run_id)) return false;
-  // The next start of a run bounds the catalog again.
-  catalog.entries.try_emplace(command.run_id);
-  catalog.add_to_list(command.run_id, lost_ids);
-  return true;
+  const bool is_new = !catalog.has_started(command.run_id);
+  if (is_new) {
+    // The next start of a run bounds the catalog again.
+    catalog.entries.try_emplace(command.run_id);
+    catalog.add_to_list(command.run_id, lost_ids);
+    state_.decision_loss.presumed_ends.try_emplace(command.run_id);
+  }
+  return raise_presumed_end(command.run_id, command.min_end_frame_id) || is_new;
+}
+
+// The ledger has no record of a lost run. Its restoration uses the presumed end.
+bool Transition::raise_presumed_end(RunId run_id, FrameId end) {
+  DecisionLoss& loss = state_.decision_loss;
+  const auto entry = loss.presumed_ends.find(run_id);
+  if (entry == loss.presumed_ends.end() || end <= entry->second || end > kMaxFrameId + 1 ||
+      find_active_run(run_id) != nullptr) {
+    return false;
+  }
+  const FrameRange range{std::exchange(entry->second, end), end - 1};
+  if (std::ranges::count(loss.lost_run_ids, run_id) > 0) return true;
+  for (const FrameRange hole : state_.history.ranges.find_holes(run_id, range)) {
+    settle_range({run_id, hole}, Outcome::kUnknown);
+  }
+  if (run_id == state_.run.run_id) state_.run.end_frame_id = end;
+  // A sender would take a RunChanged for that of the latest run.
+  return emit_event(RunEndChanged{run_id, /*is_provisional=*/false, end});
+}
+
+bool Transition::operator()(const ReinstateRun& command) {
+  const RunInfo& run = command.run;
+  if (state_.run.is_active() || run.state != RunState::kStopped || !run.end_frame_id ||
+      run.run_id == state_.run.run_id || !state_.run_catalog.has_started(run.run_id) ||
+      std::ranges::any_of(run.senders,
+                          [&](SenderId id) { return to_integer(id) >= state_.senders.size(); })) {
+    return false;
+  }
+  confirm_run_end();
+  state_.run = run;
+  state_.counters = command.counters;
+  return emit_event(RunChanged{run});
 }
 
 bool Transition::operator()(const RestoreFrame& command) {

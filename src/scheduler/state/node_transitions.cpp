@@ -25,6 +25,11 @@ bool is_successor(const Registration& registration, const Record& record) {
 
 bool Transition::operator()(const BeginTerm& command) {
   skip_positions(command.term << kTermPositionShift);
+  if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
+    state_.decision_loss.copy_token = command.copy_token;
+    // A snapshot of version 2 lacks them, so each replica has counted from another entry on.
+    state_.total_release_counts = {};
+  }
   return emit_event(LeaderElected{command.term, command.replica_index});
 }
 
@@ -67,7 +72,10 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.process_token = command.process_token;
   receiver.copy_address = command.copy_address;
   receiver.host = command.host;
-  if (receiver.copy_token == 0) receiver.copy_token = command.copy_token;
+  if (receiver.copy_token == 0) {
+    receiver.copy_token =
+        command.copy_token != 0 ? command.copy_token : state_.decision_loss.copy_token;
+  }
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
   receiver.is_shutting_down = receiver.is_retired = false;
   receiver.assignment_count = receiver.failed_healthy_count = 0;

@@ -167,10 +167,14 @@ bool Transition::start_run(const RunInfo& run) {
   std::erase_if(state_.run_piece_ids, has_no_frames);
   state_.run_senders[run.run_id] = run.senders;
   DecisionLoss& loss = state_.decision_loss;
-  std::erase_if(loss.run_start_positions, [&](const auto& entry) {
-    return !state_.run_catalog.entries.contains(entry.first);
-  });
-  if (!loss.is_restoring()) loss.run_start_positions[run.run_id] = position_;
+  if (!loss.is_restoring()) {
+    const auto is_forgotten = [&](const auto& entry) {
+      return !state_.run_catalog.entries.contains(entry.first);
+    };
+    std::erase_if(loss.run_start_positions, is_forgotten);
+    std::erase_if(loss.presumed_ends, is_forgotten);
+    loss.run_start_positions[run.run_id] = position_;
+  }
   for (ReceiverRecord& receiver : state_.receivers) {
     receiver.is_selected =
         matches_selector(run.receivers, receiver.profile.name, receiver.profile.labels);

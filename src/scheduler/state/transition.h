@@ -59,6 +59,7 @@ class Transition {
   bool operator()(const RestoreOwner& command);
   bool operator()(const RestoreFrame& command);
   bool operator()(const RecordLostRun& command);
+  bool operator()(const ReinstateRun& command);
 
  private:
   bool emit_event(LedgerEvent event) {
@@ -112,6 +113,7 @@ class Transition {
   void skip_positions(LogPosition last_position);
   bool may_have_lost_outcomes(RunFrames frames) const;
   void add_unrecorded_frames(RunFrames frames);
+  bool raise_presumed_end(RunId run_id, FrameId end);
   void settle_range(RunFrames frames, Outcome outcome);
 
   ClusterState& state_;

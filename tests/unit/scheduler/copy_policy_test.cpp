@@ -1,5 +1,6 @@
 // The decisions that depend on which copies a saved frame has.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -455,6 +456,23 @@ TEST_F(CopyPolicyTest, SendersWithAQueueGetNoMoreBackupsThanTheLimit) {
   }
 }
 
+// An expected failure: new frames go first, and the senders keep their pieces meanwhile.
+TEST_F(CopyPolicyTest, KnownIssueBackupsAreLateIfTheSendersHaveNoSpareBandwidth) {
+  start_farm(100);
+  transfer_duration_ = 1s;
+  sender_queue_delay_ = 100ms;
+  save_frames(kMaxSlotCount);
+  silent_ids_.insert(kOwner);
+  advance_by(10s);
+  std::size_t late_count = 0;
+  for (const auto& [key, frame] : state_.frames) {
+    if (!list_holders(key).empty()) continue;
+    ++late_count;
+    ASSERT_FALSE(frame.copies.are_pieces_released);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 TEST_F(CopyPolicyTest, NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup) {
   start_farm(2, 2);
   silent_ids_ = {ReceiverId{2}, ReceiverId{3}};
@@ -481,6 +499,7 @@ TEST_F(CopyPolicyTest, RunOfAFileFromBeforeARecoveryCountsAsUsed) {
   planner_->handle_report({.receiver_id = ReceiverId{1},
                            .backups = {{{kRunId + 1, 0}, attempt, SlotStatus::kComplete}}},
                           now_);
+  EXPECT_EQ(state_.decision_loss.presumed_ends.at(kRunId + 1), 1);
   EXPECT_EQ(state_.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
 }
 
@@ -549,10 +568,25 @@ TEST_F(CopyPolicyTest, FileFromBeforeARecoveryIsNoBackupOfALaterFrameWithItsIds)
   start_farm(2);
   const AttemptId attempt{state_.position};
   ASSERT_TRUE(apply_to_state(RecordLoss{state_.position + 100}));
+  ASSERT_TRUE(apply_to_state(RecordLoss{}));
   save_frames(1);
   planner_->handle_report(
       {.receiver_id = ReceiverId{1}, .backups = {{kKey, attempt, SlotStatus::kComplete}}}, now_);
   EXPECT_THAT(list_holders(), IsEmpty());
+}
+
+TEST_F(CopyPolicyTest, FileOfARestoredFrameCountsAfterASecondRecovery) {
+  start_farm(2);
+  const AttemptId attempt{state_.position + 1};
+  ASSERT_TRUE(apply_to_state(RecordLoss{state_.position + 100}));
+  save_frames(1);
+  ASSERT_TRUE(apply_to_state(RecordLoss{.known_position = to_integer(attempt)}));
+  const LogPosition known_position = state_.position + 1;
+  ASSERT_TRUE(apply_to_state(RecordLoss{state_.position + 100}));
+  ASSERT_TRUE(apply_to_state(RecordLoss{.known_position = known_position}));
+  planner_->handle_report(
+      {.receiver_id = ReceiverId{1}, .backups = {{kKey, attempt, SlotStatus::kComplete}}}, now_);
+  EXPECT_THAT(list_holders(), ElementsAre(ReceiverId{1}));
 }
 
 TEST_F(CopyPolicyTest, FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration) {

@@ -1,6 +1,6 @@
 #include "scheduler/orphaned_backups.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "cluster_fixture.h"
 #include "scheduler/cluster_summary.h"
@@ -94,23 +94,61 @@ TEST_F(OrphanedBackupsTest, FrameOfALostRunIsOrphanedUnlessItsRunIdWasUsedAgain)
   EXPECT_FALSE(is_orphaned({kRunId + 2, 0}));
 }
 
-// An expected failure: the file may also be of another frame with the same ids.
-TEST_F(OrphanedBackupsTest, KnownIssueBackupThatMissedTwoRecoveriesIsNotDelivered) {
+TEST_F(OrphanedBackupsTest, BackupThatMissedTwoRecoveriesIsOrphaned) {
   apply_to_state(RecordLoss{.min_position = 120, .known_position = 50});
   apply_to_state(SettleFrames{kRunId, {0, 5}});
-  const bool was_delivered = is_orphaned({kRunId, 3});
-  ASSERT_TRUE(was_delivered);
+  apply_to_state(RunChanged{{.run_id = kRunId, .state = RunState::kStopping, .end_frame_id = 6}});
   apply_to_state(RecordLoss{.min_position = 200, .known_position = 150});
-  const bool is_delivered = is_orphaned({kRunId, 3});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(is_orphaned({kRunId, 3}));
+  EXPECT_TRUE(is_orphaned({kRunId, 6}));
 }
 
-TEST_F(OrphanedBackupsTest, FileFromBeforeAnEarlierRecoveryIsNotOrphaned) {
-  apply_to_state(RecordLoss{.min_position = 200, .known_position = 150});
-  apply_to_state(SettleFrames{kRunId, {0, 5}});
-  EXPECT_FALSE(is_orphaned({kRunId, 3}));
-  attempt_ = AttemptId{150};
-  EXPECT_TRUE(is_orphaned({kRunId, 3}));
+// The other run takes the id of the file's run, and has the frames 3 and 4.
+TEST_F(OrphanedBackupsTest, BackupWithAReusedRunIdIsOrphanedUnlessTheOtherRunHasItsFrameId) {
+  apply_to_state(RecordLoss{});
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    apply_to_state(RunChanged{{.run_id = kRunId, .state = state, .end_frame_id = 0}});
+  }
+  const RunId run_id = kRunId + 1;
+  apply_to_state(RunChanged{{run_id, RunState::kRunning, 3, {}, {SenderId{0}}}});
+  EXPECT_TRUE(is_orphaned({run_id, 2}));
+  EXPECT_FALSE(is_orphaned({run_id, 5}));
+  apply_to_state(SettleFrames{run_id, {3, 3}});
+  save_frame({run_id, 4});
+  apply_to_state(RunChanged{{run_id, RunState::kStopping, 3, 5}});
+  EXPECT_FALSE(is_orphaned({run_id, 3}));
+  EXPECT_FALSE(is_orphaned({run_id, 4}));
+  EXPECT_TRUE(is_orphaned({run_id, 5}));
+}
+
+TEST_F(OrphanedBackupsTest, RunOfALateReceiversSlotCountsAsUsed) {
+  NodeKnowledge knowledge{.position = 50, .frames = {{{kRunId + 1, 3}, /*is_saved=*/true}}};
+  for (const RecordLostRun& command : list_lost_runs(knowledge, state_)) apply_to_state(command);
+  EXPECT_EQ(state_.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
+  knowledge.position = state_.position;
+  EXPECT_TRUE(list_lost_runs(knowledge, state_).empty());
+}
+
+TEST(CopyToken, ReplicasCountReleasesFromTheFirstTermAfterAnUpgrade) {
+  Effects effects;
+  ClusterState state;
+  for (const std::uint64_t term : {1, 2}) {
+    state.total_release_counts[0] = 5;
+    ASSERT_TRUE(apply_command(state, BeginTerm{.term = term, .copy_token = 7}, effects));
+    EXPECT_EQ(state.total_release_counts[0], term == 1 ? 0 : 5);
+  }
+}
+
+TEST(CopyToken, ReceiverWhoseRegistrationIsLostGetsItsTokenAgain) {
+  Effects effects;
+  ClusterState kept;
+  ASSERT_TRUE(apply_command(kept, BeginTerm{.term = 1, .copy_token = 7}, effects));
+  ClusterState lost = kept;
+  ASSERT_TRUE(apply_command(lost, make_registration(0), effects));
+  ASSERT_TRUE(apply_command(kept, BeginTerm{.term = 2, .copy_token = 8}, effects));
+  ASSERT_TRUE(apply_command(kept, make_registration(0), effects));
+  EXPECT_EQ(lost.receivers.at(0).copy_token, 7);
+  EXPECT_EQ(kept.receivers.at(0).copy_token, 7);
 }
 
 }  // namespace

@@ -1,12 +1,13 @@
 #include "scheduler/restoration_plan.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <random>
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
 #include "scheduler/orphaned_backups.h"
+#include "sender/decision_journal.h"
 
 namespace tfb {
 namespace {
@@ -339,15 +340,16 @@ TEST(RestorationPlan, ARunThatIsRestoredAfterALaterOneIsStoppedAndAwaitsNoDelive
   for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
     log.apply_to_kept(command);
   EXPECT_FALSE(log.kept.run.is_active());
+  EXPECT_EQ(log.kept.run.run_id, kRunId + 2);
   EXPECT_TRUE(log.kept.frames.at(key).copies.backups.empty());
   EXPECT_GT(log.kept.decision_loss.uncertain_position,
             log.kept.frames.at(key).copies.save_position);
 }
 
 // The journal ends at frame 0 of the lost run, and a later run has ended before its sender returns.
-DivergedLog restore_lost_run_from_old_journal() {
+DivergedLog restore_lost_run_from_old_journal(FrameId backup_end_frame_id = 0) {
   DivergedLog log = make_log_with_lost_run();
-  log.apply_to_kept(RecordLostRun{kRunId + 1});
+  log.apply_to_kept(RecordLostRun{kRunId + 1, /*is_lost=*/true, backup_end_frame_id});
   for (const RunState state : {RunState::kRunning, RunState::kStopping, RunState::kStopped}) {
     log.apply_to_kept(RunChanged{{kRunId + 2, state, 0, 0, log.lost.run.senders}});
   }
@@ -365,12 +367,68 @@ TEST(RestorationPlan, BackupsBeyondTheOldJournalOfARestoredRunAreOrphaned) {
   EXPECT_EQ(find_orphaned_backups(report, log.kept).attempts.size(), 1);
 }
 
-// An expected failure: such a backup is delivered, but no report has its frame.
-TEST(RestorationPlan, KnownIssueRunThatIsRestoredFromAnOldJournalEndsTooEarly) {
-  const DivergedLog log = restore_lost_run_from_old_journal();
-  ASSERT_EQ(log.kept.run.run_id, kRunId + 1);
-  const bool is_in_run = log.kept.run.contains_frame({kRunId + 1, 10});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_in_run), "is_in_run");
+TEST(RestorationPlan, ARunThatIsRestoredFromAnOldJournalIncludesTheBackupsOfItsHolders) {
+  for (const bool is_holder_late : {false, true}) {
+    DivergedLog log = restore_lost_run_from_old_journal(is_holder_late ? 0 : 11);
+    if (is_holder_late) log.apply_to_kept(RecordLostRun{kRunId + 1, /*is_lost=*/true, 11});
+    EXPECT_EQ(log.kept.decision_loss.presumed_ends.at(kRunId + 1), 11);
+    EXPECT_EQ(log.find_outcome(0, kRunId + 1), Outcome::kSaved);
+    EXPECT_EQ(log.find_outcome(1, kRunId + 1), Outcome::kUnknown);
+    EXPECT_EQ(log.find_outcome(10, kRunId + 1), Outcome::kUnknown);
+    ReceiverReport report;
+    report.backups.push_back(
+        {{kRunId + 1, 10}, AttemptId{log.lost.position + 10}, SlotStatus::kComplete});
+    EXPECT_EQ(find_orphaned_backups(report, log.kept).attempts.size(), 1);
+  }
+}
+
+TEST(RestorationPlan, ALaterJournalRaisesThePresumedEndOfARunAndLeavesTheActiveOneAlone) {
+  DivergedLog log = restore_lost_run_from_old_journal();
+  const RunInfo run{kRunId + 3, RunState::kRunning, 0, {}, log.lost.run.senders};
+  log.apply_to_kept(RunChanged{run});
+  log.assign_frame(4, 0);
+  log.save_frame(4);
+  log.release_frame(4, 0);
+  log.evidence.journals.clear();
+  log.add_running_sender();
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  EXPECT_EQ(log.kept.decision_loss.presumed_ends.at(kRunId + 1), 5);
+  EXPECT_EQ(log.find_outcome(4, kRunId + 1), Outcome::kUnknown);
+  EXPECT_EQ(encode(log.kept.run), encode(run));
+}
+
+TEST(RestorationPlan, ARestoredStopIsNoPresumedEnd) {
+  DivergedLog log = make_log_with_lost_run();
+  log.apply_to_kept(RecordLostRun{kRunId + 1, /*is_lost=*/true, 1});
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    log.commit_command(RunChanged{{kRunId + 1, state, 0, 1}});
+  }
+  log.add_running_sender();
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+    log.apply_to_kept(command);
+  Effects effects;
+  EXPECT_FALSE(apply_command(log.kept, RecordLostRun{kRunId + 1, /*is_lost=*/true, 9}, effects));
+  EXPECT_EQ(log.kept.run.end_frame_id, 1);
+}
+
+// The first recovery loses a run. The second loses and restores another one with its id.
+TEST(RestorationPlan, AFileFromAnEarlierRecoveryIsNotOfARunThatTheNextOneRestores) {
+  DivergedLog log = make_log_with_lost_run();
+  const RunInfo run = log.lost.run;
+  const AttemptId old_attempt{log.lost.position};
+  log.lost = log.kept;
+  log.begin_journal_segment();
+  log.commit_command(RunChanged{run});
+  log.commit_command(SettleFrames{run.run_id, {0, 0}});
+  log.add_running_sender();
+  log.evidence.forced_recovery_term = 2 << 20;
+  log.force_recovery();
+  const FrameKey key{run.run_id, 0};
+  const AttemptId new_attempt{log.lost.position};
+  const ReceiverReport report{.backups = {{key, old_attempt, SlotStatus::kComplete},
+                                          {key, new_attempt, SlotStatus::kComplete}}};
+  EXPECT_EQ(find_orphaned_backups(report, log.kept).attempts, std::vector{new_attempt});
 }
 
 TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {
@@ -382,6 +440,45 @@ TEST(RestorationPlan, ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId) {
     log.apply_to_kept(command);
   EXPECT_TRUE(log.kept.frames.empty());
   EXPECT_TRUE(log.kept.history.ranges.spans.empty());
+}
+
+TEST(RestorationPlan, ALateJournalDoesNotEndARunThatHasSavedFramesSinceTheRecovery) {
+  for (const bool has_checkpoint : {false, true}) {
+    for (const bool is_continued : {false, true}) {
+      SCOPED_TRACE(testing::Message()
+                   << "has_checkpoint=" << has_checkpoint << " is_continued=" << is_continued);
+      DivergedLog log;
+      log.assign_frame(0, 0);
+      log.save_frame(0);
+      log.kept = log.lost;
+      log.release_frame(0, 0);
+      log.assign_frame(1, 1);
+      log.save_frame(1);
+      log.release_frame(1, 1);
+      const RunInfo next{kRunId + 1, RunState::kRunning, 2, {}, log.lost.run.senders};
+      if (is_continued) log.commit_command(ContinueRun{kRunId, next});
+      log.commit_command(RunChanged{{kRunId, RunState::kStopping, 0, 2}});
+      log.commit_command(RunChanged{{kRunId, RunState::kStopped}});
+      log.commit_command(RunChanged{next});
+      if (has_checkpoint) {
+        log.begin_journal_segment();
+        log.journal.checkpoint.run_catalog = log.lost.run_catalog;
+      }
+      log.force_recovery();
+      const RunInfo run = log.kept.run;
+      const FrameKey key{kRunId, 1};
+      log.apply_to_kept(AssignFrame{key, ReceiverId{1}, log.kept.receivers[1].incarnation, 1, 1});
+      log.apply_to_kept(SaveFrame{key, log.kept.frames.at(key).attempt});
+      log.evidence.forced_recovery_term = 0;
+      log.add_running_sender();
+      for (const Command& command : plan_restoration(log.kept, log.evidence, 0))
+        log.apply_to_kept(command);
+      EXPECT_EQ(encode(log.kept.run), encode(run));
+      EXPECT_TRUE(log.kept.frames.contains(key));
+      EXPECT_EQ(log.kept.frames.contains({kRunId, 0}), has_checkpoint);
+      EXPECT_TRUE(log.kept.run_catalog.has_started(next.run_id));
+    }
+  }
 }
 
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
@@ -402,20 +499,52 @@ TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
   }
 }
 
-TEST(RestorationPlan, KnownIssueLostProvisionalEndIsRestoredAsFinal) {
+// Passes the lost decisions through a sender's journal, whose checkpoints then cover them.
+void write_checkpoint(DivergedLog& log) {
+  Bytes memory(kSenderJournalBytes);
+  DecisionJournal journal(memory);
+  journal.record_snapshot({.position = log.kept.position, .run = log.kept.run});
+  Decoder decoder(log.journal.decisions);
+  for (Decisions decisions; decoder.read_value(decisions);) journal.follow_decisions(decisions);
+  journal.record_batch({.to_position = log.lost.position, .decisions = Bytes(memory.size())},
+                       log.lost.run, log.lost.history, log.lost.run_catalog);
+  log.journal = journal.create_report().segments.back();
+}
+
+TEST(RestorationPlan, ACheckpointHasTheExactSizeOfTheFrameOfAnUnknownOwner) {
   DivergedLog log;
-  log.commit_command(OpenRunEnd{kRunId});
-  RunInfo run = log.lost.run;
-  run.end_frame_id = 0;
-  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
-    run.state = state;
-    log.commit_command(RunChanged{run});
-  }
-  ASSERT_EQ(log.lost.provisional_runs.size(), 1);
+  log.commit_command(make_registration(kReceiverCount));
+  log.assign_frame(0, kReceiverCount);
+  log.save_frame(0);
+  write_checkpoint(log);
   log.add_running_sender();
   log.force_recovery();
-  ASSERT_EQ(log.kept.run.end_frame_id, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.kept.provisional_runs.size(), 1), "provisional_runs");
+  EXPECT_EQ(log.kept.frames.at({kRunId, 0}).frame_bytes, 128);
+}
+
+TEST(RestorationPlan, AProvisionalEndAndItsConfirmationAreRestored) {
+  for (const bool has_checkpoint : {false, true}) {
+    for (const bool is_confirmed : {false, true}) {
+      for (const bool is_stop_kept : {false, true}) {
+        SCOPED_TRACE(testing::Message() << "has_checkpoint=" << has_checkpoint << " is_confirmed="
+                                        << is_confirmed << " is_stop_kept=" << is_stop_kept);
+        DivergedLog log;
+        log.commit_command(OpenRunEnd{kRunId});
+        for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+          log.commit_command(RunChanged{{kRunId, state, 0, 0}});
+        }
+        ASSERT_EQ(log.lost.provisional_runs.size(), 1);
+        if (is_stop_kept) log.kept = log.lost;
+        if (is_confirmed) log.commit_command(ConfirmRunEnd{kRunId, 5});
+        if (has_checkpoint) write_checkpoint(log);
+        log.add_running_sender();
+        log.force_recovery();
+        EXPECT_EQ(encode(log.kept.run), encode(log.lost.run));
+        EXPECT_EQ(encode(log.kept.history), encode(log.lost.history));
+        EXPECT_EQ(log.kept.provisional_runs.size(), is_confirmed ? 0 : 1);
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "sender/ring_monitor.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 namespace tfb {
 namespace {
@@ -39,6 +39,54 @@ TEST(RingMonitor, IgnoresAReadoutThatReusesFreedSpace) {
   EXPECT_EQ(count_pieces_until_warning(
                 10, [](std::uint64_t index) { return index == 0 ? 0 : 10 + index % 3 * 10; }),
             0);
+}
+
+// Pieces of 10 bytes in a region of 100,000. Each but the one at `held_index` is released when
+// `hold_count` more are published. Returns how many pieces from that one on cause a warning, or 0.
+template <typename GetOffset>
+std::uint64_t count_pieces_after_hold(std::uint64_t held_index, std::uint64_t hold_count,
+                                      Duration period, GetOffset get_offset) {
+  RingMonitor ring(100'000);
+  for (std::uint64_t index = 0; index < held_index + 200; ++index) {
+    ring.add_piece({.handle = PieceHandle{index},
+                    .size_bytes = 10,
+                    .publish_time = TimePoint{period * static_cast<std::int64_t>(index)},
+                    .offset_bytes = get_offset(index)});
+    if (index - hold_count != held_index) ring.remove_piece(PieceHandle{index - hold_count});
+    if (index >= held_index && ring.is_nearly_full()) return index + 1 - held_index;
+  }
+  return 0;
+}
+
+std::uint64_t get_small_ring_offset(std::uint64_t index) { return 5000 + index % 200 * 10; }
+
+TEST(RingMonitor, KnowsASmallRingFromItsFirstWrapOn) {
+  for (const std::uint64_t held_index : {100, 199, 200, 350, 1000}) {
+    EXPECT_EQ(count_pieces_after_hold(held_index, 20, 100ms, get_small_ring_offset), 150);
+  }
+}
+
+TEST(RingMonitor, KnowsTheWholeRingIfItBeginsWithinALap) {
+  const auto get_offset = [](std::uint64_t index) { return get_small_ring_offset(index + 80); };
+  EXPECT_EQ(count_pieces_after_hold(130, 20, 100ms, get_offset), 150);
+}
+
+TEST(RingMonitor, TakesNoAllocatorOrShortCycleForARing) {
+  EXPECT_EQ(count_pieces_after_hold(400, 199, 100ms, get_small_ring_offset), 0);
+  EXPECT_EQ(count_pieces_after_hold(400, 20, 10ms, get_small_ring_offset), 0);
+}
+
+TEST(RingMonitor, ForgetsARingThatTheReadoutHasLeft) {
+  const auto get_offset = [](std::uint64_t index) {
+    return 10 * (index < 200 ? index : index - 200);
+  };
+  EXPECT_EQ(count_pieces_after_hold(300, 20, 100ms, get_offset), 0);
+}
+
+// An expected failure: until it wraps, the ring looks like one that fills the region.
+TEST(RingMonitor, KnownIssueSmallRingIsUnknownInItsFirstLap) {
+  const std::uint64_t piece_count = count_pieces_after_hold(0, 20, 100ms, get_small_ring_offset);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 150), "piece_count");
 }
 
 }  // namespace
