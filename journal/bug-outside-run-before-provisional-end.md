@@ -8,6 +8,9 @@ report has as `missing_piece`. Either way, the frame is dropped.
 **Cause:** A sender discards the pieces beyond the provisional end as soon as it learns of the stop, and the end moves only when
 most senders have returned.
 
-**Not fixed:** No attempt was made. Keeping the pieces until the end is final would delay their outcomes without a limit.
+**No fix is possible:** A sender returns with a piece beyond the provisional end, and the others stay down. If they return with that
+id too, the frame is the run's, and `missing_piece` is right. If their readouts had stopped earlier, or the next run starts first,
+it is not, and `outside_run` is right. The sender's inputs are equal until then, which may be never, and the piece's outcome is due 2 s
+after its publication. Keeping the piece would also block the readout's ring. Both answers tell the readout that no frame was saved.
 
 **Test**, expected to fail: `KnownIssuePieceThatTheEndLaterCoversIsReportedOutsideTheRun`.

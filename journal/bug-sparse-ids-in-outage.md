@@ -9,8 +9,9 @@
 for a stray. A sender's test for a stray ignored the usual gap too.
 
 **Fix:** A drop after a usual gap counts if most readouts have reached it. A new leader takes the usual gap from the history.
+For a provisional end, the sender's `ReadoutHistory` follows steps of similar size.
 
 **Cost:** None in speed or format.
 
 **Tests:** `RunBoundaryTest.StopKeepsSparseIdsOfAnOutage`, `NewLeaderKeepsSparseIdsOfAnOutage` and
-`SparseIdsOfOneReadoutDoNotMoveTheEnd`.
+`SparseIdsOfOneReadoutDoNotMoveTheEnd`; `ProvisionalEndTest.SparseIdsOfTheOutageRaiseIt`.

@@ -15,17 +15,11 @@ raise the end. The next run, the removal of a sender or `--drop-incomplete` make
 The first half of the senders to return decided at first. An independent tester, a model, showed that a dead readout or one with
 wrong ids among them then set the end. It now stays provisional while the absent senders could still change it.
 
-**Open.** The end also covers what the readouts publish between the stop and their senders' return, because the run still looks
-active to them. A sender keeps no times of the pieces that it has expired, and the log has no time of the stop that a sender
-could compare. `test_provisional_end_omits_the_frames_after_the_stop` is expected to fail.
+The end covers only [the frames before the stop](bug-provisional-end-covers-later-frames.md).
 
 **Cost.** Such a stop takes 2.5 s, or 30 s with `--wait`, unless `--timeout` is given. The ledger has one more type of record,
 and a stopped run can get another `run_changed`. Frames are still in no report if the end becomes final before the senders
-return, or if the run had an open start and no frame.
+return.
 
 **Tests.** `ProvisionalEndTest`, `test_run_stops_without_an_option_if_only_the_schedulers_return` and
 `test_report_counts_frames_published_while_the_senders_had_exited`.
-
-A run whose start is still open, because no frame is known, gets a final end instead: the readouts' latest ids give no
-range. A reviewer, a model, noticed that no test showed this; `test_stop_of_an_open_start_without_its_senders_is_provisional`
-is an expected failure.

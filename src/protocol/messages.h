@@ -54,6 +54,11 @@ struct AttemptKey {
   AttemptId attempt{};
 };
 
+struct StopReport {
+  // The last ids before the stop that followed each other closely. A single one may be a stray.
+  std::optional<FrameRange> frame_ids;
+};
+
 struct SenderStatus {
   SenderId sender_id{};
   Incarnation incarnation{};
@@ -77,8 +82,8 @@ struct SenderStatus {
   // release_on = "saved", it is UINT64_MAX.
   LogPosition missing_piece_position = 0;
   bool is_ring_nearly_full = false;       // The readout will soon reach the piece of a saved frame.
-  bool is_latest_piece_isolated = false;  // Its id does not closely follow the previous piece's.
   LogPosition position = 0;               // Up to which it has applied the decisions.
+  std::optional<StopReport> stop_report;  // Answers DecisionBatch::provisional_stop_age.
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -225,6 +230,8 @@ struct DecisionBatch {
   std::uint64_t report_gap_count = 0;  // A change means that the leader may have missed a status.
   std::uint8_t status_delay_ms =
       0;  // The part of period_ms that the sender waits before it answers.
+  // While the latest run's end is provisional. It is too low if every replica has restarted since.
+  std::optional<std::chrono::microseconds> provisional_stop_age;
 };
 
 struct SenderSnapshot {

@@ -340,6 +340,11 @@ void Replica::serve_nodes() {
   if (now_ - service_start_time_ >= kReconnectTime + kRegistrationRetryPeriod) service_time_ = now_;
   if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
   committed_.get_stream().set_forwarding_delay(link_.get_round_trip_time(now_));
+  if (const auto& runs = get_state().provisional_runs; !runs.empty()) {
+    const LogPosition position = runs.back().stop_position;
+    committed_.get_stream().record_provisional_stop(
+        position, now_ - farm_.get_position_clock().get_min_age(position, now_));
+  }
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
   farm_.set_estimates(term_->get_leader().get_estimates(now_));
   const ReplicaMessage round{

@@ -475,6 +475,7 @@ class RestorationPlanner {
     for (const ProvisionalRun& provisional : state_.provisional_runs) {
       if (provisional.run.run_id == run.run_id && run.end_frame_id > provisional.run.end_frame_id) {
         confirmed_end_ = *run.end_frame_id;
+        confirmed_start_ = run.first_frame_id;
       }
     }
   }
@@ -484,7 +485,7 @@ class RestorationPlanner {
     if (is_provisional) {
       add_command(OpenRunEnd{run_id});
     } else if (run_id == state_.run.run_id) {
-      add_command(ConfirmRunEnd{run_id, std::exchange(confirmed_end_, 0)});
+      add_command(ConfirmRunEnd{run_id, std::exchange(confirmed_end_, 0), confirmed_start_});
     }
   }
 
@@ -730,6 +731,7 @@ class RestorationPlanner {
   std::map<RunId, LogPosition> start_positions_;  // Of the restored runs.
   std::map<RunId, FrameId> presumed_ends_;
   FrameId confirmed_end_ = 0;
+  FrameId confirmed_start_ = 0;
   std::vector<RunId> lost_run_ids_;  // Before this restoration.
   std::map<LogPosition, RunId> open_run_ids_;
   bool is_incomplete_ = false;  // Some lost decisions cannot be repeated.

@@ -331,24 +331,28 @@ FrameId RunBoundaries::find_published_end(const RunInfo& next) const {
 
 // The end is the one that over half of the readouts have reached. It is known once the senders
 // that have not reported could move it by no more than the readouts' skew.
-std::optional<FrameId> RunBoundaries::find_confirmed_end(TimePoint time) const {
+std::optional<ConfirmRunEnd> RunBoundaries::plan_end_confirmation() const {
   const RunInfo& run = state_.run;
+  std::vector<FrameId> firsts;
   std::vector<FrameId> ends;
-  for (const SenderId id : select_reporting_senders(run.senders, now_ - time)) {
-    const FrameTracker::Readout& readout = tracker_.get_readout(id);
-    const bool is_stray =
-        readout.is_latest_piece_isolated &&
-        readout.latest_frame_id >= add_frames(*run.end_frame_id, kOutlierDistance);
+  for (const SenderId id : run.senders) {
+    const std::optional<StopReport>& report = tracker_.get_readout(id).stop_report;
+    if (!report) continue;
+    const std::optional<FrameRange>& ids = report->frame_ids;
     const bool has_position =
-        readout.publish_time != kLongAgo && !is_stray && readout.latest_frame_id <= kMaxFrameId;
-    ends.push_back(has_position ? readout.latest_frame_id + 1 : 0);
+        ids && ids->last <= kMaxFrameId &&
+        (ids->first < ids->last || ids->last < add_frames(*run.end_frame_id, kOutlierDistance));
+    if (has_position) firsts.push_back(ids->first);
+    ends.push_back(has_position ? ids->last + 1 : 0);
   }
   const std::size_t index = run.senders.size() / 2;
   if (ends.size() <= index) return std::nullopt;
   std::ranges::sort(ends, std::greater());
   const FrameId max_end = ends[index - (run.senders.size() - ends.size())];
-  const bool is_known = max_end <= add_frames(ends[index], ReadoutPosition::kConfirmationCount);
-  return is_known ? std::optional(ends[index]) : std::nullopt;
+  if (max_end > add_frames(ends[index], ReadoutPosition::kConfirmationCount)) return std::nullopt;
+  // An open start is the first frame of all readouts that have published below the end.
+  std::erase_if(firsts, [&](FrameId first) { return first >= ends[index]; });
+  return ConfirmRunEnd{run.run_id, ends[index], firsts.empty() ? 0 : std::ranges::max(firsts)};
 }
 
 // The next run takes over the frames that wait for an excluded sender, if they have half of their

@@ -36,8 +36,8 @@ class RunBoundaries {
 
   // The outcomes that `next`, which is about to continue the latest run, must not decide again.
   std::vector<FramesInherited> list_inherited_frames(const RunInfo& next) const;
-  // For a provisional end. Returns nullopt until enough senders have reported since `time`.
-  std::optional<FrameId> find_confirmed_end(TimePoint time) const;
+  // For a provisional end. Returns nullopt until enough senders have reported.
+  std::optional<ConfirmRunEnd> plan_end_confirmation() const;
 
  private:
   FrameId find_published_end(const RunInfo& next) const;

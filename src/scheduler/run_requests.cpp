@@ -297,11 +297,6 @@ Refusal RunPlanner::check_silent_senders(bool accepts_provisional_end) {
     plan_.node_names = std::move(names);
     return plan_.defer_request("the last frame is unknown while these senders are silent");
   }
-  // Without a first frame, the readouts' latest ids do not tell which frames they have published.
-  if (state_.is_run_start_open &&
-      boundaries_.find_end_frame_id(state_.run) <= state_.run.first_frame_id) {
-    return std::nullopt;
-  }
   plan_.node_names = std::move(names);
   plan_.commands.emplace_back(OpenRunEnd{state_.run.run_id, std::move(down_senders)});
   return std::nullopt;

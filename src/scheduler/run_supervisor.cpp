@@ -257,13 +257,9 @@ bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now
 }
 
 void RunSupervisor::confirm_provisional_end(TimePoint now) {
-  if (state_.run.is_active() || state_.provisional_runs.empty()) {
-    provisional_time_ = kNever;
-    return;
-  }
-  provisional_time_ = std::min(provisional_time_, now);
-  if (const auto end = get_boundaries(now).find_confirmed_end(provisional_time_)) {
-    leader_.propose_command(ConfirmRunEnd{state_.run.run_id, *end}, now);
+  if (state_.run.is_active() || state_.provisional_runs.empty()) return;
+  if (const auto confirmation = get_boundaries(now).plan_end_confirmation()) {
+    leader_.propose_command(*confirmation, now);
   }
 }
 

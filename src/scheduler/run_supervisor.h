@@ -40,7 +40,6 @@ class RunSupervisor {
   TimePoint first_stop_time_ = kLongAgo;  // When the deferred stop was first requested.
   TimePoint latest_stop_time_ = kLongAgo;
   TimePoint inclusion_time_ = kLongAgo;  // Until when inclusions wait for a stall of all readouts.
-  TimePoint provisional_time_ = kNever;  // Since when the run is stopped at a provisional end.
 };
 
 // The senders of the cluster file.

@@ -16,7 +16,6 @@ constexpr Duration kMinExpiryPeriod = 20ms;
 
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
     : options_(options), output_(output), unavailable_(options.stored_state) {
-  stored_ranges_ = unavailable_.get_ranges();
   if (!options.may_have_lost_state) return;
   unavailable_.forget_releases();
   store_state();
@@ -25,8 +24,7 @@ PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
 void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const FrameKey key = catalog_.resolve_key(published.key);
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
-  is_latest_piece_isolated_ =
-      !latest_piece_ || key.frame_id - latest_piece_->key.frame_id > kMaxFrameIdStep;
+  readout_history_.record_piece({stamped_run_id, key.frame_id}, published.publish_time);
   latest_piece_ = published;
   // An overflow is the readout's own failure only if no piece waits for the rest of the cluster.
   const bool is_blocked = counters_.held_bytes > 0 || pieces_.size() > undecided_.size();
@@ -82,7 +80,7 @@ void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
   if (!latest_piece_) latest_piece_ = {.publish_time = kLongAgo};
   latest_piece_->key = {stamped_run_id, frames.last};
   latest_piece_->kind = PieceKind::kOverflow;
-  is_latest_piece_isolated_ = frames.first == frames.last;
+  readout_history_.record_range(stamped_run_id, frames);
   for (const auto& [run_id, range] : catalog_.resolve_range(stamped_run_id, frames)) {
     // A repeated piece that overflowed must not drop the frame of its first copy.
     OutcomeRanges held;
@@ -272,6 +270,8 @@ void PieceTable::save_piece(FrameKey key) {
   if (entry == pieces_.end() || entry->second.is_saved) return;
   Piece& piece = entry->second;
   latest_saved_piece_ = piece.published;
+  if (!piece.published.is_recovered) stored_readout_frames_.reset();
+  readout_history_.remove_samples_before(piece.published.publish_time);
   // Without the checksum that the frame was saved with, these may be other bytes.
   const bool is_unverifiable = piece.published.is_checksum_missing && !piece.is_sent;
   if (!piece.may_have_been_sent() || is_unverifiable || options_.release_on_saved ||
@@ -428,22 +428,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.latest_piece = {
         .frame_id = latest_piece_->key.frame_id,
         .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
-    status.is_latest_piece_isolated = is_latest_piece_isolated_;
     status.skip_duration = to_microseconds(std::max(latest_piece_->publish_time - data_time_, 0ns));
-  }
-  // A provisional end also needs the pieces that an earlier process has expired.
-  const FrameId latest_id = status.latest_piece ? status.latest_piece->frame_id : 0;
-  for (auto entry = stored_ranges_.spans.rbegin(); entry != stored_ranges_.spans.rend(); ++entry) {
-    const FrameId last = entry->second.last;
-    if (run_.is_active() || last <= latest_id ||
-        catalog_.find_last_of_series(entry->first.run_id) != run_.run_id) {
-      break;
-    }
-    const bool is_stray = last == entry->first.frame_id && last - latest_id > kMaxFrameIdStep;
-    if (is_stray) continue;
-    status.latest_piece = {.frame_id = last};
-    status.is_latest_piece_isolated = false;
-    break;
   }
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
@@ -497,7 +482,19 @@ void PieceTable::mark_unavailable(RunId run_id, FrameRange range, Outcome reason
   is_unavailable_reported_ = false;
 }
 
+// The history alone may have only older pieces, which were still in the buffer at the start.
+std::optional<FrameRange> PieceTable::find_readout_range(RunId run_id, TimePoint time) const {
+  const std::optional<FrameRange> range = readout_history_.find_range(catalog_, run_id, time);
+  const std::optional<RunFrames>& stored = stored_readout_frames_;
+  if (!stored || catalog_.find_last_of_series(stored->run_id) != run_id) return range;
+  return range ? merge_ranges(*range, stored->range) : stored->range;
+}
+
 void PieceTable::store_state() {
+  const RunId run_id =
+      has_snapshot_ ? run_.run_id : stored_readout_frames_.value_or(RunFrames{}).run_id;
+  if (const auto range = find_readout_range(run_id, kNever))
+    unavailable_.set_readout_frames({run_id, *range});
   output_.store_state(unavailable_.encode_state(kMaxSenderStateBytes));
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/messages.h"
 #include "sender/backup_transfers.h"
 #include "sender/discard_counter.h"
+#include "sender/readout_history.h"
 #include "sender/sender.h"
 #include "sender/unavailable_frames.h"
 
@@ -39,6 +40,9 @@ class PieceTable {
     kAll,  // Everything that a new leader needs.
   };
   void fill_status(SenderStatus& status, ReportScope scope, TimePoint now);
+  StopReport create_stop_report(TimePoint stop_time) const {
+    return {find_readout_range(run_.run_id, stop_time)};
+  }
 
   // Returns true once after it has learned of a saved frame whose piece it lacks.
   bool take_missing_piece() { return std::exchange(has_missing_piece_, false); }
@@ -93,6 +97,7 @@ class PieceTable {
   bool is_run_sender(FrameKey key) const;
   void repeat_overdue_pieces(TimePoint now);
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
+  std::optional<FrameRange> find_readout_range(RunId run_id, TimePoint time) const;
   void store_state();
   void report_outcome(const Piece& piece, Outcome outcome);
   void finish_piece(const Piece& piece, Outcome outcome);
@@ -112,12 +117,13 @@ class PieceTable {
   RunCatalog catalog_;
   std::vector<RunId> excluded_run_ids_;
   std::optional<PublishedPiece> latest_piece_;
-  bool is_latest_piece_isolated_ = false;
-  OutcomeRanges stored_ranges_;     // Those that were unavailable at the start.
   TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
   UnavailableFrames unavailable_;
+  ReadoutHistory readout_history_;
+  // The readout's last ids by an earlier process, until this one saves a new piece.
+  std::optional<RunFrames> stored_readout_frames_ = unavailable_.get_readout_frames();
   bool is_unavailable_reported_ = false;
 
   boost::unordered_flat_map<FrameKey, Piece, KeyHash> pieces_;

@@ -37,6 +37,7 @@ class Sender::Implementation {
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
     batch_time_ = now;
+    provisional_stop_age_ = batch.provisional_stop_age;
     status_delay_ = std::chrono::milliseconds(batch.status_delay_ms);
     answer_time_ = std::min(answer_time_, now + status_delay_);
     if (is_new_replica || batch.term != term_ || batch.report_gap_count != report_gap_count_) {
@@ -148,6 +149,11 @@ class Sender::Implementation {
     status.missing_piece_position =
         options_.release_on_saved ? UINT64_MAX : missing_piece_position_;
     table_.fill_status(status, scope, now);
+    if (provisional_stop_age_) {
+      const Duration age =
+          std::clamp(*provisional_stop_age_, 0us, to_microseconds(batch_time_ - kLongAgo));
+      status.stop_report = table_.create_stop_report(batch_time_ - age);
+    }
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
     if (is_empty && now - status_time_ < options_.timing.get_status_period()) return;
@@ -217,6 +223,7 @@ class Sender::Implementation {
   bool is_joining_run_ = false;  // A run is active, and waits for this registration.
   bool is_full_status_due_ = false;
   TimePoint batch_time_;
+  std::optional<std::chrono::microseconds> provisional_stop_age_;  // At batch_time_.
   TimePoint answer_time_ = kNever;  // When the answer to the latest batch is due.
   TimePoint advance_time_ = kLongAgo;
   TimePoint expiry_start_time_ = kLongAgo;

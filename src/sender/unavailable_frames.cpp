@@ -13,7 +13,8 @@ namespace {
 constexpr std::size_t kMaxRangeCount = 4096;
 constexpr FrameKey kAnyFrame{UINT64_MAX, UINT64_MAX};
 
-// The stored state is the highest released frame, then a sequence of these.
+// The stored state is the highest released frame, then a sequence of these. One with kUnknown has
+// the readout's last ids; every release skips a range whose reason is no drop.
 struct StoredRange {
   RunId run_id = 0;
   FrameRange range;
@@ -26,6 +27,7 @@ UnavailableFrames::UnavailableFrames(ByteView stored_state) {
   Decoder decoder(stored_state);
   if (!decoder.read_value(highest_released_key_)) highest_released_key_ = {};
   for (StoredRange stored; decoder.read_value(stored);) {
+    if (stored.reason == Outcome::kUnknown) readout_frames_ = {stored.run_id, stored.range};
     add_range(stored.run_id, stored.range, stored.reason);
   }
 }
@@ -81,6 +83,10 @@ void UnavailableFrames::remove_decided(const RunInfo& latest_run, const RunCatal
 
 Bytes UnavailableFrames::encode_state(std::size_t max_size_bytes) const {
   Bytes state = encode(highest_released_key_);
+  if (readout_frames_) {
+    append_encoded(StoredRange{readout_frames_->run_id, readout_frames_->range, Outcome::kUnknown},
+                   state);
+  }
   for (const auto& [first, span] : ranges_.spans) {
     const std::size_t previous_size = state.size();
     append_encoded(StoredRange{first.run_id, {first.frame_id, span.last}, span.outcome}, state);

@@ -30,11 +30,15 @@ class UnavailableFrames {
   // Encodes the lowest ranges, as many as fit.
   Bytes encode_state(std::size_t max_size_bytes) const;
 
+  // The last ids of the readout, which the ranges alone do not tell. They are part of the state.
+  void set_readout_frames(RunFrames frames) { readout_frames_ = frames; }
+  const std::optional<RunFrames>& get_readout_frames() const { return readout_frames_; }
   const OutcomeRanges& get_ranges() const { return ranges_; }
 
  private:
   OutcomeRanges ranges_;
   FrameKey highest_released_key_;
+  std::optional<RunFrames> readout_frames_;
 };
 
 }  // namespace tfb

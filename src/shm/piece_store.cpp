@@ -338,7 +338,11 @@ class PieceStore::Implementation {
       published.publish_time =
           producer_clock_.convert_timestamp(descriptor.publish_time_ns.load(), now);
     }
-    published.publish_time = clock_.convert_to_own_time(published.publish_time);
+    // A piece of another boot has the time 0, but may precede anything that happened before this
+    // one.
+    published.publish_time = published.publish_time == TimePoint{}
+                                 ? kLongAgo
+                                 : clock_.convert_to_own_time(published.publish_time);
     return published;
   }
 

@@ -67,24 +67,6 @@ def test_run_ends_above_a_saved_frame_after_a_jump(operator_cluster, producers):
     require_bound(run["end_frame_id"] == 5001, run)
 
 
-@mark_open_bug("a sender that returns cannot tell which of its pieces preceded the stop")
-def test_provisional_end_omits_the_frames_after_the_stop(operator_cluster, producers):
-    save_frames(producers, range(10))
-    for name in SENDERS:
-        operator_cluster.kill_node(name)
-    operator_cluster.wait_for_status(lambda status: status["senders"]["up"] == 0)
-    operator_cluster.run_json("run", "stop", "--wait", "--timeout", 12)
-    for frame_id in range(10, 20):
-        for producer in producers:
-            producer.publish_piece(1, frame_id, [])
-    for name in SENDERS:
-        operator_cluster.start_node(name)
-    report = operator_cluster.wait_for_output(
-        ["run", "report"], lambda report: not report["is_end_provisional"]
-    )
-    require_bound(report["end_frame_id"] == 10, report)
-
-
 @mark_open_bug(
     "a stall of all readouts beyond the frame deadline looks like a pause of the detector"
 )

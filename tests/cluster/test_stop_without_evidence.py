@@ -8,7 +8,6 @@ import pytest
 from cluster_harness import wait_until
 from operator_cluster import SCHEDULERS, SENDERS
 from test_commands_in_outages import open_producers, publish_frames, restart_nodes
-from test_known_issues import check_known_issue, mark_known_issue
 from test_scheduler_recovery import start_schedulers, wait_for_recovery
 
 
@@ -40,12 +39,10 @@ def test_stop_after_an_election_waits_for_senders_that_fell_silent(operator_clus
     assert not operator_cluster.run_json("run", "report")["is_final"]
 
 
-@mark_known_issue("without a first frame, the readouts' latest ids give no range")
 def test_stop_of_an_open_start_without_its_senders_is_provisional(operator_cluster):
     operator_cluster.run_json("run", "start", "--wait")
     stop_after_an_election_with_silent_senders(operator_cluster)
-    is_final = operator_cluster.run_json("run", "report")["is_final"]
-    check_known_issue(is_final, expected=False, defective=True)
+    assert not operator_cluster.run_json("run", "report")["is_final"]
 
 
 @pytest.mark.parametrize("frame_count", [10, 0])

@@ -85,6 +85,11 @@ void DecisionStream::clear_backlog() {
   backlog_position_ = state_.position;
 }
 
+void DecisionStream::record_provisional_stop(LogPosition position, TimePoint time) {
+  stop_time_ =
+      std::exchange(stop_position_, position) == position ? std::min(stop_time_, time) : time;
+}
+
 bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
   const bool is_round_due = now >= get_batch_time();
   if (!is_round_due && !has_new_subscriber_) return false;
@@ -180,6 +185,8 @@ Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position
                       .period_ms = static_cast<std::uint8_t>(period_ms),
                       .report_gap_count = report_gap_count_,
                       .status_delay_ms = static_cast<std::uint8_t>(get_status_delay() / 1ms)};
+  if (!state_.provisional_runs.empty())
+    batch.provisional_stop_age = to_microseconds(now - std::min(now, stop_time_));
   auto chunk = std::partition_point(backlog_.begin(), backlog_.end(), [&](const Chunk& candidate) {
     return candidate.position <= from_position;
   });

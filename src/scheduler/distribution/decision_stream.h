@@ -31,6 +31,8 @@ class DecisionStream {
   void set_forwarding_delay(Duration delay) { forwarding_delay_ = delay; }
   void record_wire_time(Duration wire_time) { pacer_.record_wire_time(wire_time); }
 
+  // The provisional stop at `position` was committed no later than `time`.
+  void record_provisional_stop(LogPosition position, TimePoint time);
   // See DecisionBatch::report_gap_count.
   void set_report_gap_count(std::uint64_t count) { report_gap_count_ = count; }
 
@@ -72,6 +74,8 @@ class DecisionStream {
   // By SenderId: when the batch was sent that its latest status answers.
   std::vector<TimePoint> echo_times_ = std::vector(kMaxSenderCount, kLongAgo);
   Duration forwarding_delay_{};
+  LogPosition stop_position_ = 0;
+  TimePoint stop_time_ = kNever;
   std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
   LogPosition backlog_position_ = 0;
   RunId open_run_id_ = 0;

@@ -97,10 +97,10 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
   if (state_.run_catalog.find_last_of_series(status.run_id) != state_.run.run_id) {
     return complete_frames;
   }
-  if (!state_.run.is_active()) {
-    if (!state_.provisional_runs.empty()) record_readout(status, now);
-    return complete_frames;
+  if (!state_.provisional_runs.empty() && status.run_id == state_.run.run_id) {
+    readouts_.at(to_integer(status.sender_id)).stop_report = status.stop_report;
   }
+  if (!state_.run.is_active()) return complete_frames;
   const bool is_run_sender = state_.run.contains_sender(status.sender_id);
   auto next = frames_.end();
   for (const PieceReport& piece : status.pieces) {
@@ -144,7 +144,6 @@ void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   if (readout.publish_time == kLongAgo || readout.latest_frame_id != status.latest_piece->frame_id)
     readout.advance_time = now;
   readout.latest_frame_id = status.latest_piece->frame_id;
-  readout.is_latest_piece_isolated = status.is_latest_piece_isolated;
   readout.publish_time = now - std::clamp(status.latest_piece->age, 0us, kMaxAge);
   readout.skip_duration = std::clamp(status.skip_duration, 0us, kMaxAge);
   // The senders report no piece beyond a planned end, so only their latest ids show its passing.

@@ -36,7 +36,7 @@ class FrameTracker {
     TimePoint advance_time = kLongAgo;
     Duration skip_duration{};          // See SenderStatus.
     TimePoint report_time = kLongAgo;  // Of its sender's latest status that left no backlog.
-    bool is_latest_piece_isolated = false;
+    std::optional<StopReport> stop_report;
   };
 
   using FrameMap = std::map<FrameId, Frame>;

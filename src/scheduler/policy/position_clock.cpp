@@ -24,6 +24,10 @@ Duration PositionClock::get_age(LogPosition position, TimePoint now) const {
   return sample == samples_.end() ? Duration() : now - sample->time;
 }
 
+Duration PositionClock::get_min_age(LogPosition position, TimePoint now) const {
+  return std::max(get_age(position, now) - kResolution, Duration());
+}
+
 std::vector<PositionAge> PositionClock::list_ages(TimePoint now) const {
   std::vector<PositionAge> ages;
   for (auto sample = samples_.begin(); sample != samples_.end();) {

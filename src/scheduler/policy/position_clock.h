@@ -21,6 +21,8 @@ class PositionClock {
   void record_position(LogPosition position, TimePoint now);
   // A position before the oldest sample has that sample's age.
   Duration get_age(LogPosition position, TimePoint now) const;
+  // Unlike get_age, it is never too high.
+  Duration get_min_age(LogPosition position, TimePoint now) const;
 
   // Returns samples from the oldest to the newest, whose ages differ by about an eighth.
   std::vector<PositionAge> list_ages(TimePoint now) const;

@@ -75,6 +75,8 @@ struct ProvisionalRun {
   RunInfo run;
   FrameId max_end_frame_id = 0;  // The next run's start, or a planned end.
   std::vector<SenderId> down_senders;
+  LogPosition stop_position = 0;
+  bool was_start_open = false;  // At the stop.
 };
 
 struct ClusterState {

@@ -125,6 +125,7 @@ struct OpenRunEnd {
 struct ConfirmRunEnd {
   RunId run_id = 0;
   FrameId min_end_frame_id = 0;
+  FrameId first_frame_id = 0;  // For a run that has stopped with an open start and no frame.
 };
 
 struct TestPaths {

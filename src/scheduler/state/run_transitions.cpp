@@ -113,8 +113,9 @@ bool Transition::operator()(const OpenRunEnd& command) {
   for (const RunInfo& run : runs) {
     std::vector<SenderId> senders = command.senders;
     std::erase_if(senders, [&](SenderId id) { return !run.contains_sender(id); });
-    state_.provisional_runs.push_back(
-        {run, run.end_frame_id.value_or(kMaxFrameId + 1), senders.empty() ? run.senders : senders});
+    state_.provisional_runs.push_back({run, run.end_frame_id.value_or(kMaxFrameId + 1),
+                                       senders.empty() ? run.senders : senders, position_,
+                                       state_.is_run_start_open});
     emit_event(RunEndChanged{run.run_id, /*is_provisional=*/true});
   }
   return true;
@@ -125,18 +126,23 @@ bool Transition::operator()(const ConfirmRunEnd& command) {
       (state_.run.is_active() && command.min_end_frame_id > 0)) {
     return false;
   }
-  confirm_run_end(command.min_end_frame_id);
+  confirm_run_end(command);
   return true;
 }
 
 // The senders discard the pieces beyond the provisional end, so their frames can only be dropped.
-void Transition::confirm_run_end(FrameId min_end_frame_id) {
-  for (auto& [run, max_end_frame_id, down_senders] : std::exchange(state_.provisional_runs, {})) {
-    const FrameId end = std::min(min_end_frame_id, max_end_frame_id);
+void Transition::confirm_run_end(const ConfirmRunEnd& command) {
+  for (ProvisionalRun& provisional : std::exchange(state_.provisional_runs, {})) {
+    RunInfo& run = provisional.run;
+    const FrameId end = std::min(command.min_end_frame_id, provisional.max_end_frame_id);
     if (run.end_frame_id && end > *run.end_frame_id) {
+      if (provisional.was_start_open && run.end_frame_id == run.first_frame_id) {
+        run.end_frame_id = run.first_frame_id =
+            std::clamp(command.first_frame_id, run.first_frame_id, end);
+      }
       for (const FrameRange hole :
            state_.history.ranges.find_holes(run.run_id, {*run.end_frame_id, end - 1})) {
-        drop_range({run.run_id, hole}, Outcome::kMissingPiece, down_senders);
+        drop_range({run.run_id, hole}, Outcome::kMissingPiece, provisional.down_senders);
       }
       run.end_frame_id = end;
       change_run(run);

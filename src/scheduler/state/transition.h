@@ -101,7 +101,7 @@ class Transition {
   bool start_run(const RunInfo& run);
   bool stop_run(RunInfo run, FrameId end_frame_id);
   bool change_run(RunInfo run);
-  void confirm_run_end(FrameId min_end_frame_id = 0);
+  void confirm_run_end(const ConfirmRunEnd& command = {});
   std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id) const;
   bool has_undecided_frames(const RunInfo& run) const;
   bool emit_sender_list();

@@ -139,7 +139,7 @@ TEST_F(PieceReplacementTest, OtherBootKeepsOnlyThePayloadsThatItCanVerify) {
   std::vector<std::string> accepted_texts;
   for (const PublishedPiece& piece : poll_pieces()) {
     if (send_piece(piece)) accepted_texts.push_back(read_text(piece));
-    EXPECT_EQ(piece.publish_time, TimePoint{});
+    EXPECT_EQ(piece.publish_time, kLongAgo);
   }
   EXPECT_THAT(accepted_texts, ElementsAre("frame 0"));
   store.reset();

@@ -6,21 +6,7 @@
 namespace tfb {
 namespace {
 
-class OpenRunBugsTest : public RunTest {
- protected:
-  void set_senders_up(bool is_up) {
-    for (Source& source : sources_) source.is_up = is_up;
-  }
-
-  void publish_sparse_ids_into_outage() {
-    start_run(3);
-    id_step_ = 2000;
-    advance_by(1s);
-    set_senders_up(false);
-    advance_by(1s);
-    pause_detector(3s);
-  }
-};
+using OpenRunBugsTest = RunTest;
 
 TEST_F(OpenRunBugsTest, KnownIssueExclusionJustAfterAnInclusionWaitsForItsBoundary) {
   start_run(3);
@@ -32,17 +18,6 @@ TEST_F(OpenRunBugsTest, KnownIssueExclusionJustAfterAnInclusionWaitsForItsBounda
   const FrameId boundary = exclude_sender(1).run.first_frame_id;
   EXPECT_LE(boundary, inclusion_id);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
-}
-
-TEST_F(OpenRunBugsTest, KnownIssueProvisionalEndOmitsSparseIdsOfAnOutage) {
-  publish_sparse_ids_into_outage();
-  execute_request(StopRunRequest{.accepts_provisional_end = true});
-  pause_detector(2s);
-  set_senders_up(true);
-  pause_detector(1s);
-  ASSERT_TRUE(get_state().provisional_runs.empty());
-  const FrameId end = get_run().end_frame_id.value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, next_frame_id_ - id_step_ + 1), "end");
 }
 
 TEST_F(OpenRunBugsTest, KnownIssueDropsOfPacedFramesNameSendersWithoutACutLink) {

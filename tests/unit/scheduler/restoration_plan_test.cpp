@@ -547,5 +547,25 @@ TEST(RestorationPlan, AProvisionalEndAndItsConfirmationAreRestored) {
   }
 }
 
+TEST(RestorationPlan, TheStartThatAConfirmationHasSetIsRestored) {
+  for (const bool has_checkpoint : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "has_checkpoint=" << has_checkpoint);
+    DivergedLog log;
+    log.commit_command(SetRunStart{kRunId});
+    log.commit_command(OpenRunEnd{kRunId});
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      log.commit_command(RunChanged{{kRunId, state, 0, 0}});
+    }
+    log.kept = log.lost;
+    log.commit_command(ConfirmRunEnd{kRunId, 5020, 5000});
+    ASSERT_EQ(log.lost.run.first_frame_id, 5000);
+    if (has_checkpoint) write_checkpoint(log);
+    log.add_running_sender();
+    log.force_recovery();
+    EXPECT_EQ(encode(log.kept.run), encode(log.lost.run));
+    EXPECT_EQ(encode(log.kept.history), encode(log.lost.history));
+  }
+}
+
 }  // namespace
 }  // namespace tfb

@@ -8,6 +8,7 @@
 #include "cluster_fixture.h"
 #include "scheduler/operator_requests.h"
 #include "scheduler/run_supervisor.h"
+#include "sender/readout_history.h"
 
 namespace tfb {
 
@@ -31,7 +32,7 @@ class RunTest : public testing::Test {
     std::set<FrameId> unreported_ids;
     OutcomeRanges unavailable;
     std::optional<std::pair<FrameId, TimePoint>> latest_piece;
-    bool is_latest_piece_isolated = false;
+    ReadoutHistory history;
     TimePoint data_time = kLongAgo;
   };
 
@@ -71,8 +72,7 @@ class RunTest : public testing::Test {
 
   void publish_piece(std::size_t index, FrameId frame_id) {
     Source& source = sources_.at(index);
-    source.is_latest_piece_isolated =
-        !source.latest_piece || frame_id - source.latest_piece->first > kMaxFrameIdStep;
+    source.history.record_piece({stamped_run_id_, frame_id}, now_);
     source.latest_piece = {frame_id, now_};
     const bool is_skipped = source.skip_period != 0 && frame_id % source.skip_period == 0;
     if (!is_skipped) source.data_time = now_;
@@ -110,6 +110,7 @@ class RunTest : public testing::Test {
   // Returns kNotLeader if the command is deferred.
   CommandResult submit_command(const OperatorCommand& command) {
     if (supervisor_->must_defer_command(command, now_)) return {CommandStatus::kNotLeader};
+    if (get_state().provisional_runs.empty()) stop_time_ = now_;
     return execute_operator_command(command, {*leader_, *farm_, options_, 0, now_});
   }
 
@@ -235,14 +236,19 @@ class RunTest : public testing::Test {
     if (source.latest_piece) {
       const auto [frame_id, time] = *source.latest_piece;
       status.latest_piece = {frame_id, 0, to_microseconds(now_ - time)};
-      status.is_latest_piece_isolated = source.is_latest_piece_isolated;
       status.skip_duration = to_microseconds(time - source.data_time);
+    }
+    if (!get_state().provisional_runs.empty()) {
+      status.run_id = get_run().run_id;
+      status.stop_report = {
+          source.history.find_range(get_state().run_catalog, status.run_id, stop_time_)};
     }
     farm_->record_status(status, now_);
     leader_->handle_sender_status(status, now_);
   }
 
   std::optional<RunSupervisor> supervisor_;
+  TimePoint stop_time_;  // Valid while an end is provisional.
   RunId reported_run_id_ = 0;
   std::uint64_t sequence_ = 0;
   std::uint64_t term_ = 0;

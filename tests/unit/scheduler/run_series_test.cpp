@@ -283,6 +283,36 @@ TEST_F(ProvisionalEndTest, StrayIdDoesNotRaiseIt) {
   EXPECT_EQ(get_run().end_frame_id, 100);
 }
 
+TEST_F(ProvisionalEndTest, SparseIdsOfTheOutageRaiseIt) {
+  id_step_ = 2000;
+  advance_by(1s);
+  set_senders_up(false);
+  advance_by(1s);
+  stop_without_senders();
+  return_senders();
+  EXPECT_EQ(get_run().end_frame_id, next_frame_id_ - id_step_ + 1);
+}
+
+TEST_F(RunSeriesTest, OpenStartOfAProvisionalStopIsTheFirstFrameOfTheOutage) {
+  start_run(3, /*is_start_open=*/true);
+  pause_detector(1s);
+  for (Source& source : sources_) source.is_up = false;
+  next_frame_id_ = kFarFrameId;
+  publish_piece(0, kFarFrameId - 1);
+  advance_by(1s);
+  execute_request(StopRunRequest{.accepts_provisional_end = true});
+  pause_detector(kFramePeriod);
+  advance_by(4s);
+  ASSERT_EQ(get_run().state, RunState::kStopped);
+  restart_replicas();
+  for (Source& source : sources_) source.is_up = true;
+  pause_detector(100ms);
+  EXPECT_THAT(get_state().provisional_runs, IsEmpty());
+  EXPECT_EQ(get_run().first_frame_id, kFarFrameId);
+  EXPECT_EQ(get_run().end_frame_id, kFarFrameId + 100);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 100);
+}
+
 TEST_F(ProvisionalEndTest, PlannedEndLimitsIt) {
   execute_request(StopRunRequest{149});
   set_senders_up(false);

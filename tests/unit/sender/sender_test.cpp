@@ -23,7 +23,7 @@ struct RecordedOutput : SenderOutput {
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
       piece_report_count += status->pieces.size();
-      if (status->latest_piece) latest_frame_id = status->latest_piece->frame_id;
+      stop_report = status->stop_report;
       if (!status->unavailable.spans.empty()) unavailable = status->unavailable;
       unserved_attempts.clear();
       for (const AttemptKey& open : status->unserved_attempts) {
@@ -55,7 +55,7 @@ struct RecordedOutput : SenderOutput {
   Bytes stored_state;
   OutcomeRanges unavailable;  // Of the latest status that had any.
   std::size_t piece_report_count = 0;
-  std::optional<FrameId> latest_frame_id;
+  std::optional<StopReport> stop_report;
 };
 
 class SenderTest : public testing::Test {
@@ -535,7 +535,67 @@ class ProvisionalStopTest : public SenderTest {
     receive_events({RunEndChanged{1, /*is_provisional=*/true},
                     RunChanged{{1, RunState::kStopped, 0, 0, {SenderId{0}}}}});
   }
+
+  // Publishes one piece every 10 ms.
+  void publish_frames(std::initializer_list<FrameId> frame_ids) {
+    for (const FrameId id : frame_ids) {
+      sender_->add_piece({PieceHandle{id}, {1, id}, PieceKind::kData, 100, now_}, now_);
+      advance_by(10ms);
+    }
+  }
+
+  FrameId report_last_frame_id(TimePoint stop_time) {
+    advance_by(100ms);
+    receive_message(DecisionBatch{.term = 1,
+                                  .from_position = position_,
+                                  .to_position = position_,
+                                  .provisional_stop_age = to_microseconds(now_ - stop_time)});
+    return output_.stop_report.value().frame_ids.value().last;
+  }
 };
+
+TEST_F(ProvisionalStopTest, ReportsOnlyThePiecesBeforeTheStop) {
+  publish_frames({5, 6, 7});
+  const TimePoint stop_time = now_ - 5ms;
+  publish_frames({8, 9});
+  advance_by(3s);
+  receive_events({});
+  EXPECT_FALSE(output_.stop_report);
+  stop_run();
+  EXPECT_EQ(report_last_frame_id(stop_time), 7);
+}
+
+TEST_F(ProvisionalStopTest, RestartedSenderReportsTheReadoutsLastIdWhateverItHasExpired) {
+  sender_->add_piece({kHandle, {1000, 5}, PieceKind::kData, 100, now_}, now_);
+  publish_frames({5, 6, 1'000'000, 1'000'001});
+  // More ranges than the stored state holds.
+  for (FrameId id = 8; id <= 2400; id += 2) publish_frames({id});
+  advance_by(3s);
+  start_sender({});
+  stop_run();
+  EXPECT_EQ(report_last_frame_id(now_), 2400);
+}
+
+TEST_F(ProvisionalStopTest, OlderPiecesInTheBufferDoNotHideTheExpiredOnes) {
+  publish_frames({5, 6, 7});
+  advance_by(3s);
+  start_sender({{PieceHandle{3}, {1, 3}, PieceKind::kData, 100, now_ - 4s, true},
+                {PieceHandle{4}, {1, 4}, PieceKind::kData, 100, now_ - 4s, true}});
+  stop_run();
+  EXPECT_EQ(report_last_frame_id(now_), 7);
+}
+
+TEST_F(ProvisionalStopTest, KnownIssueRestartedSenderReportsExpiredPiecesAfterTheStop) {
+  publish_frames({5, 6, 7});
+  const TimePoint stop_time = now_ - 5ms;
+  publish_frames({8, 9});
+  advance_by(3s);
+  start_sender({});
+  stop_run();
+  const FrameId last_frame_id = report_last_frame_id(stop_time);
+  EXPECT_GE(last_frame_id, 7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_frame_id, 7), "last_frame_id");
+}
 
 TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesDespiteAStrayId) {
   for (const FrameId id : {5, 6, 7, 1'000'000}) {
@@ -544,11 +604,8 @@ TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesDespiteAStrayI
   advance_by(3s);
   ASSERT_EQ(output_.releases.size(), 4);
   start_sender({});
-  output_.latest_frame_id.reset();
   stop_run();
-  advance_by(100ms);
-  receive_events({});
-  EXPECT_EQ(output_.latest_frame_id, 7);
+  EXPECT_EQ(report_last_frame_id(now_), 7);
 }
 
 TEST_F(ProvisionalStopTest, KnownIssuePieceThatTheEndLaterCoversIsReportedOutsideTheRun) {
