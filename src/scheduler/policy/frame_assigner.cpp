@@ -8,6 +8,13 @@
 
 namespace tfb {
 
+namespace {
+
+// At this multiple of the offered rate, a backlog shrinks as fast as it grew.
+constexpr double kPacedRateFactor = 2;
+
+}  // namespace
+
 FrameAssigner::FrameAssigner(const PolicyContext& context, const Parts& parts,
                              ProposeCommand propose_command)
     : context_(context),
@@ -100,12 +107,31 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
                   context_.tracker.get_age(key, now)},
       now);
   check_invariant(is_assigned, "a waiting frame can be assigned to a receiver with credit");
+  if (!is_farm_reconnecting(now)) return;
+  paced_time_ = std::max(paced_time_, now - context_.timing.batch_period) +
+                convert_seconds(1 / (kPacedRateFactor * parts_.load.estimate_offered_rate_hz()));
+}
+
+// The receivers' delays before they dial again grow with the outage.
+bool FrameAssigner::is_farm_reconnecting(TimePoint now) const {
+  const Duration outage_duration = context_.term_start_time - context_.outage_start_time;
+  return now - context_.term_start_time <
+             std::max(context_.timing.replica_timeout, std::min(outage_duration, kToleratedOutage)) &&
+         2 * parts_.turns.get_trusted_count() < state_.receivers.size();
+}
+
+// The first receivers to reconnect would take the whole backlog. At the paced rate it still
+// shrinks, and a frame does not wait once it needs its time for an attempt and a retry.
+bool FrameAssigner::must_await_receivers(FrameKey key, TimePoint now) const {
+  return now < paced_time_ && is_farm_reconnecting(now) &&
+         now + 2 * (context_.timing.stall_timeout + parts_.admission.predict_duration()) <
+             context_.get_drop_time(key);
 }
 
 void FrameAssigner::assign_frames(TimePoint now) {
   // A new leader that has lost sight of most receivers awaits their answers, to keep the balance.
   if (now - context_.term_start_time < context_.timing.replica_timeout &&
-      2 * parts_.turns.get_trusted_count() < state_.receivers.size()) {
+      is_farm_reconnecting(now)) {
     return;
   }
   for (auto next = retried_frames_.begin(); next != retried_frames_.end();) {
@@ -263,6 +289,10 @@ void FrameAssigner::assign_saved_frame(FrameKey key, const FrameRecord& record, 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const bool is_wait_over = is_credit_wait_over(wait, now);
   if ((!has_credit() && !is_wait_over) || now >= context_.get_drop_time(key)) return;
+  if (has_credit() && must_await_receivers(key, now)) {
+    window_full_time_ = now;
+    return extender_.end_turn();
+  }
   const FrameRecord* record = state_.find_frame(key);
   const FrameTracker::Frame& tracked = context_.tracker.get_frames().at(key.frame_id);
   const bool has_size = record != nullptr && !record->is_incomplete();

@@ -58,6 +58,8 @@ class FrameAssigner {
   };
 
   bool has_credit() const;
+  bool is_farm_reconnecting(TimePoint now) const;
+  bool must_await_receivers(FrameKey key, TimePoint now) const;
   Duration get_max_drain_time(Duration available_time) const;
   bool is_too_late_for_backlog(FrameKey key, TimePoint now) const;
   bool has_room(std::size_t open_count, TimePoint now) const;
@@ -83,6 +85,7 @@ class FrameAssigner {
   std::map<FrameKey, Wait> new_frames_;      // Complete, and not yet admitted.
   std::map<FrameKey, Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
   TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
+  TimePoint paced_time_ = kLongAgo;  // Of the next assignment, while the farm is reconnecting.
   TimePoint shed_time_;                      // When a frame was last shed from the backlog.
 };
 
