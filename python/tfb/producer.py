@@ -149,9 +149,14 @@ class PieceProducer(_native.BufferClient):
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
         loan.payload.flags.writeable = False
-        pointer = loan._lease.pointer
-        address, pointer.value, loan._lease, loan._payload = pointer.value, None, None, None
-        return check_status(library.tfb_publish_loan(self._handle, piece_id, address, size))
+        # No signal handler can run between the loan's end and the native call that takes it.
+        pointer, handle = loan._lease.pointer, loan._lease.handle
+        try:
+            address, pointer.value, loan._lease, loan._payload = pointer.value, None, None, None
+            status = library.tfb_publish_loan(handle, piece_id, address, size)
+        finally:
+            del handle
+        return check_status(status)
 
     def skip_frame(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
         piece_id = _make_id(run_id, frame_id, tag)

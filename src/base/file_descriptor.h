@@ -8,6 +8,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/cancellation_guard.h"
+
 namespace tfb {
 
 // Returns `result`, or throws std::system_error with errno and `operation` if it is negative.
@@ -28,7 +30,9 @@ class FileDescriptor {
     return *this;
   }
   ~FileDescriptor() {
-    if (is_open()) close(value_);
+    if (!is_open()) return;
+    const CancellationGuard guard;
+    close(value_);
   }
 
   int get() const { return value_; }

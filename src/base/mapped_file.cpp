@@ -11,6 +11,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/cancellation_guard.h"
 #include "base/check.h"
 
 namespace tfb {
@@ -54,6 +55,7 @@ void process_in_parallel(ByteView range, const std::function<void(ByteView)>& pr
   constexpr std::uint64_t kMinThreadBytes = 256 << 20;
   const std::uint64_t part_bytes =
       round_up(std::max(range.size() / kMaxThreadCount, kMinThreadBytes), kHugePageBytes);
+  const CancellationGuard guard;  // A future's destructor joins its thread.
   std::vector<std::future<void>> results;
   for (; range.size() > part_bytes; range = range.subspan(part_bytes)) {
     results.push_back(std::async(std::launch::async, process_part, range.first(part_bytes)));
@@ -89,6 +91,7 @@ class StandardStreamGuard {
 
  private:
   static void close_placeholders() {
+    const CancellationGuard guard;
     for (int& descriptor : placeholders) {
       if (descriptor >= 0) close(std::exchange(descriptor, -1));
     }
@@ -112,6 +115,7 @@ FileDescriptor open_file(const std::filesystem::path& path, int flags) {
 }
 
 void write_at_offset(int descriptor, std::uint64_t offset_bytes, ByteView bytes) {
+  const CancellationGuard guard;
   while (!bytes.empty()) {
     const auto written_bytes = static_cast<std::size_t>(check_system_call(
         pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset_bytes)),

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/cancellation_guard.h"
 #include "base/mapped_file.h"
 
 namespace tfb {
@@ -64,6 +65,8 @@ DeletionWatcher::DeletionWatcher(const std::vector<OpenFile>& files, const Notif
 DeletionWatcher::~DeletionWatcher() {
   // A forked child does not have the thread, and would wait for it forever.
   if (!owner_.is_current()) std::ignore = implementation_.release();
+  const CancellationGuard guard;
+  implementation_.reset();
 }
 
 bool DeletionWatcher::has_found_deletion() const { return implementation_->has_found_deletion; }

@@ -7,6 +7,7 @@
 #include <array>
 #include <tuple>
 
+#include "base/cancellation_guard.h"
 #include "shm/buffer_file.h"
 
 namespace tfb {
@@ -32,11 +33,13 @@ Notifier Notifier::open_pipe(const std::filesystem::path& path, Duration timeout
 bool Notifier::is_deleted() const { return is_file_deleted(get_descriptor(), path_); }
 
 void Notifier::send_signal() const noexcept {
+  const CancellationGuard guard;
   // The only possible error is a full pipe, which is signalled already.
   std::ignore = write(get_descriptor(), "", 1);
 }
 
 void Notifier::clear_signal() const noexcept {
+  const CancellationGuard guard;
   std::array<char, 4096> discarded;
   std::ignore = read(get_descriptor(), discarded.data(), discarded.size());
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "base/cancellation_guard.h"
 #include "base/file_content.h"
 #include "base/log.h"
 
@@ -349,6 +350,7 @@ bool announce_replacement(const MappedFile& file) {
 }
 
 void free_unused_region(const MappedFile& file) noexcept {
+  const CancellationGuard guard;
   try {
     if (has_link(file) || file.is_locked_elsewhere(kProducerLockOffset) ||
         file.is_locked_elsewhere(kSenderLockOffset)) {
