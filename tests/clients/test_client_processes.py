@@ -176,6 +176,23 @@ def test_no_interruption_of_a_producer_loses_an_event_a_loan_or_a_held_piece(pro
         assert [event.is_release for event in events] == [False, True]
 
 
+def test_interrupted_loan_is_published_or_can_be_published_again(producer):
+    region_bytes = producer.get_region().size
+    for point_index in range(1000):
+        loan = producer.loan_buffer(region_bytes)
+        is_complete, _ = call_with_interruption(
+            lambda loan=loan: producer.publish_loan(1, 0, loan), point_index
+        )
+        if not producer.get_held_pieces():
+            assert producer.publish_loan(1, 0, loan)
+        while producer.get_held_pieces():
+            assert producer.wait_for_events(TIMEOUT_S)
+            producer.poll_events()
+        if is_complete:
+            break
+    assert point_index > 2
+
+
 def test_no_interruption_at_the_end_of_a_with_block_leaves_the_frame_held(directory, start_replay):
     start_replay("--frame-count", 1000)
     consumer = tfb.FrameConsumer(directory)

@@ -115,8 +115,8 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
 // The receivers' delays before they dial again grow with the outage.
 bool FrameAssigner::is_farm_reconnecting(TimePoint now) const {
   const Duration outage_duration = context_.term_start_time - context_.outage_start_time;
-  return now - context_.term_start_time <
-             std::max(context_.timing.replica_timeout, std::min(outage_duration, kToleratedOutage)) &&
+  return now - context_.term_start_time < std::max(context_.timing.replica_timeout,
+                                                   std::min(outage_duration, kToleratedOutage)) &&
          2 * parts_.turns.get_trusted_count() < state_.receivers.size();
 }
 

@@ -86,7 +86,7 @@ class FrameAssigner {
   std::map<FrameKey, Wait> retried_frames_;  // Each replaces an attempt, so it needs no admission.
   TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
   TimePoint paced_time_ = kLongAgo;  // Of the next assignment, while the farm is reconnecting.
-  TimePoint shed_time_;                      // When a frame was last shed from the backlog.
+  TimePoint shed_time_;              // When a frame was last shed from the backlog.
 };
 
 }  // namespace tfb

@@ -54,7 +54,8 @@ TEST_F(ReconnectingFarmTest, KnownIssueFirstReceiversTakeTheFramesThatCannotWait
   publish_backlog(1600ms);
   advance_by(500ms);
   const std::uint64_t assignment_count = count_assignments(0);
-  const double max_excess_count = kBalanceTolerance * (kBalanceWindow / kFramePeriod) / kReceiverCount;
+  const double max_excess_count =
+      kBalanceTolerance * (kBalanceWindow / kFramePeriod) / kReceiverCount;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(assignment_count, max_excess_count), "assignment_count");
 }
 
