@@ -272,6 +272,48 @@ void attribute_to_outage(Symptom& symptom, const Outages& outages) {
   }
 }
 
+// A link that is overloaded loses packets, so attempts are retried for missing pieces. That shows a
+// broken path only if the receiver has lost the connection, or a frame has timed out for that
+// sender.
+void attribute_retries_to_overload(std::vector<Symptom>& symptoms) {
+  const auto is_retry = [](const Symptom& symptom) { return symptom.cost.retry_count > 0; };
+  std::map<microseconds, std::vector<NodeId>> bottlenecks;  // By the time of a drop.
+  Outages broken_paths;                                     // By sender.
+  for (const Symptom& symptom : symptoms) {
+    if (symptom.cause == FaultCause::kNoBandwidth) bottlenecks[symptom.start_time] = symptom.nodes;
+    if (symptom.cause != FaultCause::kBrokenPath || is_retry(symptom)) continue;
+    for (const NodeId node : symptom.nodes) {
+      // Consecutive drops extend one entry.
+      const auto [first, end] = broken_paths.equal_range(node);
+      if (first != end && symptom.start_time <= std::prev(end)->second.end_time + kAftermathTime) {
+        microseconds& end_time = std::prev(end)->second.end_time;
+        end_time = std::max(end_time, symptom.end_time);
+      } else {
+        broken_paths.emplace(
+            node, Symptom{.start_time = symptom.start_time, .end_time = symptom.end_time});
+      }
+    }
+  }
+  for (Symptom& symptom : symptoms) {
+    if (symptom.cause != FaultCause::kBrokenPath || !is_retry(symptom)) continue;
+    const auto has_broken_path = [&](NodeId node) {
+      const auto [first, end] = broken_paths.equal_range(node);
+      return std::any_of(first, end, [&](const auto& entry) {
+        return symptom.start_time >= entry.second.start_time - kAftermathTime &&
+               symptom.start_time <= entry.second.end_time + kAftermathTime;
+      });
+    };
+    const auto drop = bottlenecks.lower_bound(symptom.start_time - kAftermathTime);
+    if (drop == bottlenecks.end() || drop->first > symptom.start_time + kAftermathTime ||
+        std::ranges::any_of(symptom.nodes, has_broken_path)) {
+      continue;
+    }
+    symptom.cause = FaultCause::kNoBandwidth;
+    symptom.nodes = drop->second;
+    symptom.peers.clear();
+  }
+}
+
 }  // namespace
 
 std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition) {
@@ -331,6 +373,7 @@ std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& ea
   for (Symptom& symptom : reader.symptoms) {
     if (is_explained_by_outage(symptom.cause)) attribute_to_outage(symptom, outages);
   }
+  attribute_retries_to_overload(reader.symptoms);
   return std::move(reader.symptoms);
 }
 

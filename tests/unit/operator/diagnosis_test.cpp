@@ -185,6 +185,29 @@ TEST_F(DiagnosisTest, ReplicasThatAllRunWithoutALogAreNotCalledAbsent) {
   expect_members(find_faults(20s, view)[0], R"({"cause": "no_majority"})");
 }
 
+TEST_F(DiagnosisTest, RetriesInAnOverloadAreNoBrokenPath) {
+  add_revocation(9s, 1, {SenderId{3}});
+  add_drop(10s, Outcome::kNoBandwidth, {SenderId{2}});
+  add_revocation(10500ms, 2, {SenderId{1}});
+  const Json findings = find_faults(11s);
+  ASSERT_EQ(findings.size(), 1);
+  expect_members(findings[0], R"({"cause": "no_bandwidth", "nodes": ["s2"], "drop_count": 5,
+      "retry_count": 2})");
+}
+
+TEST_F(DiagnosisTest, AnOverloadDoesNotHideABrokenPath) {
+  add_revocation(3s, 1, {SenderId{1}});
+  add_revocation(20s, 1, {SenderId{3}});
+  add_drop(21s, Outcome::kNoBandwidth, {});
+  add_condition(21500ms, NodeRole::kReceiver, 1, NodeCondition::kBrokenPath, {SenderId{3}});
+  std::vector<Json> nodes;
+  for (const Json& finding : find_faults(22s)) {
+    if (finding["cause"] == "broken_path" && finding["retry_count"] == 1)
+      nodes.push_back(finding["nodes"][0]);
+  }
+  EXPECT_EQ(nodes, (std::vector<Json>{"s3", "s1"}));
+}
+
 TEST_F(DiagnosisTest, AChangeOfACopysSourceIsNoOutageOfItsReceiver) {
   add_event(10s, AttemptRevoked{{}, {}, ReceiverId{1}, RevocationCause::kSourceChanged});
   EXPECT_EQ(find_faults(11s).size(), 0);
