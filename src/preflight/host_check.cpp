@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <linux/mman.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -170,22 +171,29 @@ void check_directories(const ClusterConfig& config, const Nodes& nodes, Findings
   }
 }
 
-// Binds port 0, so it works beside the running nodes.
+// Binds port 0, so it works beside the running nodes, and the ports that may need a privilege.
 void check_addresses(const ClusterConfig& config, const Nodes& nodes, Findings& findings) {
   std::map<std::string, bool> is_listened_on;
+  std::vector<Endpoint> endpoints;
   for (const NodeConfig& node : nodes) {
     is_listened_on.insert(
         {{node.control_source_address, false}, {node.data_source_address, false}});
     for (const Endpoint& endpoint : {node.listen_endpoint, node.metrics_listen_endpoint}) {
-      if (endpoint.port != 0) is_listened_on[endpoint.host] = true;
+      if (endpoint.port == 0) continue;
+      is_listened_on[endpoint.host] = true;
+      if (endpoint.port < IPPORT_RESERVED) endpoints.push_back(endpoint);
     }
   }
   is_listened_on.erase("");
+  for (const auto& entry : is_listened_on) endpoints.push_back({entry.first});
   EventLoop loop;
-  for (const auto& [address, is_listener] : is_listened_on) {
+  for (const Endpoint& endpoint : endpoints) {
     try {
-      Acceptor(loop, {address}, !is_listener || !config.cluster_key_file.empty(), {}, {});
+      Acceptor(loop, endpoint,
+               !is_listened_on.at(endpoint.host) || !config.cluster_key_file.empty(), {}, {});
     } catch (const std::runtime_error& error) {
+      const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+      if (system_error != nullptr && system_error->code() == std::errc::address_in_use) continue;
       return findings.push_back({Severity::kError, "addresses", error.what()});
     }
   }

@@ -2,6 +2,7 @@
 
 import subprocess
 
+from isolated_host import run_on_isolated_host
 from operator_cluster import PROGRAM, OperatorCluster
 
 HOST_CHECK = ("host", "check", "--host", "receiver-0")
@@ -44,6 +45,19 @@ def test_host_check_before_the_first_start(tmp_path):
     assert "need 6400000000000000 bytes" in select_messages(report, "error", "space")
     assert cluster.run_command("host", "check", "--host", "absent").returncode == 2
     assert not (tmp_path / "data").exists()
+
+
+@run_on_isolated_host
+def test_host_check_refuses_a_port_without_its_privilege(tmp_path):
+    cluster = OperatorCluster(tmp_path)
+    cluster.initialize_cluster()
+    config = write_edited_file(cluster, "slot_count = 64", "slot_count = 64\nmetrics_port = 900")
+    cluster.run_json(*HOST_CHECK, config=config)
+    command = ["setpriv", "--bounding-set=-net_bind_service", PROGRAM, *HOST_CHECK]
+    result = subprocess.run(
+        [*command, "--config", config], capture_output=True, text=True, check=False
+    )
+    assert (result.returncode, ":900: Permission denied" in result.stdout) == (1, True)
 
 
 def test_host_check_authenticates_with_the_running_nodes(operator_cluster):
