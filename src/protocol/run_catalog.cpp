@@ -10,11 +10,19 @@ bool RunCatalog::SeriesPrefix::contains_run(RunId run_id) const {
       run_ids, [&](RunIdRange range) { return range.first <= run_id && run_id <= range.last; });
 }
 
-void RunCatalog::SeriesPrefix::append_run(RunId run_id, RunId successor_id) {
-  if (std::exchange(next_run_id, successor_id) != run_id) run_ids.clear();
+RunId RunCatalog::SeriesPrefix::append_run(RunId run_id, RunId successor_id) {
+  RunId removed_id = 0;
+  if (std::exchange(next_run_id, successor_id) != run_id) {
+    for (const RunIdRange range : std::exchange(run_ids, {}))
+      removed_id = std::max(removed_id, range.last);
+  }
   if (run_ids.empty() || run_ids.back().last + 1 != run_id) run_ids.push_back({run_id});
   run_ids.back().last = run_id;
-  if (run_ids.size() > kMaxRunCount) run_ids.erase(run_ids.begin() + 1);
+  if (run_ids.size() > kMaxRunCount) {
+    removed_id = run_ids[1].last;
+    run_ids.erase(run_ids.begin() + 1);
+  }
+  return removed_id;
 }
 
 void RunCatalog::record_change(const RunInfo& run) {
@@ -32,9 +40,11 @@ void RunCatalog::record_change(const RunInfo& run) {
       const std::vector<RunId> series = list_series(run.run_id);
       if (series.size() <= kMaxRunCount) break;
       removed_id = series[0];
-      series_prefix.append_run(removed_id, series[1]);
+      forgotten_run_id =
+          std::max(forgotten_run_id, series_prefix.append_run(removed_id, series[1]));
     }
-    forgotten_run_id = std::max(forgotten_run_id, removed_id);
+    if (removed_id == entries.begin()->first)
+      forgotten_run_id = std::max(forgotten_run_id, removed_id);
     const Entry removed = entries.at(removed_id);
     if (removed.previous_run_id != 0) entries.at(removed.previous_run_id).next_run_id = 0;
     if (removed.next_run_id != 0) entries.at(removed.next_run_id).previous_run_id = 0;

@@ -35,7 +35,8 @@ struct RunCatalog {
   // The oldest runs of a series that has outgrown `entries`. Readouts may still stamp their ids.
   struct SeriesPrefix {
     bool contains_run(RunId run_id) const;
-    void append_run(RunId run_id, RunId successor_id);
+    // Returns the highest id that it no longer has, or 0.
+    RunId append_run(RunId run_id, RunId successor_id);
 
     std::vector<RunIdRange> run_ids;  // The first range, and the latest ones.
     RunId next_run_id = 0;            // The oldest run of the series in `entries`.
@@ -49,7 +50,8 @@ struct RunCatalog {
   // True if the entries form series, with ascending boundaries. The other methods require it.
   bool is_consistent() const;
   bool has_started(RunId run_id) const {
-    return run_id <= forgotten_run_id || entries.contains(run_id);
+    return run_id <= forgotten_run_id || entries.contains(run_id) ||
+           series_prefix.contains_run(run_id);
   }
   // The runs that still have frames without an outcome must keep their entries.
   bool can_record_continuation() const { return stopping_runs.size() + 1 < kMaxRunCount; }
@@ -69,7 +71,7 @@ struct RunCatalog {
   const RunInfo& get_run(const RunInfo& latest, FrameId frame_id) const;
 
   std::map<RunId, Entry> entries;
-  RunId forgotten_run_id = 0;  // The highest id that was removed from `entries`.
+  RunId forgotten_run_id = 0;  // The ids up to it may have been used.
   // The continued runs that still have frames without an outcome, oldest first.
   std::vector<RunInfo> stopping_runs;
   SeriesPrefix series_prefix;

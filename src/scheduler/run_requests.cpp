@@ -121,7 +121,7 @@ std::vector<SenderId> RunPlanner::select_senders(const NodeSelector& selector) c
 Refusal RunPlanner::check_run_id(RunId run_id) const {
   const RunCatalog& catalog = state_.run_catalog;
   if (!catalog.has_started(run_id)) return std::nullopt;
-  if (catalog.entries.contains(run_id)) {
+  if (catalog.entries.contains(run_id) || run_id > catalog.forgotten_run_id) {
     return fmt::format("run_id={} has been used: the next unused one is {}", run_id,
                        catalog.find_unused_run_id(run_id));
   }

@@ -43,6 +43,22 @@ TEST(RunCatalogTest, CycleIsInconsistent) {
   EXPECT_FALSE(catalog.is_consistent());
 }
 
+TEST(RunCatalogTest, HighFirstIdOfALongSeriesLocksOutNoLowerOne) {
+  constexpr RunId kHighRunId = 900'000;
+  RunCatalog catalog;
+  RunInfo run{kHighRunId, RunState::kRunning};
+  catalog.record_change(run);
+  for (RunId run_id = 2; run_id <= 2 * RunCatalog::kMaxRunCount; ++run_id) {
+    ASSERT_FALSE(catalog.has_started(run_id));
+    const RunInfo next{run_id, RunState::kRunning, run_id};
+    catalog.record_continuation(run, next, false);
+    catalog.record_change({run.run_id, RunState::kStopped});
+    catalog.record_change(run = next);
+  }
+  EXPECT_TRUE(catalog.has_started(2) && catalog.has_started(kHighRunId));
+  EXPECT_EQ(catalog.find_unused_run_id(kHighRunId - 1), kHighRunId + 1);
+}
+
 TEST(RunCatalogTest, HighIdNeverLocksOutTheLowerOnes) {
   RunCatalog catalog;
   catalog.record_change({UINT64_MAX, RunState::kRunning});
