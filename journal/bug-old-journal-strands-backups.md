@@ -14,7 +14,7 @@ run. The holders of that run's backups started after it, and kept their files wi
 **Test:** `RestorationPlan.BackupsBeyondTheOldJournalOfARestoredRunAreOrphaned`.
 
 **The report** was still final without those frames. The state now has a presumed end for each lost run, and for each run
-that a restoration has ended without its stop. A backup, a late receiver's slot or a later journal raises it, and the frames up
+that a restoration has ended without its stop, or that is stopped before its next save. A backup, a late receiver's slot or a later journal raises it, and the frames up
 to it end as `unknown`. Such a report can therefore grow after it was final; leaving it provisional was rejected, because the
 missing node may never return. The record is a `run_end_changed`, since a sender takes a `run_changed` for the latest run.
 `ARunThatIsRestoredFromAnOldJournalIncludesTheBackupsOfItsHolders` and `restored_run_test.cpp` show it.

@@ -85,6 +85,10 @@ class RestorationPlanner {
     }
     loss.used_run_ids = list_unrestored_runs();
     loss.used_run_ids.insert(loss.used_run_ids.end(), lost_run_ids_.begin(), lost_run_ids_.end());
+    // Until the run saves another frame, a stop cannot know its last one either.
+    if (state_.run.is_active() && (evidence_.forced_recovery_term != 0 || !has_later_run)) {
+      presumed_ends_.try_emplace(state_.run.run_id);
+    }
     loss.run_start_positions = start_positions_;
     loss.presumed_ends = presumed_ends_;
     add_command(loss);

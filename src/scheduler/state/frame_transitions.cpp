@@ -84,6 +84,7 @@ void Transition::record_first_save(FrameKey key, FrameRecord& frame) {
   if (!loss.is_restoring()) {
     loss.latest_save_run_id = key.run_id;
     loss.latest_save_position = position_;
+    loss.presumed_ends.erase(key.run_id);
   }
   record_outcome({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kSaved);
   if (key.run_id == state_.run.run_id) state_.counters.saved_bytes += frame.payload_bytes;

@@ -72,6 +72,9 @@ bool Transition::raise_presumed_end(RunId run_id, FrameId end) {
     settle_range({run_id, hole}, Outcome::kUnknown);
   }
   if (run_id == state_.run.run_id) state_.run.end_frame_id = end;
+  for (ProvisionalRun& provisional : state_.provisional_runs) {
+    if (provisional.run.run_id == run_id) provisional.run.end_frame_id = end;
+  }
   // A sender would take a RunChanged for that of the latest run.
   return emit_event(RunEndChanged{run_id, /*is_provisional=*/false, end});
 }

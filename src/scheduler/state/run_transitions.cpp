@@ -52,6 +52,7 @@ bool Transition::operator()(const ContinueRun& command) {
                               std::back_inserter(event.included_senders));
   emit_event(std::move(event));
   catalog.record_continuation(previous, next, command.is_automatic);
+  state_.decision_loss.presumed_ends.erase(previous.run_id);
   change_run(catalog.stopping_runs.back());
   return start_run(next) &&
          (!previous.end_frame_id || stop_run(state_.run, *previous.end_frame_id));
@@ -206,6 +207,11 @@ bool Transition::change_run(RunInfo run) {
   if (run.run_id == state_.run.run_id) state_.run = run;
   for (ProvisionalRun& provisional : state_.provisional_runs) {
     if (provisional.run.run_id == run.run_id) provisional.run = run;
+  }
+  // A restoration's RecordLoss lists the ends that it has presumed.
+  DecisionLoss& loss = state_.decision_loss;
+  if (!run.is_active() && loss.presumed_ends.erase(run.run_id) > 0 && !loss.is_restoring()) {
+    loss.presumed_ends[run.run_id] = run.end_frame_id.value_or(run.first_frame_id);
   }
   state_.run_catalog.record_change(run);
   state_.history.record_run(run.run_id, run.is_active());

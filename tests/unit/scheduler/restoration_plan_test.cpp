@@ -398,6 +398,27 @@ TEST(RestorationPlan, ALaterJournalRaisesThePresumedEndOfARunAndLeavesTheActiveO
   EXPECT_EQ(encode(log.kept.run), encode(run));
 }
 
+TEST(RestorationPlan, ALateHolderRaisesAStopUnlessTheRunHasSavedAFrameSinceTheRecovery) {
+  for (const bool has_new_frame : {false, true}) {
+    DivergedLog log;
+    log.force_recovery();
+    const FrameKey key{kRunId, 1};
+    if (has_new_frame) {
+      log.apply_to_kept(AssignFrame{key, ReceiverId{0}, log.kept.receivers[0].incarnation, 1, 1});
+      log.apply_to_kept(SaveFrame{key, log.kept.frames.at(key).attempt});
+    }
+    log.apply_to_kept(DropFrames{kRunId, {0, 1}, Outcome::kNoCredit});
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      log.apply_to_kept(RunChanged{{kRunId, state, 0, 2}});
+    }
+    Effects effects;
+    EXPECT_FALSE(apply_command(log.kept, RecordLostRun{kRunId, /*is_lost=*/true, 2}, effects));
+    apply_command(log.kept, RecordLostRun{kRunId, /*is_lost=*/true, 5}, effects);
+    EXPECT_EQ(log.kept.run.end_frame_id, has_new_frame ? 2 : 5);
+    EXPECT_EQ(log.find_outcome(4).has_value(), !has_new_frame);
+  }
+}
+
 TEST(RestorationPlan, ARestoredStopIsNoPresumedEnd) {
   DivergedLog log = make_log_with_lost_run();
   log.apply_to_kept(RecordLostRun{kRunId + 1, /*is_lost=*/true, 1});
