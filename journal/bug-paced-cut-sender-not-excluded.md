@@ -25,6 +25,6 @@ senders): each continuation started the count again, and hid the attempts of the
 went after 4.1 to 7.2 s. A sender's time still begins only when it is the first overdue one of two attempts, because an earlier
 start would count time without evidence. `CutSendersOfPacedFramesAreExcludedTogether` shows it, with the rotating order of real pieces.
 
-**Open.** Until the exclusion, 36 to 73% of the tester's drops named all senders. By reading, a frame without an attempt names the
-senders whose pieces are missing most often, and paced pieces count as missing too. No fix was attempted.
-`KnownIssueDropsOfPacedFramesNameSendersWithoutACutLink` is expected to fail.
+**Drops.** Until the exclusion, 36 to 73% of the tester's drops named all senders: a frame without an attempt named the
+senders whose pieces are missing most often, and paced pieces count as missing too. It now names the
+[cut senders](bug-window-stays-small-after-data-cut.md) first. `DropsOfPacedFramesNameOnlyTheSenderWithTheCutLink` shows it.

@@ -78,11 +78,16 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   const TimePoint met_due_time =
       attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);
   reported_due_time_ = std::max(reported_due_time_, met_due_time);
+  std::vector<SenderId> earlier_senders;
+  if (attempt.is_stalled()) earlier_senders = std::move(attempt.missing_senders);
   attempt.report_time = report_time;
   report_time_ = std::max(report_time_, report_time);
   silent_receiver_.reset();
   attempt.missing_senders =
       report.overdue_senders.empty() ? report.missing_senders : report.overdue_senders;
+  senders_.record_progress(report, earlier_senders,
+                           forecast.is_stalled ? attempt.missing_senders : std::vector<SenderId>(),
+                           attempt.start_time, report_time);
   attempt.report_due_time = forecast.is_stalled ? kNever : report_time + forecast.milestone_delay;
   attempt.end_time = forecast.is_stalled ? kNever : report_time + forecast.end_delay;
   if (!forecast.is_stalled) attempt.forecast_duration = attempt.end_time - attempt.start_time;
@@ -98,10 +103,15 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
       has_retry_time && end_time <= attempt.start_time + expected_duration + allowance;
   attempt.due_time =
       is_on_schedule ? attempt.report_due_time : std::min(attempt.due_time, report_time);
-  if (is_on_schedule && report_time - attempt.start_time > context_.timing.get_cut_path_timeout() +
-                                                               context_.timing.get_lag_timeout()) {
+  if (is_on_schedule && has_working_paths(attempt))
     advanced_due_time_ = std::max(advanced_due_time_, met_due_time);
-  }
+}
+
+// True if it still advanced when a cut path would have stalled it.
+bool AttemptMonitor::has_working_paths(const Attempt& attempt) const {
+  return !attempt.is_stalled() &&
+         attempt.report_time > attempt.start_time + context_.timing.get_cut_path_timeout() +
+                                   context_.timing.get_lag_timeout();
 }
 
 // True if an attempt that was due later shows that what they share works. With a long wire time,
@@ -158,14 +168,15 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   return lag;
 }
 
-// The attempt would have taken longer than predicted. A stall does not discard the sample, because
-// an overload in which every attempt expires looks like one.
+// The attempt would have taken longer than predicted. A stall of the farm does not discard the
+// sample, because an overload in which every attempt expires looks like one. A sender that is down
+// or cut does: it shows nothing about the rate after its return.
 void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   const auto entry = attempts_.find(id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
   if (attempt.is_in_window && attempt.admission_time != kLongAgo &&
-      now - senders_.get_outage_time() > context_.timing.get_lag_timeout()) {
+      now - senders_.get_outage_time() > context_.timing.get_lag_timeout() && !attempt.has_met_cut) {
     const Duration duration = std::max(now - attempt.admission_time,
                                        convert_seconds(admission_.get_estimate().duration_s));
     attempt.sample.duration =
@@ -401,7 +412,9 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   senders_.set_queue_share(admission_.get_queue_share());
   senders_.hold_slowest_senders(admission_.is_overloaded() && !admission_.has_queue());
   std::vector<RevokeAttempt> revocations;
+  const bool is_any_cut = !senders_.list_cut_senders(now).empty();
   for (auto& [id, attempt] : attempts_) {
+    if (is_any_cut) attempt.has_met_cut = !has_working_paths(attempt);
     if (is_silent(attempt, now) && attempt.report_due_time > report_time_)
       silent_receiver_ = attempt.receiver_id;
     check_announcement(id, attempt, now);

@@ -77,6 +77,7 @@ class AttemptMonitor {
   struct Attempt {
     // A receiver that has every piece is syncing its store, which shows no progress.
     bool is_syncing() const { return report_time != kLongAgo && missing_senders.empty(); }
+    bool is_stalled() const { return report_time != kLongAgo && report_due_time == kNever; }
 
     FrameKey key;
     ReceiverId receiver_id{};
@@ -96,6 +97,7 @@ class AttemptMonitor {
     std::vector<SenderId> missing_senders;
     TimePoint unannounced_time = kLongAgo;  // When none of those had last confirmed its assignment.
     bool is_in_window = false;
+    bool has_met_cut = false;  // It has waited for a sender that delivered nothing at all.
   };
 
   struct OwnTimeout {
@@ -117,6 +119,7 @@ class AttemptMonitor {
   bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
   bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
+  bool has_working_paths(const Attempt& attempt) const;
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
   void record_sample(const Attempt& attempt, TimePoint now);

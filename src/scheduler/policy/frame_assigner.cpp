@@ -182,7 +182,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
       propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
     } else if (is_too_late_for_backlog(key, now)) {
       continue;
-    } else if (!extender_.is_turn_open() && end_time - now > max_drain_time) {
+    } else if (!extender_.is_turn_open() && exceeds_drain_time(open_count, max_drain_time)) {
       window_full_time_ = now;
       return;
     } else if (end_time < context_.get_drop_time(key) ||
@@ -212,6 +212,13 @@ Duration FrameAssigner::get_max_drain_time(Duration available_time) const {
   const Duration margin =
       std::min(base_duration, scale_duration(parts_.admission.get_allowance(), kSlackShare / 2));
   return std::max(available_time - margin, base_duration + margin);
+}
+
+// Without a queue, the measured rate is only that of the window. The limit is then rounded up to
+// whole attempts, or a small window could never grow.
+bool FrameAssigner::exceeds_drain_time(std::size_t open_count, Duration max_drain_time) const {
+  if (open_count > 0 && !parts_.admission.has_queue()) --open_count;
+  return parts_.admission.predict_drain_time(open_count) > max_drain_time;
 }
 
 // If such frames went first, one after the other would expire half built.

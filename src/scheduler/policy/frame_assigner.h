@@ -61,6 +61,7 @@ class FrameAssigner {
   bool is_farm_reconnecting(TimePoint now) const;
   bool must_await_receivers(FrameKey key, TimePoint now) const;
   Duration get_max_drain_time(Duration available_time) const;
+  bool exceeds_drain_time(std::size_t open_count, Duration max_drain_time) const;
   bool is_too_late_for_backlog(FrameKey key, TimePoint now) const;
   bool has_room(std::size_t open_count, TimePoint now) const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;

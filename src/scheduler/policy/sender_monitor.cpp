@@ -30,6 +30,32 @@ void SenderMonitor::update_silences(TimePoint now) {
 
 void SenderMonitor::record_save() {
   stall_duration_ += (longest_silence_ - stall_duration_) / kAverageSampleCount;
+  stall_times_.clear();
+}
+
+void SenderMonitor::record_progress(const SlotReport& report,
+                                    const std::vector<SenderId>& earlier_senders,
+                                    const std::vector<SenderId>& stalling_senders,
+                                    TimePoint attempt_start_time, TimePoint report_time) {
+  std::erase_if(stall_times_, [&](const auto& entry) {
+    const auto [sender_id, stall_time] = entry;
+    const bool has_resumed = std::ranges::binary_search(earlier_senders, sender_id) &&
+                             !std::ranges::binary_search(stalling_senders, sender_id);
+    // The piece of an older attempt may have arrived before the stall.
+    return has_resumed || (attempt_start_time > stall_time &&
+                           !std::ranges::binary_search(report.missing_senders, sender_id));
+  });
+  for (const SenderId sender_id : stalling_senders) stall_times_.emplace(sender_id, report_time);
+}
+
+std::vector<SenderId> SenderMonitor::list_cut_senders(TimePoint now) const {
+  const Duration timeout = scale_duration(context_.timing.get_drop_age(), kSlackShare);
+  std::vector<SenderId> senders;
+  for (const auto& [sender_id, stall_time] : stall_times_) {
+    if (now - stall_time > timeout && context_.state.run.contains_sender(sender_id))
+      senders.push_back(sender_id);
+  }
+  return senders;
 }
 
 bool SenderMonitor::is_any_queued(const std::vector<SenderId>& senders, Duration delay) const {
@@ -59,6 +85,7 @@ std::vector<SenderId> SenderMonitor::list_down_senders(TimePoint now) const {
 
 std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) const {
   if (auto senders = list_down_senders(now); !senders.empty()) return senders;
+  if (auto senders = list_cut_senders(now); !senders.empty()) return senders;
   return held_senders_.empty() ? list_slowest_senders() : held_senders_;
 }
 

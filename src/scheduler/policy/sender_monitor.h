@@ -39,7 +39,15 @@ class SenderMonitor {
   // True if the pieces of some sender arrive much sooner than even an attempt without a queue ends.
   bool is_any_undelayed() const;
   std::vector<SenderId> list_down_senders(TimePoint now) const;
-  // Those that are down, or else the slowest. All senders stand for a limit that they share.
+  // Call for each progress report. `earlier_senders` had stalled the attempt at its previous one,
+  // and `stalling_senders` do now.
+  void record_progress(const SlotReport& report, const std::vector<SenderId>& earlier_senders,
+                       const std::vector<SenderId>& stalling_senders, TimePoint attempt_start_time,
+                       TimePoint report_time);
+  // Those that have stalled an attempt, and have not delivered a byte to any receiver for longer
+  // than attempts may queue. An overloaded link always serves some attempt.
+  std::vector<SenderId> list_cut_senders(TimePoint now) const;
+  // Those that are down, or else cut, or else the slowest. All senders stand for a limit that they share.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
 
  private:
@@ -49,6 +57,8 @@ class SenderMonitor {
   TimePoint silence_time_ = kLongAgo;
   std::vector<Silence> silences_;  // Indexed by SenderId.
   std::vector<SenderId> held_senders_;
+  // When each first stalled an attempt, of those that have shown no delivery since.
+  std::map<SenderId, TimePoint> stall_times_;
   TimePoint outage_time_ = kLongAgo;
   double queue_share_ = 0;
   Duration longest_silence_{};  // At the latest update.

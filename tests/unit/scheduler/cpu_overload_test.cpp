@@ -145,8 +145,8 @@ TEST_F(CpuOverloadTest, KnownIssueBacklogIsShedIfSavesComeInBursts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
 }
 
-// An expected failure: the expired attempts have lowered the window, although no link is shared.
-TEST_F(CpuOverloadTest, KnownIssueFramesAfterTheRepairOfADataLinkAreShed) {
+// The attempts that expire during and after the cut must not lower the window.
+TEST_F(CpuOverloadTest, FramesAfterTheRepairOfADataLinkAreSaved) {
   bool is_cut = false;
   std::map<AttemptId, TimePoint> end_times;
   edit_report_ = [&](ReceiverReport& report) {
@@ -179,7 +179,24 @@ TEST_F(CpuOverloadTest, KnownIssueFramesAfterTheRepairOfADataLinkAreShed) {
   const auto drop_count = std::ranges::count_if(list_commands<DropFrames>(), [&](const auto& drop) {
     return drop.range.last >= first_frame_id;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+  EXPECT_EQ(drop_count, 0);
+  EXPECT_EQ(count_outcomes(Outcome::kNoBandwidth), 0);
+}
+
+// Attempts take 0.3 s whatever their number. The backlog keeps the oldest frame's time short.
+TEST_F(CpuOverloadTest, SmallWindowGrowsWhileTheBacklogIsOld) {
+  farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,
+                                .has_met_limit = true,
+                                .open_count = 2,
+                                .duration_s = 0.3,
+                                .frame_bytes = 384,
+                                .overhead_s_per_byte = 0.3 / 384},
+                       .frame_rate_hz = 6});
+  start_leader(std::vector<double>(kReceiverCount, 0.5));
+  work_ = 1s;
+  publish_backlog(timing_.get_drop_age() - 350ms);
+  advance_by(1ms);
+  EXPECT_EQ(list_commands<AssignFrame>().size(), 3);
 }
 
 TEST_F(CpuOverloadTest, FastFarmSkipsNoFrameThatHasLittleTimeLeft) {

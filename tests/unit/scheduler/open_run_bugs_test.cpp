@@ -20,7 +20,7 @@ TEST_F(OpenRunBugsTest, KnownIssueExclusionJustAfterAnInclusionWaitsForItsBounda
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(boundary, next_frame_id_), "boundary");
 }
 
-TEST_F(OpenRunBugsTest, KnownIssueDropsOfPacedFramesNameSendersWithoutACutLink) {
+TEST_F(OpenRunBugsTest, DropsOfPacedFramesNameOnlyTheSenderWithTheCutLink) {
   start_run(4, /*is_start_open=*/false, /*receiver_count=*/20);
   advance_by(1s);
   sources_[2].has_cut_paths = true;
@@ -31,7 +31,7 @@ TEST_F(OpenRunBugsTest, KnownIssueDropsOfPacedFramesNameSendersWithoutACutLink) 
   };
   advance_by(5s);
   ASSERT_TRUE(named_senders_.contains(SenderId{2}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(named_senders_.size(), 1), "named_senders_");
+  EXPECT_EQ(named_senders_.size(), 1);
 }
 
 TEST_F(OpenRunBugsTest, KnownIssueDropsOfAFullFarmNameASenderWithTwoCutPaths) {
