@@ -362,7 +362,7 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
                        has_size ? record->payload_bytes : tracked.payload_bytes, now);
     if (record == nullptr) extender_.record_frame();
   } else if (is_wait_over && now >= context_.term_start_time + reconnect_delay &&
-             !awaits_revoked_slot(key, wait, now)) {
+             !awaits_credit(key, wait, now)) {
     const Outcome reason =
         fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
     propose_command_(DropFrames{key.run_id, {key.frame_id, key.frame_id}, reason}, now);
@@ -378,12 +378,21 @@ bool FrameAssigner::is_credit_wait_over(const Wait& wait, TimePoint now) const {
   return now - std::max(wait.start_time, window_full_time_) >= context_.timing.credit_wait;
 }
 
-// That slot is free, so the frame waits for its credit: for a second credit_wait, if it has the
-// time.
-bool FrameAssigner::awaits_revoked_slot(FrameKey key, const Wait& wait, TimePoint now) const {
+// While it has the time, a frame waits for credit that this leader cannot know yet: for a second
+// credit_wait if a revoked attempt has freed a slot, and for the first report of a receiver that
+// may be running.
+bool FrameAssigner::awaits_credit(FrameKey key, const Wait& wait, TimePoint now) const {
   const Duration credit_wait = context_.timing.credit_wait;
-  return !is_credit_wait_over(wait, now - credit_wait) &&
-         now + credit_wait < context_.get_drop_time(key) && parts_.turns.is_credit_in_transit(now);
+  if (now + credit_wait >= context_.get_drop_time(key)) return false;
+  if (!is_credit_wait_over(wait, now - credit_wait) && parts_.turns.is_credit_in_transit(now))
+    return true;
+  return std::ranges::any_of(state_.receiver_ids, [&](const auto& entry) {
+    const ReceiverRecord& receiver = state_.get_receiver(entry.second);
+    return receiver.is_selected && receiver.accepts_frames() &&
+           receiver.frames.size() < receiver.profile.slot_count &&
+           context_.farm.find_report(state_, entry.second) == nullptr &&
+           context_.farm.get_receiver_liveness(state_, entry.second, now) == Liveness::kUnknown;
+  });
 }
 
 bool FrameAssigner::fits_any_receiver(std::uint64_t frame_bytes) const {

@@ -65,7 +65,7 @@ class FrameAssigner {
   bool is_too_late_for_backlog(FrameKey key, TimePoint now) const;
   bool has_room(std::size_t open_count, TimePoint now) const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
-  bool awaits_revoked_slot(FrameKey key, const Wait& wait, TimePoint now) const;
+  bool awaits_credit(FrameKey key, const Wait& wait, TimePoint now) const;
   bool is_blocked_by_outage(FrameId frame_id, const FrameTracker::Frame& frame,
                             TimePoint now) const;
   Duration get_overhead(std::uint64_t frame_bytes) const;
