@@ -20,11 +20,25 @@ missed in 3 of 120 `overloaded` seeds. The comparison now uses the median sender
 drops now name the receiver with the oldest attempt if the offered frames need about all the time of the usable links at
 their measured rates. [The first version](bug-sender-overload-names-receivers.md) also named them for the senders' queues.
 
-**Open.** A peak rate that is far too high hides such an overload, and the drops still name senders: if the links become
-slow during the run, or allow a burst of much of a frame. A recent rate cannot replace the peak, because a path that all
-senders share lowers it too. `test_overloaded_receiver_links_are_used_and_named` shows it.
+**Peak rates that are too high.** They hide such an overload if the links become slow during the run, or allow a burst of much of a
+frame, and 37 to 79% of the drops still singled out senders. Now no sender stands out while there is an attempt for every link,
+unless half of the senders pass without a queue. If the receivers also get their assignments late, which no sender's queue
+explains, the drops name a receiver. A sender's missing pieces are weighted by time, because the first milestones are closer
+together, which hid that the others were quick.
+
+| Tried | Result |
+|---|---|
+| Naming no node in that state | P1 requires a responsible node, and a real overload of all senders' links looks the same |
+| An attempt for every second link | 4 of 400 `overloaded` seeds no longer named their rack of senders |
+| Deciding at each check, without a balance over time | Waves of admissions hid a real bottleneck for a moment |
+| The share of stalled attempts, and the senders' reported queues | They are alike in both overloads |
+
+**Open.** If such links do not delay the assignments, the drops name all senders, which stands for a shared limit. No
+measurement that we found tells that from an overload of every sender's link: in a small farm, both have an attempt on every link and
+a queue in every sender, and a recent rate is lowered by both. `test_overloaded_receiver_links_are_used_and_named` shows it.
 
 **Cost.** `DropFrames` has one more field, in version 3 of the log.
 
-**Tests.** `ReceiverLinkOverloadTest.DropsNameAReceiverAndNoSender`, `DropAttributionTest.SilentReceiversAreNamedInsteadOfSenders` and
+**Tests.** `StalePeakRateTest`, `ReceiverLinkOverloadTest.DropsNameAReceiverAndNoSender`,
+`DropAttributionTest.SilentReceiversAreNamedInsteadOfSenders` and
 `DropAttributionTest.AQueueThatDelaysAllSendersSinglesOutNone`.

@@ -13,11 +13,15 @@ order of turns some links had four attempts, whose last expired, and others none
 to a shorter queue among the turns within a lead, which is limited to 2% of a share. The lead alone gave 90 to 91%. With
 both, four runs gave 97, 96, 96 and 92%, and the simulated links 99%.
 
+Peak rates that are too high, from bursts or from before a limit, also give a base duration that is too short. The window then had
+1.7 attempts per link, and left links idle. While those links [may be the limit](bug-drops-name-healthy-senders.md), it holds two per
+link, if they drain within half of the drop age. Three simulated limits that begin during the run went from 85, 86 and 65% to 98, 97
+and 91%.
+
 **Open.**
 
-- Links that become slow during a run leave a base duration that is too short, and the window then keeps too few attempts
-  open until that is corrected. Ten simulated shapes gave 98% or more in five of six with 0.29 s per frame or less, 85 to 87%
-  with 0.5 s, and 22 to 51% with 0.67 s.
+- The last of those has 0.8 s per frame, which leaves no time for a second attempt per link.
+- On real links, one sender's send window can stay too small for seconds, and its pieces then hold up idle links.
 - With the limit from the start, four of ten simulated shapes, all with pieces of at most 1 MB, gave 87 to 94%.
 - Where one packet is a whole piece, and the queue holds two, every loss costs a retransmission timeout and shows no
   congestion. The goodput is then 54 to 70%. At 1.17 Mbit/s, control traffic also takes 6% of a link.
@@ -26,8 +30,9 @@ both, four runs gave 97, 96, 96 and 92%, and the simulated links 99%.
 raised improved two simulated shapes and worsened two.
 
 **Cost.** A cut path shows only after the earlier pieces on its connection stop. Under overload, up to 32 more receivers
-are compared for each frame.
+are compared for each frame, and attempts can queue for 0.85 s instead of 0.43 s.
 
 **Tests.** `GrantSchedulerTest.APieceIsNotOverdueWhileItsConnectionDeliversAnEarlierOne`,
+`StalePeakRateTest.WindowHasTwoAttemptsPerLink`, `test_receiver_links_that_become_slow_keep_their_goodput`,
 `LeaderTest.UnderOverloadAnIdleLinkTakesItsTurnEarly` and `test_overloaded_receiver_links_are_used_and_named`. Its later
 limit, and `test_overloaded_receiver_links_keep_their_goodput`, are expected failures.

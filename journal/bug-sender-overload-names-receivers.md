@@ -16,7 +16,8 @@ links' time. A declared rate gets no margin.
 fit a burst. The senders' reported queues are as long in both cases. Requiring half of the links to be busy failed at the
 start of a sender overload.
 
-**Cost.** Undeclared links at over 75% of their rate can still be named for a sender's overload.
+**Cost.** Undeclared links at over 75% of their rate could still be named for a sender's overload. They now get that margin only
+while no sender stands out, so it takes an overload of most senders.
 
-**Tests.** `ReceiverLinkOverloadTest.LinksThatHaveShownSpareCapacityAreNotNamed` and
+**Tests.** `ReceiverLinkOverloadTest.LinksThatHaveShownSpareCapacityAreNotNamed`, `UndeclaredLinksThatCanCarryTheLoadAreNotNamed` and
 `ReceiverLinkOverloadTest.DeclaredLinksThatCanCarryTheLoadAreNotNamed`.

@@ -1,5 +1,6 @@
 """The open bugs of flow control and balance, as expected failures. Each stops at its first seed."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -46,17 +47,31 @@ def test_real_size_frames_survive_tolerated_faults():
     run_seeds("real-size", 8200569, 1000, ["P3:", "P6:", "avoidable drop:"])
 
 
+def list_receiver_overload_arguments(start_s):
+    return (
+        "farm --senders 8 --receivers 40 --rate-hz 100 --piece-bytes 50e6 --sender-load 0.27"
+        " --utilisation 0.4 --bottleneck receiver-links --capacity-ratio 0.8"
+        f" --bottleneck-start-s {start_s}"
+    ).split()
+
+
 @pytest.mark.parametrize(
     "start_s",
     [0, pytest.param(3, marks=mark_open_bug("the rates measured before the limit hide it"))],
 )
 def test_overloaded_receiver_links_are_used_and_named(start_s):
-    arguments = (
-        "farm --senders 8 --receivers 40 --rate-hz 100 --piece-bytes 50e6 --sender-load 0.27"
-        " --utilisation 0.4 --bottleneck receiver-links --capacity-ratio 0.8"
-        f" --bottleneck-start-s {start_s}"
+    run_simulator("bin/tfb-simulate", list_receiver_overload_arguments(start_s), ["P9:"])
+
+
+def test_receiver_links_that_become_slow_keep_their_goodput():
+    result = subprocess.run(
+        [BUILD_DIRECTORY / "bin/tfb-simulate", *list_receiver_overload_arguments(3)],
+        capture_output=True,
+        text=True,
+        check=False,
+        timeout=TIMEOUT_S,
     )
-    run_simulator("bin/tfb-simulate", arguments.split(), ["P9:"])
+    assert float(re.findall(r"goodput=([0-9.]+)", result.stdout)[0]) >= 0.95
 
 
 def run_balance_test(program, name):

@@ -70,8 +70,12 @@ bool AdmissionController::is_duration_steady() const {
   return estimate_.stale_weight <= kSlackShare / 2;
 }
 
+// Links that are slower than their peak rates need more than the target duration to stay busy. The
+// attempts keep half of the drop age for the backlog and a retry.
 bool AdmissionController::has_room(std::size_t open_count) const {
-  return to_seconds(predict_drain_time(open_count)) <= get_target_duration_s();
+  const bool has_idle_link = open_count < kMinWindowCount * parallel_link_count_;
+  return to_seconds(predict_drain_time(open_count)) <=
+         std::max(get_target_duration_s(), has_idle_link ? drop_age_s_ / 2 : 0);
 }
 
 // A path whose delay is close to the target would freeze a window that is too small. A lower target

@@ -50,6 +50,8 @@ class AdmissionController {
   void record_sample(const AttemptSample& sample);
   // The farm is assumed to carry this rate until attempts queue.
   void set_offered_rate(double frame_rate_hz) { offered_rate_hz_ = frame_rate_hz; }
+  // The number of links that may each be a bottleneck, or 0. The window keeps them all busy.
+  void set_parallel_link_count(std::size_t count) { parallel_link_count_ = count; }
 
   bool has_room(std::size_t open_count) const;
   bool has_queue() const;
@@ -89,6 +91,7 @@ class AdmissionController {
   FlowEstimate estimate_;
   double drop_age_s_;
   double offered_rate_hz_ = 0;
+  std::size_t parallel_link_count_ = 0;
 };
 
 }  // namespace tfb

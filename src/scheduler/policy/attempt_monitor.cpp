@@ -73,8 +73,12 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
   Attempt& attempt = entry->second;
   const ProgressForecast& forecast = *report.forecast;
   update_wire_time(attempt);
-  if (attempt.report_time == kLongAgo && attempt.due_time != kNever)
+  if (attempt.report_time == kLongAgo && attempt.due_time != kNever) {
     attempt.start_lag = get_lag(attempt, report_time);
+    const Duration delay =
+        std::clamp(report_time - attempt.report_due_time, 0ns, admission_.get_allowance());
+    first_report_delay_ += (delay - first_report_delay_) / kAverageSampleCount;
+  }
   const TimePoint met_due_time =
       attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);
   reported_due_time_ = std::max(reported_due_time_, met_due_time);
@@ -109,9 +113,9 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
 
 // True if it still advanced when a cut path would have stalled it.
 bool AttemptMonitor::has_working_paths(const Attempt& attempt) const {
-  return !attempt.is_stalled() &&
-         attempt.report_time > attempt.start_time + context_.timing.get_cut_path_timeout() +
-                                   context_.timing.get_lag_timeout();
+  return !attempt.is_stalled() && attempt.report_time > attempt.start_time +
+                                                            context_.timing.get_cut_path_timeout() +
+                                                            context_.timing.get_lag_timeout();
 }
 
 // True if an attempt that was due later shows that what they share works. With a long wire time,
@@ -148,7 +152,8 @@ Duration AttemptMonitor::record_save(AttemptId id, TimePoint now) {
   update_wire_time(attempt);
   attempt.sample.duration = now - attempt.admission_time;
   attempt.sample.wire_time = std::min(attempt.sample.wire_time, attempt.sample.duration);
-  if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time()) {
+  if (attempt.is_in_window && attempt.admission_time >= get_outage_end_time() &&
+      !attempt.has_met_cut) {
     record_sample(attempt, now);
   }
   const Duration lag = std::max(get_lag(attempt, now), attempt.start_lag);
@@ -176,7 +181,8 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
   if (attempt.is_in_window && attempt.admission_time != kLongAgo &&
-      now - senders_.get_outage_time() > context_.timing.get_lag_timeout() && !attempt.has_met_cut) {
+      now - senders_.get_outage_time() > context_.timing.get_lag_timeout() &&
+      !attempt.has_met_cut) {
     const Duration duration = std::max(now - attempt.admission_time,
                                        convert_seconds(admission_.get_estimate().duration_s));
     attempt.sample.duration =
@@ -404,17 +410,26 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
-  if (get_outage_end_time() > check_time_ || is_stalled(now)) outage_duration_ += now - check_time_;
+  const bool is_any_cut = !senders_.list_cut_senders(now).empty();
+  if (get_outage_end_time() > check_time_ || is_stalled(now) || is_any_cut)
+    outage_duration_ += now - check_time_;
   open_time_s_ += static_cast<double>(open_count_) * to_seconds(now - check_time_);
   check_time_ = now;
   if (admission_.is_overloaded()) overload_time_ = now;
+  // More attempts would lengthen a queue for CPUs, which also delays the statuses.
+  const bool has_cpu_queue =
+      now - senders_.get_shared_silence_time() <= context_.timing.get_drop_age();
+  admission_.set_parallel_link_count(may_links_be_limit(now) && !has_cpu_queue ? link_count_ : 0);
   // A window that has just become too small hides the bottleneck for which it sheds frames.
   senders_.set_queue_share(admission_.get_queue_share());
   senders_.hold_slowest_senders(admission_.is_overloaded() && !admission_.has_queue());
   std::vector<RevokeAttempt> revocations;
-  const bool is_any_cut = !senders_.list_cut_senders(now).empty();
   for (auto& [id, attempt] : attempts_) {
-    if (is_any_cut) attempt.has_met_cut = !has_working_paths(attempt);
+    if (is_any_cut) {
+      // An attempt that waits behind a stalled one is not yet overdue itself.
+      attempt.has_met_cut =
+          !has_working_paths(attempt) || context_.farm.has_stalled_attempt(attempt.receiver_id);
+    }
     if (is_silent(attempt, now) && attempt.report_due_time > report_time_)
       silent_receiver_ = attempt.receiver_id;
     check_announcement(id, attempt, now);
@@ -449,32 +464,70 @@ bool AttemptMonitor::is_silent(const Attempt& attempt, TimePoint now) const {
          now - context_.timing.get_lag_timeout();
 }
 
-// Behind such links, any sender can be the last. A duration that is short, or that spares a sender,
-// may be latency instead, which occupies no link.
-void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now) {
+// A duration that is short may be latency instead, which occupies no link.
+bool AttemptMonitor::exceeds_link_rates(std::size_t link_count, TimePoint now) const {
   const FlowEstimate& estimate = admission_.get_estimate();
   // The base duration may include the senders' queues. The peak rates do not, but they are too high
-  // by the burst that a link allows.
-  const double link_time_s =
-      std::min(to_seconds(admission_.get_base_duration()), kLagMargin * estimate.wire_time_s);
+  // by the burst that a link allows. That margin must not hide a sender that stands out.
+  const bool has_margin = may_links_be_limit(now) && estimate.wire_time_s > 0;
+  const double link_time_s = std::min(to_seconds(admission_.get_base_duration()),
+                                      (has_margin ? kLagMargin : 1) * estimate.wire_time_s);
   // One link that all frames pass would take the same time, but for one attempt at a time.
   const double busy_link_count = admission_.get_rate_hz() * link_time_s;
+  // A declared rate limits the peak rate, and so needs no margin.
+  const double margin =
+      has_margin ? kSlackShare * estimate.undeclared_time_s / estimate.wire_time_s : 0;
   // Bytes that wait in the sockets for a delayed view raise the peak rates, so a result that has
   // been reached holds at a lower load.
-  // A declared rate limits the peak rate, and so needs no margin.
-  const double margin = estimate.wire_time_s > 0
-                            ? kSlackShare * estimate.undeclared_time_s / estimate.wire_time_s
-                            : 0;
   const double min_load = find_saturated_receiver(now) ? kSlackShare : 1 - margin;
-  if (busy_link_count <= kLagMargin ||
-      link_time_s <= to_seconds(context_.timing.get_lag_timeout()) ||
-      busy_link_count / admission_.get_carried_share() <
-          min_load * static_cast<double>(link_count) ||
-      open_count_ == 0 || senders_.is_any_undelayed()) {
+  return busy_link_count > kLagMargin &&
+         link_time_s > to_seconds(context_.timing.get_lag_timeout()) &&
+         busy_link_count / admission_.get_carried_share() >=
+             min_load * static_cast<double>(link_count);
+}
+
+// Behind such links, any sender can be the last, and none is spared.
+void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now) {
+  const FlowEstimate& estimate = admission_.get_estimate();
+  check_link_occupancy(link_count, now);
+  // An assignment waits in the queue of its receiver's link, and in no sender's.
+  const Duration path_delay =
+      admission_.get_base_duration() - convert_seconds(estimate.wire_time_s);
+  const bool has_link_queue = link_count > 1 &&
+                              estimate.open_count >= static_cast<double>(link_count) &&
+                              first_report_delay_ > path_delay + context_.timing.progress_period;
+  if (!(has_link_queue || exceeds_link_rates(link_count, now)) || open_count_ == 0 ||
+      senders_.is_any_undelayed()) {
     return;
   }
   saturation_time_ = now;
   saturated_receiver_ = attempts_.begin()->second.receiver_id;
+}
+
+// Peak rates do not show a link that has become slow, or that allows bursts, and behind such links
+// the tightest send window looks like a slow sender. Only links without an attempt, or senders
+// whose pieces pass without a queue, show that the limit is elsewhere.
+void AttemptMonitor::check_link_occupancy(std::size_t link_count, TimePoint now) {
+  const FlowEstimate& estimate = admission_.get_estimate();
+  if (estimate.sample_count == 0) return;
+  const double unqueued_share =
+      std::max(kSlackShare, kLagMargin * estimate.wire_time_s / estimate.duration_s);
+  // A single link is a limit that all senders share.
+  const bool is_occupied = link_count > 1 &&
+                           estimate.open_count >= static_cast<double>(link_count) &&
+                           !senders_.is_median_quicker(unqueued_share);
+  const Duration drop_age = context_.timing.get_drop_age();
+  if (now - std::exchange(occupancy_time_, now) > drop_age) occupancy_balance_ = {};
+  const Duration period = context_.timing.progress_period;
+  const Duration limit = scale_duration(drop_age, kSlackShare);
+  occupancy_balance_ =
+      std::clamp(occupancy_balance_ + (is_occupied ? period : -period), -limit, limit);
+  link_count_ = link_count;
+}
+
+bool AttemptMonitor::may_links_be_limit(TimePoint now) const {
+  return occupancy_balance_ > 0ns && now - occupancy_time_ <= context_.timing.get_drop_age() &&
+         !is_stalled(now) && senders_.list_cut_senders(now).empty();
 }
 
 std::optional<ReceiverId> AttemptMonitor::find_saturated_receiver(TimePoint now) const {
@@ -491,10 +544,13 @@ bool AttemptMonitor::is_path_at_fault(AttemptId id, TimePoint now) const {
   const auto entry = attempts_.find(id);
   const std::vector<SenderId>& senders = context_.state.run.senders;
   return entry != attempts_.end() && has_later_success(entry->second, now) && senders.size() > 1 &&
-         !find_saturated_receiver(now) && list_bottleneck_senders(now) == senders;
+         !find_saturated_receiver(now) && !may_links_be_limit(now) &&
+         list_bottleneck_senders(now) == senders;
 }
 
 std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) const {
+  if (may_links_be_limit(now) && senders_.list_down_senders(now).empty())
+    return context_.state.run.senders;
   return find_silent_receiver(now) ? senders_.list_down_senders(now)
                                    : senders_.list_bottleneck_senders(now);
 }

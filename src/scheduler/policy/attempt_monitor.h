@@ -61,12 +61,13 @@ class AttemptMonitor {
   // True if no node holds up the farm, and later attempts have overtaken this one.
   bool is_path_at_fault(AttemptId id, TimePoint now) const;
   // Those that hold up the farm. Silent receivers are no evidence against a sender that is up.
+  // While the receivers' links may be the limit, no sender stands out.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
   // A receiver whose report is overdue, if the farm is stalled and no attempt was reported since.
   std::optional<ReceiverId> find_silent_receiver(TimePoint now) const {
     return is_stalled(now) ? silent_receiver_ : std::nullopt;
   }
-  // Call while the farm is overloaded, with HostLinks::count_usable_links.
+  // Call every progress_period while the farm is overloaded, with HostLinks::count_usable_links.
   void check_link_saturation(std::size_t link_count, TimePoint now);
   // If the receivers' links have held up the frames that are now dropped: the receiver that had the
   // oldest attempt.
@@ -119,6 +120,9 @@ class AttemptMonitor {
   bool is_as_fast_as_retry(const Attempt& attempt, TimePoint now) const;
   bool is_retry_in_vain(const Attempt& attempt, TimePoint now) const;
   bool is_silent(const Attempt& attempt, TimePoint now) const;
+  void check_link_occupancy(std::size_t link_count, TimePoint now);
+  bool exceeds_link_rates(std::size_t link_count, TimePoint now) const;
+  bool may_links_be_limit(TimePoint now) const;
   bool has_working_paths(const Attempt& attempt) const;
   void update_wire_time(Attempt& attempt) const;
   void set_in_window(Attempt& attempt, bool is_in_window);
@@ -164,6 +168,12 @@ class AttemptMonitor {
   std::optional<ReceiverId> silent_receiver_;
   TimePoint saturation_time_ = kLongAgo;  // When the receivers' links were last the bottleneck.
   ReceiverId saturated_receiver_{};
+  // The recent time in which those links may have been the limit, less that in which they were not,
+  // as of occupancy_time_.
+  Duration occupancy_balance_{};
+  TimePoint occupancy_time_ = kLongAgo;
+  std::size_t link_count_ = 0;
+  Duration first_report_delay_{};  // The mean by which attempts' first reports are overdue.
   TimePoint check_time_;
   TimePoint pause_end_time_;  // Of this replica's latest long stall, up to check_time_.
   Duration outage_duration_{};

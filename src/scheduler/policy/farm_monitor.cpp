@@ -89,10 +89,18 @@ void FarmMonitor::record_missing_senders(const ReceiverReport& report, TimePoint
                                    (kSlackShare * to_seconds(timing_.get_drop_age())));
     for (SenderHealth& sender : senders_) sender.missing_count *= factor;
   }
+  const ReceiverHealth& previous = get_receiver(report.receiver_id);
   for (const SlotReport& slot : report.slots) {
     if (!slot.forecast) continue;
+    // The first milestones are closer together than the later ones.
+    const auto earlier =
+        std::ranges::find(previous.report.slots, slot.attempt, &SlotReport::attempt);
+    const bool is_first = earlier == previous.report.slots.end() || !earlier->forecast;
+    const Duration interval = std::min<Duration>(
+        now - previous.report_time, is_first ? timing_.progress_period : timing_.get_drop_age());
     for (const SenderId sender_id : slot.missing_senders)
-      ++get_or_add(senders_, sender_id).missing_count;
+      get_or_add(senders_, sender_id).missing_count +=
+          to_seconds(interval) / to_seconds(timing_.progress_period);
   }
 }
 
@@ -221,6 +229,12 @@ bool FarmMonitor::is_receiver_silent(ReceiverId receiver_id, TimePoint now) cons
   };
   return is_overdue(health.probe_time, timing_.get_lag_timeout()) ||
          is_overdue(health.report_time, kMissedPeriodCount * kReceiverHeartbeatPeriod);
+}
+
+bool FarmMonitor::has_stalled_attempt(ReceiverId receiver_id) const {
+  return std::ranges::any_of(get_receiver(receiver_id).report.slots, [](const SlotReport& slot) {
+    return slot.forecast && slot.forecast->is_stalled;
+  });
 }
 
 Duration FarmMonitor::get_wire_time(ReceiverId receiver_id, std::uint64_t frame_bytes) const {

@@ -28,7 +28,7 @@ struct SenderHealth {
   bool is_disconnected = false;
   bool has_exited = false;  // It closed its connection at once; that of a cut path times out later.
   Duration queue_delay{};   // The highest that it has reported, less the time since then.
-  // The milestones at which its piece was missing. All senders' counts decay together.
+  // The progress periods in which a piece of it was missing. All senders' counts decay together.
   double missing_count = 0;
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
@@ -112,6 +112,7 @@ class FarmMonitor {
   // These are quick guesses, for choices that a retry corrects.
   bool is_receiver_up(const ClusterState& state, ReceiverId receiver_id, TimePoint now) const;
   bool is_receiver_silent(ReceiverId receiver_id, TimePoint now) const;
+  bool has_stalled_attempt(ReceiverId receiver_id) const;
   bool is_sender_up(SenderId sender_id, TimePoint now) const;
   // True if the sender's status has arrived within `duration`.
   bool is_sender_heard(SenderId sender_id, Duration duration, TimePoint now) const;

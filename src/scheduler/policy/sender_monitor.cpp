@@ -71,8 +71,26 @@ void SenderMonitor::hold_slowest_senders(bool is_held) {
     held_senders_ = list_slowest_senders();
 }
 
+double SenderMonitor::get_missing_count(SenderId sender_id) const {
+  return context_.farm.get_sender(sender_id).missing_count;
+}
+
+double SenderMonitor::find_median_count() const {
+  std::vector<SenderId> ranking = context_.state.run.senders;
+  const auto median = ranking.begin() + (std::ssize(ranking) - 1) / 2;
+  std::ranges::nth_element(ranking, median, {}, [&](SenderId id) { return get_missing_count(id); });
+  return get_missing_count(*median);
+}
+
+bool SenderMonitor::is_median_quicker(double share) const {
+  const std::vector<SenderId>& senders = context_.state.run.senders;
+  if (senders.empty()) return false;
+  const auto get_count = [&](SenderId id) { return get_missing_count(id); };
+  return find_median_count() < share * get_count(std::ranges::max(senders, {}, get_count));
+}
+
 bool SenderMonitor::is_any_undelayed() const {
-  const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
+  const auto get_count = [&](SenderId id) { return get_missing_count(id); };
   const auto [fastest, slowest] = std::ranges::minmax(context_.state.run.senders, {}, get_count);
   return get_count(fastest) < kSlackShare * (1 - queue_share_) * get_count(slowest);
 }
@@ -91,17 +109,14 @@ std::vector<SenderId> SenderMonitor::list_bottleneck_senders(TimePoint now) cons
 
 // Every piece is missing for the wire time, and those of a bottleneck for longer.
 std::vector<SenderId> SenderMonitor::list_slowest_senders() const {
-  const auto get_count = [&](SenderId id) { return context_.farm.get_sender(id).missing_count; };
+  const auto get_count = [&](SenderId id) { return get_missing_count(id); };
   std::vector<SenderId> senders = context_.state.run.senders;
   const auto [fastest, slowest] = std::ranges::minmax(senders, {}, get_count);
   // For the time in its queue, only the pieces of a bottleneck are missing. Unless the median
   // sender is spared a part of that time, or the fastest most of it, the queue is one that all
   // share.
-  std::vector<SenderId> ranking = senders;
-  const auto median = ranking.begin() + (std::ssize(ranking) - 1) / 2;
-  std::ranges::nth_element(ranking, median, {}, get_count);
   const double queue_count = get_count(slowest) * queue_share_;
-  if (get_count(slowest) - get_count(*median) < kSlackShare * queue_count &&
+  if (get_count(slowest) - find_median_count() < kSlackShare * queue_count &&
       get_count(slowest) - get_count(fastest) < (1 - kSlackShare) * queue_count) {
     return senders;
   }

@@ -38,6 +38,8 @@ class SenderMonitor {
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
   // True if the pieces of some sender arrive much sooner than even an attempt without a queue ends.
   bool is_any_undelayed() const;
+  // True if the pieces of half of the senders arrive within `share` of the slowest one's time.
+  bool is_median_quicker(double share) const;
   std::vector<SenderId> list_down_senders(TimePoint now) const;
   // Call for each progress report. `earlier_senders` had stalled the attempt at its previous one,
   // and `stalling_senders` do now.
@@ -47,10 +49,13 @@ class SenderMonitor {
   // Those that have stalled an attempt, and have not delivered a byte to any receiver for longer
   // than attempts may queue. An overloaded link always serves some attempt.
   std::vector<SenderId> list_cut_senders(TimePoint now) const;
-  // Those that are down, or else cut, or else the slowest. All senders stand for a limit that they share.
+  // Those that are down, or else cut, or else the slowest. All senders stand for a limit that they
+  // share.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
 
  private:
+  double get_missing_count(SenderId sender_id) const;
+  double find_median_count() const;
   std::vector<SenderId> list_slowest_senders() const;
 
   const PolicyContext& context_;

@@ -322,10 +322,8 @@ bool TurnQueue::is_avoided(ReceiverId receiver_id, const Preference& preference)
     return preference.avoids_repeated_failures && entry.failure_count >= 2;
   const ReceiverHealth& health = monitor_.get_receiver(receiver_id);
   // A timely save says little while an older attempt is still stalled.
-  const bool has_stalled_attempt = std::ranges::any_of(
-      health.report.slots,
-      [](const SlotReport& slot) { return slot.forecast && slot.forecast->is_stalled; });
-  return entry.failure_count >= 1 || entry.has_lagged || has_stalled_attempt ||
+  return entry.failure_count >= 1 || entry.has_lagged ||
+         monitor_.has_stalled_attempt(receiver_id) ||
          health.late_answer_time > entry.timely_save_time;
 }
 

@@ -27,6 +27,9 @@ class ReceiverLinkOverloadTest : public LeaderTest {
 
   std::optional<ReceiverId> overestimated_receiver_;
   Duration measured_link_time_ = kWireTime;
+  Duration view_delay_{};  // Until a receiver first reports an attempt.
+  // Sender 0 is missing this many times as long as the others.
+  int slowest_sender_factor_ = 2;
   std::vector<SenderId> missing_senders_{SenderId{0}, SenderId{1}, SenderId{2}};
 
  private:
@@ -42,8 +45,9 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       if (rest == 0ns) continue;
       slot.status = SlotStatus::kBuilding;
       slot.missing_senders = missing_senders_;
-      // Sender 0 is missing twice as long as the others.
-      if (now_.time_since_epoch() % 2ms == 0ms) slot.missing_senders.resize(1);
+      if (now_.time_since_epoch() % (slowest_sender_factor_ * 1ms) != 1ms)
+        slot.missing_senders.resize(1);
+      if (now_ < view_times_.try_emplace(slot.attempt, now_ + view_delay_).first->second) continue;
       const bool is_overestimated = report.receiver_id == overestimated_receiver_;
       slot.forecast = {false, 20ms, to_microseconds(is_overestimated ? 20ms : end_delay)};
     }
@@ -54,6 +58,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
   }
 
   std::map<AttemptId, Duration> remaining_times_;
+  std::map<AttemptId, TimePoint> view_times_;
   std::uint64_t frame_bytes_ = 0;
 };
 
@@ -103,6 +108,60 @@ TEST_F(ReceiverLinkOverloadTest, DeclaredLinksThatCanCarryTheLoadAreNotNamed) {
   run_overload(8s);
   ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
   for (const DropFrames& drop : list_commands<DropFrames>()) ASSERT_FALSE(drop.receiver_id);
+}
+
+// The links could carry 120 frames per second at their peak rates, and one sender stands out.
+TEST_F(ReceiverLinkOverloadTest, UndeclaredLinksThatCanCarryTheLoadAreNotNamed) {
+  slowest_sender_factor_ = 4;
+  measured_link_time_ = 1000ms / 6;
+  farm_.set_estimates({.frame_rate_hz = 100});
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) ASSERT_FALSE(drop.receiver_id);
+}
+
+class StalePeakRateTest : public ReceiverLinkOverloadTest {
+ protected:
+  // The links were quick at first.
+  StalePeakRateTest() {
+    measured_link_time_ = 1ms;
+    farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,
+                                  .open_count = 1,
+                                  .duration_s = 0.001,
+                                  .wire_time_s = 0.001,
+                                  .frame_bytes = 384},
+                         .frame_rate_hz = 100});
+  }
+};
+
+TEST_F(StalePeakRateTest, DropsSingleOutNoSender) {
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_EQ(drop.senders.size(), kSenderCount);
+}
+
+TEST_F(StalePeakRateTest, LinksThatDelayTheAssignmentsAreNamed) {
+  view_delay_ = 70ms;
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    ASSERT_THAT(drop.senders, IsEmpty());
+    ASSERT_TRUE(drop.receiver_id);
+  }
+}
+
+TEST_F(StalePeakRateTest, ASenderThatAloneIsLateIsNamed) {
+  missing_senders_.resize(1);
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_EQ(drop.senders, missing_senders_);
+}
+
+TEST_F(StalePeakRateTest, WindowHasTwoAttemptsPerLink) {
+  run_overload(8s);
+  EXPECT_GE(leader_->get_estimates(now_).flow.open_count, 0.95 * kMinWindowCount * kReceiverCount);
 }
 
 TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {
