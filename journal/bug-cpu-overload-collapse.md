@@ -46,7 +46,9 @@ were confined.
 
 If every replica keeps stalling, a paused receiver's frames can be dropped without a retry, as in 0.2.0. Stalls above 0.2 s
 still restart the attempts' timeouts, because the receivers' reports wait in the leader's queue:
-`KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls`.
+`KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls`. Excusing only the first stall after an attempt's due time passed that
+test. But it revoked a healthy attempt whose report was queued behind two stalls, and such retries feed an overload, so it was not kept:
+`ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAttempts`.
 
 **Tests.** `tests/unit/consensus/cpu_shortage_test.cpp`, `tests/unit/scheduler/cpu_overload_test.cpp`, and
 `LeaderThatKeepsStallingStillDropsAFrameInTime` and `LeaderWithRepeatedLongStallsDropsAFrameInTime`. `KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDropMargin` is an

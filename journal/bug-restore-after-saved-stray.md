@@ -8,14 +8,17 @@
 **Cause:** One highest id stood for all that the sender had released, both in `sender.state` and in the
 [restored key](bug-restored-buffer-reports-duplicates.md). So every id below the stray looked like a repeat.
 
-**Fix:** The buffer keeps the 16 highest keys of the saved pieces that it has released. Above the lowest of them, a piece is a
-repeat exactly if it is listed. The list is as old as the pieces, so it holds whether `sender.state` is kept, lost or
-restored with the buffer. At or below the lowest key, the earlier rules apply.
+**Fix:** The buffer keeps the 16 highest keys of the saved pieces that it has released. A listed piece is a repeat. One that follows
+a listed key is none if the keys above it are single ids, as strays are. The list is as old as the pieces, so it holds whether `sender.state` is kept, lost or
+restored with the buffer. Otherwise the earlier rules apply.
+
+**Failed attempt:** The list first counted as complete above its lowest key. A tester showed that a restore leaves a gap in it,
+whose repeats then got `saved`. That remains only while a single frame has been released since the restore.
 
 **Rejected:** Ignoring an id that is far above the latest one needs a threshold, and cannot tell a stray from a late piece.
 
 **Cost:** 16 comparisons for each release. The list lies in padding that 0.2.0 leaves zero, so the format version stays. It is
-no help after 16 saved strays, for a copy that 0.2.0 wrote, or for the few descriptor counts that leave no padding.
+no help after adjacent or 16 saved strays, for a copy that 0.2.0 wrote, or for the few descriptor counts that leave no padding.
 
-**Tests:** `test_sent_pieces_of_a_restored_buffer_are_no_duplicates` with a stray, and
+**Tests:** `test_sent_pieces_of_a_restored_buffer_are_no_duplicates` with a stray, `OnlySingleReleasedIdsAboveAPieceAreStrays`, and
 `BufferKeepsTheHighestReleasedKeysOfSavedPieces`.

@@ -12,6 +12,17 @@ namespace {
 // Each expiry visits every undecided piece, which a saturated sender cannot afford per frame.
 constexpr Duration kMinExpiryPeriod = 20ms;
 
+// True if `key` follows one of the ascending `released_keys`, and those above it are single ids.
+// Any other gap may be that of a restore, which forgets the releases since the copy.
+bool is_below_only_strays(const std::vector<FrameKey>& released_keys, FrameKey key) {
+  const auto are_close = [](FrameKey lower, FrameKey higher) {
+    return higher.frame_id - lower.frame_id <= kMaxFrameIdStep;
+  };
+  const auto above = std::ranges::upper_bound(released_keys, key);
+  return above != released_keys.begin() &&
+         std::adjacent_find(above, released_keys.end(), are_close) == released_keys.end();
+}
+
 }  // namespace
 
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
@@ -64,11 +75,9 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
 
 bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
   if (!published.is_checksum_missing || !unavailable_.may_be_released(published.key)) return false;
-  // The highest key alone may be that of a stray, which says nothing about the ids below it.
   const std::vector<FrameKey>& released = options_.released_keys;
-  if (!released.empty() && published.key > released.front()) {
-    return std::ranges::binary_search(released, published.key);
-  }
+  if (std::ranges::binary_search(released, published.key)) return true;
+  if (is_below_only_strays(released, published.key)) return false;
   const std::optional<FrameKey>& restored = options_.restored_key;
   return !restored || (published.key.frame_id <= restored->frame_id &&
                        catalog_.find_last_of_series(published.key.run_id) ==

@@ -23,7 +23,7 @@ std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be
 
 // Call before the release of a saved piece. It replaces the lowest of the released keys.
 void record_released_key(const PieceLayout& layout, FrameKey key);
-// Ascending. No other saved piece above the first of them was released from this buffer.
+// Ascending. A restored copy lacks the releases since it was taken.
 std::vector<FrameKey> list_released_keys(const PieceLayout& layout);
 
 // Opens the buffer, after creating, upgrading or replacing it if necessary. Throws

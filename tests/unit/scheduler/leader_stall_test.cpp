@@ -41,6 +41,21 @@ TEST_F(LeaderStallTest, QueuedSaveStillCountsAfterASecondStall) {
   EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, next_frame_id_}), Outcome::kSaved);
 }
 
+TEST_F(LeaderStallTest, ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAttempts) {
+  silent_receivers_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
+  publish_frames(3, 1ms);
+  for (int count = 0; count < 2; ++count) {
+    stall_leader(250ms);
+    advance_by(1ms);
+  }
+  // The leader reads the report of the latest attempt first.
+  silent_receivers_.erase(list_commands<AssignFrame>().back().receiver_id);
+  advance_by(10ms);
+  silent_receivers_.clear();
+  advance_by(100ms);
+  EXPECT_THAT(list_commands<RevokeAttempt>(), testing::IsEmpty());
+}
+
 // An expected failure: each stall restarts the timeout of the attempt.
 TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls) {
   const FrameKey key{kRunId, next_frame_id_};

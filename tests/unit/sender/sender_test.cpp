@@ -155,6 +155,35 @@ TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
   }
 }
 
+TEST(RestoredSenderTest, OnlySingleReleasedIdsAboveAPieceAreStrays) {
+  using Case = std::pair<std::vector<FrameId>, Outcome>;
+  constexpr FrameKey kPieceKey{1, 22};
+  for (const auto& [released_ids, expected] :
+       {Case{{21, 30}, Outcome::kSaved}, Case{{21, 5000, 9000}, Outcome::kSaved},
+        Case{{21, 22, 5000}, Outcome::kDuplicatePiece},
+        Case{{19, 30, 31}, Outcome::kDuplicatePiece}, Case{{30}, Outcome::kDuplicatePiece}}) {
+    SenderOptions options{.process_token = kToken, .may_have_lost_state = true};
+    for (const FrameId frame_id : released_ids) options.released_keys.push_back({1, frame_id});
+    RecordedOutput output;
+    Sender sender(options, output);
+    const TimePoint now{1h};
+    sender.add_piece({.handle = kHandle,
+                      .key = kPieceKey,
+                      .publish_time = now,
+                      .is_recovered = true,
+                      .is_checksum_missing = true},
+                     now);
+    SenderSnapshot snapshot{1,
+                            Incarnation{1},
+                            kToken,
+                            {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
+    snapshot.history.record_run(1, true);
+    snapshot.history.record_outcome(1, {0, kPieceKey.frame_id}, Outcome::kSaved);
+    ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
+    EXPECT_THAT(output.outcomes, ElementsAre(expected)) << released_ids.back();
+  }
+}
+
 TEST_F(SenderTest, DelayedStatusHasThePiecesPublishedMeanwhile) {
   const TimePoint answer_time = now_ + 9ms;
   receive_message(DecisionBatch{.term = 1,
