@@ -151,6 +151,8 @@ struct ReceiverReport {
   std::string changed_copy_address;       // Empty while the process has its first one.
   // Of the latest PathTest that it has finished; empty if its transport has no such test.
   std::optional<LogPosition> path_test_position;
+  // Of the files that an earlier process left, until a view or KnownBackups has them.
+  std::vector<AttemptId> unknown_backups;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -319,8 +321,13 @@ struct OrphanedBackups {
   std::vector<AttemptId> attempts;
 };
 
+// The unknown_backups of a ReceiverReport whose assignments the log has.
+struct KnownBackups {
+  std::vector<AttemptId> attempts;
+};
+
 using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionRequest,
-                                     RegistrationRefused, OrphanedBackups>;
+                                     RegistrationRefused, OrphanedBackups, KnownBackups>;
 
 // The longest mean delay between the attempts of a receiver to connect to a replica.
 inline constexpr Duration kReceiverRedialPeriod = 200ms;

@@ -36,10 +36,13 @@ void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_n
 }
 
 void BackupTable::add_stored_backup(const AttemptKey& stored) {
-  is_changed_ |= backups_
-                     .try_emplace(stored.attempt, Backup{stored.key, SlotStatus::kComplete, false,
-                                                         to_integer(stored.attempt)})
-                     .second;
+  is_changed_ |=
+      backups_
+          .try_emplace(stored.attempt, Backup{.key = stored.key,
+                                              .status = SlotStatus::kComplete,
+                                              .listed_position = to_integer(stored.attempt),
+                                              .is_known = false})
+          .second;
 }
 
 void BackupTable::apply_view(const ReceiverView& view) {
@@ -47,7 +50,8 @@ void BackupTable::apply_view(const ReceiverView& view) {
     auto& [attempt, backup] = *next++;
     const auto listed = std::ranges::find(view.backups, attempt, &ListedFrame::attempt);
     if (listed != view.backups.end() && listed->key == backup.key) continue;
-    if (may_have_file(backup.status) && backup.listed_position < view.loss_position) {
+    if (may_have_file(backup.status) &&
+        (!backup.is_known || backup.listed_position < view.loss_position)) {
       is_changed_ = std::exchange(backup.is_saved, false) || is_changed_;
       backup.is_listed = false;
     } else {
@@ -58,7 +62,7 @@ void BackupTable::apply_view(const ReceiverView& view) {
   for (const ListedFrame& listed : view.backups) {
     if (!backups_.contains(listed.attempt)) add_backup(listed);
     Backup& backup = backups_.at(listed.attempt);
-    backup.is_listed = true;
+    backup.is_listed = backup.is_known = true;
     backup.is_orphaned = false;
     backup.is_saved = listed.is_saved;
     backup.listed_position = view.position;
@@ -103,6 +107,19 @@ std::optional<AttemptKey> BackupTable::find_served_backup(FrameKey key) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<AttemptId> BackupTable::list_unknown_backups() const {
+  std::vector<AttemptId> attempts;
+  for (const auto& [attempt, backup] : backups_) {
+    if (!backup.is_known) attempts.push_back(attempt);
+  }
+  return attempts;
+}
+
+void BackupTable::mark_known_backups(const std::vector<AttemptId>& attempts) {
+  for (auto& [attempt, backup] : backups_)
+    backup.is_known |= std::ranges::count(attempts, attempt) > 0;
 }
 
 void BackupTable::mark_orphaned_backups(const std::vector<AttemptId>& attempts) {

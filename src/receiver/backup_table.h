@@ -49,6 +49,10 @@ class BackupTable {
   // Another file may be of another frame with these ids.
   std::optional<AttemptKey> find_served_backup(FrameKey key) const;
 
+  // See KnownBackups. A file may be the only sign that the log has lost decisions.
+  std::vector<AttemptId> list_unknown_backups() const;
+  void mark_known_backups(const std::vector<AttemptId>& attempts);
+
   // See OrphanedBackups.
   void mark_orphaned_backups(const std::vector<AttemptId>& attempts);
   bool has_orphaned_backup() const;
@@ -74,6 +78,7 @@ class BackupTable {
     bool is_listed = false;           // In the latest view.
     bool is_orphaned = false;
     bool is_required = true;  // In the latest HandoverReply.
+    bool is_known = true;     // The log is known to have its assignment.
   };
 
   void add_backup(const ListedFrame& listed);

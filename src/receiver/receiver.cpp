@@ -90,6 +90,11 @@ class Receiver::Implementation {
     backups_.apply_handover(reply.backups);
   }
 
+  void receive_known_backups(const KnownBackups& known) {
+    backups_.mark_known_backups(known.attempts);
+    if (is_registered() && !is_superseded_) backups_.apply_view(view_);
+  }
+
   void add_stored_backup(const AttemptKey& backup) {
     backups_.add_stored_backup(backup);
     if (is_registered() && !is_superseded_) backups_.apply_view(view_);
@@ -222,7 +227,8 @@ class Receiver::Implementation {
         .unplaced_frames = table_.list_unplaced_frames(),
         .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string(),
         .path_test_position =
-            options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt});
+            options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt,
+        .unknown_backups = backups_.list_unknown_backups()});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -299,6 +305,8 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
                                      implementation_->journal_.get_knowledge().position)});
   } else if (const auto* orphans = std::get_if<OrphanedBackups>(&*decoded)) {
     implementation_->backups_.mark_orphaned_backups(orphans->attempts);
+  } else if (const auto* known = std::get_if<KnownBackups>(&*decoded)) {
+    implementation_->receive_known_backups(*known);
   } else if (std::holds_alternative<RegistrationRefused>(*decoded)) {
     implementation_->receive_refusal();
   } else {

@@ -31,7 +31,9 @@ void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_na
 void DecisionRestorer::record_position(ConnectionId connection, LogPosition position) {
   if (!is_lost(position)) return;
   const auto node = nodes_.find(connection);
-  if (node == nodes_.end() || position <= node->second.knowledge.position) return;
+  if (node == nodes_.end()) return;
+  const LogPosition known_position = node->second.knowledge.position;
+  if (position <= known_position && is_lost(known_position)) return;
   node->second.has_frames = false;
   node->second.knowledge.position = position;
   is_check_due_ = true;

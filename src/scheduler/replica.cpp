@@ -51,6 +51,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           }
                           if (const auto* own = std::get_if<ReceiverReport>(&report)) {
                             restorer_.record_position(connection, own->view_position);
+                            answer_unknown_backups(connection, *own);
                             answer_orphaned_backups(connection, *own);
                           }
                           return receive_report(std::move(report), connection);
@@ -261,6 +262,19 @@ void Replica::answer_handover(ConnectionId connection, const HandoverReport& rep
   HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses, now_);
   add_deferred_frames(report, get_state(), reply);
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
+}
+
+void Replica::answer_unknown_backups(ConnectionId connection, const ReceiverReport& report) {
+  if (!has_current_state()) return;
+  KnownBackups known;
+  for (const AttemptId attempt : report.unknown_backups) {
+    restorer_.record_position(connection, to_integer(attempt));
+    if (get_state().has_position(to_integer(attempt))) known.attempts.push_back(attempt);
+  }
+  // A view from before a loss would still make the receiver delete the files.
+  if (known.attempts.empty() || report.view_position < get_state().decision_loss.command_position)
+    return;
+  output_.send_to_node(connection, encode(ReceiverMessage{std::move(known)}));
 }
 
 void Replica::answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report) {

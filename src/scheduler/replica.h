@@ -64,6 +64,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   template <typename Message, typename Registration>
   void handle_registration(const Registration& registration,
                            std::optional<ConnectionId> connection);
+  void answer_unknown_backups(ConnectionId connection, const ReceiverReport& report);
   void answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report);
   void answer_handover(ConnectionId connection, const HandoverReport& report);
   void serve_nodes();

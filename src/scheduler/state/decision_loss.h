@@ -10,6 +10,8 @@ namespace tfb {
 
 // A term starts above the positions of any earlier log, even one that a recovery cut short.
 inline constexpr unsigned kTermPositionShift = 36;
+// Exclusive. It leaves a term at least half of its positions.
+inline constexpr LogPosition kMaxPositionOffset = LogPosition{1} << (kTermPositionShift - 1);
 
 // Positions that this log has skipped. A node that knows one has acted on lost decisions.
 struct PositionGap {

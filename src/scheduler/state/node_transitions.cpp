@@ -24,7 +24,8 @@ bool is_successor(const Registration& registration, const Record& record) {
 }  // namespace
 
 bool Transition::operator()(const BeginTerm& command) {
-  skip_positions(command.term << kTermPositionShift);
+  skip_positions((command.term << kTermPositionShift) +
+                 command.position_offset % kMaxPositionOffset);
   if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
     state_.decision_loss.copy_token = command.copy_token;
     // A snapshot of version 2 lacks them, so each replica has counted from another entry on.
