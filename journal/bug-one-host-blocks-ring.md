@@ -14,8 +14,10 @@ senders have room, as they do with loans.
 
 **Cost.** One map entry per held piece. The released frames do not survive the loss of that host's disk.
 
-**A ring that is smaller than its buffer.** A sender takes the length of the latest lap for the ring's size. The allocator of the
-loans also returns to low offsets, so a lap counts only if it took 10 s and went on while its first half was free.
+**A ring that is smaller than its buffer.** A sender takes the length of the latest lap for the ring's size. An allocator
+also returns to low offsets, so loans never count, and a lap only if the readout went on for 5 s while its first half was free.
+At first one such piece in a lap of 10 s sufficed. An independent tester, a model, lost saved frames that way: after a pause, the
+first loan precedes the poll that frees the previous burst (`TakesNoBurstsOfAnAllocatorForARing`).
 
 **Open, and no fix is possible.** Until a sender has seen it wrap, a small ring publishes exactly what a large one does. Releasing
 then would give up P7 for the large one, so the small one still drops the frames of one overflow, which release 0.2.0 avoided.

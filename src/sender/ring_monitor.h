@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "protocol/backup_timing.h"
 #include "protocol/buffer_content.h"
@@ -27,9 +28,11 @@ class RingMonitor {
     size_bytes_ = piece.size_bytes;
     held_pieces_.emplace_hint(held_pieces_.end(), piece.handle, position_);
     const std::uint64_t oldest_bytes = held_pieces_.begin()->second.passed_bytes;
-    lap_.has_skipped_free_space |=
-        oldest_bytes > lap_.start_bytes && 2 * (oldest_bytes - lap_.start_bytes) >= get_lap_bytes();
-    lap_.end_time = piece.publish_time;
+    const bool skips_free_space = !piece.is_loan && oldest_bytes > lap_.start_bytes &&
+                                  2 * (oldest_bytes - lap_.start_bytes) >= get_lap_bytes();
+    if (skips_free_space && lap_.skip_time)
+      lap_.skip_duration += piece.publish_time - *lap_.skip_time;
+    lap_.skip_time = skips_free_space ? std::optional(piece.publish_time) : std::nullopt;
   }
   void remove_piece(PieceHandle handle) { held_pieces_.erase(handle); }
 
@@ -51,22 +54,21 @@ class RingMonitor {
   // The pieces since the latest wrap.
   struct Lap {
     std::uint64_t start_bytes = 0;  // As Position::passed_bytes.
-    TimePoint start_time;
-    TimePoint end_time;
-    bool has_skipped_free_space = false;  // It went on while its first half was released.
+    // For how long the readout has gone on while the first half of the lap was released.
+    Duration skip_duration{};
+    std::optional<TimePoint> skip_time;  // Of the latest piece, if that has done so.
   };
 
   std::uint64_t get_lap_bytes() const { return position_.passed_bytes - lap_.start_bytes; }
 
-  // An allocator, like that of the loans, also returns to low offsets, but as soon as they are
-  // free. And a ring must outlast the backups. The first lap may have begun before this process.
+  // A readout's own allocator also returns to low offsets, but as soon as it learns that they are
+  // free. The first lap may have begun before this process.
   void begin_lap(const PublishedPiece& piece) {
-    if (lap_.has_skipped_free_space &&
-        lap_.end_time - lap_.start_time >= kBackupDelay + kBackupCopyTime) {
+    if (lap_.skip_duration >= get_hold_limit(0s)) {
       ring_bytes_ = std::min(region_bytes_, std::max(get_lap_bytes(), offset_bytes_ + size_bytes_ -
                                                                           piece.offset_bytes));
     }
-    lap_ = {position_.passed_bytes, piece.publish_time};
+    lap_ = {position_.passed_bytes};
   }
 
   std::uint64_t region_bytes_;

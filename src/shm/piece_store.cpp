@@ -313,6 +313,7 @@ class PieceStore::Implementation {
     published.kind = kind.value_or(PieceKind::kSkipped);
     published.is_recovered = is_recovered;
     published.is_corrupt = !kind;
+    published.is_loan = descriptor.kind.load() == DescriptorKind::kLoan;
     published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
     if (!piece.segments.empty()) {

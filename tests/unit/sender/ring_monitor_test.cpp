@@ -76,6 +76,32 @@ TEST(RingMonitor, TakesNoAllocatorOrShortCycleForARing) {
   EXPECT_EQ(count_pieces_after_hold(400, 20, 10ms, get_small_ring_offset), 0);
 }
 
+// Each burst is released in the pause after it, which the readout learns after `late_count` pieces.
+bool is_allocator_taken_for_ring(bool is_loan, std::uint64_t late_count, Duration period) {
+  RingMonitor ring(100'000);
+  std::uint64_t index = 0;
+  TimePoint time;
+  const auto publish_piece = [&](std::uint64_t offset_bytes) {
+    ring.add_piece({.handle = PieceHandle{index++},
+                    .size_bytes = 10,
+                    .publish_time = time += period,
+                    .offset_bytes = offset_bytes,
+                    .is_loan = is_loan});
+  };
+  for (std::uint64_t count = 0; count < 24; ++count) publish_piece(10 * count);
+  for (std::uint64_t handle = 0; handle < index; ++handle) ring.remove_piece(PieceHandle{handle});
+  time += 12s;
+  for (std::uint64_t count = 0; count < late_count; ++count) publish_piece(240 + 10 * count);
+  for (std::uint64_t count = 0; count < 23; ++count) publish_piece(10 * count);
+  return ring.is_nearly_full();
+}
+
+TEST(RingMonitor, TakesNoBurstsOfAnAllocatorForARing) {
+  EXPECT_FALSE(is_allocator_taken_for_ring(/*is_loan=*/false, 1, 20ms));
+  EXPECT_FALSE(is_allocator_taken_for_ring(/*is_loan=*/false, 10, 20ms));
+  EXPECT_FALSE(is_allocator_taken_for_ring(/*is_loan=*/true, 10, 1s));
+}
+
 TEST(RingMonitor, ForgetsARingThatTheReadoutHasLeft) {
   const auto get_offset = [](std::uint64_t index) {
     return 10 * (index < 200 ? index : index - 200);
