@@ -28,7 +28,6 @@ constexpr Duration kMaxSalvagePeriod = 1h;
 struct QueuedBatch {
   RecordRange range;
   std::uint64_t replay_start_index = 0;  // See LedgerStore::append_records.
-  std::uint64_t own_record_count = 0;    // See Ledger::set_own_record_count.
   Bytes payload;
 };
 
@@ -67,12 +66,18 @@ class Ledger::Implementation {
     const std::lock_guard lock(mutex_);
     const bool is_trusted = std::exchange(is_next_append_trusted_, false);
     if (first_index != appended_end_ && !is_trusted) replay_start_index_ = first_index;
-    // Only the first jump is to the own snapshot.
-    if (std::exchange(has_appended_, true) && first_index != appended_end_) own_record_count_ = 0;
+    // Only the first jump can be to the own snapshot.
+    const bool is_jump = std::exchange(has_appended_, true) && first_index != appended_end_;
+    if (is_jump || first_index + records.size() > own_record_count_) {
+      const std::uint64_t own_count = std::exchange(own_record_count_, UINT64_MAX);
+      if (std::min(own_count, is_jump ? first_index : UINT64_MAX) <
+          store_.get_reader().get_start_index())
+        must_clear_start_ = true;
+    }
     appended_end_ = first_index + records.size();
     if (queue_.empty() || queue_.back().range.end != first_index ||
         queue_.back().payload.size() >= kMaxBatchBytes) {
-      queue_.push_back({{first_index, first_index}, replay_start_index_, own_record_count_});
+      queue_.push_back({{first_index, first_index}, replay_start_index_});
     }
     for (const LedgerRecord& record : records) append_encoded(record, queue_.back().payload);
     queue_.back().range.end += records.size();
@@ -112,6 +117,8 @@ class Ledger::Implementation {
   }
 
   LedgerPage read_page(const LedgerQuery& query) {
+    // A peer would adopt the start.
+    if (must_clear_start_) return {.missing = {query.range}, .next_index = query.range.end};
     const std::uint64_t written_end = written_end_;
     LedgerPage page = read_stored_page(query);
     if (page.missing.empty() || page.missing.back().end <= written_end) return page;
@@ -169,16 +176,17 @@ class Ledger::Implementation {
       std::ranges::move(std::exchange(queue_, {}), std::back_inserter(unsynced_batches_));
       damaged_segments.swap(damaged_segments_);
     }
+    // The archive may be of a history that a forced recovery has abandoned. If it is not, a peer
+    // supplies its records or its start again.
+    if (must_clear_start_) {
+      store_.clear_start_index();
+      must_clear_start_ = false;
+    }
     for (const std::uint64_t first_index : damaged_segments) {
       run_logged([&] { store_.repair_segment(first_index); });
     }
     for (; written_batch_count_ < unsynced_batches_.size(); ++written_batch_count_) {
       const QueuedBatch& batch = unsynced_batches_[written_batch_count_];
-      // The archive may be of a history that a forced recovery has abandoned. If it is not, a peer
-      // supplies its records or its start again.
-      const std::uint64_t foreign_index = std::max(batch.range.first, batch.own_record_count);
-      if (foreign_index <= batch.range.end && foreign_index < store_.get_reader().get_start_index())
-        store_.clear_start_index();
       store_.append_records(batch.range.first, decode_batch(batch), batch.replay_start_index);
       const std::lock_guard lock(mutex_);
       written_end_ = std::max(written_end_.load(), batch.range.end);
@@ -324,7 +332,7 @@ class Ledger::Implementation {
   std::deque<QueuedBatch> queue_;
   std::uint64_t appended_end_ = 0;
   std::uint64_t replay_start_index_ = 0;
-  std::uint64_t own_record_count_ = 0;
+  std::uint64_t own_record_count_ = 0;  // UINT64_MAX once a record has come from elsewhere.
   bool has_appended_ = false;
   bool is_next_append_trusted_ = false;
   std::set<std::uint64_t> damaged_segments_;
@@ -337,6 +345,7 @@ class Ledger::Implementation {
   std::atomic<std::uint64_t> written_end_ = 0;    // Each record below is stored, or in a gap.
   std::atomic<std::uint64_t> abandoned_end_ = 0;  // No peer supplied the gaps below in time.
   std::atomic<std::uint64_t> durable_count_ = 0;
+  std::atomic<bool> must_clear_start_ = false;
 
   std::jthread writer_;
   std::jthread copier_;

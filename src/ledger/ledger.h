@@ -46,8 +46,8 @@ class Ledger {
 
   // See ReplicaOutput::append_to_ledger.
   void append_records(std::uint64_t first_record_index, std::span<const LedgerRecord> records);
-  // The records that the replica's stored log yields. Any other record below the ledger's start
-  // shows that the log does not cover the archive, and ends the archived state of all records.
+  // The records that the replica's stored log yields. If they end below the ledger's start, the
+  // archive may be of another history, and no record counts as archived once others follow.
   void set_own_record_count(std::uint64_t record_count);
   // For the survivor of a forced recovery: no peer is asked about the records before the next
   // append.

@@ -76,7 +76,14 @@ void LedgerStore::append_records(std::uint64_t first_index, std::span<const Ledg
 }
 
 void LedgerStore::write_records(std::uint64_t first_index, std::span<const LedgerRecord> records) {
-  while (const auto index = find_difference(first_index, records)) cut_abandoned_records(*index);
+  while (const auto index = find_difference(first_index, records)) {
+    cut_abandoned_records(*index);
+    // The difference may begin earlier. The gap makes the copier compare those records too.
+    if (*index == first_index && first_index > reader_.get_start_index() &&
+        reader_.find_missing_ranges({first_index - 1, first_index}).empty()) {
+      cut_abandoned_records(first_index - 1);
+    }
+  }
   store_missing_records(first_index, records);
 }
 

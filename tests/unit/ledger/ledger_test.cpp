@@ -96,6 +96,30 @@ TEST_F(LedgerTest, ArchiveEndsIfTheFirstStoredRecordIsOfAnAbandonedHistory) {
   EXPECT_THAT(verify_records(ledger, records), IsEmpty());
 }
 
+TEST_F(LedgerTest, ReplicaThatJoinsBeyondItsArchiveReplacesTheAbandonedRecords) {
+  std::vector<LedgerRecord> abandoned = records;
+  for (LedgerRecord& record : std::span(abandoned).subspan(50)) record.unix_time += 1h;
+  // The own log ends before the archive, or it is unknown where the histories part.
+  for (const auto& [stored_count, own_record_count] : {std::pair(230, 0), {300, 0}, {300, 300}}) {
+    std::filesystem::remove_all(directory);
+    {
+      LedgerStore store(directory, 100);
+      store.write_records(0, std::span(abandoned).first(stored_count));
+      store.raise_start_index(230);
+    }
+    Ledger ledger(options);
+    ledger.set_own_record_count(own_record_count);
+    ledger.append_records(records.size(), {});
+    EXPECT_TRUE(wait_until([&] {
+      std::vector<LedgerRecord> stored;
+      for (const IndexedRecord& entry : read_all_pages(ledger, {{0, records.size()}}).records)
+        stored.push_back(entry.record);
+      return encode(stored) == encode(records);
+    })) << stored_count
+        << " " << own_record_count;
+  }
+}
+
 TEST_F(LedgerTest, AdoptsNoStartBeyondItsOwnHistory) {
   peer->set_start_index(400);
   {
