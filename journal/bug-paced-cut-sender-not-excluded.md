@@ -22,8 +22,11 @@ all attempts since the first stall count together: once half of the senders have
 
 **Several cut senders** were then excluded one by one, the last after 9 to 18 s with a delay of 3 s (five runs with 3 or 4 cut
 senders): each continuation started the count again, and hid the attempts of the previous run. Neither does now, and the last
-went after 4.1 to 7.2 s. A sender's time still begins only when it is the first overdue one of two attempts, because an earlier
-start would count time without evidence. `CutSendersOfPacedFramesAreExcludedTogether` shows it, with the rotating order of real pieces.
+went after 4.1 to 7.2 s. `CutSendersOfPacedFramesAreExcludedTogether` shows it, with the rotating order of real pieces.
+
+**Open.** A sender's time begins only when it has been the first overdue one of two attempts, so six cut senders of 32 took 8 to 13 s.
+An earlier start would count the time of a healthy sender whose turn has not come. The receivers' own tests of their connections take
+1 to 3 s, and reach few senders. `KnownIssueCutSenderThatIsNeverOverdueFirstIsExcludedLate` is expected to fail.
 
 **Drops.** Until the exclusion, 36 to 73% of the tester's drops named all senders: a frame without an attempt named the
 senders whose pieces are missing most often, and paced pieces count as missing too. It now names the

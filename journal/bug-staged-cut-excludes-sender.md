@@ -15,6 +15,9 @@ arrivals are void once one of their senders is overdue too. None of 7 staged cut
 without the new field failed: counting only up to the median sender's latest complete piece, and up to anybody's. With
 each, three cut senders of eight were never excluded.
 
+**A second trigger:** Another tester, a model, saw the same with unpaced frames, whose old attempts keep their complete pieces
+until they end. Only a change of an attempt's progress now counts as an arrival (`PiecesThatArrivedBeforeASharedCutDoNotCountDuringIt`).
+
 **Cost:** Up to one id per sender in the report of a stalled attempt.
 
 **Tests:** `ExclusionTest.SharedCutAfterASingleOneExcludesNobody`, `SenderThatStaysCutAfterASharedCutIsExcluded` and

@@ -132,6 +132,7 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
   const TimePoint previous_delivery_time = delivery_time_;
   std::map<SenderId, std::set<ReceiverId>> stalled_receivers;
   std::set<SenderId> arrived_senders;
+  const auto previous_progress = std::exchange(stalled_progress_, {});
   // After an exclusion, the attempts are still those of the previous run.
   for (const auto& [key, frame] : state_.frames) {
     if (frame.is_saved || frame.is_incomplete() || !frame.receiver_id ||
@@ -148,7 +149,11 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
     std::ranges::set_difference(state_.run_senders.at(key.run_id), slot->missing_senders,
                                 std::back_inserter(arrivals));
     std::erase_if(arrivals, is_excluded);
-    record_arrivals(frame.attempt, arrivals, overdue_senders, now);
+    const std::pair progress(slot->received_bytes, arrivals.size());
+    stalled_progress_[frame.attempt] = progress;
+    const auto previous = previous_progress.find(frame.attempt);
+    if (previous == previous_progress.end() || previous->second != progress)
+      record_arrivals(frame.attempt, arrivals, overdue_senders, now);
     stall_time_ = now;
     arrived_senders.insert(arrivals.begin(), arrivals.end());
     for (const SenderId id : overdue_senders) stalled_receivers[id].insert(*frame.receiver_id);
@@ -168,8 +173,7 @@ void ExclusionMonitor::find_cut_paths(std::vector<Evidence>& evidence, TimePoint
       std::ranges::count_if(state_.receivers, is_usable) > 1 ? 2 : 1;
   for (const SenderId id : state_.run.senders) {
     Failure& failure = failures_[id];
-    if (has_saved_frame || is_blocked || has_shared_fault_ended ||
-        arrived_senders.contains(id)) {
+    if (has_saved_frame || is_blocked || has_shared_fault_ended || arrived_senders.contains(id)) {
       failure.path = {};
       continue;
     }
@@ -191,7 +195,8 @@ bool ExclusionMonitor::is_stall_current(TimePoint stall_time, TimePoint now) con
 
 // A paced attempt ends at its first overdue piece, so the arrivals of all attempts count together.
 // They are void once one of their senders is overdue too, because the fault has then spread.
-void ExclusionMonitor::record_arrivals(AttemptId attempt, const std::vector<SenderId>& arrived_senders,
+void ExclusionMonitor::record_arrivals(AttemptId attempt,
+                                       const std::vector<SenderId>& arrived_senders,
                                        const std::vector<SenderId>& overdue_senders,
                                        TimePoint now) {
   const auto has_delivered = [&](SenderId id) { return delivering_senders_.contains(id); };

@@ -54,8 +54,8 @@ class ExclusionMonitor {
   void find_omissions(std::vector<Evidence>& evidence, TimePoint now) const;
   void find_cut_paths(std::vector<Evidence>& evidence, TimePoint now);
   bool is_stall_current(TimePoint stall_time, TimePoint now) const;
-  void record_arrivals(AttemptId attempt, const std::vector<SenderId>& arrived_senders, const std::vector<SenderId>& overdue_senders,
-                       TimePoint now);
+  void record_arrivals(AttemptId attempt, const std::vector<SenderId>& arrived_senders,
+                       const std::vector<SenderId>& overdue_senders, TimePoint now);
   // True if reconstruction keeps at least half of the receivers from taking a frame.
   bool is_farm_blocked() const;
 
@@ -70,8 +70,10 @@ class ExclusionMonitor {
   std::optional<LogPosition> stall_position_;  // At the first stall of the current fault.
   std::set<SenderId> delivering_senders_;      // Their bytes have arrived in a later attempt.
   TimePoint delivery_time_ = kLongAgo;  // Of the latest arrival while half of the senders deliver.
-  TimePoint stall_time_ = kLongAgo;              // When any attempt was last stalled.
-  TimePoint idle_time_ = kLongAgo;               // When no stall was current.
+  // The bytes and the delivering senders at the last check. Only a change shows an arrival.
+  std::map<AttemptId, std::pair<std::uint64_t, std::size_t>> stalled_progress_;
+  TimePoint stall_time_ = kLongAgo;  // When any attempt was last stalled.
+  TimePoint idle_time_ = kLongAgo;   // When no stall was current.
 };
 
 }  // namespace tfb

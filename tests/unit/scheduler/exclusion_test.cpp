@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "run_fixture.h"
 
 namespace tfb {
@@ -185,6 +187,30 @@ TEST_F(ExclusionTest, SharedCutAfterASingleOneExcludesNobody) {
     advance_by(5s);
     ASSERT_THAT(list_excluded_senders(), IsEmpty()) << cut_count << " " << is_order_rotated;
   }
+}
+
+TEST_F(ExclusionTest, PiecesThatArrivedBeforeASharedCutDoNotCountDuringIt) {
+  start_excluding_run(8);
+  sources_[0].has_cut_paths = true;
+  advance_by(2500ms);
+  const LogPosition cut_position = get_state().position;
+  for (Source& source : sources_) source.has_cut_paths = true;
+  change_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (to_integer(slot.attempt) <= cut_position) slot.missing_senders = {SenderId{0}};
+    }
+  };
+  advance_by(10s);
+  EXPECT_THAT(list_excluded_senders(), IsEmpty());
+}
+
+// An expected failure: an attempt accuses only the sender whose piece is overdue first.
+TEST_F(ExclusionTest, KnownIssueCutSenderThatIsNeverOverdueFirstIsExcludedLate) {
+  start_excluding_run(8);
+  cut_paced_senders(3);
+  advance_by(5s);
+  const std::size_t excluded_count = list_excluded_senders().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 3), "excluded_count");
 }
 
 TEST_F(ExclusionTest, SenderThatStaysCutAfterASharedCutIsExcluded) {
