@@ -16,5 +16,9 @@ run's frames. Its view now lists those whose ids the new run uses, and it writes
 still unused, it now counts as used. A receiver that cannot reach a replica cannot know this, and its offers stand until it
 does. So does one that restarts before that file is written.
 
+While the new run's start is open, every id counted as used at first, and an independent tester, a model, found healthy frames in
+the quarantine. They are now delivered, which is before any frame of that run. Holding them until the start is settled was
+rejected: a receiver's later subscriptions no longer show that its frames are of lost decisions.
+
 **Test.** `restoration_plan_test.cpp`: `ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId`; `copy_policy_test.cpp`:
 `FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration`; `test_late_receiver_delivers_no_frame_as_that_of_another_run`.

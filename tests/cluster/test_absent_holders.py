@@ -71,10 +71,8 @@ def test_backup_of_a_restarted_holder_whose_name_is_lost_counts(tmp_path, monkey
         cluster.stop_cluster()
 
 
-@pytest.mark.parametrize("is_run_id_reused", [False, True])
-def test_late_receiver_delivers_no_frame_as_that_of_another_run(
-    tmp_path, monkeypatch, is_run_id_reused
-):
+@pytest.mark.parametrize("next_start", [None, "open", "fixed"])
+def test_late_receiver_delivers_no_frame_as_that_of_another_run(tmp_path, monkeypatch, next_start):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     cluster = LossCluster(tmp_path)
     try:
@@ -89,11 +87,12 @@ def test_late_receiver_delivers_no_frame_as_that_of_another_run(
         cluster.force_recovery()
         for name in [*SENDERS, NEW_RECEIVER]:
             cluster.start_node(name)
-        if is_run_id_reused:
-            cluster.start_run_at_zero()
+        if next_start is not None:
+            options = ["--first-frame-id", "0"] if next_start == "fixed" else []
+            cluster.run_operator("run", "start", "--allow-unready-receivers", "--wait", *options)
             assert cluster.get_status()["run"]["run_id"] == 1
         cluster.start_node(owner)
-        if is_run_id_reused:
+        if next_start == "fixed":
             wait_until(lambda: list(tmp_path.glob(f"**/{owner}/quarantine/run-1-frame-0.tfb")))
             with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
                 assert consumer.acquire_frame(0) is None

@@ -48,6 +48,13 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
   }
 }
 
+// For a frame of the lost decisions at `position`. A run whose start is open has no known ids yet.
+bool is_conflicting(const ClusterState& state, FrameKey key, LogPosition position) {
+  return state.decision_loss.has_started_after(key.run_id, position) &&
+         (state.is_run_start_open ? state.history.find_outcome(key).has_value()
+                                  : state.is_frame_key_used(key));
+}
+
 }  // namespace
 
 ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
@@ -103,8 +110,7 @@ void ViewPublisher::send_views() {
       ReceiverView view = create_view(subscriber.receiver_id);
       view.gap_end_position = gap != nullptr ? gap->last : 0;
       for (const KnownFrame& frame : subscriber.known_frames) {
-        if (gap != nullptr && loss.has_started_after(frame.key.run_id, subscriber.known_position) &&
-            state_.is_frame_key_used(frame.key)) {
+        if (gap != nullptr && is_conflicting(state_, frame.key, subscriber.known_position)) {
           view.conflicting_frames.push_back(frame.key);
         }
       }
