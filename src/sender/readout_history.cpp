@@ -9,9 +9,6 @@ namespace {
 // Sparse ids follow each other closely if their steps differ by at most this factor.
 constexpr FrameId kMaxStepRatio = 4;
 
-// As for the leader's ReadoutPosition.
-constexpr FrameId kJumpConfirmationCount = 16;
-
 bool is_close_step(FrameId step, FrameId previous_step) {
   return step <= kMaxFrameIdStep ||
          (previous_step > 0 &&
@@ -33,26 +30,23 @@ void ReadoutHistory::record_frames(RunId run_id, FrameRange range, TimePoint tim
     return range.first >= sequence.range.last &&
            is_close_step(range.first - sequence.range.last, sequence.step);
   };
-  const FrameId id_count = range.last - range.first + 1;
   const auto extend_sequence = [&](const Sequence& sequence) {
-    return Sequence{{sequence.range.first, range.last},
-                    range.first - sequence.range.last,
-                    sequence.id_count + id_count};
+    return Sequence{{sequence.range.first, range.last}, range.first - sequence.range.last};
   };
   if (samples_.empty() || samples_.back().run_id != run_id) {
-    confirmed_ = latest_ = {range, 0, id_count};
+    confirmed_ = latest_ = {range};
   } else if (is_continued(confirmed_)) {
     confirmed_ = latest_ = extend_sequence(confirmed_);
   } else if (is_continued(latest_) && range.first > latest_.range.last) {
     latest_ = extend_sequence(latest_);
   } else {
-    latest_ = {range, range.first - std::min(range.first, latest_.range.last), id_count};
+    latest_ = {range, range.first - std::min(range.first, latest_.range.last)};
   }
-  // After a stray id nearby, the readout goes on within the confirmed range.
-  const bool is_within =
-      latest_.range.first >= confirmed_.range.first && latest_.range.first <= confirmed_.range.last;
-  if (latest_.id_count >= (is_within || confirmed_.id_count == 1 ? 2 : kJumpConfirmationCount)) {
-    if (is_within) latest_.range.first = confirmed_.range.first;
+  if (latest_.range.first < latest_.range.last) {
+    // The first id stays across a jump, and when the readout returns from stray ids.
+    if (confirmed_.range.first < confirmed_.range.last) {
+      latest_.range.first = std::min(latest_.range.first, confirmed_.range.first);
+    }
     confirmed_ = latest_;
   }
   record_sample({time, run_id, confirmed_.range});

@@ -8,7 +8,7 @@
 namespace tfb {
 
 // Which frame ids a sender's readout had reached at which time, since its latest saved piece. A
-// provisional end needs that for the time of the stop. A few stray ids change nothing.
+// provisional end needs that for the time of the stop. A single stray id changes nothing.
 class ReadoutHistory {
  public:
   // Beyond this many, samples are merged, and a result can include a few later frames.
@@ -21,8 +21,7 @@ class ReadoutHistory {
   // No later query is for a time before `time`.
   void remove_samples_before(TimePoint time);
 
-  // The last ids up to `time` that followed each other closely, in the series that ends with
-  // `run_id`.
+  // The first and the last id up to `time`, in the series that ends with `run_id`.
   std::optional<FrameRange> find_range(const RunCatalog& catalog, RunId run_id,
                                        TimePoint time) const;
 
@@ -30,7 +29,6 @@ class ReadoutHistory {
   struct Sequence {
     FrameRange range;
     FrameId step = 0;  // From the id before range.last.
-    FrameId id_count = 0;
   };
   struct Sample {
     TimePoint time;  // Of its first piece.
@@ -42,7 +40,7 @@ class ReadoutHistory {
   void record_sample(const Sample& sample);
 
   Sequence confirmed_;
-  Sequence latest_;  // It differs from confirmed_ after ids that may be stray ones.
+  Sequence latest_;  // It differs from confirmed_ after a single id that may be a stray one.
   std::deque<Sample> samples_;
   std::size_t stride_ = 1;        // Pieces per sample.
   std::size_t merged_count_ = 0;  // Pieces in the last sample.

@@ -21,7 +21,8 @@ Ids find_ids_after(std::initializer_list<FrameId> frame_ids) {
 
 TEST(ReadoutHistoryTest, IgnoresStrayLateAndRepeatedIds) {
   EXPECT_EQ(find_ids_after({5, 6, kFarFrameId}), Ids(5, 6));
-  EXPECT_EQ(find_ids_after({5, 6, kFarFrameId, kFarFrameId + 1}), Ids(5, 6));
+  EXPECT_EQ(find_ids_after({5, 6, kFarFrameId, kFarFrameId}), Ids(5, 6));
+  EXPECT_EQ(find_ids_after({5, 6, kFarFrameId, kFarFrameId + 1, 7, 8}), Ids(5, 8));
   EXPECT_EQ(find_ids_after({5, 6, kFarFrameId, 7}), Ids(5, 7));
   EXPECT_EQ(find_ids_after({5, 6, 900, 7, 8}), Ids(5, 8));
   EXPECT_EQ(find_ids_after({5, 7, 8, 6}), Ids(5, 8));
@@ -33,13 +34,8 @@ TEST(ReadoutHistoryTest, FollowsAJumpAndSparseIds) {
   EXPECT_EQ(find_ids_after({0, 2000, 4000, 7000, kFarFrameId}).second, 7000);
 }
 
-TEST(ReadoutHistoryTest, FollowsAJumpAfterSixteenIds) {
-  ReadoutHistory history;
-  history.record_range(1, {5, 6});
-  history.record_range(1, {kFarFrameId, kFarFrameId + 14});
-  EXPECT_EQ(find_ids(history), Ids(5, 6));
-  history.record_piece({1, kFarFrameId + 15}, TimePoint(1h));
-  EXPECT_EQ(find_ids(history), Ids(kFarFrameId, kFarFrameId + 15));
+TEST(ReadoutHistoryTest, FollowsShortBurstsThatAreFarApart) {
+  EXPECT_EQ(find_ids_after({0, 1, 2000, 2001, 4000, 4001, 4002}), Ids(0, 4002));
 }
 
 TEST(ReadoutHistoryTest, AnswersOnlyForTheRunAndTheTime) {
