@@ -14,6 +14,10 @@ Without a position of those readouts, it had no limit.
 nothing. It goes by the time at which their latest ids changed, because a readout that only overflows publishes no piece. Versions
 without any allowance had [failed in the simulator](bug-stray-sets-boundary.md).
 
+The first version took any sender without a latest piece for one that has published nothing. An independent tester, a model,
+restarted the senders and the leader in a pause, and the boundary fell below 300 real drops. The sender's process must now be older
+than the run. The next run then [could not stop](bug-void-drops-block-stop.md) either.
+
 **What remains:** Within 1.7 s of their last frame, or of an election, the remaining readouts
 [cannot be told](bug-outcomes-in-two-runs.md) from ones that lag, so the allowance stays.
 

@@ -184,18 +184,22 @@ FrameId RunBoundaries::estimate_max_gap() const {
 // Readouts that have stood still for the drop age have no such piece on its way.
 FrameId RunBoundaries::find_drop_limit(const std::vector<SenderId>& senders,
                                        std::optional<FrameId> reached_id) const {
-  std::vector<FrameTracker::Readout> readouts;
-  for (const SenderId id : senders) {
-    if (state_.run.contains_sender(id)) readouts.push_back(tracker_.get_readout(id));
-  }
+  std::vector<SenderId> remaining;
+  std::ranges::set_intersection(senders, state_.run.senders, std::back_inserter(remaining));
   if (!reached_id) {
-    const auto has_not_begun = [](const FrameTracker::Readout& readout) {
-      return readout.report_time != kLongAgo && readout.publish_time == kLongAgo;
+    const auto& start_positions = state_.decision_loss.run_start_positions;
+    const auto start = start_positions.find(state_.run.run_id);
+    // A sender that has restarted during the run does not know what its readout has published.
+    const auto has_not_begun = [&](SenderId id) {
+      const FrameTracker::Readout& readout = tracker_.get_readout(id);
+      return readout.report_time != kLongAgo && readout.publish_time == kLongAgo &&
+             start != start_positions.end() &&
+             to_integer(state_.senders.at(to_integer(id)).incarnation) < start->second;
     };
-    return !readouts.empty() && std::ranges::all_of(readouts, has_not_begun) ? 0 : UINT64_MAX;
+    return !remaining.empty() && std::ranges::all_of(remaining, has_not_begun) ? 0 : UINT64_MAX;
   }
-  const bool is_paused = std::ranges::all_of(readouts, [&](const FrameTracker::Readout& readout) {
-    return readout.advance_time < now_ - timing_.get_drop_age();
+  const bool is_paused = std::ranges::all_of(remaining, [&](SenderId id) {
+    return tracker_.get_readout(id).advance_time < now_ - timing_.get_drop_age();
   });
   // There is no frame rate while every frame is skipped.
   const FrameId skew_count =

@@ -87,6 +87,9 @@ void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
   } else if (state_.run_catalog.stopping_runs.empty()) {
     begin_run(now);
     run_start_time_ = now;
+  } else {
+    // The drops beyond the boundary that the run does not inherit are void.
+    settled_end_ = std::min(settled_end_, run.first_frame_id);
   }
   run_start_ = run_start;
   lagging_frame_id_.reset();

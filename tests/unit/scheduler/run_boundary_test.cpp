@@ -60,6 +60,38 @@ TEST_F(RunBoundaryTest, IdsSkippedJustAheadOfPublishingReadoutsPrecedeTheBoundar
   EXPECT_EQ(exclude_sender(0).run.first_frame_id, 105);
 }
 
+TEST_F(RunBoundaryTest, DropsPrecedeTheBoundaryAlthoughRestartedSendersKnowNoPiece) {
+  start_run(3);
+  advance_by(1s);
+  sources_[2].is_up = false;
+  advance_by(3s);
+  pause_detector(3s);
+  for (const SenderId id : {SenderId{0}, SenderId{1}}) {
+    const SenderRecord record = get_state().senders.at(to_integer(id));
+    sources_[to_integer(id)] = {};
+    ASSERT_TRUE(leader_->propose_command(
+        RegisterSender{id, record.profile, record.process_token + 1000, record.incarnation}, now_));
+  }
+  restart_replicas();
+  pause_detector(3s);
+  EXPECT_EQ(exclude_sender(2).run.first_frame_id, 400);
+}
+
+TEST_F(RunBoundaryTest, RunStopsIfANewLeaderHasVoidedDropsThatNoReadoutRepeats) {
+  start_run(4);
+  advance_by(1s);
+  for (FrameId id = 100; id < 400; ++id) publish_piece(0, id);
+  pause_detector(3s);
+  elect_leader();
+  pause_detector(3s);
+  ASSERT_EQ(exclude_sender(0).run.first_frame_id, 100);
+  next_frame_id_ = 400;
+  expect_building();
+  execute_request(StopRunRequest{});
+  pause_detector(2s);
+  EXPECT_EQ(get_run().state, RunState::kStopped);
+}
+
 TEST_F(RunBoundaryTest, ConcurrentInclusionsShareTheirDelay) {
   start_run(5);
   execute_request(ContinueRunRequest{kRunId, {}, {"2", "3", "4"}});
