@@ -31,6 +31,9 @@ only that comparison remains. A file of another run with the same id is delivere
 no delivery can be right: a worker knows a frame only by these ids, and would replace the other frame's output. The file stays,
 and can be replayed.
 
+The file of a frame that was reconstructed while its holder was absent stays too, until an operator deletes it. The state has no
+result of a released frame, and a deletion without that evidence could remove the last copy. No fix was attempted.
+
 If the frame is larger than the holder's slots, the holder tries again every 5 minutes.
 
 **Cost.** About 12 bytes for each unreleased frame in a checkpoint and in a sender's snapshot, and one map entry in each
