@@ -13,7 +13,7 @@ healthy senders.
 | Each such stall counted as an outage, which discarded the samples of all open attempts, so the window never shrank. | Only a stall beyond the sender timeout does. |
 | Attempts that share a CPU end together, so the window was overrun before the first sample. | While over a quarter of the statuses are overdue, it stays near its recent mean. |
 | Receivers in the run queue looked silent, and their retries added load. | That time does not count as lag, for up to the allowance. |
-| Each stall of the leader above 0.2 s began a new wait of 30 ms for queued reports, so no frame expired. | If a stall interrupts that wait, expired frames wait only 5 ms. |
+| Each stall of the leader above 0.2 s began a new wait of 30 ms for queued reports, so no frame expired. | The parts of an interrupted wait add up. Cutting it to 5 ms after any second stall was too short for the reports of a long first one. |
 | A sender passed an outcome on only after a stall of up to 0.8 s. | Shedding leaves time for the stalls seen at recent saves. |
 
 240 senders, 200 receivers, 4 KiB pieces, 357 Hz for 16 s, with all nodes on one core for 11 s of it. Three runs each, on a

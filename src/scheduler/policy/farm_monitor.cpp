@@ -136,10 +136,20 @@ void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
 }
 
 void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
+  const TimePoint oldest_time = std::max(longest_stall_start_time_, now - timing_.get_drop_age());
+  if (now - stall_start_time >= longest_stall_end_time_ - oldest_time) {
+    longest_stall_start_time_ = stall_start_time;
+    longest_stall_end_time_ = now;
+  }
   stall_start_time_ = stall_start_time;
   restart_time_ = now;
   // The longer the stall, the more connections have closed, and the longer the nodes' backoff.
   delay_evidence(kMissedPeriodCount * (now - std::max(stall_start_time, now - kMaxSilence)), now);
+}
+
+Duration FarmMonitor::get_stall_overlap(TimePoint start_time) const {
+  return std::max(restart_time_ - std::max(start_time, stall_start_time_),
+                  longest_stall_end_time_ - std::max(start_time, longest_stall_start_time_));
 }
 
 void FarmMonitor::delay_evidence(Duration delay, TimePoint now) {

@@ -70,6 +70,8 @@ class FarmMonitor {
   void begin_term(TimePoint now) { delay_evidence(kMaxSilence, now); }
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
+  // How much of the time since `start_time` the latest stall, or a longer one before it, has taken.
+  Duration get_stall_overlap(TimePoint start_time) const;
 
   void record_position(LogPosition position, TimePoint now) {
     position_clock_.record_position(position, now);
@@ -145,6 +147,9 @@ class FarmMonitor {
   TimePoint decay_time_ = kLongAgo;                  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
+  // The stall that covered most of the drop age before restart_time_.
+  TimePoint longest_stall_start_time_ = kLongAgo;
+  TimePoint longest_stall_end_time_ = kLongAgo;
   // From these times on, a running node has reached this replica.
   TimePoint sender_evidence_time_ = kLongAgo;
   TimePoint receiver_evidence_time_ = kLongAgo;

@@ -41,12 +41,9 @@ std::vector<DropFrames> FrameExpiry::find_drops(TimePoint now) const {
 }
 
 Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
-  const auto get_overlap = [&](TimePoint start_time, TimePoint end_time) {
-    return end_time - std::max(frame.first_piece_time, start_time);
-  };
   return std::max(
-      get_overlap(context_.outage_start_time, context_.term_start_time),
-      get_overlap(context_.farm.get_stall_start_time(), context_.farm.get_restart_time()));
+      context_.term_start_time - std::max(frame.first_piece_time, context_.outage_start_time),
+      context_.farm.get_stall_overlap(frame.first_piece_time));
 }
 
 bool FrameExpiry::is_before_run(TimePoint first_piece_time, TimePoint now) const {

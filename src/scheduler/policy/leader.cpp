@@ -298,13 +298,14 @@ LeaderEstimates Leader::get_estimates(TimePoint now) const {
 
 void Leader::drop_expired_frames(TimePoint now) {
   const RunInfo& run = state_.run;
-  // After an election or a stall, the queued reports arrive first. If another stall has cut that
-  // wait short, expired frames wait for only one check, or they would never get an outcome.
+  // After an election or a stall, the queued reports arrive first. If stalls keep interrupting that
+  // wait, its parts add up, or expired frames would never get an outcome.
+  const Duration check_period = timing_.batch_period / 2;
   const Duration running_time = now - farm_.get_restart_time();
   const bool awaits_reports = running_time < timing_.replica_timeout;
-  report_wait_time_ = awaits_reports ? std::min(report_wait_time_, now) : kNever;
   const bool is_wait_over =
-      farm_.get_stall_start_time() >= report_wait_time_ && running_time >= timing_.batch_period / 2;
+      report_wait_duration_ > timing_.replica_timeout && running_time >= check_period;
+  report_wait_duration_ = awaits_reports ? report_wait_duration_ + check_period : 0ns;
   if (!run.is_active() || (awaits_reports && !is_wait_over)) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
     if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;

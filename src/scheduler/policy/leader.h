@@ -65,7 +65,7 @@ class Leader {
   TimePoint submit_time_ = kNever;
   TimePoint check_time_;
   TimePoint probe_time_;
-  TimePoint report_wait_time_ = kNever;  // Since then, every check has awaited queued reports.
+  Duration report_wait_duration_{};  // Of the consecutive checks that have awaited queued reports.
   TimePoint path_request_time_ = kLongAgo;
   bool was_credit_scarce_ = false;
 };

@@ -30,6 +30,24 @@ TEST_F(LeaderStallTest, QueuedReportStillCountsAfterEachSingleStall) {
   }
 }
 
+TEST_F(LeaderStallTest, SecondStallDoesNotShortenTheWaitForQueuedReports) {
+  publish_frame(next_frame_id_, kSenderCount - 1);
+  stall_leader(timing_.get_drop_age());
+  advance_by(2ms);
+  stall_leader(100ms);
+  advance_by(timing_.replica_timeout - 1ms);
+  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, next_frame_id_}), std::nullopt);
+}
+
+TEST_F(LeaderStallTest, ShortStallDoesNotHideTheLongOneBeforeIt) {
+  publish_frame(next_frame_id_, kSenderCount - 1);
+  stall_leader(timing_.get_drop_age());
+  advance_by(2ms);
+  stall_leader(100ms);
+  advance_by(100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSchedulerUnavailable), 1);
+}
+
 TEST_F(LeaderStallTest, QueuedSaveStillCountsAfterASecondStall) {
   stall_leader(250ms);
   publish_frame(next_frame_id_);
