@@ -1,5 +1,7 @@
 #include "operator/diagnosis.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "consensus/membership.h"
 #include "history_fixture.h"
 
@@ -193,6 +195,16 @@ TEST_F(DiagnosisTest, RetriesInAnOverloadAreNoBrokenPath) {
   ASSERT_EQ(findings.size(), 1);
   expect_members(findings[0], R"({"cause": "no_bandwidth", "nodes": ["s2"], "drop_count": 5,
       "retry_count": 2})");
+}
+
+// An expected failure: an overloaded link can lose a connection, like a cut one.
+TEST_F(DiagnosisTest, KnownIssueOverloadedLinkThatLosesAConnectionIsAlsoABrokenPath) {
+  add_revocation(9s, 1, {SenderId{2}});
+  add_condition(9500ms, NodeRole::kReceiver, 1, NodeCondition::kBrokenPath, {SenderId{2}});
+  add_condition(9800ms, NodeRole::kReceiver, 1, NodeCondition::kRecovered);
+  add_drop(10s, Outcome::kNoBandwidth, {SenderId{2}});
+  const std::size_t finding_count = find_faults(11s).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 1), "finding_count");
 }
 
 TEST_F(DiagnosisTest, AnOverloadDoesNotHideABrokenPath) {
