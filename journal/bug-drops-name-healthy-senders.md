@@ -33,6 +33,9 @@ together, which hid that the others were quick.
 | Deciding at each check, without a balance over time | Waves of admissions hid a real bottleneck for a moment |
 | The share of stalled attempts, and the senders' reported queues | They are alike in both overloads |
 
+On links that lose whole pieces, 8 of 8 runs had named healthy senders, and then 4 of 120 on busy cores. `test_overloaded_receiver_links_are_named`
+requires that most drops name no sender, because a stall of the senders rightly names them.
+
 **Open.** If such links do not delay the assignments, the drops name all senders, which stands for a shared limit. No
 measurement that we found tells that from an overload of every sender's link: in a small farm, both have an attempt on every link and
 a queue in every sender, and a recent rate is lowered by both. `test_overloaded_receiver_links_are_used_and_named` shows it.

@@ -42,4 +42,4 @@ model check.
 |---|---|
 | Late outcomes and low goodput on overloaded cores | See [cpu-overload-collapse](bug-cpu-overload-collapse.md). |
 | Small shares, and turns above 1 kHz | See [small-share-bound](bug-small-share-bound.md). |
-| A frame of a sender outage is dropped if a second sender and the leader fail too | Not attempted. |
+| A frame of a sender outage is dropped if a second sender and the leader fail too | [Open](bug-second-outage-with-failover.md), with an expected failure. |

@@ -17,5 +17,15 @@ fixes of flow control, 6 of 200 further seeds fail, and 10 before. That is withi
 with the lowest goodput, the mean rose from 96.0 to 96.3%, and 3 failed instead of 4. That does not justify the risk to slow
 connections; see [long-wire-times.md](long-wire-times.md).
 
+In 9 of 400 later seeds, 7 were a goodput that waves of half-built attempts lowered, 5 of them after a fault, and 2 were
+names. Three more changes were tried on the 24 seeds with the lowest goodput, and none was kept:
+
+| Change | Failures | Mean goodput |
+|---|---|---|
+| None | 6 | 93.9% |
+| Under overload, drop an attempt whose forecast needs 1.5 times its remaining time | 5 | 94.0% |
+| The same with 2.5 times | 7 | 94.4% |
+| No sample from an expired attempt that spans a sender's outage | 6 | 93.8% |
+
 **Tests.** `DropAttributionTest.AnOvertakenAttemptThatExpiresIsNoSharedBottleneck`. `test_overloaded_links_keep_their_goodput` is an
 expected failure.

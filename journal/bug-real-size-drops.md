@@ -14,4 +14,16 @@ second fault, chains of `slow_transfer` revocations, and a fault during a sender
 **Fix.** None. A second attempt beside the first would cover several of them, and was not built. With the later fixes of flow
 control, 12 of 1,200 further seeds fail, and 17 before, which is within the noise.
 
+Of 14 failures in 2,000 still later seeds, all had 25 Gb/s links:
+
+| Seeds | Mechanism |
+|---|---|
+| 4 | A receiver that was set to fail at a point of its next attempt. The checker counts from when that was set; in the one seed that we timed, no retry fitted after the failure |
+| 3 | The retry went to another receiver of a rack with lossy or cut paths, which shows only in an attempt |
+| 4 | `slow_transfer` revocations, mostly in a sender's backlog, whose retries were no quicker |
+| 3 | A second, independent fault, or a retry that met the backlog of the first |
+
+**Failed attempt.** Predicting a retry's speed by the median of the open attempts, instead of the best later one, gave 13 failures
+instead of 14 in those 2,000 seeds. Counting from the moment of a set failure left 14 as well, after a reshuffle. Neither was kept.
+
 **Tests.** `test_open_flow_control_bugs.py`, as an expected failure.

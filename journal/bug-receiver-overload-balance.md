@@ -13,5 +13,6 @@ of those 10 s, which is within the bound of so short a run.
 
 **Failed attempts.** The bound had no effect until it also applied to the choice of the shortest queue.
 
-**Tests.** `ReceiverLinkOverloadTest.AReceiverWhoseRateIsOverestimatedKeepsItsShare`. Because of the lost packets,
-`test_overloaded_receiver_links_keep_their_balance` stays an expected failure that is not strict.
+**Tests.** `ReceiverLinkOverloadTest.AReceiverWhoseRateIsOverestimatedKeepsItsShare`. In 1 of 120 later runs, three at a time on
+four busy cores, a receiver saved 8 frames for a share of 21.7. So `test_overloaded_receiver_links_keep_their_balance` stays an
+expected failure that is not strict.

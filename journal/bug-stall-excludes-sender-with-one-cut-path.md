@@ -14,4 +14,6 @@ and their workers have no fault.
 **Test.** `ExclusionTest.CutPathsOfTheOnlyReceiversThatAreNotFullExcludeNobody`.
 
 **Open.** The frames that expire on those two receivers still name the sender, although the full farm would have dropped them as
-`no_credit` anyway. No fix was attempted. `KnownIssueDropsOfAFullFarmNameASenderWithTwoCutPaths` is expected to fail.
+`no_credit` anyway. If the paths fail after the farm has filled, the leader sees the same reports as for a sender whose whole link is
+cut: the full receivers use none of their connections. Those two receivers are then healthy, and `no_credit` would break P6. A fix
+needs a path test from the full receivers, and was not built. `KnownIssueDropsOfAFullFarmNameASenderWithTwoCutPaths` is expected to fail.
