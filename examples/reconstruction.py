@@ -9,6 +9,8 @@ import tfb
 
 if len(sys.argv) != 2:
     sys.exit("expected DATA_DIRECTORY")
+if sys.stdout is None:  # print would then discard the results without an error.
+    sys.exit("the standard output is closed")
 for frame in tfb.FrameConsumer(sys.argv[1]):
     with frame:  # Releases the frame. After an exception, it is delivered again.
         byte_sum = sum(int(piece.sum()) for piece in frame.pieces.values())

@@ -12,7 +12,7 @@ the same consumer asked for a frame. The consumer of a thread that has ended nev
 An earlier version took every repeated abandonment as that evidence, and [failed healthy frames](bug-healthy-frame-fails-after-other-abandonment.md).
 The one before had more conditions, which [stalled other workers](bug-adjacent-corrupt-frames-stall-worker.md).
 
-**Open:** Without later healthy frames, as in a long burst or at the end of a run, there is no such evidence, and a frame can end more than
+**Open:** Without later healthy frames, only a process that outlives the worker timeout shows that. In a long burst the losses also overlap, and a frame can end more than
 `max_delivery_count` threads (`KnownIssueLongBurstEndsMoreThanMaxDeliveryCountThreadsEach`). Counting without it fails healthy frames.
 
 **Tests:** `FrameThatEndsOnlyItsThreadFailsAfterMaxDeliveryCount`, `TwoCorruptFramesEndMaxDeliveryCountThreadsEach` and `ProcessThatGetsOnlyCorruptFramesLosesFewThreadsToEach`

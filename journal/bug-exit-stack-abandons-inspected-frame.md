@@ -11,6 +11,7 @@ belonged to the list and not to a `with` statement.
 **Fix:** Only the bound `__enter__` arms it. An `ExitStack` calls the function of the class. A direct call of
 `frame.__enter__()` still armed it, so the look-up of `__exit__` must now also come from the same line of the same code.
 The order of the two look-ups would have been simpler evidence, but it is an implementation detail of the interpreter.
+A first version raised an error if native code made the calls, which has no caller on the stack.
 
 **Cost:** Three more Python calls for each block.
 

@@ -17,7 +17,7 @@ the loss of a delivery that began before its start as proof.
 see a stop flag in turn. A repeat is no longer evidence. The frame waits until [an older consumer continues](loss-attribution.md#the-rule), or the
 process is gone. A new consumer is no evidence if its thread has abandoned several frames, as an asyncio supervisor's does.
 
-**Open:** A stopping process that outlives the worker timeout, and then abandons the frame once more, fails it. Those are also the events of
+**Open:** A stopping process that outlives the worker timeout still fails it. Those are also the events of
 a corrupt frame that ends the threads of an idle worker, which must not end all of them.
 
 A supervisor with 4 threads, up to 20% corrupt frames and 130 frames:

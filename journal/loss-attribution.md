@@ -7,45 +7,46 @@ the process id, from the consumer, and from the order of the abandonments. Each 
 
 ## The rule
 
-The loss of a last delivery counts once any one of the frame's losses has no other explanation (`LossEvidence`):
+The loss of a last delivery counts once nothing else explains it, or two of the frame's earlier losses (`LossEvidence`):
 
-- Every frame that the process held at the same time has been released. A single loss of several frames is not enough, as it can be a kill.
+- Every frame that the process held at the same time has been released without a loss. Those frames do not matter if the worker has
+  continued, and has abandoned this frame alone.
 - If the process had abandoned a frame before, and so may have been stopping, the worker has continued. The
   consumer that abandoned this frame has asked for another, or its thread has created a new consumer. Or, after two abandonments,
-  a consumer that already existed has acquired and released another frame. A consumer that was created after the earlier abandonment needs no such evidence.
-- The other frames do not matter if the worker has continued, and has abandoned this frame alone.
+  a consumer that already existed has acquired and released another frame, or the process has replaced all its consumers, or has outlived the worker timeout.
 
-Until then the frame waits, and others do not. If the answer is no, it is offered again, with whatever frames arrive. It is isolated only
-after `max_delivery_count + 1` such losses.
+Until then the frame waits, and others do not. After the loss of a whole process or batch, the last delivery is isolated, and otherwise after
+`max_delivery_count + 1` ambiguous losses. A worker that cannot process a frame alone gets elimination instead: the frame is the cause
+once the others of one of its losses are released.
 
 ## Elimination
 
-At first, a last delivery after a shared loss was always isolated. That drained the worker for every corrupt frame, and
-[stalled one that waits for its next frame](bug-corrupt-frame-stalls-prefetching-worker.md).
+Isolation drains the worker, and [stalled one that waits for its next frame](bug-corrupt-frame-stalls-prefetching-worker.md).
+Elimination for all workers dropped fewer frames, but [failed healthy ones](bug-elimination-fails-healthy-frames.md). So it applies at once only to a prefetching
+worker, which shows itself by holding the same number of frames at each release.
 
 The table has the healthy frames of 80 that the model dropped (+ failed), with one receiver, 6 slots and 100 or 200 seeds. Each cell has
-0.2.0's rule / isolation / elimination. The first was emulated in the current receiver.
+0.2.0's rule / isolation for all / elimination for all / the current rule. The first was emulated in the current receiver.
 
 | Worker | 1 corrupt frame | 3% | 8% | 20% | 4 in a row |
 |---|---|---|---|---|---|
-| Prefetches, and exits | 0.0 / 54.0 / 0.0 | 0.0 + 0.1 / 29.6 / 0.2 | 0.4 + 0.4 / 44.1 / 1.6 | 2.9 + 1.3 / 47.7 / 16.2 | 0.2 / 58.2 / 8.5 |
-| Only pairs, and exits | 0.0 / 17.3 / 0.0 | 0.3 + 0.1 / 19.8 / 1.1 | 3.0 + 0.5 / 36.8 / 7.1 | 11.0 + 2.5 / 46.5 / 27.4 | 4.8 / 62.8 / 45.2 |
-| Batches of up to 3, and exits | 1.1 / 4.6 / 2.1 | 3.4 + 0.4 / 7.7 / 5.4 | 10.9 + 1.5 / 18.8 / 16.8 | 21.1 + 4.7 / 31.0 / 31.3 | 13.3 / 15.6 / 15.8 |
-| Batches of up to 8, 32 slots | 0.0 / 0.0 / 0.0 | 0.0 + 1.7 / 0.3 / 0.2 | 1.3 + 5.7 / 3.7 / 4.8 | 11.6 + 9.9 / 15.3 / 22.5 | 0.0 + 0.5 / 0.1 / 0.2 |
-| 4 threads, and exits | 0.2 / 1.1 / 0.3 | 0.6 + 0.2 / 2.8 / 1.3 | 2.5 + 0.9 / 8.4 / 5.8 | 7.3 + 2.7 / 18.7 / 17.4 | 4.2 / 7.8 / 7.3 |
-| 4 threads that catch errors | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 | 0.0 / 1.1 / 0.1 | 1.2 / 11.2 / 2.8 | 1.0 / 1.8 / 1.1 |
-| Errors end their threads | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 | 0.0 / 1.0 / 0.1 | 1.2 / 12.3 / 2.0 | 0.9 / 1.7 / 1.0 |
-| Ended threads are replaced | 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.1 | 0.2 / 1.7 / 0.5 | 4.9 / 14.3 / 14.3 | 3.0 / 4.0 / 4.0 |
-| A supervisor restarts all threads | 0.1 / 0.3 / 0.1 | 0.4 + 0.1 / 1.4 / 0.6 | 1.1 + 0.4 / 5.3 + 0.1 / 3.8 | 4.8 + 1.0 / 16.4 + 0.2 / 17.5 | 2.4 + 0.1 / 5.3 / 4.8 |
-| The same, at once | 0.3 / 2.2 / 0.4 | 0.6 + 0.2 / 4.4 / 1.3 | 2.2 + 0.9 / 11.4 / 5.6 | 6.3 + 2.7 / 21.7 / 16.0 | 3.2 / 10.5 / 5.8 |
-| Stop flag, then an exit | 2.4 + 0.3 / 8.0 + 0.5 / 2.9 | 4.8 + 0.7 / 11.5 + 0.8 / 7.5 | 10.1 + 2.1 / 22.4 + 1.4 / 17.4 | 18.4 + 4.7 / 31.0 + 1.9 / 32.7 | 6.7 + 0.5 / 16.9 + 0.3 / 21.3 |
+| Prefetches, and exits | 0.0 / 54.0 / 0.0 / 0.0 | 0.0 + 0.1 / 29.6 / 0.2 / 0.2 | 0.4 + 0.4 / 44.1 / 1.6 / 1.6 | 2.9 + 1.3 / 47.7 / 16.2 / 16.2 | 0.2 / 58.2 / 8.5 / 8.5 |
+| Only pairs, and exits | 0.0 / 17.3 / 0.0 / 14.0 | 0.3 + 0.1 / 19.8 / 1.1 / 18.3 | 3.0 + 0.5 / 36.8 / 7.1 / 35.1 | 11.0 + 2.5 / 46.5 / 27.4 / 46.3 | 4.8 / 62.8 / 45.2 / 60.2 |
+| Batches of up to 3, and exits | 1.1 / 4.6 / 2.1 / 4.7 | 3.4 + 0.4 / 7.7 / 5.4 / 8.1 | 10.9 + 1.5 / 18.8 / 16.8 / 19.4 | 21.1 + 4.7 / 31.0 / 31.3 / 30.9 | 13.3 / 15.6 / 15.8 / 15.7 |
+| Batches of up to 8, 32 slots | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 + 1.7 / 0.3 / 0.2 / 0.4 | 1.3 + 5.7 / 3.7 / 4.8 / 3.9 | 11.6 + 9.9 / 15.3 / 22.5 / 15.6 | 0.0 + 0.5 / 0.1 / 0.2 / 0.2 |
+| 4 threads, and exits | 0.2 / 1.1 / 0.3 / 0.9 | 0.6 + 0.2 / 2.8 / 1.3 / 3.3 | 2.5 + 0.9 / 8.4 / 5.8 / 9.2 | 7.3 + 2.7 / 18.7 / 17.4 / 18.6 | 4.2 / 7.8 / 7.3 / 7.5 |
+| 4 threads that catch errors | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 / 0.0 | 0.0 / 1.1 / 0.1 / 0.2 | 1.2 / 11.2 / 2.8 / 4.4 | 1.0 / 1.8 / 1.1 / 1.2 |
+| Errors end their threads | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.0 / 0.0 | 0.0 / 1.0 / 0.1 / 0.1 | 1.2 / 12.3 / 2.0 / 2.0 | 0.9 / 1.7 / 1.0 / 1.0 |
+| Ended threads are replaced | 0.0 / 0.0 / 0.0 / 0.0 | 0.0 / 0.1 / 0.1 / 0.1 | 0.2 / 1.7 / 0.5 / 0.9 | 4.9 / 14.3 / 14.3 / 15.9 | 3.0 / 4.0 / 4.0 / 7.5 |
+| A supervisor restarts all threads | 0.1 / 0.3 / 0.1 / 1.1 | 0.4 + 0.1 / 1.4 / 0.6 / 2.8 | 1.1 + 0.4 / 5.3 + 0.1 / 3.8 / 8.9 | 4.8 + 1.0 / 16.4 + 0.2 / 17.5 / 22.0 | 2.4 + 0.1 / 5.3 / 4.8 / 11.4 |
+| The same, at once | 0.3 / 2.2 / 0.4 / 1.2 | 0.6 + 0.2 / 4.4 / 1.3 / 3.0 | 2.2 + 0.9 / 11.4 / 5.6 / 8.9 | 6.3 + 2.7 / 21.7 / 16.0 / 19.0 | 3.2 / 10.5 / 5.8 / 7.0 |
+| Stop flag, then an exit | 2.4 + 0.3 / 8.0 + 0.5 / 2.9 / 6.6 | 4.8 + 0.7 / 11.5 + 0.8 / 7.5 / 11.9 | 10.1 + 2.1 / 22.4 + 1.4 / 17.4 / 22.1 | 18.4 + 4.7 / 31.0 + 1.9 / 32.7 / 32.9 | 6.7 + 0.5 / 16.9 + 0.3 / 21.3 / 25.0 |
 
-So elimination does not reach 0.2.0 where corrupt frames are dense: every frame that waits for evidence keeps a slot. In some such cells it is
-worse than isolation, which fails healthy frames in the supervisor's and the stop flag's rows.
+No rule that needs evidence reaches 0.2.0 where corrupt frames are dense: every frame that waits for evidence keeps a slot.
 
 The testers' workers on real clusters, mostly with one receiver and 6 slots. Each figure is one run: dropped frames (+ failed healthy ones).
 
-| Worker, and corrupt frames | 0.2.0 | Isolation | Elimination |
+| Worker, and corrupt frames | 0.2.0 | Isolation for all | Elimination for all |
 |---|---|---|---|
 | Prefetches: 1 of 100; 4 of 150; 10 of 150 | 0; 0; 0 | 43; 63; 76 | 0; 0; 0 |
 | Replaces ended threads: 10 of 120 | 0, 0, 0 | 2, 1, 5 | 0, 0, 0 |
@@ -64,7 +65,7 @@ The testers' workers on real clusters, mostly with one receiver and 6 slots. Eac
 
 A frame that ends workers with a slow restart still fails after 6 or 24 exits, and in 0.2.0 never.
 
-| Option | Verdict |
+| Variant of elimination for all | Verdict |
 |---|---|
 | No isolation at all | The same drops, but a frame followed a corrupt one into each stopping process until its total limit. |
 | Require two unexplained losses, or the latest one | With a kill every 5 s and 3% corrupt frames, 0.2 instead of 0.3 healthy frames failed (isolation: 0.1, 0.2.0: 0.5), but 2.7 instead of 2.0 were dropped. |

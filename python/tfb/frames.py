@@ -50,10 +50,10 @@ class Frame:
         }
 
 
-def _get_caller_location() -> tuple[object, int]:
-    """Returns the code and the line that have called the calling function."""
-    caller = sys._getframe(2)
-    return caller.f_code, caller.f_lineno
+def _get_caller_location() -> tuple[object, int] | None:
+    """Returns the code and the line that have called the calling function. None for native code."""
+    caller = sys._getframe(1).f_back
+    return (caller.f_code, caller.f_lineno) if caller else None
 
 
 class _ExitCall(functools.partial[None]):
@@ -64,7 +64,7 @@ class _ExitCall(functools.partial[None]):
 
     __del__ = property(operator.attrgetter("finalize"))
     finalize: Callable[[], object] = int  # Until __enter__, which follows the look-up of __exit__.
-    location: tuple[object, int]  # Of that look-up.
+    location: tuple[object, int] | None  # Of that look-up.
 
 
 class _ExitMethod:

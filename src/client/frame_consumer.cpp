@@ -21,15 +21,25 @@ class SlotHolder {
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
         open_timeout_(timeout) {
     // This worker may replace one that abandoned a frame, or exited with one.
-    if (std::exchange(unreported_abandonment_count, 0) == 1) report_survival(latest_abandonment);
+    const std::uint32_t unreported_count = std::exchange(unreported_abandonment_count, 0);
+    // A supervisor may have cancelled it: all consumers have closed, after several abandonments.
+    const bool may_be_cancelled = closing_epoch > latest_abandonment.consumer_epoch + 1;
+    if (unreported_count == 1 && !may_be_cancelled)
+      report_survival(latest_abandonment, /*batch_flag=*/0);
     receiver_notifier_.send_signal();
+    // A thread that creates a consumer for each task replaces none, also if it is the last thread.
+    const bool is_replacement = !std::exchange(has_created_consumer, true) || unreported_count > 0;
+    if (consumer_count++ == 0 && is_replacement) generation_epoch = consumer_epoch_;
   }
 
   SlotHolder(const SlotHolder&) = delete;
   SlotHolder& operator=(const SlotHolder&) = delete;
   // A forked child would keep the lock.
   ~SlotHolder() {
-    if (owner_.is_current() && buffer_.is_open()) buffer_.get_file().unlock(kClientLockOffset);
+    if (--consumer_count == 0) closing_epoch = abandonment_count.load();
+    if (!owner_.is_current() || !buffer_.is_open()) return;
+    buffer_.get_file().unlock(kClientLockOffset);
+    buffer_.get_file().unlock(get_consumer_lock_offset(owner_.get_random_id()));
   }
 
   // The caller of get_region relies on its address, so the mapping must then stay.
@@ -59,10 +69,15 @@ class SlotHolder {
       // While the new buffer is absent, the outdated watcher keeps waking an event loop.
       if (!buffer_.try_open(deadline)) break;
       if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
+      has_consumer_lock_ =
+          has_consumer_lock_ ||
+          buffer_.get_file().try_lock(get_consumer_lock_offset(owner_.get_random_id()),
+                                      /*is_shared=*/true);
       report_survivals();
       if (auto frame = try_acquire_oldest_frame()) return frame;
       if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) {
         is_watcher_outdated_ = true;
+        has_consumer_lock_ = false;
         continue;
       }
       if (worker_notifier_.is_deleted() || receiver_notifier_.is_deleted()) {
@@ -82,6 +97,7 @@ class SlotHolder {
     if (frame.holder_.get() != this) {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
+    write_other_frame_count(frame.holder_.get_deleter().slot_index);
     write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
     deliveries_[frame.holder_.get_deleter().slot_index] = {};
     frame.holder_.reset();
@@ -100,15 +116,21 @@ class SlotHolder {
   struct Delivery {
     DeliveryToken token;
     std::uint32_t acquisition_epoch = 0;
+    std::uint32_t consumer_epoch = 0;
   };
+
+  void write_other_frame_count(SlotIndex index) const {
+    const SlotMask mask = (held_slot_mask_ | abandoned_slot_mask_) & ~get_slot_bit(index);
+    const std::uint8_t count = std::popcount(mask);
+    if (count > 0) write_integer(buffer_.get_layout().slots[index].other_frame_count, count);
+  }
 
   void record_abandonment(SlotIndex index) noexcept {
     abandoned_slot_mask_ |= get_slot_bit(index);
     latest_abandonment = deliveries_[index];
     ++unreported_abandonment_count;
-    const std::uint8_t is_in_batch = std::popcount(held_slot_mask_ | abandoned_slot_mask_) > 1;
     try {
-      write_integer(buffer_.get_layout().slots[index].is_in_batch, is_in_batch);
+      write_other_frame_count(index);
       write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
     } catch (const std::system_error&) {
       return;  // The receiver then assumes that the process's later frames overlap with this one.
@@ -116,20 +138,23 @@ class SlotHolder {
   }
 
   // A worker that asks for a frame has handled its error: no exit made it abandon that delivery.
-  void report_survival(const Delivery& delivery) const {
+  void report_survival(const Delivery& delivery, std::uint64_t batch_flag) const {
     const DeliveryToken token = delivery.token;
     const auto slots = buffer_.get_layout().slots;
     const SlotIndex index = token.get_slot_index();
     if (index >= slots.size() || !token.is_of_frame(slots[index].table_checksum.load())) return;
     const bool is_only_abandonment = abandonment_count == delivery.acquisition_epoch + 1;
-    write_integer(slots[index].survived_delivery,
-                  token.word | (is_only_abandonment ? DeliveryToken::kOwnErrorFlag : 0));
+    write_integer(
+        slots[index].survived_delivery,
+        token.word | batch_flag | (is_only_abandonment ? DeliveryToken::kOwnErrorFlag : 0));
     receiver_notifier_.send_signal();
   }
 
   void report_survivals() {
+    const std::uint64_t batch_flag =
+        std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
     for (; abandoned_slot_mask_ != 0; abandoned_slot_mask_ &= abandoned_slot_mask_ - 1) {
-      report_survival(deliveries_[std::countr_zero(abandoned_slot_mask_)]);
+      report_survival(deliveries_[std::countr_zero(abandoned_slot_mask_)], batch_flag);
       if (unreported_abandonment_count > 0) --unreported_abandonment_count;
     }
   }
@@ -189,10 +214,14 @@ class SlotHolder {
     write_integer(slot.worker_identity, process_identity_);
     const std::uint32_t epoch = abandonment_count;
     if (epoch != 0) write_integer(slot.acquisition_epoch, epoch);
+    if (const std::uint16_t count = std::min<std::uint32_t>(epoch - generation_epoch, UINT16_MAX)) {
+      write_integer(slot.generation_abandonment_count, count);
+    }
     if (consumer_epoch_ != 0) write_integer(slot.consumer_epoch, consumer_epoch_);
     const std::uint8_t delivery_count = slot.offered_delivery_count.load();
     write_field(index, SlotField::kDeliveryCount, delivery_count);
-    deliveries_[index] = {DeliveryToken::create(header.checksum, index, delivery_count), epoch};
+    deliveries_[index] = {DeliveryToken::create(header.checksum, index, delivery_count), epoch,
+                          consumer_epoch_};
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -221,10 +250,15 @@ class SlotHolder {
 
   // Of all consumers of this process.
   static inline std::atomic<std::uint32_t> abandonment_count = 0;
+  static inline std::atomic<std::uint32_t> consumer_count = 0;
+  // The abandonment_count when the process last replaced all its consumers.
+  static inline std::atomic<std::uint32_t> generation_epoch = 0;
+  static inline std::atomic<std::uint32_t> closing_epoch = 0;  // When consumer_count last became 0.
   // For a thread that replaces its consumer. A cancelled thread creates none, and one that runs
   // several tasks may have cancelled all but the first that abandoned a frame.
   static thread_local Delivery latest_abandonment;
   static inline thread_local std::uint32_t unreported_abandonment_count = 0;
+  static inline thread_local bool has_created_consumer = false;
 
   const std::uint32_t consumer_epoch_ = abandonment_count;
   const std::uint64_t process_identity_ = read_process_identity();
@@ -234,6 +268,7 @@ class SlotHolder {
   Notifier receiver_notifier_;
   std::optional<DeletionWatcher> watcher_;
   bool is_watcher_outdated_ = false;  // It is from before a resize.
+  bool has_consumer_lock_ = false;
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;

@@ -16,11 +16,12 @@ struct WorkerLoss {
   bool operator==(const WorkerLoss&) const = default;
 
   SlotMask held_slot_mask = 0;  // Its other deliveries whose end is not reported yet.
-  // It had abandoned a frame before it acquired this one, so it may have been stopping already. A
-  // consumer that abandons its frame follows only the abandonments since its own creation.
+  // It had abandoned a frame before it acquired this one, so it may have been stopping already.
   bool follows_loss = false;
-  // The consumer that has abandoned it existed when the process last abandoned the same frame.
+  // It has also abandoned the frame last time, and has not replaced all its consumers since.
   bool is_repeat = false;
+  // The workers' consumers keep a constant number of frames, so they may never process one alone.
+  bool is_prefetching = false;
 };
 
 // The process was not stopping its consumers when one of them abandoned a frame: that consumer has
@@ -30,6 +31,7 @@ struct WorkerSurvival {
 
   std::uint32_t loss_age = 0;  // The number of the frame's later losses.
   bool is_own_error = false;   // The process has not abandoned it together with other frames.
+  bool is_of_batch = false;    // The consumer had abandoned other frames with it.
 };
 
 }  // namespace tfb

@@ -16,7 +16,8 @@ class LossEvidence {
       : earlier_loss_count_(earlier_loss_count) {}
   LossEvidence() = default;
 
-  void begin_delivery() { delivery_ = {}; }
+  // With is_isolated, the worker gets other frames only if it does not finish this one alone.
+  void begin_delivery(bool is_isolated) { delivery_ = {.is_isolated = is_isolated}; }
   void record_loss(const WorkerLoss& loss);
   void record_survival(const WorkerSurvival& survival);
 
@@ -33,17 +34,25 @@ class LossEvidence {
   bool has_loss() const { return !losses_.empty(); }
 
   bool may_follow_exit() const;  // Of the latest loss.
+  // The latest loss was that of a whole process or batch, whose frames may fail only together.
+  bool needs_isolation() const;
+  bool is_worker_prefetching() const { return has_loss() && losses_.back().is_prefetching; }
   // Consumers that have not continued abandon this frame in turn: it ends their threads, or their
   // process is stopping. Another delivery would only end a further thread.
   bool awaits_survival() const;
-  // The process has outlived the wait for that survival, so a further repeat counts as survived.
-  void record_survival_timeout() { has_survival_timed_out_ = true; }
+  // The process has outlived the wait for that survival. That counts as one if the frame has an own
+  // loss, and otherwise at a further repeat.
+  void record_survival_timeout();
+  void record_stop();
   // The slots whose release can still show that this frame is the cause.
   SlotMask get_awaited_slot_mask() const;
   bool is_cause(SlotMask hung_slot_mask) const;
 
  private:
   struct Delivery {
+    bool is_isolated = false;
+    bool is_prefetching = false;
+    bool is_in_batch = false;
     bool follows_loss = false;
     bool is_repeat = false;
     SlotMask unreleased_slot_mask = 0;  // The frames that the process held at the same time.
@@ -56,6 +65,7 @@ class LossEvidence {
       return unreleased_slot_mask == 0 && !has_unknown_result &&
              (!follows_loss || has_worker_survived);
     }
+    bool is_own_loss() const { return !is_shared && has_no_other_cause(); }
   };
 
   bool has_worker_survived() const;

@@ -344,6 +344,10 @@ void Receiver::record_worker_survival(SlotIndex slot_index, const WorkerSurvival
   implementation_->table_.record_worker_survival(slot_index, survival);
 }
 
+void Receiver::record_worker_stop(SlotIndex slot_index) {
+  implementation_->table_.record_worker_stop(slot_index);
+}
+
 void Receiver::complete_quarantine(SlotIndex slot_index) {
   implementation_->table_.complete_quarantine(slot_index);
 }

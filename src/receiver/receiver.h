@@ -100,6 +100,8 @@ class Receiver {
   // The worker exited with the slot, or abandoned it. The slot is sealed again and not offered.
   void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss = {});
   void record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival);
+  // The process that has last abandoned the frame has no consumer any longer.
+  void record_worker_stop(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
   // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
   // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.

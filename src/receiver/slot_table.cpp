@@ -272,9 +272,9 @@ bool SlotTable::is_offerable(const Slot& slot) const {
          !is_handing_over_;
 }
 
-// The last resort for a frame whose losses stay ambiguous: no other is offered until its next
-// delivery has ended. If it was lost in a stopping process, it must be the first frame of the next
-// process, so others also wait for its delays. Otherwise such frames take turns.
+// For a last delivery after a shared loss, or if the losses stay ambiguous: no other is offered
+// until its next delivery has ended. If it was lost in a stopping process, it must be the first
+// frame of the next process, so others also wait for its delays. Otherwise such frames take turns.
 const SlotTable::Slot* SlotTable::find_isolated_slot() const {
   const auto get_priority = [](const Slot& slot) {
     return std::tuple(slot.evidence.may_follow_exit() ? slot.refetch_count : 0,
@@ -286,7 +286,9 @@ const SlotTable::Slot* SlotTable::find_isolated_slot() const {
     const bool stays_ambiguous =
         slot.refetch_count > options_.max_delivery_count ||
         (slot.evidence.may_follow_exit() && slot.refetch_count >= 2 * slot.lost_worker_count);
-    if (!slot.is_loss_uncounted || !stays_ambiguous || is_exhausted(slot)) continue;
+    const bool needs_isolation = (slot.is_loss_uncounted && stays_ambiguous) ||
+                                 (is_last_delivery(slot) && slot.evidence.needs_isolation());
+    if (!needs_isolation || is_exhausted(slot)) continue;
     // The first wait for a survival needs the release of other frames.
     const bool is_ready = is_offerable(slot) && !awaits_other_frames(slot) &&
                           (!slot.survival_deadline || slot.has_survival_timed_out) &&
@@ -294,8 +296,9 @@ const SlotTable::Slot* SlotTable::find_isolated_slot() const {
     if (!is_ready && !is_in_progress(slot)) continue;
     if (isolated == nullptr || get_priority(slot) > get_priority(*isolated)) isolated = &slot;
   }
-  return isolated != nullptr && is_in_progress(*isolated) && isolated->is_overdue ? nullptr
-                                                                                  : isolated;
+  return isolated != nullptr && is_in_progress(*isolated) && isolated->is_isolation_overdue
+             ? nullptr
+             : isolated;
 }
 
 void SlotTable::withdraw_offers_for_isolation(const WorkerWatchdog& watchdog) {
@@ -313,8 +316,8 @@ bool SlotTable::must_wait_for_delivery(const Slot& slot) const {
   const Slot* isolated = find_isolated_slot();
   if (isolated != nullptr && isolated != &slot) return true;
   return is_last_delivery(slot) && std::ranges::any_of(slots_, [&](const Slot& other) {
-           return is_in_progress(other) && !other.is_overdue &&
-                  (isolated != nullptr || is_last_delivery(other));
+           return is_in_progress(other) && !other.is_isolation_overdue &&
+                  (isolated != nullptr || (is_last_delivery(other) && !other.is_overdue));
          });
 }
 
@@ -328,37 +331,42 @@ void SlotTable::end_survival_waits(const WorkerWatchdog& watchdog, TimePoint now
     slot.survival_deadline = std::min(*slot.survival_deadline, now + watchdog.get_timeout());
     const bool has_timed_out = now >= *slot.survival_deadline;
     slot.has_survival_timed_out |= has_timed_out;
-    if (has_timed_out) slot.evidence.record_survival_timeout();
+    if (has_timed_out && !watchdog.is_worker_absent()) slot.evidence.record_survival_timeout();
     if (has_timed_out || watchdog.is_worker_absent() || !slot.evidence.awaits_survival()) {
       slot.survival_deadline.reset();
     }
   }
 }
 
-// A worker may keep a frame until it gets another. While no new frame can reach it, others
-// therefore wait for a delivery only for twice as long as the lost deliveries have taken.
+// A worker may keep a frame until it gets another, so an isolation has a timeout. If no slot is
+// free for a new frame, the next last delivery waits only twice as long as this frame has ever
+// taken.
 bool SlotTable::check_overdue_deliveries(const WorkerWatchdog& watchdog, TimePoint now) {
-  Duration max_duration{};
   for (Slot& slot : slots_) {
     if (slot.state == State::kDelivered) {
       slot.offer_time = slot.offer_time.value_or(now);
     } else if (const auto offer_time = std::exchange(slot.offer_time, {})) {
       slot.max_delivery_duration = std::max(slot.max_delivery_duration, now - *offer_time);
     }
-    if (slot.evidence.has_loss()) max_duration = std::max(max_duration, slot.max_delivery_duration);
   }
   const bool is_isolating = find_isolated_slot() != nullptr;
-  if (!is_isolating && get_counters().free_slot_count > 0) return false;
+  const bool is_full = get_counters().free_slot_count == 0;
+  const Duration max_timeout = watchdog.get_timeout() / 2;
   bool has_changed = false;
   for (Slot& slot : slots_) {
-    if (!slot.offer_time || slot.is_overdue || (!is_isolating && !slot.evidence.has_loss()))
-      continue;
-    const Duration duration = is_isolating ? max_duration : slot.max_delivery_duration;
-    const TimePoint deadline =
-        *slot.offer_time + std::clamp(2 * duration, kRedeliveryDelay, watchdog.get_timeout() / 2);
-    slot.is_overdue = now >= deadline;
-    has_changed |= slot.is_overdue;
-    if (!slot.is_overdue) delivery_deadline_ = std::min(delivery_deadline_, deadline);
+    if (!slot.offer_time) continue;
+    const auto check_timeout = [&](bool& is_overdue, Duration timeout) {
+      if (is_overdue) return;
+      is_overdue = now >= *slot.offer_time + timeout;
+      has_changed |= is_overdue;
+      if (!is_overdue)
+        delivery_deadline_ = std::min(delivery_deadline_, *slot.offer_time + timeout);
+    };
+    if (is_isolating) check_timeout(slot.is_isolation_overdue, max_timeout);
+    if (is_full && slot.evidence.has_loss()) {
+      check_timeout(slot.is_overdue,
+                    std::clamp(2 * slot.max_delivery_duration, kRedeliveryDelay, max_timeout));
+    }
   }
   return has_changed;
 }
@@ -397,9 +405,9 @@ void SlotTable::deliver_frame(SlotIndex slot_index) {
       ++slot.refetch_count;
       is_changed_ = true;
     }
+    slot.evidence.begin_delivery(find_isolated_slot() == &slot);
     slot.offer_sequence = ++offer_count_;
-    slot.evidence.begin_delivery();
-    slot.is_hung = slot.is_overdue = false;
+    slot.is_hung = slot.is_overdue = slot.is_isolation_overdue = false;
     slot.state = State::kDelivered;
     output_.offer_slot(slot_index, slot.is_possible_redelivery);
   }
@@ -473,6 +481,10 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss)
 void SlotTable::record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival) {
   slots_.at(slot_index).evidence.record_survival(survival);
   count_attributed_losses();
+}
+
+void SlotTable::record_worker_stop(SlotIndex slot_index) {
+  slots_.at(slot_index).evidence.record_stop();
 }
 
 void SlotTable::count_attributed_losses() {

@@ -23,6 +23,7 @@ class SlotTable {
   void release_slot(SlotIndex slot_index);
   void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss);
   void record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival);
+  void record_worker_stop(SlotIndex slot_index);
   void complete_quarantine(SlotIndex slot_index);
   bool discard_corrupt_frame(FrameKey key);
   void discard_corrupt_slot(SlotIndex slot_index);
@@ -101,7 +102,8 @@ class SlotTable {
     // Of the current delivery, from the next advance_deliveries on.
     std::optional<TimePoint> offer_time;
     Duration max_delivery_duration{};  // Of its lost deliveries, from the offer.
-    bool is_overdue = false;           // See check_overdue_deliveries.
+    bool is_overdue = false;           // See check_overdue_deliveries, also for the next.
+    bool is_isolation_overdue = false;
     // Set while LossEvidence::awaits_survival holds it back; kNever until the timeout begins.
     std::optional<TimePoint> survival_deadline;
     bool has_survival_timed_out = false;

@@ -32,6 +32,11 @@ std::uint64_t read_process_identity();
 inline constexpr std::int64_t kMinProcessToken = 1024;
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
 
+// A consumer shares this lock of its process from its first acquire_frame on.
+constexpr std::int64_t get_consumer_lock_offset(std::uint32_t worker_process_id) {
+  return kMaxProcessToken + 1 + worker_process_id;
+}
+
 // The state of a slot that a restarted receiver trusts. Sealing resets it.
 enum class SlotField : std::uint8_t {
   kIsSealed,
@@ -43,6 +48,7 @@ enum class SlotField : std::uint8_t {
 
 // Names one delivery of one frame in a word, which is never 0.
 struct DeliveryToken {
+  static constexpr std::uint64_t kBatchFlag = 1 << 14;     // See WorkerSurvival::is_of_batch.
   static constexpr std::uint64_t kOwnErrorFlag = 1 << 15;  // See WorkerSurvival::is_own_error.
 
   static DeliveryToken create(std::uint64_t table_checksum, SlotIndex slot_index,
@@ -81,10 +87,12 @@ struct alignas(128) SlotHeader {
   // it had abandoned before it acquired this one, and that number after it abandoned this one.
   Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
   Shared<std::uint32_t> consumer_epoch;  // That number when the consumer was created.
-  // The consumer that has abandoned it held other frames, or had just abandoned some.
-  Shared<std::uint8_t> is_in_batch;
+  // At the delivery's end, the other frames that its consumer held or had just abandoned.
+  Shared<std::uint8_t> other_frame_count;
   Shared<std::uint8_t> ambiguous_loss_count;  // See StoredSlot. Sealing resets it.
-  Shared<std::uint64_t> worker_identity;      // See read_process_identity. Each offer resets it.
+  // The part of acquisition_epoch since the process last replaced all its consumers. It saturates.
+  Shared<std::uint16_t> generation_abandonment_count;
+  Shared<std::uint64_t> worker_identity;  // See read_process_identity. Each offer resets it.
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
   static std::uint64_t encode_field(std::uint64_t frame_checksum, SlotField field,

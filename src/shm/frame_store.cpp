@@ -108,7 +108,8 @@ class FrameStore::Implementation {
     slot.acquisition_epoch.store(0);
     slot.abandonment_epoch.store(0);
     slot.consumer_epoch.store(0);
-    slot.is_in_batch.store(0);
+    slot.other_frame_count.store(0);
+    slot.generation_abandonment_count.store(0);
     slot.worker_identity.store(0);
     slot.offer_sequence.store(++offer_sequence_);
     slot.offer_token.store(process_token_);
@@ -178,6 +179,12 @@ class FrameStore::Implementation {
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
       while (const auto survival = loss_observer_.take_survival(index)) {
         events.push_back({SlotEvent::Kind::kWorkerSurvived, index, {}, *survival});
+      }
+      const auto has_consumer = [&](std::uint32_t process_id) {
+        return file.is_locked_elsewhere(get_consumer_lock_offset(process_id));
+      };
+      if (loss_observer_.take_stop(index, has_consumer)) {
+        events.push_back({SlotEvent::Kind::kWorkerStopped, index});
       }
     }
     // A worker may have exited after it cleared the signal and before it acquired the slot.

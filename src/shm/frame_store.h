@@ -29,6 +29,7 @@ struct SlotEvent {
     kReleased,
     kWorkerLost,
     kWorkerSurvived,
+    kWorkerStopped,
   };
   Kind kind{};
   SlotIndex slot_index = 0;
@@ -44,6 +45,8 @@ struct SlotEvent {
         return receiver.record_worker_loss(slot_index, loss);
       case Kind::kWorkerSurvived:
         return receiver.record_worker_survival(slot_index, survival);
+      case Kind::kWorkerStopped:
+        return receiver.record_worker_stop(slot_index);
     }
   }
 };

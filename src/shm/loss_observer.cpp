@@ -52,13 +52,19 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
   }
   record.lost_delivery_count = slot.load_delivery_count();
   if (const std::uint32_t epoch = slot.abandonment_epoch.load()) {
-    // A process that stops its consumers creates no new one first.
-    if (!was_inherited)
-      loss.follows_loss &= slot.consumer_epoch.load() < slot.acquisition_epoch.load();
-    loss.is_repeat =
-        !record.abandonments.empty() && record.abandonments.back().precedes_delivery(slot);
+    const auto previous = std::find_if(
+        record.abandonments.rbegin(), record.abandonments.rend(),
+        [&](const Abandonment& abandonment) { return abandonment.process_id == process_id; });
+    if (previous != record.abandonments.rend()) {
+      const std::uint32_t count = slot.generation_abandonment_count.load();
+      loss.is_repeat = previous == record.abandonments.rbegin() &&
+                       slot.acquisition_epoch.load() - count < previous->epoch;
+      // A process that has replaced all its consumers since it abandoned this frame is not
+      // stopping. One new consumer is no evidence: a supervisor may not have noticed the error yet.
+      if (count == 0 && !was_inherited) loss.follows_loss = false;
+    }
     record.abandonments.push_back(
-        {process_id, epoch, record.lost_delivery_count, slot.is_in_batch.load() != 0});
+        {process_id, epoch, record.lost_delivery_count, slot.other_frame_count.load() != 0});
   }
   const std::uint8_t lost_count = slot.load_field(SlotField::kLostWorkerCount);
   if (has_overlapped_loss || loss != WorkerLoss{}) {
@@ -66,16 +72,31 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
   } else if (lost_count < record.lost_delivery_count) {
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
+  record.awaits_stop = loss.is_repeat;
+  loss.is_prefetching =
+      !other_frame_counts_.empty() && std::ranges::all_of(other_frame_counts_, [&](auto count) {
+        return count > 0 && count == other_frame_counts_.front();
+      });
   return loss;
 }
 
 void LossObserver::record_release(SlotIndex slot_index) {
+  other_frame_counts_.push_back(slots_[slot_index].other_frame_count.load());
+  if (other_frame_counts_.size() > kReleaseHistorySize) other_frame_counts_.pop_front();
   for (SlotRecord& record : records_) {
     for (Abandonment& abandonment : record.abandonments) {
       abandonment.has_other_consumer_continued |=
           !abandonment.is_reported && abandonment.precedes_delivery(slots_[slot_index]);
     }
   }
+}
+
+bool LossObserver::take_stop(SlotIndex slot_index,
+                             const std::function<bool(std::uint32_t)>& has_consumer) {
+  SlotRecord& record = records_[slot_index];
+  if (!record.awaits_stop || has_consumer(record.abandonments.back().process_id)) return false;
+  record.awaits_stop = false;
+  return true;
 }
 
 std::optional<WorkerSurvival> LossObserver::take_survival(SlotIndex slot_index) {
@@ -93,8 +114,10 @@ std::optional<WorkerSurvival> LossObserver::take_survival(SlotIndex slot_index) 
         token.get_delivery_count() == abandonment.delivery_count) {
       abandonment.has_other_consumer_continued = false;
       survival.is_own_error = (token.word & DeliveryToken::kOwnErrorFlag) != 0;
+      survival.is_of_batch = (token.word & DeliveryToken::kBatchFlag) != 0;
     } else if (ends_threads && abandonment.has_other_consumer_continued) {
       survival.is_own_error = !abandonment.is_in_batch;
+      survival.is_of_batch = abandonment.is_in_batch;
     } else {
       continue;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <vector>
 
 #include "protocol/worker_loss.h"
@@ -23,11 +24,17 @@ class LossObserver {
   void record_release(SlotIndex slot_index);
   // Returns a value, once, for each recorded loss that a worker has survived.
   std::optional<WorkerSurvival> take_survival(SlotIndex slot_index);
+  // Returns true, once, if the latest loss was a repeat, and its process has no consumer any
+  // longer.
+  bool take_stop(SlotIndex slot_index, const std::function<bool(std::uint32_t)>& has_consumer);
   void clear_slot(SlotIndex slot_index) { records_[slot_index] = {}; }
 
  private:
   // Far more than the processes that can lose a frame while one other process exits.
   static constexpr std::size_t kMaxProcessCount = 1024;
+
+  // So many equal values of SlotHeader::other_frame_count in a row are rare in a pool of tasks.
+  static constexpr std::size_t kReleaseHistorySize = 8;
 
   struct Abandonment {
     std::uint32_t process_id = 0;
@@ -44,13 +51,15 @@ class LossObserver {
     // WorkerLoss::follows_loss of the current delivery, from its process's first loss during it.
     std::optional<bool> follows_loss;
     bool is_inherited = false;
+    bool awaits_stop = false;
     std::uint8_t lost_delivery_count = 0;   // The slot's delivery count at the latest loss.
     std::vector<Abandonment> abandonments;  // The total delivery limit bounds them.
   };
 
   std::span<SlotHeader> slots_;
   std::vector<SlotRecord> records_;
-  std::deque<std::uint32_t> process_ids_;  // Those that may have had a loss, the latest last.
+  std::deque<std::uint8_t> other_frame_counts_;  // Of the latest releases.
+  std::deque<std::uint32_t> process_ids_;        // Those that may have had a loss, the latest last.
 };
 
 }  // namespace tfb

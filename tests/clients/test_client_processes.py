@@ -1,5 +1,6 @@
 """Python clients that fork, get signals or outlive their buffer, and replays that meet them."""
 
+import _thread
 import contextlib
 import fcntl
 import inspect
@@ -11,6 +12,7 @@ import signal
 import subprocess
 import sys
 import time
+from operator import call, methodcaller
 from pathlib import Path
 
 import pytest
@@ -234,6 +236,14 @@ def test_manual_enter_keeps_a_frame_whose_members_a_debugger_has_listed(director
     frame.__enter__()
     del members
     assert frame._lease.pointer
+
+
+def test_native_code_without_a_python_caller_ends_a_block(directory, start_replay):
+    replay = start_replay("--frame-count", 1)
+    frame = tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S)
+    calls = [methodcaller("__enter__"), methodcaller("__exit__", None, None, None)]
+    _thread.start_new_thread(list, (map(call, calls, [frame, frame]),))
+    assert finish_command(replay)[0] == 0
 
 
 def test_exit_stack_releases_a_frame_only_at_its_end(directory, start_replay):

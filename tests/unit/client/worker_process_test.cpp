@@ -1,4 +1,5 @@
 // What the receiver learns about the process that holds a slot.
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 
 #include <thread>
@@ -106,13 +107,14 @@ TEST_F(FrameBufferTest, FrameThatIsAcquiredAfterAnAbandonmentAndBeforeThePollDoe
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
 }
 
-TEST_F(FrameBufferTest, SurvivalOfABatchShowsNoOwnError) {
+TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
   for (auto& frame : frames) frame.reset();
   ASSERT_EQ(store->poll_events().size(), 2);
   EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0), make_survival(1)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.is_of_batch = true}),
+                                                make_survival(1, {.is_of_batch = true})));
 }
 
 TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame) {
@@ -136,12 +138,41 @@ TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveral
               ElementsAre(make_loss(0), make_loss(1, {.follows_loss = true})));
 }
 
-TEST_F(FrameBufferTest, AbandonmentFollowsNoLossFromBeforeItsConsumer) {
-  for (SlotIndex index = 0; index < 2; ++index) {
-    offer_frame(index, index);
+// As a supervisor does that restarts its loops on a thread pool.
+TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfAllConsumersClosedAfterSeveralAbandonments) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
+  ASSERT_TRUE(consumer->acquire_frame(0s));
+  consumer.emplace(directory.get_path());
+  EXPECT_THAT(store->poll_events(),
+              ElementsAre(make_loss(0), make_loss(1, {.follows_loss = true})));
+}
+
+// An expected failure. A thread that is cancelled after another's error, and creates its next
+// consumer itself while others are open, makes the same calls as one that has handled its own
+// error.
+TEST_F(FrameBufferTest, KnownIssueCancelledThreadThatCreatesAConsumerShowsASurvival) {
+  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
+  std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
+  ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s));
+  const FrameConsumer next_consumer(directory.get_path());
+  const auto events = store->poll_events();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(events, testing::Not(testing::Contains(make_survival(1, kOwnError)))), "events");
+}
+
+TEST_F(FrameBufferTest, RepeatedAbandonmentFollowsNoLossIfTheProcessHasReplacedAllConsumers) {
+  const auto abandon_frame = [&](SlotIndex index) {
+    store->offer_slot(index, false);
     std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
-    EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(index)));
-  }
+    return store->poll_events().at(0).loss.follows_loss;
+  };
+  for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
+  EXPECT_FALSE(abandon_frame(0));
+  EXPECT_TRUE(abandon_frame(0));
+  consumer.reset();
+  EXPECT_TRUE(abandon_frame(1));
+  EXPECT_FALSE(abandon_frame(0));
 }
 
 TEST_F(FrameBufferTest, OnlyAnOlderConsumerShowsThatRepeatedAbandonmentsEndedOnlyTheirThreads) {
@@ -169,6 +200,18 @@ TEST_F(FrameBufferTest, OnlyAnOlderConsumerShowsThatRepeatedAbandonmentsEndedOnl
               ElementsAre(SlotEvent{SlotEvent::Kind::kReleased, 1},
                           make_survival(0, {.loss_age = 1, .is_own_error = true}),
                           make_survival(0, kOwnError)));
+}
+
+TEST_F(FrameBufferTest, StopFollowsARepeatOnceItsProcessHasNoConsumer) {
+  seal_frame(0, 10);
+  ASSERT_FALSE(consumer->acquire_frame(0s));
+  for (int count = 0; count < 2; ++count) {
+    store->offer_slot(0, false);
+    std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
+    EXPECT_THAT(store->poll_events(), testing::SizeIs(1));
+  }
+  consumer.reset();
+  EXPECT_THAT(store->poll_events(), ElementsAre(SlotEvent{SlotEvent::Kind::kWorkerStopped, 0}));
 }
 
 TEST_F(FrameBufferTest, RestartedReceiverKnowsThatAProcessMayBeExiting) {

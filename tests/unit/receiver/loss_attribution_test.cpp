@@ -42,7 +42,9 @@ struct FarmOptions {
   std::size_t min_batch_size = 1;
   std::size_t max_batch_size = 1;
   Duration max_pause{};
-  bool is_prefetching = false;  // A thread processes only the first frame of its batch.
+  bool is_prefetching = false;    // A thread processes only the first frame of its batch.
+  bool has_memory_limit = false;  // No frame is corrupt, but two of those frames cause a crash.
+  bool has_consumer_per_batch = false;
   double capacity_hz = 2;
   Duration max_processing_time = 1s;
   Duration max_restart_time = 1s;     // Of a process.
@@ -96,7 +98,8 @@ class Farm : public StandaloneReceiver {
     std::vector<Thread> threads;  // Empty until start_time.
     TimePoint start_time{};
     TimePoint exit_time = kNever;
-    TimePoint restart_time = kNever;  // Of its threads.
+    TimePoint restart_time = kNever;     // Of its threads.
+    std::uint32_t generation_epoch = 0;  // When it last replaced all its consumers.
   };
 
   Duration draw_duration(Duration maximum) {
@@ -140,23 +143,31 @@ class Farm : public StandaloneReceiver {
     process = {.start_time = now_ + draw_duration(options_.max_restart_time)};
   }
 
-  void acquire_frames(const Process& process, Thread& thread) {
+  void acquire_frames(Process& process, Thread& thread) {
     const std::uint32_t epoch = abandonment_counts_[process.id];
     if (options_.style == ErrorStyle::kNewConsumer && !thread.abandoned_deliveries.empty()) {
       thread.consumer_epoch.reset();
       if (thread.abandoned_deliveries.size() > 1) thread.abandoned_deliveries.clear();
     }
+    if (std::ranges::none_of(process.threads,
+                             [](auto& t) { return t.consumer_epoch.has_value(); })) {
+      process.generation_epoch = epoch;
+    }
+    if (options_.has_consumer_per_batch && thread.batch.empty()) thread.consumer_epoch.reset();
     thread.consumer_epoch = thread.consumer_epoch.value_or(epoch);
+    const std::uint64_t batch_flag =
+        thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
     for (const auto& [token, acquisition_epoch] : std::exchange(thread.abandoned_deliveries, {})) {
       const std::uint64_t flag = epoch == acquisition_epoch + 1 ? DeliveryToken::kOwnErrorFlag : 0;
-      slots_[token.get_slot_index()].survived_delivery.store(token.word | flag);
+      slots_[token.get_slot_index()].survived_delivery.store(token.word | flag | batch_flag);
     }
     for (; !offers_.empty() && thread.batch.size() < options_.max_batch_size; offers_.pop_front()) {
       SlotHeader& slot = slots_[offers_.front()];
       slot.worker_process_id.store(process.id);
       slot.acquisition_epoch.store(epoch);
       slot.consumer_epoch.store(*thread.consumer_epoch);
-      slot.is_in_batch.store(0);
+      slot.generation_abandonment_count.store(epoch - process.generation_epoch);
+      slot.other_frame_count.store(0);
       slot.abandonment_epoch.store(0);
       slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
       max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
@@ -171,13 +182,21 @@ class Farm : public StandaloneReceiver {
   }
 
   bool is_corrupt(SlotIndex index) const {
-    return corrupt_frames_.contains(slots_[index].frame_id.load());
+    const auto is_listed = [&](SlotIndex slot_index) {
+      return (acquired_slot_mask_ & get_slot_bit(slot_index)) != 0 &&
+             corrupt_frames_.contains(slots_[slot_index].frame_id.load());
+    };
+    if (!is_listed(index) || !options_.has_memory_limit) return is_listed(index);
+    for (SlotIndex other = 0; other < slots_.size(); ++other) {
+      if (other != index && is_listed(other)) return true;
+    }
+    return false;
   }
 
   void finish_batch(Process& process, Thread& thread) {
     if (options_.is_prefetching && !is_corrupt(thread.batch.front())) {
       thread.finish_time.reset();
-      release_frame(thread.batch.front());
+      release_frame(thread.batch.front(), thread.batch.size() - 1);
       thread.batch.erase(thread.batch.begin());
       return;
     }
@@ -190,13 +209,14 @@ class Farm : public StandaloneReceiver {
       if (has_error && (is_corrupt(index) || options_.style != ErrorStyle::kAbandonFrame)) {
         abandon_frame(thread, index);
       } else {
-        release_frame(index);
+        release_frame(index, thread.batch.end() - std::ranges::find(thread.batch, index) - 1);
       }
     }
     thread.batch.clear();
   }
 
-  void release_frame(SlotIndex index) {
+  void release_frame(SlotIndex index, std::size_t other_frame_count) {
+    slots_[index].other_frame_count.store(other_frame_count);
     acquired_slot_mask_ &= ~get_slot_bit(index);
     observer_.record_release(index);
     get_receiver().release_slot(index);
@@ -243,7 +263,7 @@ class Farm : public StandaloneReceiver {
   void abandon_frame(Thread& thread, SlotIndex index) {
     SlotHeader& slot = slots_[index];
     slot.abandonment_epoch.store(++abandonment_counts_[slot.worker_process_id.load()]);
-    slot.is_in_batch.store(thread.batch.size() > 1);
+    slot.other_frame_count.store(thread.batch.size() - 1);
     thread.abandoned_deliveries.emplace_back(
         DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()),
         slot.acquisition_epoch.load());
@@ -276,6 +296,13 @@ class Farm : public StandaloneReceiver {
       while (const auto survival = observer_.take_survival(index)) {
         get_receiver().record_worker_survival(index, *survival);
       }
+      const auto has_consumer = [&](std::uint32_t id) {
+        const auto process = std::ranges::find(processes_, id, &Process::id);
+        return process != processes_.end() && std::ranges::any_of(process->threads, [](auto& t) {
+                 return t.consumer_epoch.has_value();
+               });
+      };
+      if (observer_.take_stop(index, has_consumer)) get_receiver().record_worker_stop(index);
     }
   }
 
@@ -477,6 +504,14 @@ TEST(LossAttribution, KnownIssueNewFramesWaitIfAllThreadsRestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_blocked_duration, 0s), "max_blocked_duration");
 }
 
+TEST(LossAttribution, CorruptFrameEndsMaxDeliveryCountThreadsOfAnIdleWorker) {
+  std::mt19937 random(1);
+  Farm farm({.style = ErrorStyle::kEndThread, .thread_count = 4, .frame_period = 30s}, {1}, random);
+  farm.run_until_finished();
+  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(1));
+  EXPECT_EQ(farm.max_delivery_count, 3);
+}
+
 TEST(LossAttribution, TwoCorruptFramesEndMaxDeliveryCountThreadsEach) {
   EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 12, 2).max_delivery_count, 3);
 }
@@ -493,6 +528,20 @@ TEST(LossAttribution, HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly) {
       std::mt19937 random(seed);
       const auto corrupt_frames = draw_corrupt_frames(random);
       Farm farm({.style = style, .thread_count = 4}, corrupt_frames, random);
+      farm.run_until_finished();
+      EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(LossAttribution, HealthyFrameDoesNotFailIfItsCancelledConsumerIsNewerThanTheError) {
+  for (const ErrorStyle style :
+       {ErrorStyle::kUnwind, ErrorStyle::kStopFlag, ErrorStyle::kRestartThreads}) {
+    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+      std::mt19937 random(seed);
+      const auto corrupt_frames = draw_corrupt_frames(random);
+      Farm farm({.style = style, .thread_count = 4, .has_consumer_per_batch = true}, corrupt_frames,
+                random);
       farm.run_until_finished();
       EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
     }
@@ -519,20 +568,15 @@ TEST(LossAttribution, OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame) {
   }
 }
 
-TEST(LossAttribution, NoNewFrameWaitsForOneCorruptFrame) {
-  for (const ErrorStyle style : {ErrorStyle::kCrash, ErrorStyle::kUnwind, ErrorStyle::kAbandonBatch,
-                                 ErrorStyle::kNewConsumer, ErrorStyle::kRestartThreads}) {
-    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
-      std::mt19937 random(seed);
-      Farm farm({.style = style,
-                 .thread_count = 1 + random() % 4,
-                 .max_batch_size = 1 + random() % 3,
-                 .batch_timeout = 300ms},
-                {10}, random);
-      farm.run_until_finished();
-      EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
-      EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
-    }
+TEST(LossAttribution, FramesThatCrashAWorkerOnlyTogetherDoNotFail) {
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm({.thread_count = seed % 2 == 0 ? 4U : 1U,
+               .max_batch_size = seed % 2 == 0 ? 1U : 3U,
+               .has_memory_limit = true},
+              draw_corrupt_frames(random), random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::IsEmpty()) << "seed=" << seed;
   }
 }
 

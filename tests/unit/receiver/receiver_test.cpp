@@ -403,9 +403,19 @@ TEST_F(ReceiverTest, FrameThatThreadsAbandonInTurnWaitsUntilTheirProcessIsGone) 
   abandon_in_turn(3);
   EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
   EXPECT_EQ(output_.redelivery_marks.size(), 3);
-  receiver_->set_worker_status({.is_absent = true});
-  receiver_->advance_time(now_);
+  receiver_->record_worker_stop(0);
+  receiver_->advance_time(now_ += 1h);
   EXPECT_EQ(output_.redelivery_marks.size(), 4);
+}
+
+TEST_F(ReceiverTest, SingleEarlierOwnLossDoesNotMakeACancellationCount) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  for (int index = 0; index < 3; ++index) {
+    receiver_->record_worker_loss(0, {.follows_loss = index > 0});
+    lose_worker({});
+  }
+  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
 }
 
 // An expected failure. These are also the events of a corrupt frame that ends its threads.
@@ -414,9 +424,6 @@ TEST_F(ReceiverTest, KnownIssueFrameFailsIfItsStoppingProcessOutlivesTheWorkerTi
   receive_view(1, {{kKey, {}, true}});
   abandon_in_turn(3);
   receiver_->advance_time(now_ += 1h);
-  ASSERT_EQ(output_.redelivery_marks.size(), 4);
-  receiver_->record_worker_loss(0, {.follows_loss = true, .is_repeat = true});
-  receiver_->advance_time(now_);
   const auto& exhausted_frames = output_.report.workers.exhausted_frames;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exhausted_frames, IsEmpty()), "exhausted_frames");
 }
