@@ -241,8 +241,9 @@ TEST_F(PieceBufferTest, NoDescriptorLeaksWhileTheProducerIsKilledRepeatedly) {
     for (std::size_t count = 0; count <= 10 + round; std::this_thread::yield())
       count += finish_pieces();
   }
-  finish_pieces();
+  // This completes a publication that the last kill interrupted after its commit point.
   producer.emplace(directory.get_path());
+  finish_pieces();
   poll_events();
   EXPECT_THAT(producer->get_held_pieces(), IsEmpty());
   EXPECT_EQ(store->get_invalid_descriptor_count(), 0);
