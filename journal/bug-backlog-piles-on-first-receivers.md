@@ -21,6 +21,9 @@ retry does not wait.
 **Rejected:** Waiting for the farm would add up to 1 s to the outage, and drop frames. Making the first receivers repay their lead only moves the
 deviation to the windows that begin after the backlog.
 
+**Failed attempt:** The pacing first applied also with no trusted receiver. Each paced frame then began the wait for credit again, and the
+highest latency of simulator seed 381 rose from 0.42 to 0.97 s.
+
 **Cost:** After such an outage, the backlog's younger frames are saved later, though at a lower age than its oldest.
 
 **Open:** If the backlog is at the drop age, its oldest frames go to whichever receivers are connected, also if that is one. The only

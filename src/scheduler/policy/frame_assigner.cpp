@@ -296,7 +296,7 @@ void FrameAssigner::assign_saved_frame(FrameKey key, const FrameRecord& record, 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {
   const bool is_wait_over = is_credit_wait_over(wait, now);
   if ((!has_credit() && !is_wait_over) || now >= context_.get_drop_time(key)) return;
-  if (has_credit() && must_await_receivers(key, now)) {
+  if (parts_.turns.get_trusted_count() > 0 && must_await_receivers(key, now)) {
     window_full_time_ = now;
     return extender_.end_turn();
   }

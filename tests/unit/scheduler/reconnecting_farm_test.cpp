@@ -59,6 +59,18 @@ TEST_F(ReconnectingFarmTest, KnownIssueFirstReceiversTakeTheFramesThatCannotWait
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(assignment_count, max_excess_count), "assignment_count");
 }
 
+TEST_F(ReconnectingFarmTest, FramesForSuspectsWaitForCreditOnlyOnce) {
+  start_term(2s);
+  for (const ReceiverId id : {ReceiverId{0}, ReceiverId{1}}) {
+    silent_receivers_.insert(id);
+    farm_.record_probe(id, now_);
+  }
+  advance_by(100ms);
+  publish_backlog(3 * kFramePeriod);
+  advance_by(timing_.credit_wait + 10ms);
+  EXPECT_EQ(list_commands<AssignFrame>().size(), 3);
+}
+
 TEST_F(ReconnectingFarmTest, ShortFailoverDelaysNoBacklogForLong) {
   start_term(50ms);
   publish_backlog(1s);
