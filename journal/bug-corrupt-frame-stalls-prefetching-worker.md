@@ -19,4 +19,5 @@ are still drained for an isolation. So a small farm drops more than in 0.2.0, wh
 [Elimination for all](bug-elimination-fails-healthy-frames.md) narrowed that gap, and was undone.
 
 **Tests:** `OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame`.
-`KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker` is an expected failure.
+`KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker`, `KnownIssueOneCorruptFrameStallsAWorkerThatTakesOnlyPairs` and
+`KnownIssueFramesThatCrashAPrefetchingWorkerOnlyTogetherFail` are expected failures.

@@ -599,6 +599,35 @@ TEST(LossAttribution, KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm.dropped_frame_count, 0), "dropped_frame_count");
 }
 
+// An expected failure. The isolation waits for a frame that its worker keeps until it gets another.
+TEST(LossAttribution, KnownIssueOneCorruptFrameStallsAWorkerThatTakesOnlyPairs) {
+  FarmOptions options = kPrefetchingFarm;
+  options.is_prefetching = false;
+  std::size_t dropped_frame_count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm(options, {10}, random);
+    farm.run_until_finished();
+    EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
+    dropped_frame_count += farm.dropped_frame_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_frame_count, 0), "dropped_frame_count");
+}
+
+// An expected failure. Such a worker gets no frame alone, and the other frame's release counts.
+TEST(LossAttribution, KnownIssueFramesThatCrashAPrefetchingWorkerOnlyTogetherFail) {
+  FarmOptions options = kPrefetchingFarm;
+  options.has_memory_limit = true;
+  std::size_t failure_count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    Farm farm(options, draw_corrupt_frames(random), random);
+    farm.run_until_finished();
+    failure_count += farm.failed_frames.size();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 // An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no
 // order of deliveries can identify it.
 TEST(LossAttribution, KnownIssueHealthyFrameAmongOnlyCorruptOnesFailsWithFullBatches) {
