@@ -15,6 +15,10 @@ time that is certain.
 The range replaces the flag for a stray id, follows sparse ids, and gives an open start its first frame. A status without the answer
 is no evidence. A piece from before a reboot had the time of the boot, which can follow the stop; it now precedes everything.
 
+The sender first answered each batch at once. An independent tester, a model, paused the senders for minutes: they answered old batches
+from their sockets, and the end was up to 77 s late. The batch's timestamp cannot show that, because it wraps after 6.5 s. A sender now
+keeps the earliest time of the stop, and answers once that has stood for 0.3 s. `run start` waits for the answers of senders that are up.
+
 **What remains:** Frames whose time no node has count as before the stop, so that none is hidden. These are the pieces that a sender
 expired before it restarted, the overflows beyond `max_piece_count`, the pieces from before a reboot, and those before a restart of
 every replica. The monotonic clocks do not survive a reboot, and wall clocks may differ by any amount, so the last two cannot be

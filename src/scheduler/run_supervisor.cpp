@@ -195,6 +195,16 @@ bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint
   if (const auto* stop = std::get_if<StopRunRequest>(&command.request)) {
     return must_defer_stop(*stop, now);
   }
+  // The next run would make a provisional end final just before returned senders can raise it.
+  if (std::holds_alternative<StartRunRequest>(command.request) && !state_.run.is_active() &&
+      !state_.provisional_runs.empty()) {
+    confirm_provisional_end(now);
+    return !state_.provisional_runs.empty() &&
+           std::ranges::any_of(state_.run.senders, [&](SenderId id) {
+             return farm_.get_sender_liveness(id, now) == Liveness::kUp &&
+                    !tracker_.get_readout(id).stop_report;
+           });
+  }
   const auto* continuation = std::get_if<ContinueRunRequest>(&command.request);
   if (continuation == nullptr) return false;
   const auto has_backlog = [&](SenderId id) {

@@ -37,7 +37,7 @@ class Sender::Implementation {
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
     batch_time_ = now;
-    provisional_stop_age_ = batch.provisional_stop_age;
+    update_stop_time(batch.provisional_stop_age, now);
     status_delay_ = std::chrono::milliseconds(batch.status_delay_ms);
     answer_time_ = std::min(answer_time_, now + status_delay_);
     if (is_new_replica || batch.term != term_ || batch.report_gap_count != report_gap_count_) {
@@ -132,6 +132,18 @@ class Sender::Implementation {
     if (is_registered() && !is_superseded_) table_.apply_event(event, now);
   }
 
+  // A batch that has waited in a socket gives too late a time. While such a backlog is being read,
+  // the time keeps moving back.
+  void update_stop_time(std::optional<std::chrono::microseconds> age, TimePoint now) {
+    const RunId run_id = table_.get_run().run_id;
+    if (std::exchange(stopped_run_id_, run_id) != run_id || !age) stop_time_ = kNever;
+    if (!age) return;
+    const TimePoint time = now - std::clamp(*age, 0us, to_microseconds(now - kLongAgo));
+    if (time + options_.timing.batch_period >= stop_time_) return;
+    stop_time_ = time;
+    stop_update_time_ = now;
+  }
+
   bool has_status_gap(TimePoint now) const {
     return now - status_time_ > options_.timing.get_sender_timeout() / 2;
   }
@@ -149,10 +161,8 @@ class Sender::Implementation {
     status.missing_piece_position =
         options_.release_on_saved ? UINT64_MAX : missing_piece_position_;
     table_.fill_status(status, scope, now);
-    if (provisional_stop_age_) {
-      const Duration age =
-          std::clamp(*provisional_stop_age_, 0us, to_microseconds(batch_time_ - kLongAgo));
-      status.stop_report = table_.create_stop_report(batch_time_ - age);
+    if (stop_time_ != kNever && batch_time_ - stop_update_time_ >= options_.timing.drop_margin) {
+      status.stop_report = table_.create_stop_report(stop_time_);
     }
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
@@ -223,7 +233,9 @@ class Sender::Implementation {
   bool is_joining_run_ = false;  // A run is active, and waits for this registration.
   bool is_full_status_due_ = false;
   TimePoint batch_time_;
-  std::optional<std::chrono::microseconds> provisional_stop_age_;  // At batch_time_.
+  RunId stopped_run_id_ = 0;
+  TimePoint stop_time_ = kNever;  // Of stopped_run_id_, while its end is provisional.
+  TimePoint stop_update_time_;
   TimePoint answer_time_ = kNever;  // When the answer to the latest batch is due.
   TimePoint advance_time_ = kLongAgo;
   TimePoint expiry_start_time_ = kLongAgo;

@@ -156,6 +156,7 @@ class RunTest : public testing::Test {
   // Applies to each receiver's report.
   std::function<void(ReceiverReport&)> change_report_ = [](ReceiverReport&) {};
   bool is_reconstruction_stalled_ = false;
+  bool is_stop_report_delayed_ = false;
   RunId stamped_run_id_ = kRunId;
   FrameId next_frame_id_ = 0;
   FrameId id_step_ = 1;
@@ -238,7 +239,7 @@ class RunTest : public testing::Test {
       status.latest_piece = {frame_id, 0, to_microseconds(now_ - time)};
       status.skip_duration = to_microseconds(time - source.data_time);
     }
-    if (!get_state().provisional_runs.empty()) {
+    if (!get_state().provisional_runs.empty() && !is_stop_report_delayed_) {
       status.run_id = get_run().run_id;
       status.stop_report = {
           source.history.find_range(get_state().run_catalog, status.run_id, stop_time_)};

@@ -313,6 +313,21 @@ TEST_F(RunSeriesTest, OpenStartOfAProvisionalStopIsTheFirstFrameOfTheOutage) {
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 100);
 }
 
+TEST_F(ProvisionalEndTest, NextRunWaitsForTheReportsOfSendersThatHaveReturned) {
+  set_senders_up(false);
+  advance_by(1s);
+  stop_without_senders();
+  is_stop_report_delayed_ = true;
+  set_senders_up(true);
+  pause_detector(200ms);
+  const OperatorCommand start{"start", StartRunRequest{.allow_unready_receivers = true}};
+  EXPECT_EQ(submit_command(start).status, CommandStatus::kNotLeader);
+  is_stop_report_delayed_ = false;
+  return_senders();
+  EXPECT_EQ(get_run().end_frame_id, 200);
+  EXPECT_EQ(submit_command(start).status, CommandStatus::kDone);
+}
+
 TEST_F(ProvisionalEndTest, PlannedEndLimitsIt) {
   execute_request(StopRunRequest{149});
   set_senders_up(false);

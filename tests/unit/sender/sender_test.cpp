@@ -573,12 +573,18 @@ class ProvisionalStopTest : public SenderTest {
     }
   }
 
-  FrameId report_last_frame_id(TimePoint stop_time) {
-    advance_by(100ms);
+  void receive_stop_age(Duration age) {
     receive_message(DecisionBatch{.term = 1,
                                   .from_position = position_,
                                   .to_position = position_,
-                                  .provisional_stop_age = to_microseconds(now_ - stop_time)});
+                                  .provisional_stop_age = to_microseconds(age)});
+  }
+
+  FrameId report_last_frame_id(TimePoint stop_time) {
+    for (int count = 0; count < 10; ++count) {
+      advance_by(50ms);
+      receive_stop_age(now_ - stop_time);
+    }
     return output_.stop_report.value().frame_ids.value().last;
   }
 };
@@ -603,6 +609,19 @@ TEST_F(ProvisionalStopTest, RestartedSenderReportsTheReadoutsLastIdWhateverItHas
   start_sender({});
   stop_run();
   EXPECT_EQ(report_last_frame_id(now_), 2400);
+}
+
+TEST_F(ProvisionalStopTest, BatchesThatWaitedInTheSocketDoNotMoveTheStop) {
+  publish_frames({5, 6, 7});
+  const TimePoint stop_time = now_ - 5ms;
+  publish_frames({8, 9});
+  advance_by(30s);
+  stop_run();
+  for (Duration age = 0s; age < 30s; age += 50ms, now_ += 1ms) {
+    receive_stop_age(age);
+    ASSERT_FALSE(output_.stop_report);
+  }
+  EXPECT_EQ(report_last_frame_id(stop_time), 7);
 }
 
 TEST_F(ProvisionalStopTest, OlderPiecesInTheBufferDoNotHideTheExpiredOnes) {
