@@ -21,7 +21,7 @@ drops now name the receiver with the oldest attempt if the offered frames need a
 their measured rates. [The first version](bug-sender-overload-names-receivers.md) also named them for the senders' queues.
 
 **Peak rates that are too high.** They hide such an overload if the links become slow during the run, or allow a burst of much of a
-frame, and 37 to 79% of the drops still singled out senders. Now no sender stands out while there is an attempt for every link,
+frame, and 37 to 79% of the drops still singled out senders. Now no sender stands out while the offered rate would need an attempt for every link,
 unless half of the senders pass without a queue. If the receivers also get their assignments late, which no sender's queue
 explains, the drops name a receiver. A sender's missing pieces are weighted by time, because the first milestones are closer
 together, which hid that the others were quick.

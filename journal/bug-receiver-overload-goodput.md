@@ -15,13 +15,14 @@ both, four runs gave 97, 96, 96 and 92%, and the simulated links 99%.
 
 Peak rates that are too high, from bursts or from before a limit, also give a base duration that is too short. The window then had
 1.7 attempts per link, and left links idle. While those links [may be the limit](bug-drops-name-healthy-senders.md), it holds two per
-link, if they drain within half of the drop age. Three simulated limits that begin during the run went from 85, 86 and 65% to 98, 97
-and 91%.
+link, if they drain within half of the drop age. Three simulated limits that begin during the run went from 85, 86 and 65% to 99, 99
+and 93%.
 
 **Open.**
 
 - The last of those has 0.8 s per frame, which leaves no time for a second attempt per link.
-- On real links, one sender's send window can stay too small for seconds, and its pieces then hold up idle links.
+- On real links, one sender's send window can stay too small for seconds, and its pieces then hold up idle links. Six runs of the
+  tester's shape on busy cores gave 91 to 96%, and two before 88 and 90%.
 - With the limit from the start, four of ten simulated shapes, all with pieces of at most 1 MB, gave 87 to 94%.
 - Where one packet is a whole piece, and the queue holds two, every loss costs a retransmission timeout and shows no
   congestion. The goodput is then 54 to 70%. At 1.17 Mbit/s, control traffic also takes 6% of a link.

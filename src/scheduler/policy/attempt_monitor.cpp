@@ -512,9 +512,10 @@ void AttemptMonitor::check_link_occupancy(std::size_t link_count, TimePoint now)
   if (estimate.sample_count == 0) return;
   const double unqueued_share =
       std::max(kSlackShare, kLagMargin * estimate.wire_time_s / estimate.duration_s);
+  // The window leaves slow links idle, so the attempts that the offered rate would need count.
+  const double offered_count = estimate.open_count / admission_.get_carried_share();
   // A single link is a limit that all senders share.
-  const bool is_occupied = link_count > 1 &&
-                           estimate.open_count >= static_cast<double>(link_count) &&
+  const bool is_occupied = link_count > 1 && offered_count >= static_cast<double>(link_count) &&
                            !senders_.is_median_quicker(unqueued_share);
   const Duration drop_age = context_.timing.get_drop_age();
   if (now - std::exchange(occupancy_time_, now) > drop_age) occupancy_balance_ = {};
