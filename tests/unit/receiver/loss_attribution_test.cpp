@@ -548,6 +548,15 @@ TEST(LossAttribution, HealthyFrameDoesNotFailIfItsCancelledConsumerIsNewerThanTh
   }
 }
 
+TEST(LossAttribution, OneCorruptFrameDoesNotStallASaturatedPrefetchingWorker) {
+  std::mt19937 random(1);
+  Farm farm({.min_batch_size = 2, .max_batch_size = 2, .is_prefetching = true}, {10}, random);
+  farm.run_until_finished();
+  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10));
+  // New frames fill the 6 slots in 3 s.
+  EXPECT_LT(to_seconds(farm.blocked_duration), 3);
+}
+
 // One thread at 40% load, which acquires its next frame before it processes the current one.
 constexpr FarmOptions kPrefetchingFarm{.min_batch_size = 2,
                                        .max_batch_size = 2,
