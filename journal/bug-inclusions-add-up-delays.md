@@ -16,4 +16,4 @@ of a series have ascending ids. `KnownIssueExclusionJustAfterAnInclusionWaitsFor
 
 **Cost:** The runs between concurrent commands can be empty.
 
-**Test:** `RunBoundaryTest.ConcurrentInclusionsShareTheirDelay`.
+**Test:** `ConcurrentInclusionTest.CommandsShareTheirDelay`.

@@ -19,7 +19,8 @@ The sender first answered each batch at once. An independent tester, a model, pa
 from their sockets, and the end was up to 77 s late. The batch's timestamp cannot show that, because it wraps after 6.5 s. A sender now
 keeps the earliest time of the stop, and answers once that has stood for 0.3 s. `run start` waits for the answers of senders that are up.
 
-**What remains:** Frames whose time no node has count as before the stop, so that none is hidden. These are the pieces that a sender
+**What remains:** A sender's time of the stop is late by the shortest delay of a batch, and by up to one batch period.
+Frames whose time no node has count as before the stop, so that none is hidden. These are the pieces that a sender
 expired before it restarted, the overflows beyond `max_piece_count`, the pieces from before a reboot, and those before a restart of
 every replica. The monotonic clocks do not survive a reboot, and wall clocks may differ by any amount, so the last two cannot be
 ordered. The first two would need times in `sender.state` and in the overflow ranges, which was not attempted.

@@ -1,4 +1,6 @@
-"""A stop without the senders counts exactly the frames that were published before it."""
+"""A stop without the senders counts the frames that were published before it."""
+
+import time
 
 import pytest
 from operator_cluster import SENDERS
@@ -19,6 +21,7 @@ def test_provisional_end_omits_the_frames_after_the_stop(operator_cluster, saved
     publish_pieces(producers, range(5000 + saved_count, 5020))
     cluster.run_json("run", "stop", "--timeout", 12)
     cluster.wait_for_status(lambda status: status["run"]["state"] == "stopped")
+    time.sleep(2)  # The senders know the stop's time only to within a batch's delivery delay.
     publish_pieces(producers, range(5020, 5030))
     for name in SENDERS:
         cluster.start_node(name)

@@ -92,12 +92,17 @@ TEST_F(RunBoundaryTest, RunStopsIfANewLeaderHasVoidedDropsThatNoReadoutRepeats) 
   EXPECT_EQ(get_run().state, RunState::kStopped);
 }
 
-TEST_F(RunBoundaryTest, ConcurrentInclusionsShareTheirDelay) {
+// The time between the commands.
+class ConcurrentInclusionTest : public RunTest, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Intervals, ConcurrentInclusionTest, testing::Values(0ms, 100ms));
+
+TEST_P(ConcurrentInclusionTest, CommandsShareTheirDelay) {
   start_run(5);
   execute_request(ContinueRunRequest{kRunId, {}, {"2", "3", "4"}});
   advance_by(2s);
   for (const char* name : {"2", "3", "4"}) {
-    advance_by(100ms);
+    advance_by(GetParam());
     ASSERT_EQ(execute_request(ContinueRunRequest{kRunId, {}, {}, {name}}).status,
               CommandStatus::kDone);
     EXPECT_NEAR(get_run().first_frame_id, next_frame_id_ + 60, 1) << "name=" << name;
