@@ -23,6 +23,11 @@ first loan precedes the poll that frees the previous burst (`TakesNoBurstsOfAnAl
 then would give up P7 for the large one, so the small one still drops the frames of one overflow, which release 0.2.0 avoided.
 `tfb config check` warns of such a farm.
 
+**Open after that failed attempt.** A ring of loans, or one with a lap below 5 s plus twice the hold time, is never learned, and a
+restarted sender learns again. The original report, a ring that is counted in loans, is such a case. The other way round, a
+readout's own allocator that polls less often than every 5 s can be taken for a ring. The offsets cannot tell these apart; the
+readout would have to declare its ring.
+
 **Test.** `ring_monitor_test.cpp`; `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows` and
 `NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup`; `test_one_receiver_host.py`.
-`KnownIssueSmallRingIsUnknownInItsFirstLap` is an expected failure.
+The `KnownIssue` tests of `ring_monitor_test.cpp` are expected failures.

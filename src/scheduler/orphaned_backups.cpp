@@ -8,8 +8,11 @@ namespace {
 bool is_unrecorded(FrameKey key, LogPosition position, const ClusterState& state) {
   const DecisionLoss& loss = state.decision_loss;
   if (std::ranges::count(loss.lost_run_ids, key.run_id) > 0) return true;
-  if (loss.unrecorded_frames.find_outcome(key))
+  // Only a saved frame gets a backup, so its drop was decided after the loss of that save.
+  const std::optional<Outcome> outcome = state.history.find_outcome(key);
+  if (loss.unrecorded_frames.find_outcome(key) || (outcome && is_drop_reason(*outcome))) {
     return !loss.has_started_after(key.run_id, position);
+  }
   return state.run_catalog.has_started(key.run_id) && !state.is_frame_key_used(key);
 }
 

@@ -1,8 +1,11 @@
 """A forced recovery while every node that knows a saved frame is absent."""
 
+import time
+
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SENDERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_lost_decisions import NEW_RECEIVER, TIMEOUT_S, LossCluster
 
 import tfb
@@ -100,3 +103,31 @@ def test_late_receiver_delivers_no_frame_as_that_of_another_run(tmp_path, monkey
             cluster.deliver_frame(owner)
     finally:
         cluster.stop_cluster()
+
+
+@mark_known_issue("the state has no result of a released frame")
+def test_holder_deletes_the_backup_of_a_frame_released_before_a_recovery(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = LossCluster(tmp_path)
+    try:
+        cluster.start_without_new_receiver()
+        cluster.start_run_at_zero()
+        owner = cluster.save_frame()
+        cluster.kill_node(owner)
+        holder = wait_until(lambda: cluster.select_records("backup_saved"))[0]["receiver"]
+        cluster.kill_node(holder)
+        cluster.start_node(owner)
+        cluster.deliver_frame(owner)
+        assert cluster.wait_for_result() == "reconstructed"
+        cluster.stop_survivor()
+        cluster.force_recovery()
+        count = len(cluster.select_records("receiver_registered", receiver=holder))
+        cluster.start_node(holder)
+        wait_until(
+            lambda: len(cluster.select_records("receiver_registered", receiver=holder)) > count
+        )
+        time.sleep(2)
+        file_count = len(list(tmp_path.glob(f"**/{holder}/backups/*.tfb")))
+    finally:
+        cluster.stop_cluster()
+    check_known_issue(file_count, expected=0, defective=1)

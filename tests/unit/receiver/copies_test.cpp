@@ -1,5 +1,6 @@
 // What a receiver does with the copies of saved frames.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "receiver/orphan_loader.h"
@@ -53,6 +54,7 @@ class ReceiverCopiesTest : public testing::Test {
                                       .sender_count = 3,
                                       .process_token = kToken,
                                       .stored_slots = std::move(stored_slots),
+                                      .journal_memory = journal_memory_,
                                       .sender_names = {"c", "b", "a"}},
                       output_);
   }
@@ -89,6 +91,7 @@ class ReceiverCopiesTest : public testing::Test {
   TimePoint now_{1h};
   ReceiverView view_{.incarnation = Incarnation{1}, .process_token = kToken};
   CopyOutput output_;
+  Bytes journal_memory_;
   std::optional<Receiver> receiver_;
 };
 
@@ -144,6 +147,26 @@ TEST_F(ReceiverCopiesTest, OrphanedBackupThatCannotBeLoadedFreesItsSlotAndStays)
   receive_view({});
   EXPECT_EQ(output_.report.credit_limit, 1);
   EXPECT_EQ(output_.deletion_count, 0);
+}
+
+// An expected failure: the receiver's journal does not keep the conflict.
+TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedIfARestartPrecedesItsQuarantine) {
+  journal_memory_.resize(kReceiverJournalBytes);
+  const std::vector<StoredSlot> slots{{0, kKey, StoredSlotState::kSealed}};
+  start_receiver(slots);
+  receive_view({{.key = kKey, .is_saved = true}});
+  output_.offer_count = 0;
+  start_receiver(slots);
+  view_.gap_end_position = view_.position = 100;
+  view_.conflicting_frames = {kKey};
+  receive_view({});
+  ASSERT_EQ(output_.quarantine_count, 1);
+  ASSERT_EQ(output_.offer_count, 0);
+  start_receiver(slots);
+  view_.gap_end_position = 0;
+  view_.conflicting_frames.clear();
+  receive_view({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.offer_count, 0), "offer_count");
 }
 
 TEST_F(ReceiverCopiesTest, HolderServesTheReadableOneOfTwoListedFiles) {

@@ -1,9 +1,10 @@
 #include "scheduler/orphaned_backups.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 #include "scheduler/cluster_summary.h"
+#include "scheduler/restoration_plan.h"
 
 namespace tfb {
 namespace {
@@ -65,9 +66,29 @@ TEST_F(OrphanedBackupsTest, FrameBeyondThePresumedEndOfTheRunIsOrphaned) {
   EXPECT_TRUE(is_orphaned({kRunId, 3}));
 }
 
-TEST_F(OrphanedBackupsTest, ReconstructedOrDroppedFrameIsNotDeliveredAgain) {
+TEST_F(OrphanedBackupsTest, FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned) {
   apply_to_state(DropFrames{kRunId, {1, 1}, Outcome::kNoCredit});
+  EXPECT_TRUE(is_orphaned({kRunId, 1}));
+  attempt_ = AttemptId{state_.position};
   EXPECT_FALSE(is_orphaned({kRunId, 1}));
+}
+
+// An expected failure: the run has stopped before any node has shown that decisions are lost.
+TEST(OrphanedBackups, KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames) {
+  ClusterState state = make_running_cluster(1, {1});
+  Effects effects;
+  for (const RunState run_state : {RunState::kStopping, RunState::kStopped}) {
+    ASSERT_TRUE(apply_command(state, RunChanged{{kRunId, run_state, 0, 0}}, effects));
+  }
+  for (const Command& command :
+       plan_restoration(state, {.kept_position = state.position, .known_position = 100}, 0)) {
+    ASSERT_TRUE(apply_command(state, command, effects));
+  }
+  apply_command(state, RecordLostRun{kRunId, /*is_lost=*/true, 5}, effects);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.run.end_frame_id, 5), "end_frame_id");
+}
+
+TEST_F(OrphanedBackupsTest, ReconstructedFrameIsNotDeliveredAgain) {
   save_frame({kRunId, 2});
   EXPECT_FALSE(is_orphaned({kRunId, 2}));
   apply_to_state(ReleaseFrame{{kRunId, 2}, state_.receivers[0].incarnation});
@@ -97,9 +118,9 @@ TEST_F(OrphanedBackupsTest, FrameOfALostRunIsOrphanedUnlessItsRunIdWasUsedAgain)
 TEST_F(OrphanedBackupsTest, BackupThatMissedTwoRecoveriesIsOrphaned) {
   apply_to_state(RecordLoss{.min_position = 120, .known_position = 50});
   apply_to_state(SettleFrames{kRunId, {0, 5}});
-  apply_to_state(RunChanged{{.run_id = kRunId, .state = RunState::kStopping, .end_frame_id = 6}});
   apply_to_state(RecordLoss{.min_position = 200, .known_position = 150});
   EXPECT_TRUE(is_orphaned({kRunId, 3}));
+  apply_to_state(RunChanged{{.run_id = kRunId, .state = RunState::kStopping, .end_frame_id = 6}});
   EXPECT_TRUE(is_orphaned({kRunId, 6}));
 }
 
@@ -115,6 +136,8 @@ TEST_F(OrphanedBackupsTest, BackupWithAReusedRunIdIsOrphanedUnlessTheOtherRunHas
   EXPECT_FALSE(is_orphaned({run_id, 5}));
   apply_to_state(SettleFrames{run_id, {3, 3}});
   save_frame({run_id, 4});
+  apply_to_state(DropFrames{run_id, {6, 6}, Outcome::kNoCredit});
+  EXPECT_FALSE(is_orphaned({run_id, 6}));
   apply_to_state(RunChanged{{run_id, RunState::kStopping, 3, 5}});
   EXPECT_FALSE(is_orphaned({run_id, 3}));
   EXPECT_FALSE(is_orphaned({run_id, 4}));

@@ -1,0 +1,19 @@
+# A late holder kept the last copies of frames that a restored log had dropped
+
+**Found by:** an independent tester, a model.
+
+**How it showed:** All replicas were restored from copies during a run, and recovered by themselves, because no running node knew
+more. The log dropped the frames of the lost decisions as `missing_piece`. Their holders started later, never delivered two of
+them, and `drain --wait` called the holders empty.
+
+**Cause:** A backup was orphaned only if its frame had ended as `unknown`, or had no outcome.
+
+**Fix:** Only a saved frame gets a backup, so a file also overrules a drop in the same run, as a slot already did.
+
+**Cost:** A frame that the ledger has as dropped reaches a worker, marked as a possible redelivery.
+
+**Open:** The ledger keeps the drop, and a run that was stopped before the holders returned omits the frames. When it decided, the
+cluster could not be told from one that had stopped at the time of the copies. Raising the end of every stopped run would need
+each run's end in the state, and was not attempted. `KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames` is expected to fail.
+
+**Test:** `OrphanedBackupsTest.FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned`.
