@@ -8,11 +8,12 @@ or deleted their backups, and no loss was recorded.
 
 **Cause:** A position was the term and a count, so the new log seemed to have the node's position.
 
-**Fix:** Each leader starts its term's positions at a random offset below 2^35. A lost position then lies in a gap or
-ahead, which starts the restoration. It is still taken for the log's own if the new term has passed over it: with 1,500
-decisions a second, that has a chance of 1 in 6,000 after an hour of the node's absence. An id of the recovery in every
-journal, buffer and file name would be exact, but changes all those formats. A random term was rejected: positions would
-run ahead of the terms after a restoration, and later elections would leave no gap.
+**Fix:** A term's positions start at an offset that grows with the wall clock, faster than the decisions at 357 Hz. The
+lost positions then lie in a gap, which starts the restoration. After a wrap of the offset, with a clock that is behind,
+or after a much higher frame rate, they lie ahead instead, and are missed if the new term passes them before the node
+returns. The first fix used a random offset. A second tester, a model, then saw a late sender stop the new run in 5 of
+11 runs, because the restoration takes a higher position for a later one. An id of the recovery in every journal, buffer
+and file name would be exact, but changes all those formats.
 
 **Cost:** One field in the first entry of a term.
 

@@ -20,7 +20,7 @@ class LeaderTerm {
   // Begins the current term of `consensus`. `outage_start_time` is that of Leader.
   LeaderTerm(const ClusterState& committed_state, const FarmMonitor& farm,
              const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
-             TimePoint outage_start_time, TimePoint now);
+             TimePoint outage_start_time, TimePoint now, std::chrono::microseconds unix_time);
 
   void submit_command(std::uint64_t request_id, const OperatorCommand& command,
                       double frame_rate_hz, TimePoint now);

@@ -188,6 +188,7 @@ void Replica::transfer_leadership(TimePoint now) {
 
 void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   set_time(now);
+  unix_time_ = unix_time;
   consensus_.advance_time(now);
   committed_.advance_time(now);
   restorer_.advance_time(consensus_, now, unix_time);
@@ -251,7 +252,8 @@ bool Replica::update_term() {
     // Probes that the old leader committed just before it failed may never have been sent.
     farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
     farm_.begin_term(now_);
-    term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_);
+    term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
+                  unix_time_);
   }
   return term_.has_value();
 }

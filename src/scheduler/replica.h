@@ -36,7 +36,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void submit_command(std::uint64_t request_id, const OperatorCommand& command, TimePoint now);
   void transfer_leadership(TimePoint now);
 
-  // `unix_time` labels ledger records; only SaveHistory uses its intervals.
+  // `unix_time` labels ledger records and selects a term's first position; only SaveHistory uses
+  // its intervals.
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
 
@@ -105,6 +106,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   DecisionRestorer restorer_{get_state(), options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;
   std::map<ConnectionId, std::uint64_t> process_tokens_;
+  std::chrono::microseconds unix_time_{};  // At the latest advance_time.
   std::optional<LeaderTerm> term_;
   bool is_serving_ = false;
   bool is_starting_ = true;  // The nodes may still be connecting to this process.

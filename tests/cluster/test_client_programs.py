@@ -102,7 +102,8 @@ def test_example_releases_no_frame_whose_result_it_cannot_write(
     wait_until((tmp_path / "sender-1" / "producer.fifo").exists)
     read_output(start_program(TFB, "run", "start", "--wait"))
     assert reconstruction.wait(timeout=TIMEOUT_S) == 2
-    successor = start_program(PROGRAM_DIRECTORY / program_name, "receiver-0")
+    command = ("timeout", str(TIMEOUT_S), PROGRAM_DIRECTORY / program_name, "receiver-0")
+    successor = start_program(*command)
     assert successor.stdout.readline() == "run 1 frame 0 sum 0\n"
 
 

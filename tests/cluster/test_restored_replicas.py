@@ -55,9 +55,15 @@ def test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term(clust
     owner = cluster.save_frame()
     with tfb.FrameMonitor(cluster.get_data_directory(owner)) as monitor:
         assert monitor.sample_frame(TIMEOUT_S)
+    lost_term = cluster.select_records("leader_elected")[-1]["term"]
+    lost_position = cluster.select_records("frame_saved")[0]["attempt"]
     for name in RECEIVERS[:-1]:
         cluster.kill_node(name)
     cluster.restore_replicas()
+    cluster.restart_node(SENDERS[0])
+    # An election in the lost history may have given it a later term.
+    if cluster.select_records("leader_elected")[-1]["term"] >= lost_term:
+        assert cluster.select_records("sender_registered")[-1]["incarnation"] > lost_position
     for _ in range(30):  # More decisions than were lost.
         cluster.run_operator("drain", owner, "--force")
         cluster.run_operator("undrain", owner)

@@ -18,7 +18,7 @@ struct BeginTerm {
   std::uint64_t term = 0;
   ReplicaIndex replica_index = 0;
   std::uint64_t copy_token = 0;  // Random. It applies if the log has none yet.
-  // Random. Two logs that continue one copy have the same terms, but must not share positions.
+  // Two logs that continue one copy have the same terms. The later one must have higher positions.
   LogPosition position_offset = 0;
 };
 
