@@ -119,6 +119,10 @@ class Consensus::Implementation : public RaftTransport {
   std::uint64_t get_forced_recovery_term() const {
     return log_.get_metadata().forced_recovery.term;
   }
+  std::uint64_t get_recovery_term() const {
+    const std::vector<RecoveryEntry> recoveries = log_.get_committed_lineage().lineage.recoveries;
+    return recoveries.empty() ? 0 : std::max(recoveries.back().term, get_forced_recovery_term());
+  }
 
   std::optional<ReplicaIndex> get_leader_index() const {
     if (!raft_->is_leader()) return election_timer_.get_leader_index(get_term());
@@ -434,6 +438,8 @@ void Consensus::submit_entry(Bytes entry, TimePoint now) {
 void Consensus::transfer_leadership(TimePoint now) { implementation_->transfer_leadership(now); }
 bool Consensus::is_leader() const { return implementation_->is_leader(); }
 std::uint64_t Consensus::get_term() const { return implementation_->get_term(); }
+std::uint64_t Consensus::get_recovery_term() const { return implementation_->get_recovery_term(); }
+
 std::uint64_t Consensus::get_forced_recovery_term() const {
   return implementation_->get_forced_recovery_term();
 }

@@ -86,6 +86,7 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
   } else if (consensus.get_uncommitted_entry_count() == 0) {
     LossEvidence evidence = collect_evidence();
     evidence.journals = std::exchange(journals_, {});
+    evidence.recovery_term = consensus.get_recovery_term();
     evidence.sender_list = make_sender_list(options_);
     if (is_state_incomplete(consensus))
       evidence.forced_recovery_term = consensus.get_forced_recovery_term();

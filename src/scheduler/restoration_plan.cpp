@@ -45,17 +45,13 @@ class RestorationPlanner {
     for (const auto& [key, frame] : state_.frames) {
       owner_positions_[key] = frame.copies.slot_position;
     }
+    skip_lost_positions();
     read_receivers();
     read_journals();
     read_unreleased_frames();
   }
 
   std::vector<Command> create_commands(ReplicaIndex leader_index) {
-    const bool is_node_ahead = evidence_.known_position > state_.position;
-    const std::uint64_t term =
-        std::max(evidence_.forced_recovery_term,
-                 is_node_ahead ? (evidence_.known_position >> kTermPositionShift) + 1 : 0);
-    add_command(RecordLoss{.min_position = term << kTermPositionShift});
     if (evidence_.known_position != 0) {
       add_command(
           ConditionObserved{NodeRole::kScheduler, leader_index, NodeCondition::kDecisionsLost});
@@ -102,6 +98,15 @@ class RestorationPlanner {
   void add_command(const Command& command) {
     Effects effects;
     if (apply_command(state_, command, effects)) commands_.push_back(command);
+  }
+
+  void skip_lost_positions() {
+    const bool is_node_ahead = evidence_.known_position > state_.position;
+    const std::uint64_t term =
+        std::max(evidence_.forced_recovery_term,
+                 is_node_ahead ? (evidence_.known_position >> kTermPositionShift) + 1 : 0);
+    add_command(RecordLoss{.min_position = term << kTermPositionShift,
+                           .recovery_position = evidence_.recovery_term << kTermPositionShift});
   }
 
   void read_receivers() {
@@ -181,7 +186,8 @@ class RestorationPlanner {
     const auto* release = std::get_if<FrameReleased>(&event);
     const FrameRecord* frame = release != nullptr ? state_.find_frame(release->key) : nullptr;
     return frame == nullptr || !frame->is_saved ||
-           (frame->copies.save_position > position && !frame->copies.is_save_restored);
+           (frame->copies.save_position > loss.get_ordered_position(position) &&
+            !frame->copies.is_save_restored);
   }
 
   void read_decisions(const Decisions& decisions) {
@@ -509,7 +515,9 @@ class RestorationPlanner {
   void record_restored_start(RunId run_id) {
     const PositionGap* gap = state_.decision_loss.find_original_gap(replayed_position_);
     if (state_.run.run_id != run_id) return;
-    start_positions_.try_emplace(run_id, gap != nullptr ? gap->kept_position : 0);
+    const LogPosition position = state_.decision_loss.get_ordered_position(replayed_position_);
+    start_positions_.try_emplace(run_id,
+                                 gap != nullptr ? std::min(gap->kept_position, position) : 0);
   }
 
   // A run that the journals do not mention may have started after the recovery.

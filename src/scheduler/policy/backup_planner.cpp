@@ -21,9 +21,9 @@ constexpr int kMaxBackoffExponent = 5;
 
 // A file that is older than the frame's save belongs to it only if a recovery has restored that
 // save.
-bool may_be_backup_of_frame(const FrameRecord* frame, AttemptId attempt) {
+bool may_be_backup_of_frame(const FrameRecord* frame, LogPosition ordered_position) {
   return frame != nullptr &&
-         (frame->copies.save_position < to_integer(attempt) || frame->copies.is_save_restored);
+         (frame->copies.save_position < ordered_position || frame->copies.is_save_restored);
 }
 
 }  // namespace
@@ -60,7 +60,8 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
       }
       propose_command_(RecordLostRun{backup.key.run_id, /*is_lost=*/true, backup.key.frame_id + 1},
                        now);
-      if (may_be_backup_of_frame(state_.find_frame(backup.key), backup.attempt)) {
+      if (may_be_backup_of_frame(state_.find_frame(backup.key),
+                                 state_.decision_loss.get_ordered_position(position))) {
         propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
       }
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {

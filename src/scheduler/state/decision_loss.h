@@ -15,11 +15,16 @@ inline constexpr LogPosition kMaxPositionOffset = LogPosition{1} << (kTermPositi
 
 // Positions that this log has skipped. A node that knows one has acted on lost decisions.
 struct PositionGap {
+  static constexpr std::size_t kVersion2FieldCount = 5;
+
   LogPosition before = 0;  // The last position that the log has, or has restored.
   LogPosition last = 0;
   std::size_t receiver_count = 0;  // Registered before the gap.
   bool is_loss_recorded = false;
   LogPosition kept_position = 0;  // The value of `before` without any restoration.
+  // Of an earlier recovery, or 0. That recovery has lost the gap's decisions, although their
+  // positions are above those of this log's decisions since then.
+  LogPosition recovery_position = 0;
 };
 
 struct DecisionLoss {
@@ -34,14 +39,19 @@ struct DecisionLoss {
     const PositionGap* gap = find_original_gap(position);
     return gap != nullptr && position > gap->before ? gap : nullptr;
   }
+  // Only the result orders a lost `position` among those of this log.
+  LogPosition get_ordered_position(LogPosition position) const {
+    const PositionGap* gap = find_original_gap(position);
+    return gap != nullptr && gap->recovery_position != 0 ? gap->recovery_position : position;
+  }
   // True if the run began after `position`, so a run with its id at that position was another one.
   bool has_started_after(RunId run_id, LogPosition position) const {
     const auto start = run_start_positions.find(run_id);
-    return start != run_start_positions.end() && start->second > position;
+    return start != run_start_positions.end() && start->second > get_ordered_position(position);
   }
   // True if the run has gone on in this log since the lost decisions at `position`.
   bool has_saved_after(RunId run_id, LogPosition position) const {
-    return run_id == latest_save_run_id && latest_save_position > position;
+    return run_id == latest_save_run_id && latest_save_position > get_ordered_position(position);
   }
   // Between the two RecordLoss of one entry.
   bool is_restoring() const { return command_count % 2 == 1; }
@@ -89,6 +99,7 @@ struct RecordLoss {
   // Of the restored runs, as in DecisionLoss.
   std::map<RunId, LogPosition> run_start_positions;
   std::map<RunId, FrameId> presumed_ends;
+  LogPosition recovery_position = 0;  // The log's decisions since its latest recovery are above it.
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.

@@ -16,6 +16,9 @@ bool Transition::operator()(const RecordLoss& command) {
   ++loss.command_count;
   loss.command_position = state_.position + 1;
   for (PositionGap& gap : loss.gaps) {
+    if (gap.recovery_position == 0 && gap.kept_position >= command.recovery_position) {
+      gap.recovery_position = command.recovery_position;
+    }
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
   }

@@ -575,6 +575,19 @@ TEST_F(CopyPolicyTest, FileFromBeforeARecoveryIsNoBackupOfALaterFrameWithItsIds)
   EXPECT_THAT(list_holders(), IsEmpty());
 }
 
+TEST_F(CopyPolicyTest, FileWithAHigherLostPositionIsNoBackupOfAFrameSavedSinceTheRecovery) {
+  start_farm(2);
+  const LogPosition recovery_position = state_.position;
+  save_frames(1);
+  const AttemptId attempt{state_.position + 50};
+  ASSERT_TRUE(apply_to_state(
+      RecordLoss{.min_position = state_.position + 100, .recovery_position = recovery_position}));
+  ASSERT_TRUE(apply_to_state(RecordLoss{}));
+  planner_->handle_report(
+      {.receiver_id = ReceiverId{1}, .backups = {{kKey, attempt, SlotStatus::kComplete}}}, now_);
+  EXPECT_THAT(list_holders(), IsEmpty());
+}
+
 TEST_F(CopyPolicyTest, FileOfARestoredFrameCountsAfterASecondRecovery) {
   start_farm(2);
   const AttemptId attempt{state_.position + 1};

@@ -502,6 +502,36 @@ TEST(RestorationPlan, ALateJournalDoesNotEndARunThatHasSavedFramesSinceTheRecove
   }
 }
 
+// The lost log has reached term 20. The kept one has recovered by itself, in term 18.
+TEST(RestorationPlan, ALateNodeWithAHigherPositionChangesNoRunThatBeganAfterTheRecovery) {
+  for (const bool is_run_id_reused : {false, true}) {
+    DivergedLog log;
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      log.commit_command(RunChanged{{kRunId, state, 0, 0}});
+    }
+    log.kept = log.lost;
+    log.begin_journal_segment();
+    log.commit_command(BeginTerm{20});
+    const RunInfo run{kRunId + 1, RunState::kRunning, 0, {}, log.lost.run.senders};
+    log.commit_command(RunChanged{run});
+    log.assign_frame(0, 0);
+    log.save_frame(0);
+    log.add_receiver(0);
+    log.commit_command(RunChanged{{run.run_id, RunState::kStopping, 0, 1}});
+    log.add_running_sender();
+    log.apply_to_kept(BeginTerm{18});
+    if (is_run_id_reused) log.apply_to_kept(RunChanged{run});
+    log.evidence.forced_recovery_term = 0;
+    log.evidence.recovery_term = 18;
+    log.force_recovery();
+    EXPECT_EQ(log.kept.run.run_id, run.run_id);
+    EXPECT_EQ(log.kept.run.state, is_run_id_reused ? RunState::kRunning : RunState::kStopping);
+    EXPECT_EQ(log.kept.frames.empty(), is_run_id_reused);
+    EXPECT_EQ(log.kept.decision_loss.has_started_after(run.run_id, log.lost.position),
+              is_run_id_reused);
+  }
+}
+
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
   for (const bool has_start_in_journal : {true, false}) {
     DivergedLog log;
