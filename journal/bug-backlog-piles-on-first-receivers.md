@@ -27,6 +27,7 @@ highest latency of simulator seed 381 rose from 0.42 to 0.97 s.
 **Cost:** After such an outage, the backlog's younger frames are saved later, though at a lower age than its oldest.
 
 **Open:** If the backlog is at the drop age, its oldest frames go to whichever receivers are connected, also if that is one. The only
-other outcome for them is a drop, so this is not changed.
+other outcome for them is a drop, so this is not changed. The pacing also needs a new term, so by reading it does not cover a leader
+that keeps its term while it is cut off from all nodes. That case was not run.
 
 **Tests:** `tests/unit/scheduler/reconnecting_farm_test.cpp`. `KnownIssueFirstReceiversTakeTheFramesThatCannotWait` is an expected failure.

@@ -1,4 +1,4 @@
-# A saved stray id made a restored buffer report duplicates
+# A saved stray id made a restored buffer report duplicates (partly open)
 
 **Found by:** An independent tester, a model.
 
@@ -19,6 +19,9 @@ whose repeats then got `saved`. That remains only while a single frame has been 
 
 **Cost:** 16 comparisons for each release. The list lies in padding that 0.2.0 leaves zero, so the format version stays. It is
 no help after adjacent or 16 saved strays, for a copy that 0.2.0 wrote, or for the few descriptor counts that leave no padding.
+
+**Open:** The spacing of the keys is only a guess at whether a gap is that of strays or of a restore. A mark of the restore in the list would decide it,
+but a sender cannot see a restore that includes `sender.state`. `KnownIssueStraysAndTheGapOfARestoreAreConfused` is an expected failure.
 
 **Tests:** `test_sent_pieces_of_a_restored_buffer_are_no_duplicates` with a stray, `OnlySingleReleasedIdsAboveAPieceAreStrays`, and
 `BufferKeepsTheHighestReleasedKeysOfSavedPieces`.

@@ -192,6 +192,7 @@ def test_interrupted_loan_is_published_or_can_be_published_again(producer):
             producer.poll_events()
         if is_complete:
             break
+    assert is_complete
     assert point_index > 2
 
 

@@ -155,33 +155,46 @@ TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
   }
 }
 
-TEST(RestoredSenderTest, OnlySingleReleasedIdsAboveAPieceAreStrays) {
-  using Case = std::pair<std::vector<FrameId>, Outcome>;
+// Of a recovered piece of the saved frame 22, which has no payload checksum.
+Outcome get_recovered_outcome(const std::vector<FrameId>& released_ids) {
   constexpr FrameKey kPieceKey{1, 22};
-  for (const auto& [released_ids, expected] :
-       {Case{{21, 30}, Outcome::kSaved}, Case{{21, 5000, 9000}, Outcome::kSaved},
-        Case{{21, 22, 5000}, Outcome::kDuplicatePiece},
-        Case{{19, 30, 31}, Outcome::kDuplicatePiece}, Case{{30}, Outcome::kDuplicatePiece}}) {
-    SenderOptions options{.process_token = kToken, .may_have_lost_state = true};
-    for (const FrameId frame_id : released_ids) options.released_keys.push_back({1, frame_id});
-    RecordedOutput output;
-    Sender sender(options, output);
-    const TimePoint now{1h};
-    sender.add_piece({.handle = kHandle,
-                      .key = kPieceKey,
-                      .publish_time = now,
-                      .is_recovered = true,
-                      .is_checksum_missing = true},
-                     now);
-    SenderSnapshot snapshot{1,
-                            Incarnation{1},
-                            kToken,
-                            {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
-    snapshot.history.record_run(1, true);
-    snapshot.history.record_outcome(1, {0, kPieceKey.frame_id}, Outcome::kSaved);
-    ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
-    EXPECT_THAT(output.outcomes, ElementsAre(expected)) << released_ids.back();
-  }
+  SenderOptions options{.process_token = kToken, .may_have_lost_state = true};
+  for (const FrameId frame_id : released_ids) options.released_keys.push_back({1, frame_id});
+  RecordedOutput output;
+  Sender sender(options, output);
+  const TimePoint now{1h};
+  sender.add_piece({.handle = kHandle,
+                    .key = kPieceKey,
+                    .publish_time = now,
+                    .is_recovered = true,
+                    .is_checksum_missing = true},
+                   now);
+  SenderSnapshot snapshot{1,
+                          Incarnation{1},
+                          kToken,
+                          {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
+  snapshot.history.record_run(1, true);
+  snapshot.history.record_outcome(1, {0, kPieceKey.frame_id}, Outcome::kSaved);
+  EXPECT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
+  EXPECT_EQ(output.outcomes.size(), 1);
+  return output.outcomes.at(0);
+}
+
+TEST(RestoredSenderTest, OnlySingleReleasedIdsAboveAPieceAreStrays) {
+  EXPECT_EQ(get_recovered_outcome({21, 30}), Outcome::kSaved);
+  EXPECT_EQ(get_recovered_outcome({21, 5000, 9000}), Outcome::kSaved);
+  EXPECT_EQ(get_recovered_outcome({21, 22, 5000}), Outcome::kDuplicatePiece);
+  EXPECT_EQ(get_recovered_outcome({19, 30, 31}), Outcome::kDuplicatePiece);
+  EXPECT_EQ(get_recovered_outcome({30}), Outcome::kDuplicatePiece);
+}
+
+// An expected failure: a single release after a restore looks like a stray, and two adjacent strays
+// look like the releases after a restore.
+TEST(RestoredSenderTest, KnownIssueStraysAndTheGapOfARestoreAreConfused) {
+  const Outcome repeat_outcome = get_recovered_outcome({19, 30});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat_outcome, Outcome::kDuplicatePiece), "repeat_outcome");
+  const Outcome restored_outcome = get_recovered_outcome({21, 5000, 5001});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_outcome, Outcome::kSaved), "restored_outcome");
 }
 
 TEST_F(SenderTest, DelayedStatusHasThePiecesPublishedMeanwhile) {
