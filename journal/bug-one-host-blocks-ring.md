@@ -30,4 +30,4 @@ readout would have to declare its ring.
 
 **Test.** `ring_monitor_test.cpp`; `copy_policy_test.cpp`: `FarmOnOneHostReleasesAFrameOnlyWhenASenderOverflows` and
 `NearlyFullRingReleasesAFrameOnlyIfNoOtherHostCanTakeItsBackup`; `test_one_receiver_host.py`.
-The `KnownIssue` tests of `ring_monitor_test.cpp` are expected failures.
+The `KnownIssue…` tests of `ring_monitor_test.cpp` are expected failures.

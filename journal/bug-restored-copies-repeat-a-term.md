@@ -17,4 +17,5 @@ and file name would be exact, but changes all those formats.
 
 **Cost:** One field in the first entry of a term.
 
-**Tests:** `test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term`.
+**Tests:** `test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term` and `PositionOffsetTest`, whose
+`KnownIssueLogWithALowerOffsetReachesTheLostPositions` is an expected failure.
