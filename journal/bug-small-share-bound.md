@@ -29,7 +29,10 @@ log entries' labels, so a replica that has restarted gets them by its replay, ba
 | One leader is killed | 93 fail | 0 | 0 |
 | Three are killed, 25 s apart | 72 | 39 | 0 |
 
-**Open.** A share depends on which receivers turn out to be healthy for the whole window. A later fault changes it, after the
+**Open.** With three failovers, one of the seeds 1 to 200 still fails: in seed 192, a receiver saves 11 frames for a share of 12.27.
+That was not traced. `FailoverBalanceTest` runs seeds 1 to 6.
+
+A share depends on which receivers turn out to be healthy for the whole window. A later fault changes it, after the
 frames were assigned, and the margin for that is 0.1 frames. The first window of a run is also extrapolated.
 
 **Failed attempts.** Aiming for the whole bound of 1.1 left 10 of the 400 seeds. Taking the window's total from its count
