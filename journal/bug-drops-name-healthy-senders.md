@@ -31,6 +31,7 @@ together, which hid that the others were quick.
 | Naming no node in that state | P1 requires a responsible node, and a real overload of all senders' links looks the same |
 | An attempt for every second link | 4 of 400 `overloaded` seeds no longer named their rack of senders |
 | Deciding at each check, without a balance over time | Waves of admissions hid a real bottleneck for a moment |
+| Only the median sender as evidence | With three slow senders of four, the fourth was named too, as a tester showed. One sender that passes at once now suffices |
 | The share of stalled attempts, and the senders' reported queues | They are alike in both overloads |
 
 On links that lose whole pieces, 8 of 8 runs had named healthy senders, and then 4 of 120 on busy cores. `test_overloaded_receiver_links_are_named`

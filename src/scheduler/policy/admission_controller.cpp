@@ -101,6 +101,14 @@ Duration AdmissionController::predict_duration() const {
       std::min(estimate_.duration_s, get_base_duration_s() + kLagMargin * get_allowance_s()));
 }
 
+// The bytes of expired attempts stay in the bottleneck's queue, so attempts with less time than
+// this would keep each other from ending.
+Duration AdmissionController::get_min_available_time() const {
+  const bool is_least =
+      is_overloaded() && has_queue() && estimate_.open_count < kMinWindowCount + 1;
+  return is_least ? convert_seconds(estimate_.duration_s) + get_allowance() : 0ns;
+}
+
 Duration AdmissionController::predict_drain_time(std::size_t open_count) const {
   if (open_count < kMinWindowCount) return {};
   return convert_seconds(

@@ -70,6 +70,9 @@ class AdmissionController {
   double get_queue_share() const;
   // Of an attempt that the window admits.
   Duration predict_duration() const;
+  // The time that a frame needs if the farm is overloaded although its window cannot shrink
+  // further: the mean duration and the allowance. Otherwise 0.
+  Duration get_min_available_time() const;
   // When an attempt that starts behind `open_count` others has passed the bottleneck.
   Duration predict_drain_time(std::size_t open_count) const;
   // What an attempt without a queue needs beyond its wire time.

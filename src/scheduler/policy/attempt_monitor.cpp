@@ -410,7 +410,8 @@ std::vector<RevokeAttempt> AttemptMonitor::find_failed_attempts(std::size_t max_
   const Duration mean_duration = convert_seconds(admission_.get_estimate().duration_s);
   if (open_count_ > 0 && now - progress_time_ > mean_duration + admission_.get_allowance())
     stall_time_ = now;
-  const bool is_any_cut = !senders_.list_cut_senders(now).empty();
+  // Behind an overloaded link, the bytes of ended attempts can hide the deliveries for as long.
+  const bool is_any_cut = !admission_.is_overloaded() && !senders_.list_cut_senders(now).empty();
   if (get_outage_end_time() > check_time_ || is_stalled(now) || is_any_cut)
     outage_duration_ += now - check_time_;
   open_time_s_ += static_cast<double>(open_count_) * to_seconds(now - check_time_);
@@ -497,7 +498,7 @@ void AttemptMonitor::check_link_saturation(std::size_t link_count, TimePoint now
                               estimate.open_count >= static_cast<double>(link_count) &&
                               first_report_delay_ > path_delay + context_.timing.progress_period;
   if (!(has_link_queue || exceeds_link_rates(link_count, now)) || open_count_ == 0 ||
-      senders_.is_any_undelayed()) {
+      senders_.is_any_quicker(kSlackShare * (1 - admission_.get_queue_share()))) {
     return;
   }
   saturation_time_ = now;
@@ -516,7 +517,8 @@ void AttemptMonitor::check_link_occupancy(std::size_t link_count, TimePoint now)
   const double offered_count = estimate.open_count / admission_.get_carried_share();
   // A single link is a limit that all senders share.
   const bool is_occupied = link_count > 1 && offered_count >= static_cast<double>(link_count) &&
-                           !senders_.is_median_quicker(unqueued_share);
+                           !senders_.is_median_quicker(unqueued_share) &&
+                           !senders_.is_any_quicker(kSlackShare * unqueued_share);
   const Duration drop_age = context_.timing.get_drop_age();
   if (now - std::exchange(occupancy_time_, now) > drop_age) occupancy_balance_ = {};
   const Duration period = context_.timing.progress_period;

@@ -169,6 +169,10 @@ void FrameAssigner::admit_frames(TimePoint now) {
     if (parts_.attempts.is_stalled(now) && parts_.admission.is_overloaded() &&
         end_time + parts_.admission.get_allowance() > context_.get_drop_time(key))
       continue;
+    // The youngest frame is always tried, because only an attempt corrects the mean.
+    if (next != new_frames_.end() &&
+        now + parts_.admission.get_min_available_time() > context_.get_drop_time(key))
+      continue;
     if (must_shed(key, wait, end_time, now)) {
       shed_time_ = now;
       extender_.end_turn();

@@ -89,10 +89,11 @@ bool SenderMonitor::is_median_quicker(double share) const {
   return find_median_count() < share * get_count(std::ranges::max(senders, {}, get_count));
 }
 
-bool SenderMonitor::is_any_undelayed() const {
+bool SenderMonitor::is_any_quicker(double share) const {
+  if (context_.state.run.senders.empty()) return false;
   const auto get_count = [&](SenderId id) { return get_missing_count(id); };
   const auto [fastest, slowest] = std::ranges::minmax(context_.state.run.senders, {}, get_count);
-  return get_count(fastest) < kSlackShare * (1 - queue_share_) * get_count(slowest);
+  return get_count(fastest) < share * get_count(slowest);
 }
 
 std::vector<SenderId> SenderMonitor::list_down_senders(TimePoint now) const {

@@ -183,6 +183,16 @@ TEST_F(CpuOverloadTest, FramesAfterTheRepairOfADataLinkAreSaved) {
   EXPECT_EQ(count_outcomes(Outcome::kNoBandwidth), 0);
 }
 
+// Each attempt needs more than the allowance, so those of the oldest frames would all expire.
+TEST_F(CpuOverloadTest, FramesAreSavedIfEvenTheLeastWindowIsSlow) {
+  run_farm(1s);
+  work_ = 500ms;
+  run_farm(6s);
+  const std::uint64_t saved_count = count_outcomes(Outcome::kSaved);
+  run_farm(5s);
+  EXPECT_GE(count_outcomes(Outcome::kSaved) - saved_count, 5s / work_ / 2);
+}
+
 // Attempts take 0.3 s whatever their number. The backlog keeps the oldest frame's time short.
 TEST_F(CpuOverloadTest, SmallWindowGrowsWhileTheBacklogIsOld) {
   farm_.set_estimates({.flow = {.sample_count = kAverageSampleCount,

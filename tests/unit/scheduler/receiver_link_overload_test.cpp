@@ -45,7 +45,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       if (rest == 0ns) continue;
       slot.status = SlotStatus::kBuilding;
       slot.missing_senders = missing_senders_;
-      if (now_.time_since_epoch() % (slowest_sender_factor_ * 1ms) != 1ms)
+      if (now_.time_since_epoch() % (slowest_sender_factor_ * 1ms) != 0ms)
         slot.missing_senders.resize(1);
       if (now_ < view_times_.try_emplace(slot.attempt, now_ + view_delay_).first->second) continue;
       const bool is_overestimated = report.receiver_id == overestimated_receiver_;
@@ -153,6 +153,15 @@ TEST_F(StalePeakRateTest, LinksThatDelayTheAssignmentsAreNamed) {
 
 TEST_F(StalePeakRateTest, ASenderThatAloneIsLateIsNamed) {
   missing_senders_.resize(1);
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_EQ(drop.senders, missing_senders_);
+}
+
+TEST_F(StalePeakRateTest, OneQuickSenderAmongSlowOnesIsNotNamed) {
+  missing_senders_.resize(2);
+  slowest_sender_factor_ = 1;
   run_overload(8s);
   ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
   for (const DropFrames& drop : list_commands<DropFrames>())
