@@ -34,8 +34,9 @@ together, which hid that the others were quick.
 | Only the median sender as evidence | With three slow senders of four, the fourth was named too, as a tester showed. One sender that passes at once now suffices |
 | The share of stalled attempts, and the senders' reported queues | They are alike in both overloads |
 
-On links that lose whole pieces, 8 of 8 runs had named healthy senders, and then 4 of 120 on busy cores. `test_overloaded_receiver_links_are_named`
-requires that most drops name no sender, because a stall of the senders rightly names them.
+On links that lose whole pieces, 8 of 8 runs had named healthy senders, and then 4 of 120 on busy cores. A brief stall of the senders
+suspends the evidence for 1.7 s, so even a test that only most drops name no sender failed with two pauses of 0.3 s. The cluster test stays an
+expected failure that is not strict.
 
 **Open.** If such links do not delay the assignments, the drops name all senders, which stands for a shared limit. No
 measurement that we found tells that from an overload of every sender's link: in a small farm, both have an attempt on every link and

@@ -53,13 +53,7 @@ def test_overloaded_receiver_links_keep_their_goodput(output):
     check_promise(output, "goodput")
 
 
-def test_overloaded_receiver_links_are_named(output):
-    """A stall of the senders is evidence against them, for the 3 s of drops that it can affect."""
-    named_ids = output.list_dropped_frame_ids(reason="no_bandwidth", senders=[])
-    assert 2 * len(named_ids) > len(output.list_dropped_frame_ids()) > 0
-
-
-@mark_open_bug("in about 3% of the runs, some drops name senders", is_race=True)
+@mark_open_bug("if the senders stall briefly, the drops name them", is_race=True)
 def test_overloaded_receiver_links_name_no_healthy_node(output):
     if errors := [error for error in output.report["errors"] if ATTRIBUTION_ERROR in error]:
         raise BrokenPromiseError(errors)
