@@ -21,8 +21,8 @@ and 93%.
 **Open.**
 
 - The last of those has 0.8 s per frame, which leaves no time for a second attempt per link.
-- On real links, one sender's send window can stay too small for seconds, and its pieces then hold up idle links. Six runs of the
-  tester's shape on busy cores gave 91 to 96%, and two before 88 and 90%.
+- On real links, one sender's send window can stay too small for seconds, and its pieces then hold up idle links. Ten runs of the
+  tester's shape on busy cores gave 87 to 97%, and three before 88 to 93%.
 - With the limit from the start, four of ten simulated shapes, all with pieces of at most 1 MB, gave 87 to 94%.
 - Where one packet is a whole piece, and the queue holds two, every loss costs a retransmission timeout and shows no
   congestion. The goodput is then 54 to 70%. At 1.17 Mbit/s, control traffic also takes 6% of a link.
