@@ -12,6 +12,14 @@ higher; an automatic one can stay below a lost history that had further election
 **Fix:** Only a recovery loses decisions, so every lost one precedes the latest recovery. A gap that the log skips after that
 recovery records its position, and the comparisons use that for the gap's positions.
 
+**Failed attempt:** At first the recovery's term always gave its position. After an earlier restoration the positions are ahead of
+the terms, and an independent tester, a model, saw the active run's own frames go to the quarantine. The position now counts only if
+no restoration has skipped it (`AFrameOfTheActiveRunIsRestoredWhileThePositionsAreAheadOfTheTerms`).
+
+**Open:** The bug remains in that case, and if the replicas recover once more, as after a reboot, before the node returns. The
+latest recovery is only a bound of the fork. A fix needs a run identity that the nodes and their files keep, and was not attempted.
+`KnownIssueLateFrameEntersAnotherRunAfterASecondAutomaticRecovery` is expected to fail.
+
 **Cost:** One field in a gap. If the replicas are rolled back together with their restart records, as by snapshots of running
 virtual machines, no recovery takes place. The nodes' knowledge of runs since the previous one is then taken for that of other runs.
 

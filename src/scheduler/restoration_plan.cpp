@@ -100,13 +100,25 @@ class RestorationPlanner {
     if (apply_command(state_, command, effects)) commands_.push_back(command);
   }
 
+  // Returns 0 if a restoration has skipped that position. It may have done so before the recovery,
+  // which leaves the positions ahead of the terms.
+  LogPosition find_recovery_position() const {
+    const LogPosition position = evidence_.recovery_term << kTermPositionShift;
+    const DecisionLoss& loss = state_.decision_loss;
+    const PositionGap* gap = loss.find_original_gap(position);
+    const bool is_known =
+        (gap != nullptr && !gap->is_loss_recorded) ||
+        std::ranges::count(loss.gaps, position, &PositionGap::recovery_position) > 0;
+    return is_known ? position : 0;
+  }
+
   void skip_lost_positions() {
     const bool is_node_ahead = evidence_.known_position > state_.position;
     const std::uint64_t term =
         std::max(evidence_.forced_recovery_term,
                  is_node_ahead ? (evidence_.known_position >> kTermPositionShift) + 1 : 0);
     add_command(RecordLoss{.min_position = term << kTermPositionShift,
-                           .recovery_position = evidence_.recovery_term << kTermPositionShift});
+                           .recovery_position = find_recovery_position()});
   }
 
   void read_receivers() {

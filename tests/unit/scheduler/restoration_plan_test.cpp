@@ -1,6 +1,6 @@
 #include "scheduler/restoration_plan.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -530,6 +530,42 @@ TEST(RestorationPlan, ALateNodeWithAHigherPositionChangesNoRunThatBeganAfterTheR
     EXPECT_EQ(log.kept.decision_loss.has_started_after(run.run_id, log.lost.position),
               is_run_id_reused);
   }
+}
+
+// The next run starts in `log.kept`. A receiver then returns with a frame from term 80.
+bool is_late_frame_restored(DivergedLog& log, std::uint64_t recovery_term, bool is_same_run) {
+  const RunChanged start{{kRunId + 1, RunState::kRunning, 0, {}, log.kept.run.senders}};
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    log.apply_to_kept(RunChanged{{kRunId, state, 0, 0}});
+  }
+  log.lost = log.kept;
+  log.apply_to_kept(start);
+  if (is_same_run) log.lost = log.kept;
+  log.commit_command(BeginTerm{80});
+  log.commit_command(start);
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.add_receiver(0);
+  log.apply_to_kept(BeginTerm{recovery_term});
+  log.evidence.forced_recovery_term = 0;
+  log.evidence.recovery_term = recovery_term;
+  log.force_recovery();
+  return log.kept.frames.contains({kRunId + 1, 0});
+}
+
+TEST(RestorationPlan, AFrameOfTheActiveRunIsRestoredWhileThePositionsAreAheadOfTheTerms) {
+  DivergedLog log;
+  log.apply_to_kept(RecordLoss{.min_position = LogPosition{74} << kTermPositionShift});
+  log.apply_to_kept(RecordLoss{.known_position = LogPosition{73} << kTermPositionShift});
+  EXPECT_TRUE(is_late_frame_restored(log, 55, /*is_same_run=*/true));
+}
+
+// An expected failure: the recovery in term 18 has lost the frame's run, not that in term 35.
+TEST(RestorationPlan, KnownIssueLateFrameEntersAnotherRunAfterASecondAutomaticRecovery) {
+  DivergedLog log;
+  log.apply_to_kept(BeginTerm{18});
+  const bool is_restored = is_late_frame_restored(log, 35, /*is_same_run=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
