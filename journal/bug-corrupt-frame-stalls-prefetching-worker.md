@@ -9,12 +9,13 @@ receivers. A worker that replaces its ended threads also dropped up to 5 of 120 
 **Cause:** The exit loses two frames, so the last delivery was isolated. That waited for the frame
 in progress, which the worker keeps until it gets another, and so ran into its timeout twice.
 
-**Fix:** A consumer stores how many other frames it holds at each release. If that number is constant and not 0, the worker prefetches,
+**Fix:** A consumer stores how many other frames it holds at each release. If that number is always 1, the worker prefetches,
 and the frame is [identified by elimination](loss-attribution.md) while new frames flow.
 
-**Cost:** With such a worker, which includes a saturated pool of tasks with one consumer, frames that crash it only together can fail, as in 0.2.0.
+**Cost:** With such a worker, which includes a pool that always has two tasks on one consumer, frames that crash it only together can fail, as in 0.2.0.
 
-**Open:** The frame keeps its slot until the others of one of its losses have a result, and other workers that lose several frames
+**Open:** Any constant number also matched a pool of four tasks, which then failed healthy frames. So a deeper prefetch, one with two consumers,
+and one with the library of 0.2.0 still stall. The frame keeps its slot until the others of one of its losses have a result, and other workers that lose several frames
 are still drained for an isolation. So a small farm drops more than in 0.2.0, which freed those slots without evidence.
 [Elimination for all](bug-elimination-fails-healthy-frames.md) narrowed that gap, and was undone.
 

@@ -11,6 +11,12 @@
 | A supervisor restarts its loops on a thread pool | 3 to 5 of 200 | The new consumer of a cancelled thread explained one loss, and any one loss was enough. | It takes the latest loss, or two, and none that was shared. That still failed 2 frames in one of three runs, so a new consumer is also no evidence if all had closed after several abandonments. |
 | Four idle threads, and an error ends its thread | One corrupt frame ended all four | The receiver did not know whether the process had exited, so it offered the frame again after the timeout. | Consumers hold a lock of their process, so the timeout counts while it is held. |
 
+A second tester, a model, found three gaps in those fixes. A consumer that never acquires hid the replacement of all others, so a corrupt frame got
+24 deliveries: only consumers that ask for frames count now. A thread that opens a consumer for each task seemed stopped at the poll that its
+constructor causes: the constructor now takes the lock. A stop also needs two polls in a row, and
+a moment without any client no longer ends the wait; the first two alone did not help. The timeout counted only for a process's first corrupt frame: it now counts for each.
+A forked child keeps the lock, and so makes its stopped parent seem to outlive the timeout.
+
 **Cost:** Workers that lose several frames at once drop about as many new frames as with isolation for all: the supervisor on a
 thread pool dropped 26 to 47 of 200 in seven runs, and failed none. A stopping process that outlives
 the worker timeout [fails a healthy frame](bug-healthy-frame-fails-after-other-abandonment.md), as in 0.2.0.

@@ -23,7 +23,7 @@ once the others of one of its losses are released.
 
 Isolation drains the worker, and [stalled one that waits for its next frame](bug-corrupt-frame-stalls-prefetching-worker.md).
 Elimination for all workers dropped fewer frames, but [failed healthy ones](bug-elimination-fails-healthy-frames.md). So it applies at once only to a prefetching
-worker, which shows itself by holding the same number of frames at each release.
+worker, which shows itself by holding two frames at each release.
 
 The table has the healthy frames of 80 that the model dropped (+ failed), with one receiver, 6 slots and 100 or 200 seeds. Each cell has
 0.2.0's rule / isolation for all / elimination for all / the current rule. The first was emulated in the current receiver.

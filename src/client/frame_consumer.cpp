@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include <atomic>
 #include <bit>
@@ -26,17 +27,18 @@ class SlotHolder {
     const bool may_be_cancelled = closing_epoch > latest_abandonment.consumer_epoch + 1;
     if (unreported_count == 1 && !may_be_cancelled)
       report_survival(latest_abandonment, /*batch_flag=*/0);
-    receiver_notifier_.send_signal();
     // A thread that creates a consumer for each task replaces none, also if it is the last thread.
-    const bool is_replacement = !std::exchange(has_created_consumer, true) || unreported_count > 0;
-    if (consumer_count++ == 0 && is_replacement) generation_epoch = consumer_epoch_;
+    is_replacement_ = !std::exchange(has_created_consumer, true) || unreported_count > 0;
+    take_consumer_lock();  // The signal causes a poll, which must not see a stopped process.
+    receiver_notifier_.send_signal();
   }
 
   SlotHolder(const SlotHolder&) = delete;
   SlotHolder& operator=(const SlotHolder&) = delete;
   // A forked child would keep the lock.
   ~SlotHolder() {
-    if (--consumer_count == 0) closing_epoch = abandonment_count.load();
+    if (is_counted_ && owner_.is_current() && --consumer_count == 0)
+      closing_epoch = abandonment_count.load();
     if (!owner_.is_current() || !buffer_.is_open()) return;
     buffer_.get_file().unlock(kClientLockOffset);
     buffer_.get_file().unlock(get_consumer_lock_offset(owner_.get_random_id()));
@@ -69,10 +71,8 @@ class SlotHolder {
       // While the new buffer is absent, the outdated watcher keeps waking an event loop.
       if (!buffer_.try_open(deadline)) break;
       if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
-      has_consumer_lock_ =
-          has_consumer_lock_ ||
-          buffer_.get_file().try_lock(get_consumer_lock_offset(owner_.get_random_id()),
-                                      /*is_shared=*/true);
+      take_consumer_lock();
+      count_consumer();
       report_survivals();
       if (auto frame = try_acquire_oldest_frame()) return frame;
       if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) {
@@ -118,6 +118,21 @@ class SlotHolder {
     std::uint32_t acquisition_epoch = 0;
     std::uint32_t consumer_epoch = 0;
   };
+
+  void take_consumer_lock() {
+    const std::int64_t offset = get_consumer_lock_offset(owner_.get_random_id());
+    has_consumer_lock_ =
+        has_consumer_lock_ || buffer_.get_file().try_lock(offset, /*is_shared=*/true);
+  }
+
+  // A consumer that never asks for a frame is no worker, nor is one of a forked child's parent.
+  void count_consumer() {
+    [[maybe_unused]] static const int error_number =
+        pthread_atfork(nullptr, nullptr, [] { consumer_count = 0; });
+    if (std::exchange(is_counted_, true)) return;
+    if (consumer_count++ == 0 && is_replacement_)
+      generation_epoch = std::max(generation_epoch.load(), consumer_epoch_);
+  }
 
   void write_other_frame_count(SlotIndex index) const {
     const SlotMask mask = (held_slot_mask_ | abandoned_slot_mask_) & ~get_slot_bit(index);
@@ -269,6 +284,8 @@ class SlotHolder {
   std::optional<DeletionWatcher> watcher_;
   bool is_watcher_outdated_ = false;  // It is from before a resize.
   bool has_consumer_lock_ = false;
+  bool is_replacement_ = false;
+  bool is_counted_ = false;  // In consumer_count.
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::uint64_t held_slot_mask_ = 0;

@@ -20,7 +20,7 @@ struct WorkerLoss {
   bool follows_loss = false;
   // It has also abandoned the frame last time, and has not replaced all its consumers since.
   bool is_repeat = false;
-  // The workers' consumers keep a constant number of frames, so they may never process one alone.
+  // The workers' consumers hold two frames at each release, so they may never process one alone.
   bool is_prefetching = false;
 };
 

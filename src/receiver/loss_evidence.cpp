@@ -20,8 +20,6 @@ void LossEvidence::record_loss(const WorkerLoss& loss) {
   losses_.back().follows_loss = loss.follows_loss;
   losses_.back().is_prefetching = loss.is_prefetching;
   losses_.back().is_repeat = loss.is_repeat;
-  losses_.back().has_worker_survived = loss.is_repeat && has_survival_timed_out_;
-  has_survival_timed_out_ &= loss.is_repeat;
 }
 
 void LossEvidence::record_survival(const WorkerSurvival& survival) {
@@ -35,9 +33,7 @@ void LossEvidence::record_survival(const WorkerSurvival& survival) {
 }
 
 void LossEvidence::record_survival_timeout() {
-  has_survival_timed_out_ = true;
-  if (awaits_survival() && std::ranges::any_of(losses_, &Delivery::is_own_loss))
-    record_survival({});
+  if (awaits_survival()) record_survival({});
 }
 
 void LossEvidence::record_stop() {

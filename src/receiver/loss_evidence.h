@@ -40,8 +40,7 @@ class LossEvidence {
   // Consumers that have not continued abandon this frame in turn: it ends their threads, or their
   // process is stopping. Another delivery would only end a further thread.
   bool awaits_survival() const;
-  // The process has outlived the wait for that survival. That counts as one if the frame has an own
-  // loss, and otherwise at a further repeat.
+  // The process has outlived the wait for that survival. That counts as one.
   void record_survival_timeout();
   void record_stop();
   // The slots whose release can still show that this frame is the cause.
@@ -75,7 +74,6 @@ class LossEvidence {
   std::uint32_t earlier_loss_count_ = 0;
   Delivery delivery_;
   std::vector<Delivery> losses_;  // The total delivery limit bounds them.
-  bool has_survival_timed_out_ = false;
 };
 
 }  // namespace tfb

@@ -331,8 +331,8 @@ void SlotTable::end_survival_waits(const WorkerWatchdog& watchdog, TimePoint now
     slot.survival_deadline = std::min(*slot.survival_deadline, now + watchdog.get_timeout());
     const bool has_timed_out = now >= *slot.survival_deadline;
     slot.has_survival_timed_out |= has_timed_out;
-    if (has_timed_out && !watchdog.is_worker_absent()) slot.evidence.record_survival_timeout();
-    if (has_timed_out || watchdog.is_worker_absent() || !slot.evidence.awaits_survival()) {
+    if (has_timed_out) slot.evidence.record_survival_timeout();
+    if (has_timed_out || !slot.evidence.awaits_survival()) {
       slot.survival_deadline.reset();
     }
   }

@@ -32,7 +32,7 @@ std::uint64_t read_process_identity();
 inline constexpr std::int64_t kMinProcessToken = 1024;
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
 
-// A consumer shares this lock of its process from its first acquire_frame on.
+// A consumer shares this lock of its process.
 constexpr std::int64_t get_consumer_lock_offset(std::uint32_t worker_process_id) {
   return kMaxProcessToken + 1 + worker_process_id;
 }

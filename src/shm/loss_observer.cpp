@@ -73,10 +73,10 @@ WorkerLoss LossObserver::record_loss(SlotIndex slot_index, SlotMask acquired_slo
     slot.store_field(SlotField::kLostWorkerCount, lost_count + 1);
   }
   record.awaits_stop = loss.is_repeat;
+  record.was_absent = false;
   loss.is_prefetching =
-      !other_frame_counts_.empty() && std::ranges::all_of(other_frame_counts_, [&](auto count) {
-        return count > 0 && count == other_frame_counts_.front();
-      });
+      !other_frame_counts_.empty() &&
+      std::ranges::all_of(other_frame_counts_, [](auto count) { return count == 1; });
   return loss;
 }
 
@@ -94,7 +94,10 @@ void LossObserver::record_release(SlotIndex slot_index) {
 bool LossObserver::take_stop(SlotIndex slot_index,
                              const std::function<bool(std::uint32_t)>& has_consumer) {
   SlotRecord& record = records_[slot_index];
-  if (!record.awaits_stop || has_consumer(record.abandonments.back().process_id)) return false;
+  if (!record.awaits_stop) return false;
+  // A poll can fall between two consumers of one thread, whose next one causes a further poll.
+  const bool is_absent = !has_consumer(record.abandonments.back().process_id);
+  if (!std::exchange(record.was_absent, is_absent) || !is_absent) return false;
   record.awaits_stop = false;
   return true;
 }

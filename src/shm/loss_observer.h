@@ -52,7 +52,8 @@ class LossObserver {
     std::optional<bool> follows_loss;
     bool is_inherited = false;
     bool awaits_stop = false;
-    std::uint8_t lost_delivery_count = 0;   // The slot's delivery count at the latest loss.
+    bool was_absent = false;               // Its process had no consumer at the previous take_stop.
+    std::uint8_t lost_delivery_count = 0;  // The slot's delivery count at the latest loss.
     std::vector<Abandonment> abandonments;  // The total delivery limit bounds them.
   };
 

@@ -140,6 +140,7 @@ TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveral
 
 // As a supervisor does that restarts its loops on a thread pool.
 TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfAllConsumersClosedAfterSeveralAbandonments) {
+  ASSERT_FALSE(consumer->acquire_frame(0s));
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
   ASSERT_TRUE(consumer->acquire_frame(0s));
@@ -152,6 +153,7 @@ TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfAllConsumersClosedAfterSever
 // consumer itself while others are open, makes the same calls as one that has handled its own
 // error.
 TEST_F(FrameBufferTest, KnownIssueCancelledThreadThatCreatesAConsumerShowsASurvival) {
+  ASSERT_FALSE(consumer->acquire_frame(0s));
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
   ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s));
@@ -167,6 +169,8 @@ TEST_F(FrameBufferTest, RepeatedAbandonmentFollowsNoLossIfTheProcessHasReplacedA
     std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
     return store->poll_events().at(0).loss.follows_loss;
   };
+  ASSERT_FALSE(consumer->acquire_frame(0s));
+  const FrameConsumer idle_consumer(directory.get_path());
   for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
   EXPECT_FALSE(abandon_frame(0));
   EXPECT_TRUE(abandon_frame(0));
@@ -211,6 +215,11 @@ TEST_F(FrameBufferTest, StopFollowsARepeatOnceItsProcessHasNoConsumer) {
     EXPECT_THAT(store->poll_events(), testing::SizeIs(1));
   }
   consumer.reset();
+  EXPECT_THAT(store->poll_events(), IsEmpty());
+  consumer.emplace(directory.get_path());
+  EXPECT_THAT(store->poll_events(), IsEmpty());
+  consumer.reset();
+  EXPECT_THAT(store->poll_events(), IsEmpty());
   EXPECT_THAT(store->poll_events(), ElementsAre(SlotEvent{SlotEvent::Kind::kWorkerStopped, 0}));
 }
 

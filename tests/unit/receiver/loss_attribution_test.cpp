@@ -512,6 +512,15 @@ TEST(LossAttribution, CorruptFrameEndsMaxDeliveryCountThreadsOfAnIdleWorker) {
   EXPECT_EQ(farm.max_delivery_count, 3);
 }
 
+TEST(LossAttribution, SecondCorruptFrameEndsMaxDeliveryCountThreadsOfAnIdleWorker) {
+  std::mt19937 random(1);
+  Farm farm({.style = ErrorStyle::kEndThread, .thread_count = 7, .frame_period = 30s}, {1, 3},
+            random);
+  farm.run_until_finished();
+  EXPECT_THAT(farm.failed_frames, testing::ElementsAre(1, 3));
+  EXPECT_EQ(farm.max_delivery_count, 3);
+}
+
 TEST(LossAttribution, TwoCorruptFramesEndMaxDeliveryCountThreadsEach) {
   EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 12, 2).max_delivery_count, 3);
 }
