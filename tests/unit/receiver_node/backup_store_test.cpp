@@ -1,6 +1,7 @@
 #include "node/receiver/backup_store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <future>
@@ -151,6 +152,16 @@ TEST_F(BackupStoreTest, FilesOfAnotherClusterAreNeitherListedNorUsedNorDeleted) 
   start_store();
   wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
   EXPECT_THAT(stored_attempts_, ElementsAre(kBackup.attempt));
+}
+
+// An expected failure: without a token, nothing shows that the file is of this cluster.
+TEST_F(BackupStoreTest, KnownIssueFileOfTheEarlierReleaseIsUnknownUnlessTheLogListsIt) {
+  write_backup();
+  copy_file(get_path(), directory_ / "run-1-frame-6-12.tfb");
+  start_store();
+  wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
+  const std::size_t stored_count = stored_attempts_.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_count, 2), "stored_count");
 }
 
 TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
