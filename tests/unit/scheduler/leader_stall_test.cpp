@@ -74,6 +74,18 @@ TEST_F(LeaderStallTest, ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAt
   EXPECT_THAT(list_commands<RevokeAttempt>(), testing::IsEmpty());
 }
 
+// An expected failure: only the longest stall counts as the leader's, not their sum.
+TEST_F(LeaderStallTest, KnownIssueDropAfterSeveralMediumStallsNamesASender) {
+  publish_frame(next_frame_id_, kSenderCount - 1);
+  for (int count = 0; count < 3; ++count) {
+    stall_leader(700ms);
+    advance_by(4ms);
+  }
+  advance_by(100ms);
+  const auto outcome = leader_->get_state().history.find_outcome({kRunId, next_frame_id_});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSchedulerUnavailable), "outcome");
+}
+
 // An expected failure: each stall restarts the timeout of the attempt.
 TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStalls) {
   const FrameKey key{kRunId, next_frame_id_};
