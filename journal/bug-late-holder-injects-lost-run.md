@@ -14,7 +14,8 @@ from before that position is of another run: it is not restored, taken back or d
 **Its slots.** A late receiver also delivered the lost run's frames in its slots, marked, so they replaced the output of the new
 run's frames. Its view now lists those whose ids the new run uses, and it writes them to the quarantine directory. If the id is
 still unused, it now counts as used. A receiver that cannot reach a replica cannot know this, and its offers stand until it
-does. So does one that restarts before that file is written.
+does. One that restarted before that file was written also offered the frame, because only its first subscription had the lost
+position. Its journal now keeps the conflict (`ConflictingFrameIsNotOfferedIfARestartPrecedesItsQuarantine`).
 
 While the new run's start is open, every id counted as used at first, and an independent tester, a model, found healthy frames in
 the quarantine. They are now delivered, which is before any frame of that run. Holding them until the start is settled was

@@ -21,6 +21,8 @@ struct KnownFrame {
 };
 
 struct NodeKnowledge {
+  static constexpr std::size_t kVersion2FieldCount = 6;
+
   LogPosition position = 0;          // The highest that the node has acted on.
   bool is_stored = false;            // It is from the file of an earlier process, which may be old.
   LogPosition journal_position = 0;  // A sender's journal has every decision after it.
@@ -28,6 +30,7 @@ struct NodeKnowledge {
   std::vector<KnownFrame> backups;
   // Saved under lost decisions and absent from the log. The receiver delivers them by itself.
   std::vector<FrameKey> orphaned_frames;
+  std::vector<FrameKey> conflicting_frames;  // Those of orphaned_frames that it must not deliver.
 };
 
 // A saved frame that is not released.

@@ -58,8 +58,7 @@ class Receiver::Implementation {
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
     if (!is_superseded_ && !is_registered()) return;
-    auto orphaned_frames = table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
-    table_.mark_conflicting_frames(view_.conflicting_frames);
+    auto orphaned_frames = mark_orphaned_frames();
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
       return table_.begin_handover();
@@ -136,7 +135,7 @@ class Receiver::Implementation {
   void receive_refusal() {
     if (is_registered() || std::exchange(is_superseded_, true)) return;
     report_time_ = kLongAgo;
-    table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
+    mark_orphaned_frames();
     table_.begin_handover();
   }
 
@@ -193,6 +192,13 @@ class Receiver::Implementation {
 
  private:
   friend class Receiver;
+
+  std::vector<FrameKey> mark_orphaned_frames() {
+    auto orphaned_frames = table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
+    table_.mark_conflicting_frames(journal_.get_knowledge().conflicting_frames);
+    table_.mark_conflicting_frames(view_.conflicting_frames);
+    return orphaned_frames;
+  }
 
   std::uint64_t get_credit_limit() const {
     return view_.assignment_count + table_.get_counters().free_slot_count;

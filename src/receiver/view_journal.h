@@ -13,7 +13,9 @@ class ViewJournal {
  public:
   explicit ViewJournal(std::span<std::uint8_t> memory) : records_(memory) {
     for (const RecordJournal::Segment& records : records_.read_segments()) {
-      knowledge_ = decode<NodeKnowledge>(records.front()).value_or(knowledge_);
+      auto knowledge = decode<NodeKnowledge>(records.front());
+      if (!knowledge) knowledge = decode<NodeKnowledge>(records.front(), 2);
+      knowledge_ = knowledge.value_or(knowledge_);
     }
     knowledge_.is_stored = true;
   }
@@ -29,7 +31,15 @@ class ViewJournal {
   }
 
   void record_view(const ReceiverView& view, std::vector<FrameKey> orphaned_frames) {
-    knowledge_ = {.position = view.position, .orphaned_frames = std::move(orphaned_frames)};
+    // Only the views of a subscription with the lost position list the conflicts.
+    std::vector<FrameKey> conflicting_frames = orphaned_frames;
+    std::erase_if(conflicting_frames, [&](FrameKey key) {
+      return std::ranges::count(view.conflicting_frames, key) == 0 &&
+             std::ranges::count(knowledge_.conflicting_frames, key) == 0;
+    });
+    knowledge_ = {.position = view.position,
+                  .orphaned_frames = std::move(orphaned_frames),
+                  .conflicting_frames = std::move(conflicting_frames)};
     for (const ListedFrame& frame : view.frames) {
       knowledge_.frames.push_back(
           {frame.key, frame.is_saved, frame.frame_bytes, frame.attempt != AttemptId{}});

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "receiver/orphan_loader.h"
 #include "receiver/receiver.h"
+#include "receiver/view_journal.h"
 
 namespace tfb {
 namespace {
@@ -149,8 +150,7 @@ TEST_F(ReceiverCopiesTest, OrphanedBackupThatCannotBeLoadedFreesItsSlotAndStays)
   EXPECT_EQ(output_.deletion_count, 0);
 }
 
-// An expected failure: the receiver's journal does not keep the conflict.
-TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedIfARestartPrecedesItsQuarantine) {
+TEST_F(ReceiverCopiesTest, ConflictingFrameIsNotOfferedIfARestartPrecedesItsQuarantine) {
   journal_memory_.resize(kReceiverJournalBytes);
   const std::vector<StoredSlot> slots{{0, kKey, StoredSlotState::kSealed}};
   start_receiver(slots);
@@ -166,7 +166,30 @@ TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedIfARestartPrecedes
   view_.gap_end_position = 0;
   view_.conflicting_frames.clear();
   receive_view({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.offer_count, 0), "offer_count");
+  EXPECT_EQ(output_.offer_count, 0);
+  EXPECT_EQ(output_.quarantine_count, 2);
+}
+
+// An expected failure: only a replica can tell the receiver that another run has taken the key.
+TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedUntilAViewArrives) {
+  start_receiver({{0, kKey, StoredSlotState::kSealed}});
+  receive_view({{.key = kKey, .is_saved = true}});
+  view_.gap_end_position = view_.position = 100;
+  view_.conflicting_frames = {kKey};
+  receiver_->set_replica_connected(0, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.quarantine_count, 1), "quarantine_count");
+  receive_view({});
+  EXPECT_EQ(output_.quarantine_count, 1);
+}
+
+TEST(ViewJournalTest, RecordOfVersion2IsRead) {
+  Bytes record = encode(NodeKnowledge{.position = 7, .orphaned_frames = {kKey}});
+  record.pop_back();  // The size of conflicting_frames.
+  Bytes memory(kReceiverJournalBytes);
+  RecordJournal(memory).begin_segment(record);
+  const ViewJournal journal(memory);
+  EXPECT_EQ(journal.get_knowledge().position, 7);
+  EXPECT_EQ(journal.get_knowledge().orphaned_frames, std::vector{kKey});
 }
 
 TEST_F(ReceiverCopiesTest, HolderServesTheReadableOneOfTwoListedFiles) {
