@@ -16,12 +16,29 @@ recovery records its position, and the comparisons use that for the gap's positi
 the terms, and an independent tester, a model, saw the active run's own frames go to the quarantine. The position now counts only if
 no restoration has skipped it (`AFrameOfTheActiveRunIsRestoredWhileThePositionsAreAheadOfTheTerms`).
 
-**Open:** The bug remains in that case, and if the replicas recover once more, as after a reboot, before the node returns. The
-latest recovery is only a bound of the fork. A fix needs a run identity that the nodes and their files keep, and was not attempted.
-`KnownIssueLateFrameEntersAnotherRunAfterASecondAutomaticRecovery` is expected to fail.
+**Second fix:** The bug remained in that case, and if the replicas recovered once more before the node returned: the latest
+recovery is only a bound of the fork. The low 35 bits of a position are its term's wall-clock offset plus a count. Each gap now
+records its offset, and a lost position is ordered before the first gap whose offset is not lower. A leader never takes an offset
+below the log's latest, so a clock that is behind cannot put a position before its own history. The earlier of both bounds counts.
 
-**Cost:** One field in a gap. If the replicas are rolled back together with their restart records, as by snapshots of running
+While the positions were ahead of the terms, a new term skipped none, so a second restore repeated the lost positions. Such a
+term, and a restoration, now start at the clock's offset too.
+
+| Other option | Verdict |
+|---|---|
+| An id of each run or recovery in the nodes' journals | Needs no clock, but a backup without a journal has only the position in its name. Not built. |
+| A recovery term from the clock | The terms have 27 bits, and each forced recovery takes 2^20 of them. |
+| Default run ids that never repeat | Readouts and scripts expect consecutive ids, and `--run-id` could still repeat one. |
+
+**Open:** Only the first bound applies if the new leader's clock is behind the lost position, the lost log made over 1,953 decisions a
+second, or its term was over 102 days old. A lost leader whose clock was over 102 days ahead can send the active run's frames to the
+quarantine. The start of a restored run is only a lower bound, so it is not told from another lost run with its id
+(`KnownIssueLateFrameEntersARestoredRunWithTheSameId`, found by reading the code). A journal's checkpoint would need each run's start position.
+
+**Cost:** Two fields in a gap. If the replicas are rolled back together with their restart records, as by snapshots of running
 virtual machines, no recovery takes place. The nodes' knowledge of runs since the previous one is then taken for that of other runs.
 
 **Test:** `RestorationPlan.ALateNodeWithAHigherPositionChangesNoRunThatBeganAfterTheRecovery` and
-`CopyPolicyTest.FileWithAHigherLostPositionIsNoBackupOfAFrameSavedSinceTheRecovery`.
+`CopyPolicyTest.FileWithAHigherLostPositionIsNoBackupOfAFrameSavedSinceTheRecovery`. Of the second fix:
+`test_late_frame_enters_no_other_run_after_a_second_recovery`, `ALateFrameEntersOnlyItsOwnRunAfterASecondAutomaticRecovery` and
+`AFrameOfTheActiveRunIsRestoredIfTheLostLeadersClockWasBehind`.

@@ -87,6 +87,7 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
     LossEvidence evidence = collect_evidence();
     evidence.journals = std::exchange(journals_, {});
     evidence.recovery_term = consensus.get_recovery_term();
+    evidence.position_offset = state_.decision_loss.get_position_offset(unix_time);
     evidence.sender_list = make_sender_list(options_);
     if (is_state_incomplete(consensus))
       evidence.forced_recovery_term = consensus.get_forced_recovery_term();

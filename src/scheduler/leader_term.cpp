@@ -9,11 +9,6 @@ namespace {
 
 constexpr std::size_t kMaxCommandsPerEntry = 512;
 
-// It grows by 1,953 a second, which is more than the decisions at 357 Hz, and wraps in 204 days.
-LogPosition get_position_offset(std::chrono::microseconds unix_time) {
-  return static_cast<LogPosition>(unix_time / 512us) % kMaxPositionOffset;
-}
-
 }  // namespace
 
 LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& farm,
@@ -27,7 +22,7 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
       number_(consensus.get_term()),
       leader_(committed_state,
               BeginTerm{number_, options.consensus.replica_index, options.consensus.random_seed,
-                        get_position_offset(unix_time)},
+                        committed_state.decision_loss.get_position_offset(unix_time)},
               farm, options.consensus.timing, outage_start_time, now),
       runs_(leader_, farm, options, now),
       supervisor_(leader_, farm, options.consensus.timing, now),

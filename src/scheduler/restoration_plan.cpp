@@ -118,7 +118,8 @@ class RestorationPlanner {
         std::max(evidence_.forced_recovery_term,
                  is_node_ahead ? (evidence_.known_position >> kTermPositionShift) + 1 : 0);
     add_command(RecordLoss{.min_position = term << kTermPositionShift,
-                           .recovery_position = find_recovery_position()});
+                           .recovery_position = find_recovery_position(),
+                           .position_offset = term != 0 ? evidence_.position_offset : 0});
   }
 
   void read_receivers() {

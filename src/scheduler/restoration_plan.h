@@ -16,6 +16,7 @@ struct LossEvidence {
   std::map<std::string, NodeKnowledge> receivers;  // By name.
   ListSenders sender_list;                         // Of the leader's cluster file.
   std::uint64_t recovery_term = 0;  // Of the latest recovery, or 0 if that is unknown.
+  LogPosition position_offset = 0;  // As in BeginTerm.
 };
 
 // Every returned command applies to `state`, in order. No outcome of `state` changes.

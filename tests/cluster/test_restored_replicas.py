@@ -84,3 +84,34 @@ def test_backup_is_delivered_although_no_journal_shows_the_lost_decisions(cluste
     cluster.start_node(holder)
     wait_until(lambda: cluster.select_records("condition_observed", condition="decisions_lost"))
     cluster.deliver_frame(holder)
+
+
+@pytest.mark.parametrize("lost_reboot_count", [1, 2])
+def test_late_frame_enters_no_other_run_after_a_second_recovery(cluster, lost_reboot_count):
+    def reboot_replicas():
+        cluster.reboot_replicas(lambda directory, copy: None)
+        cluster.wait_for_replicas()
+
+    for _ in range(lost_reboot_count):
+        reboot_replicas()
+    cluster.wait_for_nodes()
+    owner = cluster.save_frame()
+    with tfb.FrameMonitor(cluster.get_data_directory(owner)) as monitor:
+        assert monitor.sample_frame(TIMEOUT_S)
+    for name in RECEIVERS[:-1]:
+        cluster.kill_node(name)
+    cluster.restore_replicas()
+    cluster.start_node(NEW_RECEIVER)
+    cluster.run_operator(
+        "run", "start", "--allow-unready-receivers", "--wait", "--first-frame-id", "0"
+    )
+    assert cluster.get_status()["run"]["run_id"] == 1
+    reboot_replicas()
+    cluster.start_node(owner)
+    pattern = f"**/{owner}/quarantine/run-1-frame-0.tfb"
+    wait_until(
+        lambda: list(cluster.directory.glob(pattern)) or cluster.select_records("frame_saved")
+    )
+    assert not cluster.select_records("frame_saved")
+    with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+        assert consumer.acquire_frame(0) is None

@@ -19,6 +19,7 @@ struct BeginTerm {
   ReplicaIndex replica_index = 0;
   std::uint64_t copy_token = 0;  // Random. It applies if the log has none yet.
   // Two logs that continue one copy have the same terms. The later one must have higher positions.
+  // See DecisionLoss::get_position_offset.
   LogPosition position_offset = 0;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <vector>
 
 #include "protocol/outcome_ranges.h"
@@ -25,6 +26,7 @@ struct PositionGap {
   // Of an earlier recovery, or 0. That recovery has lost the gap's decisions, although their
   // positions are above those of this log's decisions since then.
   LogPosition recovery_position = 0;
+  LogPosition position_offset = 0;  // Of `last`, before it wraps, or 0. See get_position_offset.
 };
 
 struct DecisionLoss {
@@ -40,10 +42,10 @@ struct DecisionLoss {
     return gap != nullptr && position > gap->before ? gap : nullptr;
   }
   // Only the result orders a lost `position` among those of this log.
-  LogPosition get_ordered_position(LogPosition position) const {
-    const PositionGap* gap = find_original_gap(position);
-    return gap != nullptr && gap->recovery_position != 0 ? gap->recovery_position : position;
-  }
+  LogPosition get_ordered_position(LogPosition position) const;
+  // The timestamp at which the positions after a new gap start, modulo kMaxPositionOffset. It is
+  // above that of every earlier gap, even if `unix_time` is behind.
+  LogPosition get_position_offset(std::chrono::microseconds unix_time) const;
   // True if the run began after `position`, so a run with its id at that position was another one.
   bool has_started_after(RunId run_id, LogPosition position) const {
     const auto start = run_start_positions.find(run_id);
@@ -100,6 +102,7 @@ struct RecordLoss {
   std::map<RunId, LogPosition> run_start_positions;
   std::map<RunId, FrameId> presumed_ends;
   LogPosition recovery_position = 0;  // The log's decisions since its latest recovery are above it.
+  LogPosition position_offset = 0;    // As in BeginTerm. It is added to min_position.
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.

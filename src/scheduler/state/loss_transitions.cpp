@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -7,11 +9,45 @@ namespace {
 constexpr std::size_t kMaxGapCount = 1024;
 // The backups of further frames stay in their directories.
 constexpr std::size_t kMaxUnrecordedSpanCount = 4096;
+// 1,953 a second, which is more than the decisions at 357 Hz. The offset wraps in 204 days.
+constexpr std::chrono::microseconds kPositionOffsetPeriod{512};
+// 2.4 hours, so a thousand terms with a clock that is behind stay within half a wrap.
+constexpr LogPosition kMaxOffsetIncrement = kMaxPositionOffset >> 11;
+
+// The offset of a `position` in `gap` before it wrapped: the candidate nearest to the gap's own.
+LogPosition unwrap_position_offset(LogPosition position, const PositionGap& gap) {
+  const LogPosition max_offset =
+      std::max(gap.position_offset + kMaxPositionOffset / 2, kMaxPositionOffset);
+  return max_offset - (max_offset - position) % kMaxPositionOffset;
+}
 
 }  // namespace
 
+// The terms of two histories do not order them, but the offsets do. They ascend within a history,
+// so a gap whose offset is not below that of `position` is not part of that position's history.
+LogPosition DecisionLoss::get_ordered_position(LogPosition position) const {
+  const PositionGap* gap = find_original_gap(position);
+  if (gap == nullptr) return position;
+  const LogPosition max_position = gap->recovery_position != 0 ? gap->recovery_position : position;
+  if (gap->position_offset == 0) return max_position;
+  const LogPosition offset = unwrap_position_offset(position, *gap);
+  const auto later_gap = std::ranges::find_if(
+      gaps, [&](const PositionGap& other) { return other.position_offset >= offset; });
+  return later_gap != gaps.end() ? std::min(max_position, later_gap->last) : max_position;
+}
+
+LogPosition DecisionLoss::get_position_offset(std::chrono::microseconds unix_time) const {
+  const auto offset = static_cast<LogPosition>(unix_time / kPositionOffsetPeriod);
+  const LogPosition min_offset = gaps.empty() ? 1 : gaps.back().position_offset + 1;
+  if (offset >= min_offset) return offset;
+  // Two logs that continue one copy should still differ. The increment is a small fraction of the
+  // clock's lag, so that the clock catches up in spite of frequent elections.
+  const LogPosition increment_limit = std::bit_ceil((min_offset - offset) / 1024);
+  return min_offset + offset % std::min(increment_limit, kMaxOffsetIncrement);
+}
+
 bool Transition::operator()(const RecordLoss& command) {
-  skip_positions(command.min_position);
+  skip_positions(command.min_position, command.position_offset);
   DecisionLoss& loss = state_.decision_loss;
   ++loss.command_count;
   loss.command_position = state_.position + 1;
@@ -134,14 +170,16 @@ bool Transition::operator()(const RestoreOwner& command) {
   return (*this)(SaveFrame{key, frame->attempt});
 }
 
-void Transition::skip_positions(LogPosition last_position) {
+void Transition::skip_positions(LogPosition base_position, LogPosition position_offset) {
+  const LogPosition last_position = base_position + position_offset % kMaxPositionOffset;
   if (last_position <= state_.position) return;
   std::vector<PositionGap>& gaps = state_.decision_loss.gaps;
   if (gaps.size() == kMaxGapCount) gaps.erase(gaps.begin());
   gaps.push_back({.before = state_.position,
                   .last = last_position,
                   .receiver_count = state_.receivers.size(),
-                  .kept_position = state_.position});
+                  .kept_position = state_.position,
+                  .position_offset = position_offset});
   state_.position = last_position;
 }
 

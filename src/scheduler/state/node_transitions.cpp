@@ -24,8 +24,16 @@ bool is_successor(const Registration& registration, const Record& record) {
 }  // namespace
 
 bool Transition::operator()(const BeginTerm& command) {
-  skip_positions((command.term << kTermPositionShift) +
-                 command.position_offset % kMaxPositionOffset);
+  LogPosition base_position = command.term << kTermPositionShift;
+  // A restoration can leave the positions ahead of the terms. A new term needs its gap then too,
+  // but must not skip the first position of another term, which would pass for that term's start.
+  const LogPosition current_base = state_.position >> kTermPositionShift << kTermPositionShift;
+  if (command.position_offset != 0 && current_base > base_position) {
+    const bool is_offset_used =
+        current_base + command.position_offset % kMaxPositionOffset <= state_.position;
+    base_position = current_base + (is_offset_used ? kMaxPositionOffset : 0);
+  }
+  skip_positions(base_position, command.position_offset);
   if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
     state_.decision_loss.copy_token = command.copy_token;
     // A snapshot of version 2 lacks them, so each replica has counted from another entry on.

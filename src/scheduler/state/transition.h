@@ -110,7 +110,7 @@ class Transition {
   // Those from and to the receiver.
   void cancel_moves(ReceiverId receiver_id);
   void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
-  void skip_positions(LogPosition last_position);
+  void skip_positions(LogPosition base_position, LogPosition position_offset);
   bool may_have_lost_outcomes(RunFrames frames) const;
   void add_unrecorded_frames(RunFrames frames);
   bool raise_presumed_end(RunId run_id, FrameId end);

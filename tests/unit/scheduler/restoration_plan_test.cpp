@@ -560,12 +560,115 @@ TEST(RestorationPlan, AFrameOfTheActiveRunIsRestoredWhileThePositionsAreAheadOfT
   EXPECT_TRUE(is_late_frame_restored(log, 55, /*is_same_run=*/true));
 }
 
-// An expected failure: the recovery in term 18 has lost the frame's run, not that in term 35.
-TEST(RestorationPlan, KnownIssueLateFrameEntersAnotherRunAfterASecondAutomaticRecovery) {
-  DivergedLog log;
-  log.apply_to_kept(BeginTerm{18});
-  const bool is_restored = is_late_frame_restored(log, 35, /*is_same_run=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
+// The terms have the offsets of the wall clock, as those of a real leader do.
+struct TimedLog : DivergedLog {
+  explicit TimedLog(std::chrono::microseconds start_time = 500000h) : unix_time(start_time) {
+    begin_term(kept, 1);
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      apply_to_kept(RunChanged{{kRunId, state, 0, 0}});
+    }
+    evidence.forced_recovery_term = 0;
+  }
+
+  void begin_term(ClusterState& state, std::uint64_t term) {
+    unix_time += 1h;
+    const LogPosition offset = state.decision_loss.get_position_offset(unix_time);
+    Effects effects;
+    EXPECT_TRUE(apply_command(state, BeginTerm{.term = term, .position_offset = offset}, effects));
+  }
+
+  void recover_automatically(std::uint64_t term) {
+    begin_term(kept, term);
+    evidence.recovery_term = term;
+  }
+
+  // Starts the next run unless `kept` has it.
+  void save_lost_frame(std::uint64_t term, FrameId frame_id = 0) {
+    lost = kept;
+    begin_journal_segment();
+    begin_term(lost, term);
+    commit_command(start);
+    assign_frame(frame_id, 0);
+    save_frame(frame_id);
+  }
+
+  void restore_decisions() {
+    unix_time += 1h;
+    evidence.position_offset = kept.decision_loss.get_position_offset(unix_time);
+    force_recovery();
+  }
+
+  std::chrono::microseconds unix_time;
+  RunChanged start{{kRunId + 1, RunState::kRunning, 0, {}, kept.run.senders}};
+};
+
+void check_late_frame(TimedLog log, std::uint64_t lost_term, bool is_same_run) {
+  SCOPED_TRACE(testing::Message() << "lost_term=" << lost_term << " is_same_run=" << is_same_run);
+  if (!is_same_run) log.save_lost_frame(lost_term);
+  log.recover_automatically(18);
+  log.apply_to_kept(log.start);
+  if (is_same_run) log.save_lost_frame(lost_term);
+  log.recover_automatically(35);
+  EXPECT_FALSE(log.kept.has_position(log.lost.position));
+  log.add_receiver(0);
+  log.restore_decisions();
+  EXPECT_EQ(log.kept.frames.contains({kRunId + 1, 0}), is_same_run);
+  log.unix_time += 24h * 150;
+  log.recover_automatically(52);
+  EXPECT_NE(log.kept.decision_loss.has_started_after(kRunId + 1, log.lost.position), is_same_run);
+}
+
+TEST(RestorationPlan, ALateFrameEntersOnlyItsOwnRunAfterASecondAutomaticRecovery) {
+  const auto wrap_time = 512us * static_cast<std::int64_t>(102 * kMaxPositionOffset);
+  for (auto wrap_delay = 30min; wrap_delay < 7h; wrap_delay += 1h) {
+    for (const bool was_restored : {false, true}) {
+      SCOPED_TRACE(testing::Message()
+                   << "wrap_delay=" << wrap_delay.count() << " was_restored=" << was_restored);
+      TimedLog log(wrap_time - wrap_delay);
+      if (was_restored) {
+        log.evidence.known_position = LogPosition{73} << kTermPositionShift;
+        log.restore_decisions();
+      }
+      for (const std::uint64_t lost_term : {19, 35, 80}) {
+        for (const bool is_same_run : {false, true}) check_late_frame(log, lost_term, is_same_run);
+      }
+    }
+  }
+}
+
+TEST(RestorationPlan, AFrameOfTheActiveRunIsRestoredIfTheLostLeadersClockWasBehind) {
+  for (const std::chrono::hours clock_lag : {2h, 24h * 50, 400000h}) {
+    TimedLog log;
+    log.recover_automatically(18);
+    log.apply_to_kept(log.start);
+    log.unix_time -= clock_lag;
+    log.save_lost_frame(19);
+    log.unix_time += clock_lag + 3h;
+    log.recover_automatically(35);
+    log.add_receiver(0);
+    log.restore_decisions();
+    EXPECT_TRUE(log.kept.frames.contains({kRunId + 1, 0})) << "clock_lag=" << clock_lag.count();
+  }
+}
+
+// An expected failure: the start position of a restored run is only a lower bound.
+TEST(RestorationPlan, KnownIssueLateFrameEntersARestoredRunWithTheSameId) {
+  TimedLog log;
+  log.save_lost_frame(2, /*frame_id=*/1);
+  const ClusterState first_lost_state = log.lost;
+  log.save_lost_frame(18);
+  log.recover_automatically(18);
+  log.add_running_sender();
+  log.evidence.kept_position = log.journal.checkpoint.position;
+  for (const Command& command : plan_restoration(log.kept, log.evidence, 0)) {
+    log.apply_to_kept(command);
+  }
+  ASSERT_TRUE(log.kept.frames.contains({kRunId + 1, 0}));
+  log.evidence.journals.clear();
+  log.lost = first_lost_state;
+  log.add_receiver(0);
+  log.restore_decisions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log.kept.frames.contains({kRunId + 1, 1})), "contains");
 }
 
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
