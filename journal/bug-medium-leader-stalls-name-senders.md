@@ -1,4 +1,4 @@
-# Several medium stalls of all replicas drop frames and name healthy senders (open)
+# Several medium stalls of all replicas drop frames and name healthy senders
 
 **Found by:** An independent tester, a model.
 
@@ -6,11 +6,11 @@
 frames were dropped, and named senders. Release 0.2.0 dropped none. With gaps of 10 ms no sender was named, and with 2
 ms release 0.2.0 fails too.
 
-**Cause:** Of the names: only the longest stall counts as the leader's, not their sum. Why release 0.2.0 saves the
-frames is unknown.
+**Cause:** Only the longest stall counted as the leader's, not their sum.
 
-**Fix:** Not attempted.
+**Fix:** `FarmMonitor` keeps the stalls of one drop age and adds them up, so the drops are `scheduler_unavailable`. The
+drops remain: together the stalls exceed the deadline. Why release 0.2.0 saves those frames was not examined.
 
 **Cost:** None.
 
-**Tests:** `KnownIssueDropAfterSeveralMediumStallsNamesASender` is an expected failure. It shows only the wrong reason.
+**Tests:** `DropAfterSeveralMediumStallsNamesNoSender`, `OverlappingStallsCountOnce`.

@@ -183,10 +183,14 @@ void AttemptMonitor::record_expiry(AttemptId id, TimePoint now) {
   if (attempt.is_in_window && attempt.admission_time != kLongAgo &&
       now - senders_.get_outage_time() > context_.timing.get_lag_timeout() &&
       !attempt.has_met_cut) {
-    const Duration duration = std::max(now - attempt.admission_time,
-                                       convert_seconds(admission_.get_estimate().duration_s));
-    attempt.sample.duration =
-        std::min(scale_duration(duration, kLagMargin), context_.timing.frame_deadline);
+    const Duration elapsed_time = now - attempt.admission_time;
+    // An attempt that had too little time to show a queue is no evidence against the mean. A series
+    // of them, as at the old end of a backlog, would otherwise raise it exponentially.
+    const double mean_factor = elapsed_time < admission_.get_allowance() / 2 ? 1 : kLagMargin;
+    const Duration duration =
+        std::max(scale_duration(elapsed_time, kLagMargin),
+                 convert_seconds(mean_factor * admission_.get_estimate().duration_s));
+    attempt.sample.duration = std::min(duration, context_.timing.frame_deadline);
     admission_.record_sample(attempt.sample);
   }
 }

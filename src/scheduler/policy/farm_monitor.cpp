@@ -136,11 +136,15 @@ void FarmMonitor::record_probe(ReceiverId receiver_id, TimePoint now) {
 }
 
 void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
-  const TimePoint oldest_time = std::max(longest_stall_start_time_, now - timing_.get_drop_age());
-  if (now - stall_start_time >= longest_stall_end_time_ - oldest_time) {
-    longest_stall_start_time_ = stall_start_time;
-    longest_stall_end_time_ = now;
-  }
+  // The outage before an election can include earlier stalls.
+  TimePoint start_time = stall_start_time;
+  std::erase_if(stall_start_times_, [&](const auto& stall) {
+    const auto [end_time, earlier_start_time] = stall;
+    if (end_time < stall_start_time) return end_time + timing_.get_drop_age() < stall_start_time;
+    start_time = std::min(start_time, earlier_start_time);
+    return true;
+  });
+  stall_start_times_[now] = start_time;
   stall_start_time_ = stall_start_time;
   restart_time_ = now;
   // The longer the stall, the more connections have closed, and the longer the nodes' backoff.
@@ -148,8 +152,10 @@ void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
 }
 
 Duration FarmMonitor::get_stall_overlap(TimePoint start_time) const {
-  return std::max(restart_time_ - std::max(start_time, stall_start_time_),
-                  longest_stall_end_time_ - std::max(start_time, longest_stall_start_time_));
+  Duration overlap{};
+  for (const auto& [end_time, stall_start_time] : stall_start_times_)
+    overlap += std::max(end_time - std::max(start_time, stall_start_time), 0ns);
+  return overlap;
 }
 
 void FarmMonitor::delay_evidence(Duration delay, TimePoint now) {

@@ -70,7 +70,7 @@ class FarmMonitor {
   void begin_term(TimePoint now) { delay_evidence(kMaxSilence, now); }
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
-  // How much of the time since `start_time` the latest stall, or a longer one before it, has taken.
+  // How much of the time since `start_time` the recent stalls have taken together.
   Duration get_stall_overlap(TimePoint start_time) const;
 
   void record_position(LogPosition position, TimePoint now) {
@@ -147,9 +147,8 @@ class FarmMonitor {
   TimePoint decay_time_ = kLongAgo;                  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
-  // The stall that covered most of the drop age before restart_time_.
-  TimePoint longest_stall_start_time_ = kLongAgo;
-  TimePoint longest_stall_end_time_ = kLongAgo;
+  // Start times by end time, of the stalls that ended within the drop age before the latest began.
+  std::map<TimePoint, TimePoint> stall_start_times_;
   // From these times on, a running node has reached this replica.
   TimePoint sender_evidence_time_ = kLongAgo;
   TimePoint receiver_evidence_time_ = kLongAgo;

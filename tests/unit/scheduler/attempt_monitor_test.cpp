@@ -70,6 +70,23 @@ class AttemptMonitorTest : public testing::Test {
   bool can_retry_ = true;
 };
 
+TEST_F(AttemptMonitorTest, OnlyExpiriesOfAttemptsThatHadTimeShowAnOverload) {
+  admission_.set_offered_rate(1000);
+  const auto expire_attempts = [&](Duration available_time) {
+    for (int count = 0; count < 100; ++count) {
+      const AttemptId attempt = begin_attempt(kHealthyReceiver);
+      attempts_.record_expiry(attempt, now_ += available_time);
+      attempts_.remove_attempt(attempt);
+    }
+  };
+  for (const Duration available_time : {5ms, 100ms}) {
+    expire_attempts(available_time);
+    EXPECT_FALSE(admission_.is_overloaded());
+  }
+  expire_attempts(admission_.get_allowance());
+  EXPECT_TRUE(admission_.is_overloaded());
+}
+
 TEST_F(AttemptMonitorTest, RevocationsLengthenTheTimeoutOfThatReceiverOnly) {
   for (const Duration expected : {80ms, 140ms, 260ms, 260ms}) {
     EXPECT_EQ(measure_timeout(kSlowReceiver), expected);

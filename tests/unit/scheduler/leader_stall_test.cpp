@@ -74,8 +74,7 @@ TEST_F(LeaderStallTest, ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAt
   EXPECT_THAT(list_commands<RevokeAttempt>(), testing::IsEmpty());
 }
 
-// An expected failure: only the longest stall counts as the leader's, not their sum.
-TEST_F(LeaderStallTest, KnownIssueDropAfterSeveralMediumStallsNamesASender) {
+TEST_F(LeaderStallTest, DropAfterSeveralMediumStallsNamesNoSender) {
   publish_frame(next_frame_id_, kSenderCount - 1);
   for (int count = 0; count < 3; ++count) {
     stall_leader(700ms);
@@ -83,7 +82,17 @@ TEST_F(LeaderStallTest, KnownIssueDropAfterSeveralMediumStallsNamesASender) {
   }
   advance_by(100ms);
   const auto outcome = leader_->get_state().history.find_outcome({kRunId, next_frame_id_});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSchedulerUnavailable), "outcome");
+  EXPECT_EQ(outcome, Outcome::kSchedulerUnavailable);
+}
+
+TEST_F(LeaderStallTest, OverlappingStallsCountOnce) {
+  const TimePoint start_time = now_;
+  stall_leader(300ms);
+  advance_by(10ms);
+  stall_leader(100ms);
+  EXPECT_EQ(farm_.get_stall_overlap(start_time + 100ms), 300ms);
+  farm_.restart_timers(start_time + 200ms, now_);
+  EXPECT_EQ(farm_.get_stall_overlap(start_time), 410ms);
 }
 
 // An expected failure: each stall restarts the timeout of the attempt.
