@@ -7,6 +7,7 @@
 #include <charconv>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/mapped_file.h"
 #include "ledger/block_file.h"
@@ -60,6 +61,7 @@ class ArchivePlanner {
 
   void add_record(const IndexedRecord& entry) {
     entry_ = &entry;
+    end_index = entry.index + 1;
     std::visit(*this, entry.record.event);
     if (start_index)
       std::erase_if(open_runs_, [](const auto& run) { return run.second.is_final(); });
@@ -119,6 +121,7 @@ class ArchivePlanner {
   }
 
   std::optional<std::uint64_t> start_index;  // Of the run that stays.
+  std::uint64_t end_index = 0;               // After the last added record.
 
  private:
   struct OpenRun {
@@ -214,10 +217,41 @@ void write_archive(const fs::path& directory, const fs::path& output, RecordRang
   write_archived_names(partial_output, range.first, read_archived_names(directory, range.first));
   write_start_index(partial_output, range.first);
   write_marker(get_marker_path(partial_output, range.end, "end"));
+  write_marker(get_marker_path(partial_output, range.end, "pending"));
   for (const SegmentSummary& segment : segments) {
     copy_segment(directory, partial_output, segment.range);
   }
   fs::rename(partial_output, output);
+  sync_directory(fs::absolute(output).parent_path());
+}
+
+[[noreturn]] void reject_output(const fs::path& output) {
+  throw std::runtime_error(fmt::format("cannot archive: {} exists", output.string()));
+}
+
+std::vector<std::uint64_t> compute_record_checksums(const fs::path& directory,
+                                                    std::uint64_t first_index, RecordRange range) {
+  std::vector<std::uint64_t> checksums;
+  scan_segment(directory, first_index, range, [&](const IndexedRecord& entry) {
+    checksums.push_back(compute_checksum(encode(entry.record)));
+    return true;
+  });
+  return checksums;
+}
+
+// The copy of an interrupted command may be of another ledger, or may have been damaged since.
+void verify_archive(const fs::path& directory, const fs::path& output, RecordRange range,
+                    const std::vector<SegmentSummary>& segments) {
+  for (const SegmentSummary& segment : segments) {
+    const RecordRange overlap{std::max(range.first, segment.range.first),
+                              std::min(range.end, segment.range.end)};
+    if (overlap.first >= overlap.end) continue;
+    const auto checksums = compute_record_checksums(output, segment.range.first, overlap);
+    if (checksums.size() != overlap.end - overlap.first ||
+        checksums != compute_record_checksums(directory, segment.range.first, overlap)) {
+      reject_output(output);
+    }
+  }
   sync_directory(fs::absolute(output).parent_path());
 }
 
@@ -264,15 +298,34 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
                            const fs::path& output_directory) {
   const fs::path directory = get_ledger_directory(data_directory);
   const fs::path output = get_ledger_directory(output_directory);
-  if (fs::exists(output)) {
-    throw std::runtime_error(fmt::format("cannot archive: {} exists", output.string()));
+  const bool is_repeat = fs::exists(output);
+  if (is_repeat && !(fs::is_directory(output) && find_highest_marker(output, "pending"))) {
+    reject_output(output);
   }
   const LedgerReader reader(directory);
   ArchivePlanner planner(run_id);
   const std::vector<SegmentSummary> segments = scan_ledger(directory, reader, planner);
   const RecordRange range{reader.get_start_index(), planner.start_index.value()};
-  write_archive(directory, output, range, segments);
-  if (range.first == range.end) return range;
+  // An interrupted command may have written the start index already, so that `range` is empty.
+  const RecordRange archived_range{is_repeat ? read_start_index(output) : range.first, range.end};
+  const bool is_empty = range.first == range.end;
+  if (!is_repeat) {
+    write_archive(directory, output, range, segments);
+  } else if (read_archive_end_index(output) == range.end && (is_empty || archived_range == range)) {
+    verify_archive(directory, output,
+                   {archived_range.first, is_empty ? range.end : planner.end_index}, segments);
+  } else {
+    reject_output(output);
+  }
+  const auto finish_archive = [&] {
+    if (archived_range.first < range.end) {
+      remove_segments(directory, segments, range.end);
+      fs::remove(get_marker_path(directory, archived_range.first, "names"));
+    }
+    fs::remove(get_marker_path(output, range.end, "pending"));
+    return archived_range;
+  };
+  if (is_empty) return finish_archive();
   const auto write_start = [&] {
     write_archived_names(directory, range.end, planner.list_names());
     write_start_index(directory, range.end);
@@ -285,7 +338,8 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
     if (!frees_space && read_start_index(directory) == range.first) {
       std::error_code ignored_error;  // Without its start marker, this file is never read.
       fs::remove(get_marker_path(directory, range.end, "names"), ignored_error);
-      fs::remove_all(output);  // It would block a repeat.
+      // It would block another run_id. An earlier command's copy may be the only one of a ledger.
+      if (!is_repeat) fs::remove_all(output);
       throw std::runtime_error(
           is_full ? fmt::format(
                         "cannot archive: the disk of {} is full, and the runs before {} fill no "
@@ -300,9 +354,7 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
     remove_segments(directory, segments, range.end);
     write_start();
   }
-  remove_segments(directory, segments, range.end);
-  fs::remove(get_marker_path(directory, range.first, "names"));
-  return range;
+  return finish_archive();
 }
 
 }  // namespace tfb

@@ -1,7 +1,8 @@
 // Moves old records out of a ledger. An empty file INDEX.start marks the records below INDEX as
 // archived: they are neither read, nor copied, nor missing. INDEX.names keeps those of them that
 // give later records their node names. In an archive, an empty file INDEX.end marks the start of
-// the first run that it does not have whole.
+// the first run that it does not have whole, and INDEX.pending exists until the command has
+// finished.
 #pragma once
 
 #include <filesystem>
@@ -26,7 +27,7 @@ std::vector<IndexedRecord> read_archived_names(const std::filesystem::path& dire
 // and removes those before the start of `run_id` from the ledger of `data_directory`, which no
 // process may be writing. Returns their range. Throws std::runtime_error, before it changes either
 // ledger, if the run is unknown, an earlier run is not final, records are missing or damaged, or
-// `output_directory` already has a ledger.
+// `output_directory` already has a ledger other than the copy of an interrupted, equal call.
 RecordRange archive_ledger(const std::filesystem::path& data_directory, RunId run_id,
                            const std::filesystem::path& output_directory);
 

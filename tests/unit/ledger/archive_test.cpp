@@ -1,5 +1,11 @@
 #include "ledger/archive.h"
 
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
 #include "ledger/lost_ranges.h"
 #include "ledger_fixture.h"
 
@@ -101,6 +107,57 @@ TEST_F(ArchiveTest, UnwritableLedgerLeavesNoCopyThatBlocksARepeat) {
   expect_records(data, {0, 450});
   fs::remove(marker);
   EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+}
+
+// The command is killed after it has renamed the copy, and before it changes the replica's ledger.
+class InterruptedArchiveTest : public ArchiveTest {
+ public:
+  void SetUp() override {
+    const fs::path names_path = directory / "00000000000000000230.names";
+    ASSERT_EQ(mkfifo(names_path.c_str(), 0600), 0);  // Opening it for writing blocks.
+    const pid_t process_id = fork();
+    ASSERT_GE(process_id, 0);
+    if (process_id == 0) {
+      EXPECT_NO_THROW(archive_ledger(data, 8, archive));
+      _exit(1);
+    }
+    while (!fs::exists(get_ledger_directory(archive))) {
+      ASSERT_EQ(waitpid(process_id, nullptr, WNOHANG), 0);
+      std::this_thread::sleep_for(1ms);
+    }
+    kill(process_id, SIGKILL);
+    waitpid(process_id, nullptr, 0);
+    fs::remove(names_path);
+  }
+};
+
+TEST_F(InterruptedArchiveTest, RepeatCompletesTheCommand) {
+  expect_refusal(9, "exists");
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+  expect_records(archive, {0, 300});
+  expect_records(data, {230, 450});
+  EXPECT_THAT([&] { archive_ledger(data, 8, archive); }, throws_message("exists"));
+}
+
+TEST_F(InterruptedArchiveTest, RepeatRemovesTheSegmentsBelowAWrittenStartIndex) {
+  write_start_index(directory, 230);
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+  expect_records(archive, {0, 300});
+  expect_records(data, {230, 450});
+  EXPECT_EQ(LedgerReader(directory).list_segments().size(), 3U);
+}
+
+TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedCopy) {
+  fs::resize_file(
+      get_ledger_file_path(get_ledger_directory(archive), 100, LedgerFileType::kSegment), 60);
+  expect_refusal(8, "exists");
+}
+
+TEST_F(InterruptedArchiveTest, RepeatRefusesTheCopyOfAnotherLedger) {
+  fs::remove_all(directory);
+  records[150].unix_time += 1us;
+  write_store(directory, records, 100);
+  expect_refusal(8, "exists");
 }
 
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
