@@ -94,6 +94,7 @@ class SymptomReader {
 
   void operator()(const ReceiverRegistered& event) {
     retired_receivers_.erase(get_node_id(event.receiver_id));
+    registration_times.emplace(time_, get_node_id(event.receiver_id));
   }
 
   void operator()(const ConditionObserved& event) {
@@ -181,6 +182,7 @@ class SymptomReader {
   void operator()(const auto&) {}
 
   std::vector<Symptom> symptoms;
+  std::multimap<microseconds, NodeId> registration_times;  // Of the receivers' incarnations.
 
  private:
   Symptom& add_symptom(FaultCause cause, std::vector<NodeId> nodes,
@@ -268,6 +270,48 @@ void attribute_to_outage(Symptom& symptom, const Outages& outages) {
         symptom.peers.clear();
         return;
       }
+    }
+  }
+}
+
+// Schedulers that were cut off have a majority again before the receivers have reconnected. Such a
+// receiver is not at fault, unless it has restarted, or was absent earlier or for longer.
+void attribute_reconnections(std::vector<Symptom>& symptoms,
+                             const std::multimap<microseconds, NodeId>& registration_times) {
+  std::vector<microseconds> majority_times;  // An outage's first drop is recorded at its end.
+  microseconds aftermath_end_time = microseconds::min();
+  for (const Symptom& symptom : symptoms) {
+    if (symptom.cause != FaultCause::kNoMajority) continue;
+    if (symptom.start_time > aftermath_end_time) majority_times.push_back(symptom.start_time);
+    aftermath_end_time = symptom.start_time + kAftermathTime;
+  }
+  for (const microseconds majority_time : majority_times) {
+    const microseconds min_time = majority_time - kDetectionTime;
+    const microseconds max_time = majority_time + kAftermathTime;
+    std::set<NodeId> faulty_receivers;
+    for (auto entry = registration_times.lower_bound(min_time);
+         entry != registration_times.end() && entry->first <= max_time; ++entry) {
+      faulty_receivers.insert(entry->second);
+    }
+    std::vector<Symptom*> candidates;
+    for (Symptom& symptom : symptoms) {
+      const bool is_receiver_outage = symptom.cause == FaultCause::kReceiverDown ||
+                                      symptom.cause == FaultCause::kReceiverSilent;
+      if (!is_receiver_outage || symptom.end_time < min_time || symptom.start_time > max_time) {
+        continue;
+      }
+      if (symptom.is_active || symptom.start_time < min_time || symptom.end_time > max_time) {
+        faulty_receivers.insert(symptom.nodes.front());
+      } else if (symptom.start_time <= majority_time + kDetectionTime) {
+        candidates.push_back(&symptom);
+      }
+    }
+    for (Symptom* symptom : candidates) {
+      if (faulty_receivers.contains(symptom->nodes.front())) continue;
+      *symptom = {.cause = FaultCause::kNoMajority,
+                  .start_time = majority_time,
+                  .end_time = majority_time,
+                  .cost = symptom->cost};
     }
   }
 }
@@ -373,6 +417,7 @@ std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& ea
   for (Symptom& symptom : reader.symptoms) {
     if (is_explained_by_outage(symptom.cause)) attribute_to_outage(symptom, outages);
   }
+  attribute_reconnections(reader.symptoms, reader.registration_times);
   attribute_retries_to_overload(reader.symptoms);
   return std::move(reader.symptoms);
 }

@@ -207,6 +207,42 @@ TEST_F(DiagnosisTest, KnownIssueOverloadedLinkThatLosesAConnectionIsAlsoABrokenP
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 1), "finding_count");
 }
 
+TEST_F(DiagnosisTest, ReceiversThatReconnectAfterASchedulerOutageAreNotAtFault) {
+  add_event(10s, LeaderElected{2, 1});
+  add_drop(10s, Outcome::kSchedulerUnavailable, {});
+  add_event(10s, AttemptRevoked{{}, {}, ReceiverId{0}, RevocationCause::kReceiverDisconnected});
+  add_condition(10200ms, NodeRole::kReceiver, 1, NodeCondition::kSilent);
+  add_condition(10200ms, NodeRole::kReceiver, 2, NodeCondition::kDisconnected);
+  add_condition(10800ms, NodeRole::kReceiver, 1, NodeCondition::kRecovered);
+  add_condition(11s, NodeRole::kReceiver, 2, NodeCondition::kRecovered);
+  const Json findings = find_faults(14s);
+  ASSERT_EQ(findings.size(), 2) << findings;
+  expect_members(findings[0], R"({"cause": "no_majority", "nodes": [], "retry_count": 1})");
+  expect_members(findings[1], R"({"cause": "leader_changed"})");
+}
+
+TEST_F(DiagnosisTest, ASchedulerOutageDoesNotHideAReceiverOutage) {
+  add_condition(5s, NodeRole::kReceiver, 0, NodeCondition::kDisconnected);
+  add_event(10s, LeaderElected{2, 1});
+  add_drop(10s, Outcome::kSchedulerUnavailable, {});
+  for (const std::uint32_t index : {1U, 2U, 3U}) {
+    add_condition(10200ms, NodeRole::kReceiver, index, NodeCondition::kDisconnected);
+  }
+  add_condition(10400ms, NodeRole::kReceiver, 0, NodeCondition::kRecovered);
+  add_event(10600ms, ReceiverRegistered{ReceiverId{1}, {}, {"r1"}});
+  add_condition(10800ms, NodeRole::kReceiver, 1, NodeCondition::kRecovered);
+  add_condition(11800ms, NodeRole::kReceiver, 4, NodeCondition::kDisconnected);
+  add_condition(12s, NodeRole::kReceiver, 4, NodeCondition::kRecovered);
+  add_condition(15s, NodeRole::kReceiver, 2, NodeCondition::kRecovered);
+  std::vector<Json> names;
+  for (const Json& finding : find_faults(16s)) {
+    if (finding["cause"] != "receiver_down") continue;
+    names.insert(names.end(), finding["nodes"].begin(), finding["nodes"].end());
+  }
+  std::sort(names.begin(), names.end());
+  EXPECT_EQ(names, (std::vector<Json>{"r0", "r1", "r2", "r3", "r4"}));
+}
+
 TEST_F(DiagnosisTest, AnOverloadDoesNotHideABrokenPath) {
   add_revocation(3s, 1, {SenderId{1}});
   add_revocation(20s, 1, {SenderId{3}});
