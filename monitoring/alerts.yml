@@ -123,7 +123,12 @@ groups:
         annotations:
           summary: '{{ $value }} senders of the run are down'
       - alert: TfbFramesDropped
-        expr: min by (cluster, outcome, responsible) (tfb_last_drop_age_seconds) < 60
+        # A scheduler forgets its drops at a restart, so the second term uses their scraped times.
+        expr: |
+          min by (cluster, outcome, responsible) (tfb_last_drop_age_seconds) < 60
+          or time() - max by (cluster, outcome, responsible) (
+            max_over_time((timestamp(tfb_last_drop_age_seconds) - tfb_last_drop_age_seconds)[1m:1s])
+          ) < 60
         labels: {severity: critical}
         annotations:
           summary: 'Frames are dropped as {{ $labels.outcome }}{{ with $labels.responsible }}, because of {{ . }}{{ end }}'

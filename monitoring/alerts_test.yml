@@ -232,6 +232,18 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, result: lost, severity: critical}
             exp_annotations: {summary: 'Saved frames are recorded as lost'}
+  - name: Every scheduler restarts 5 s after a drop
+    interval: 1s
+    input_series:
+      - {series: 'tfb_last_drop_age_seconds{cluster="c"}', values: _x7 Inf}
+      - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="no_credit"}', values: 0+1x4 stale}
+    alert_rule_test:
+      - alertname: TfbFramesDropped
+        eval_time: 59s
+        exp_alerts:
+          - exp_labels: {cluster: c, outcome: no_credit, severity: critical}
+            exp_annotations: {summary: 'Frames are dropped as no_credit'}
+      - {alertname: TfbFramesDropped, eval_time: 60s}
   - name: A readout's frame counter wraps at 10 s
     interval: 1s
     input_series:
