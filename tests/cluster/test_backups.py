@@ -122,6 +122,20 @@ def test_frame_survives_its_owner_a_sender_and_both_first_holders(cluster):
     assert cluster.reconstruct_frame()
 
 
+def test_cluster_id_that_is_too_long_for_a_file_name_gets_backups(run_with_saved_frame):
+    def create_cluster(directory):
+        cluster = BackupCluster(directory)
+        text = cluster.cluster_file.read_text()
+        cluster.cluster_file.write_text(text.replace("backup-test", "c" * 300))
+        return cluster
+
+    cluster = run_with_saved_frame(create_cluster)
+    cluster.destroy_node(cluster.owner)
+    cluster.wait_for_backups()
+    cluster.run_operator("retire", cluster.owner)
+    assert cluster.reconstruct_frame()
+
+
 def test_owner_that_resumes_makes_the_only_delivery(cluster):
     cluster.nodes[cluster.owner].send_signal(signal.SIGSTOP)
     cluster.wait_for_backups()

@@ -1,5 +1,8 @@
 #include "node/receiver/receiver_node.h"
 
+#include <climits>
+
+#include "base/checksum.h"
 #include "base/log.h"
 #include "node/receiver/fault_injector.h"
 #include "node/receiver/frame_copier.h"
@@ -51,10 +54,21 @@ std::filesystem::path get_state_directory() {
   return "/var/lib";
 }
 
+// A cluster_id that is too long for a file name is replaced by its checksum.
+std::filesystem::path get_node_subdirectory(const NodeContext& context) {
+  const std::string& cluster_id = context.config.cluster_id;
+  std::filesystem::path path = cluster_id;
+  const auto is_too_long = [](const auto& name) { return name.native().size() > NAME_MAX; };
+  if (std::any_of(path.begin(), path.end(), is_too_long)) {
+    path = fmt::format("{:016x}", compute_checksum(get_array_bytes<char>(cluster_id)));
+  }
+  return path / context.node.name;
+}
+
 // A file may become its frame's only copy, so this is never in a data_directory on tmpfs.
 std::filesystem::path get_disk_directory(const NodeContext& context, const FrameStore& store) {
   if (store.is_sync_required()) return context.node.data_directory;
-  return get_state_directory() / "tfb" / context.config.cluster_id / context.node.name;
+  return get_state_directory() / "tfb" / get_node_subdirectory(context);
 }
 
 std::filesystem::path choose_quarantine_directory(const NodeContext& context,
@@ -68,7 +82,7 @@ std::filesystem::path choose_backup_directory(const NodeContext& context,
                                               const ReceiverNodeOptions& options,
                                               const FrameStore& store) {
   if (options.backup_directory.empty()) return get_disk_directory(context, store) / "backups";
-  return options.backup_directory / context.config.cluster_id / context.node.name;
+  return options.backup_directory / get_node_subdirectory(context);
 }
 
 class ReceiverNode final : ReceiverOutput {
