@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/cancellation_guard.h"
 #include "base/checksum.h"
 
 namespace tfb {
@@ -21,6 +22,7 @@ struct OwnerField {
 
 // The result is empty if the identity is absent, or was zero-filled by a power loss.
 std::string read_identity(const MappedFile& file) {
+  const CancellationGuard guard;  // As in open_file.
   std::string identity;
   std::getline(std::ifstream(file.get_path().parent_path() / kIdentityFileName), identity);
   return identity.starts_with('\0') ? std::string() : identity;

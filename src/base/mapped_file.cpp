@@ -106,6 +106,10 @@ class StandardStreamGuard {
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags) {
   const std::string operation = "cannot open " + path.string();
+  // glibc can act on a cancellation after the kernel has opened the file, which leaks the
+  // descriptor.
+  pthread_testcancel();
+  const CancellationGuard cancellation_guard;
   const StandardStreamGuard guard;
   FileDescriptor file(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0660), operation));
   if (file.get() > STDERR_FILENO) return file;

@@ -3,10 +3,13 @@
 #include <fstream>
 #include <string>
 
+#include "base/cancellation_guard.h"
+
 namespace tfb {
 
 // Without that file the offset counts as 0, and ProducerClock estimates the difference.
 MachineClock::MachineClock() {
+  const CancellationGuard guard;  // As in open_file.
   std::string clock_name;
   std::int64_t offset_s = 0;
   std::int64_t offset_ns = 0;
