@@ -204,8 +204,8 @@ class FrameConsumer(_native.BufferClient):
         return descriptor
 
     def __iter__(self) -> Iterator[AcquiredFrame]:
-        while frame := self.acquire_frame():
-            yield frame
+        # A generator would end at a signal handler's exception, and keep its last frame held.
+        return iter(self.acquire_frame, None)
 
 
 class FrameMonitor(_native.BufferClient):

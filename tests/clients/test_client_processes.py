@@ -161,6 +161,22 @@ def test_no_interruption_of_acquire_frame_loses_or_repeats_a_frame(directory, st
     assert len(errors) > 5
 
 
+def test_interrupted_iterator_continues_with_the_same_frame(directory, start_replay):
+    start_replay("--frame-count", 1000)
+    frames = iter(tfb.FrameConsumer(directory))
+    for point_index in range(40):
+        is_complete, result = call_with_interruption(lambda: next(frames), point_index)
+        with result if is_complete else next(frames) as frame:
+            assert frame.frame_id == 100 + point_index % 2
+
+
+def test_iterator_does_not_hold_a_frame_that_the_worker_has_dropped(directory, start_replay):
+    start_replay("--frame-count", 1)
+    frames = iter(tfb.FrameConsumer(directory))
+    pointer = next(frames)._lease.pointer
+    assert not pointer
+
+
 def test_no_interruption_of_a_producer_loses_an_event_a_loan_or_a_held_piece(producer):
     region_bytes = producer.get_region().size
     for point_index in range(40):
