@@ -1,0 +1,13 @@
+# A deeply overloaded link saves almost nothing for seconds (open)
+
+**Found by:** An independent tester, a model.
+
+**How it showed:** Goodput was 74 to 85% behind one sender's link at 10% of its load (3 runs), and 59 to 64% behind a
+shared link at 15% (4 runs). Release 0.2.0 had 29 to 81% on the shared link.
+
+**Cause:** Unconfirmed. The window is sized for the offered rate until samples arrive, and the bytes of those attempts
+then occupy the link.
+
+**Fix:** Not attempted.
+
+**Tests:** None yet.
