@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "protocol/backup_timing.h"
 #include "protocol/buffer_content.h"
@@ -17,6 +18,7 @@ class RingMonitor {
 
   // Call in the order of publication, which is that of the handles.
   void add_piece(const PublishedPiece& piece) {
+    record_publication(piece);
     if (piece.size_bytes == 0) return;
     // A readout may leave gaps, or fill several rings at once.
     const bool is_ahead = piece.offset_bytes > offset_bytes_;
@@ -24,6 +26,9 @@ class RingMonitor {
         std::max(is_ahead ? piece.offset_bytes - offset_bytes_ : 0, size_bytes_);
     position_.wrap_count += is_ahead ? 0 : 1;
     if (!is_ahead || size_bytes_ == 0) begin_lap(piece);
+    if (piece.is_loan) ring_bytes_ = region_bytes_;
+    lap_.longest_interval = std::max(lap_.longest_interval, std::exchange(interval_, Duration{}));
+    has_key_gap_ = false;
     offset_bytes_ = piece.offset_bytes;
     size_bytes_ = piece.size_bytes;
     held_pieces_.emplace_hint(held_pieces_.end(), piece.handle, position_);
@@ -35,6 +40,10 @@ class RingMonitor {
     lap_.skip_time = skips_free_space ? std::optional(piece.publish_time) : std::nullopt;
   }
   void remove_piece(PieceHandle handle) { held_pieces_.erase(handle); }
+  // The run that the sender announces to the readout.
+  void set_run_id(RunId run_id) {
+    if (std::exchange(run_id_, run_id) != run_id) lap_.has_run_change = true;
+  }
 
   // A readout that has wrapped twice since then does not need the space of that piece.
   bool is_nearly_full() const {
@@ -57,23 +66,44 @@ class RingMonitor {
     // For how long the readout has gone on while the first half of the lap was released.
     Duration skip_duration{};
     std::optional<TimePoint> skip_time;  // Of the latest piece, if that has done so.
+    Duration longest_interval{};         // Between two publications.
+    bool has_run_change = false;
   };
 
   std::uint64_t get_lap_bytes() const { return position_.passed_bytes - lap_.start_bytes; }
 
-  // A readout's own allocator also returns to low offsets, but as soon as it learns that they are
-  // free. The first lap may have begun before this process.
+  void record_publication(const PublishedPiece& piece) {
+    interval_ = std::max(interval_, piece.publish_time - publish_time_);
+    has_key_gap_ |= piece.key != FrameKey{key_.run_id, key_.frame_id + 1};
+    publish_time_ = piece.publish_time;
+    key_ = piece.key;
+  }
+
+  // A readout also returns to low offsets when it starts a run, restarts or resumes, perhaps with
+  // another ring. Its own allocator does so too, but as soon as it learns that they are free.
+  // The first lap may have begun before this process.
   void begin_lap(const PublishedPiece& piece) {
-    if (lap_.skip_duration >= get_hold_limit(0s)) {
+    if (lap_.has_run_change || has_key_gap_ || interval_ > lap_.longest_interval) {
+      ring_bytes_ = region_bytes_;
+    } else if (lap_.skip_duration >= get_hold_limit(0s)) {
       ring_bytes_ = std::min(region_bytes_, std::max(get_lap_bytes(), offset_bytes_ + size_bytes_ -
                                                                           piece.offset_bytes));
     }
     lap_ = {position_.passed_bytes};
+    interval_ = {};
   }
 
   std::uint64_t region_bytes_;
   std::uint64_t ring_bytes_;
   Lap lap_;
+  RunId run_id_ = 0;
+  // Of the latest publication, with or without a payload.
+  FrameKey key_;
+  TimePoint publish_time_;
+  // Since the latest piece: the longest time between publications, and whether one of them was not
+  // for the next frame.
+  Duration interval_{};
+  bool has_key_gap_ = false;
   // Of the latest piece.
   Position position_;
   std::uint64_t offset_bytes_ = 0;

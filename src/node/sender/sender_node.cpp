@@ -129,6 +129,7 @@ class SenderNode final : SenderOutput {
     store_.release_piece(piece);
   }
   void announce_run(const RunInfo& run) override {
+    ring_.set_run_id(run.run_id);
     store_.announce_run(run, static_cast<SenderId>(context_.node.index));
   }
   void store_state(ByteView state) override { store_.store_state(state); }

@@ -49,6 +49,7 @@ std::uint64_t count_pieces_after_hold(std::uint64_t held_index, std::uint64_t ho
   RingMonitor ring(100'000);
   for (std::uint64_t index = 0; index < held_index + 200; ++index) {
     ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
                     .size_bytes = 10,
                     .publish_time = TimePoint{period * static_cast<std::int64_t>(index)},
                     .offset_bytes = get_offset(index)});
@@ -81,11 +82,13 @@ bool is_allocator_taken_for_ring(bool is_loan, std::uint64_t late_count, Duratio
   std::uint64_t index = 0;
   TimePoint time;
   const auto publish_piece = [&](std::uint64_t offset_bytes) {
-    ring.add_piece({.handle = PieceHandle{index++},
+    ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
                     .size_bytes = 10,
                     .publish_time = time += period,
                     .offset_bytes = offset_bytes,
                     .is_loan = is_loan});
+    ++index;
   };
   for (std::uint64_t count = 0; count < 24; ++count) publish_piece(10 * count);
   for (std::uint64_t handle = 0; handle < index; ++handle) ring.remove_piece(PieceHandle{handle});
@@ -118,6 +121,85 @@ TEST(RingMonitor, ForgetsARingThatTheReadoutHasLeft) {
     return 10 * (index < 200 ? index : index - 200);
   };
   EXPECT_EQ(count_pieces_after_hold(300, 20, 100ms, get_offset), 0);
+}
+
+// A readout that has filled 2,000 of 100,000 bytes in 20 s, and goes on at offset 0.
+class RingMonitorAtOffsetZero : public testing::Test {
+ protected:
+  RingMonitorAtOffsetZero() { publish_lap(); }
+
+  void publish_piece() {
+    ring_.add_piece(piece_);
+    piece_.handle = PieceHandle{to_integer(piece_.handle) + 1};
+    ++piece_.key.frame_id;
+    piece_.publish_time += 100ms;
+    piece_.offset_bytes += piece_.size_bytes;
+  }
+  void publish_lap() {
+    for (int count = 0; count < 200; ++count) {
+      const PieceHandle handle = piece_.handle;
+      publish_piece();
+      ring_.remove_piece(handle);
+    }
+    piece_.offset_bytes = 0;
+  }
+  bool is_taken_for_small_ring() {
+    for (int count = 0; count < 190; ++count) publish_piece();
+    return ring_.is_nearly_full();
+  }
+
+  RingMonitor ring_{100'000};
+  PublishedPiece piece_{.key = {1, 0}, .size_bytes = 10};
+};
+
+TEST_F(RingMonitorAtOffsetZero, UninterruptedReadoutHasWrapped) {
+  EXPECT_TRUE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, SkippedFrameIsNoInterruption) {
+  piece_.size_bytes = 0;
+  publish_piece();
+  piece_.size_bytes = 10;
+  EXPECT_TRUE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, PieceOfAnotherRunIsNoWrap) {
+  ++piece_.key.run_id;
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, PieceAfterTheAnnouncementOfARunIsNoWrap) {
+  ring_.set_run_id(2);
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, RepeatedAnnouncementIsNoInterruption) {
+  ring_.set_run_id(1);
+  publish_lap();
+  ring_.set_run_id(1);
+  EXPECT_TRUE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, PieceAfterMissingFramesIsNoWrap) {
+  piece_.key.frame_id += 3;
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, PieceAfterAPauseIsNoWrap) {
+  piece_.publish_time += 300ms;
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, RestartedReadoutMayHaveALargerRing) {
+  publish_lap();
+  piece_.publish_time += 300ms;
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, LoansAreNotInTheEarlierRing) {
+  publish_lap();
+  piece_.is_loan = true;
+  EXPECT_FALSE(is_taken_for_small_ring());
 }
 
 // An expected failure: until it wraps, the ring looks like one that fills the region.
