@@ -9,10 +9,17 @@ host's disks then destroyed every copy, in 4 of 4 runs. Release 0.2.0 loses them
 **Cause:** `RingMonitor::begin_lap` took any return to a lower offset after 5 s for a wrap. A learned size also outlived
 the readout that it was learned from.
 
-**Fix:** A wrap does not interrupt a readout. A return gives no size, and discards the earlier one, if the run changed
-during the lap, if the frame ids have a gap there, or if it follows the lap's longest pause. A loan discards the size too.
+**Fix:** A wrap does not interrupt a readout. A return gives no size if the run changed during the lap, or if it follows the
+lap's longest pause. It also discards the earlier size if the ids have a gap there or the producer is new, and so does a loan.
 
-**Cost:** A real small ring in such a farm is unknown for one more lap after each run change, and after a wrap that meets
-such a gap or pause by chance. A delayed frame can then cause an overflow, which drops a few frames.
+The first fix inferred a new producer from the pause. Another tester, a model, defeated that with one longer pause earlier
+in the lap, so a producer now stores its first sequence number in bytes of `pieces.buffer` that were zero. That tester
+also showed drops of a real small ring, whose size the first fix forgot at each run change and after a sender's restart.
 
-**Tests:** `RingMonitorAtOffsetZero` in `ring_monitor_test.cpp`.
+**Cost:** A real small ring in such a farm is unknown for one lap after it returns to its start with a new producer or a gap
+in the ids. A delayed frame can then cause an overflow, which drops a few frames.
+
+**Open, and no fix is possible:** A running readout that returns early without any of these signs publishes exactly what a
+small ring does (`KnownIssueReturnAfterAShorterPauseIsTakenForAWrap`).
+
+**Tests:** `RingMonitorAtOffsetZero` in `ring_monitor_test.cpp`, and `SenderKnowsTheFirstPieceOfARestartedProducer`.

@@ -37,6 +37,7 @@ DescriptorTable::DescriptorTable(const PieceLayout& layout)
   descriptors_.reserve(layout.descriptors.size());
   segments_.reserve(layout.segments.size());
   inherit_descriptors();
+  layout_.producer->first_sequence.store(publish_count_ + 1);
 }
 
 void DescriptorTable::inherit_descriptors() {

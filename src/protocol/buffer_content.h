@@ -22,6 +22,7 @@ struct PublishedPiece {
   bool is_checksum_missing = false;  // The buffer has no record of a complete read.
   std::uint64_t offset_bytes = 0;    // Of its first segment in the region.
   bool is_loan = false;              // The client library has chosen that offset.
+  bool is_first_of_producer = false;
 };
 
 enum class StoredSlotState : std::uint8_t {

@@ -28,7 +28,7 @@ class RingMonitor {
     if (!is_ahead || size_bytes_ == 0) begin_lap(piece);
     if (piece.is_loan) ring_bytes_ = region_bytes_;
     lap_.longest_interval = std::max(lap_.longest_interval, std::exchange(interval_, Duration{}));
-    has_key_gap_ = false;
+    is_restarted_ = false;
     offset_bytes_ = piece.offset_bytes;
     size_bytes_ = piece.size_bytes;
     held_pieces_.emplace_hint(held_pieces_.end(), piece.handle, position_);
@@ -40,9 +40,10 @@ class RingMonitor {
     lap_.skip_time = skips_free_space ? std::optional(piece.publish_time) : std::nullopt;
   }
   void remove_piece(PieceHandle handle) { held_pieces_.erase(handle); }
-  // The run that the sender announces to the readout.
+  // The run that the sender announces to the readout. A restarted sender may read pieces first.
   void set_run_id(RunId run_id) {
-    if (std::exchange(run_id_, run_id) != run_id) lap_.has_run_change = true;
+    if (run_id != run_id_.value_or(key_.run_id)) lap_.has_run_change = true;
+    run_id_ = run_id;
   }
 
   // A readout that has wrapped twice since then does not need the space of that piece.
@@ -74,7 +75,8 @@ class RingMonitor {
 
   void record_publication(const PublishedPiece& piece) {
     interval_ = std::max(interval_, piece.publish_time - publish_time_);
-    has_key_gap_ |= piece.key != FrameKey{key_.run_id, key_.frame_id + 1};
+    is_restarted_ |=
+        piece.is_first_of_producer || piece.key != FrameKey{key_.run_id, key_.frame_id + 1};
     publish_time_ = piece.publish_time;
     key_ = piece.key;
   }
@@ -83,9 +85,10 @@ class RingMonitor {
   // another ring. Its own allocator does so too, but as soon as it learns that they are free.
   // The first lap may have begun before this process.
   void begin_lap(const PublishedPiece& piece) {
-    if (lap_.has_run_change || has_key_gap_ || interval_ > lap_.longest_interval) {
+    if (is_restarted_) {
       ring_bytes_ = region_bytes_;
-    } else if (lap_.skip_duration >= get_hold_limit(0s)) {
+    } else if (!lap_.has_run_change && interval_ <= lap_.longest_interval &&
+               lap_.skip_duration >= get_hold_limit(0s)) {
       ring_bytes_ = std::min(region_bytes_, std::max(get_lap_bytes(), offset_bytes_ + size_bytes_ -
                                                                           piece.offset_bytes));
     }
@@ -96,14 +99,14 @@ class RingMonitor {
   std::uint64_t region_bytes_;
   std::uint64_t ring_bytes_;
   Lap lap_;
-  RunId run_id_ = 0;
+  std::optional<RunId> run_id_;
   // Of the latest publication, with or without a payload.
   FrameKey key_;
   TimePoint publish_time_;
   // Since the latest piece: the longest time between publications, and whether one of them was not
-  // for the next frame.
+  // for the next frame of the same producer.
   Duration interval_{};
-  bool has_key_gap_ = false;
+  bool is_restarted_ = false;
   // Of the latest piece.
   Position position_;
   std::uint64_t offset_bytes_ = 0;

@@ -79,6 +79,7 @@ struct ProducerState {
   SharedWord overflow_count;
   // Set from before the producer checks is_being_replaced until after it has changed a descriptor.
   SharedIndex is_updating;
+  SharedWord first_sequence;           // Of the latest producer's first publication; 0 if unknown.
   alignas(64) SharedIndex is_waiting;  // Set by the producer, and cleared by the sender.
   alignas(64) std::array<SharedOverflowRange, kOverflowRingSize> overflow_ranges;
 };

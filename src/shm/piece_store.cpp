@@ -314,6 +314,7 @@ class PieceStore::Implementation {
     published.is_recovered = is_recovered;
     published.is_corrupt = !kind;
     published.is_loan = descriptor.kind.load() == DescriptorKind::kLoan;
+    published.is_first_of_producer = sequence == layout_.producer->first_sequence.load();
     published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
     if (!piece.segments.empty()) {

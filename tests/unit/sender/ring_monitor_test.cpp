@@ -132,6 +132,7 @@ class RingMonitorAtOffsetZero : public testing::Test {
     ring_.add_piece(piece_);
     piece_.handle = PieceHandle{to_integer(piece_.handle) + 1};
     ++piece_.key.frame_id;
+    piece_.is_first_of_producer = false;
     piece_.publish_time += 100ms;
     piece_.offset_bytes += piece_.size_bytes;
   }
@@ -143,8 +144,8 @@ class RingMonitorAtOffsetZero : public testing::Test {
     }
     piece_.offset_bytes = 0;
   }
-  bool is_taken_for_small_ring() {
-    for (int count = 0; count < 190; ++count) publish_piece();
+  bool is_taken_for_small_ring(int piece_count = 190) {
+    for (int count = 0; count < piece_count; ++count) publish_piece();
     return ring_.is_nearly_full();
   }
 
@@ -192,8 +193,35 @@ TEST_F(RingMonitorAtOffsetZero, PieceAfterAPauseIsNoWrap) {
 
 TEST_F(RingMonitorAtOffsetZero, RestartedReadoutMayHaveALargerRing) {
   publish_lap();
-  piece_.publish_time += 300ms;
+  piece_.is_first_of_producer = true;
   EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, FirstPieceOfAProducerIsNoWrap) {
+  piece_.is_first_of_producer = true;
+  EXPECT_FALSE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, KnownSizeOutlastsARunChangeAndAPause) {
+  publish_lap();
+  ring_.set_run_id(2);
+  piece_.publish_time += 300ms;
+  EXPECT_TRUE(is_taken_for_small_ring());
+}
+
+TEST_F(RingMonitorAtOffsetZero, FirstAnnouncementOfARestartedSenderIsNoInterruption) {
+  ring_.set_run_id(1);
+  EXPECT_TRUE(is_taken_for_small_ring());
+}
+
+// An expected failure: a small ring that wraps after a pause publishes the same.
+TEST_F(RingMonitorAtOffsetZero, KnownIssueReturnAfterAShorterPauseIsTakenForAWrap) {
+  piece_.offset_bytes = 2000;
+  piece_.publish_time += 1s;
+  publish_lap();
+  piece_.publish_time += 300ms;
+  const bool is_ring = is_taken_for_small_ring(/*piece_count=*/390);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ring), "is_ring");
 }
 
 TEST_F(RingMonitorAtOffsetZero, LoansAreNotInTheEarlierRing) {
