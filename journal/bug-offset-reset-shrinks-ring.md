@@ -17,7 +17,7 @@ in the lap, so a producer now stores its first sequence number in bytes of `piec
 also showed drops of a real small ring, whose size the first fix forgot at each run change and after a sender's restart.
 
 **Cost:** A real small ring in such a farm is unknown for one lap after it returns to its start with a new producer or a gap
-in the ids. A delayed frame can then cause an overflow, which drops a few frames.
+in the ids, and for ever if it always wraps after its longest pause. A delayed frame can then cause an overflow, which drops a few frames.
 
 **Open, and no fix is possible:** A running readout that returns early without any of these signs publishes exactly what a
 small ring does (`KnownIssueReturnAfterAShorterPauseIsTakenForAWrap`).

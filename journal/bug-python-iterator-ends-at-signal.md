@@ -7,7 +7,7 @@ An abandonment by the signal itself was suspected, but not shown.
 
 **Cause:** The iterator was a generator, which ends at any exception and refers to its last frame.
 
-**Fix:** `iter(self.acquire_frame, None)` has no state, and runs no Python code of its own.
+**Fix:** The iterator is a class that refers only to its consumer, [until that fails](bug-iterator-keeps-deleted-buffer.md).
 
 **Cost and limits:** The iterator no longer has the undocumented methods of a generator.
 

@@ -204,8 +204,25 @@ class FrameConsumer(_native.BufferClient):
         return descriptor
 
     def __iter__(self) -> Iterator[AcquiredFrame]:
-        # A generator would end at a signal handler's exception, and keep its last frame held.
-        return iter(self.acquire_frame, None)
+        return _FrameIterator(self)
+
+
+class _FrameIterator(Iterator[AcquiredFrame]):
+    """Unlike a generator, it outlasts a signal handler's exception, and refers to no frame."""
+
+    def __init__(self, consumer: FrameConsumer) -> None:
+        self._consumer: FrameConsumer | None = consumer
+
+    def __next__(self) -> AcquiredFrame:
+        try:
+            frame = None if self._consumer is None else self._consumer.acquire_frame()
+        except _native.TfbError:
+            # The consumer keeps a deleted buffer, whose space the next one may need.
+            self._consumer = None
+            raise
+        if frame is None:
+            raise StopIteration
+        return frame
 
 
 class FrameMonitor(_native.BufferClient):

@@ -1,11 +1,13 @@
 """Readouts and workers whose node restarts with another buffer, on a real cluster."""
 
+import gc
 import os
 import select
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, wait_until
@@ -44,6 +46,25 @@ def test_event_loops_learn_of_directories_that_were_deleted_with_their_nodes(ope
         producer.skip_frame(1, 0)
     with pytest.raises(tfb.TfbError, match="deleted or replaced"):
         consumer.acquire_frame(0)
+
+
+@pytest.mark.parametrize(
+    "keeps_consumer",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_failed_worker_keeps_no_deleted_buffer(operator_cluster, keeps_consumer):
+    directory = operator_cluster.get_data_directory(RECEIVERS[0])
+    consumer = tfb.FrameConsumer(directory)
+    frames = iter(consumer)
+    if not keeps_consumer:
+        del consumer
+    operator_cluster.kill_node(RECEIVERS[0])
+    shutil.rmtree(directory)
+
+    with pytest.raises(tfb.TfbError, match="deleted or replaced"):
+        next(frames)
+    gc.collect()
+    assert str(directory / "frames.buffer") not in Path("/proc/self/maps").read_text()
 
 
 def test_array_of_a_released_frame_stays_readable_after_a_resize(operator_cluster):

@@ -11,6 +11,7 @@ std::uint64_t count_pieces_until_warning(std::uint64_t size_bytes, GetOffset get
   RingMonitor ring(1000);
   for (std::uint64_t index = 0; index < 1000; ++index) {
     ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
                     .size_bytes = size_bytes,
                     .offset_bytes = get_offset(index)});
     if (index > 0) ring.remove_piece(PieceHandle{index});
