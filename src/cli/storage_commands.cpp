@@ -115,10 +115,10 @@ std::string_view recover_store(const std::filesystem::path& directory, bool is_f
                       ledger_directory.string(), start_index));
     }
   }
+  const auto unix_time = std::chrono::duration_cast<std::chrono::microseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
   force_disk_store_recovery(directory,
-                            {.unix_time = std::chrono::duration_cast<std::chrono::microseconds>(
-                                 std::chrono::system_clock::now().time_since_epoch()),
-                             .committed_index = find_committed_index(log.state, record_count)});
+                            make_forced_recovery_options(log.state, record_count, unix_time));
   return "prepared";
 }
 

@@ -87,11 +87,11 @@ void prepare_forced_recovery(StoredConsensusState& state, const ForcedRecoveryOp
         "none has one, move this replica's directory `ledger` away, run `tfb bootstrap` here and "
         "repeat the command");
   }
-  const std::uint64_t term = state.metadata.term + kForcedRecoveryTermMargin;
+  const std::uint64_t base_term = std::max(state.metadata.term, options.min_base_term);
+  const std::uint64_t term = base_term + kForcedRecoveryTermMargin;
   if (term >= kTermLimit - kForcedRecoveryTermMargin) {
-    throw std::runtime_error(
-        fmt::format("cannot force recovery: term={} is too close to the limit of {}",
-                    state.metadata.term, kTermLimit));
+    throw std::runtime_error(fmt::format(
+        "cannot force recovery: term={} is too close to the limit of {}", base_term, kTermLimit));
   }
   ConsensusMetadata& metadata = state.metadata;
   const ForcedRecovery previous = metadata.forced_recovery;

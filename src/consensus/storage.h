@@ -111,6 +111,8 @@ StoredConsensusState make_bootstrap_state();
 struct ForcedRecoveryOptions {
   std::chrono::microseconds unix_time{};
   std::uint64_t committed_index = UINT64_MAX;  // The entries after it are discarded.
+  std::uint64_t min_base_term =
+      0;  // The margin is added to this or the stored term, the higher one.
 };
 
 // Makes the next start from `state` serve alone, in a much higher term. Entries that only the other

@@ -54,12 +54,26 @@ std::uint64_t find_committed_index(const StoredConsensusState& log,
   return log.get_last_entry().index;
 }
 
-std::uint64_t count_log_records(const StoredConsensusState& log) {
+ClusterState load_final_state(const StoredConsensusState& log) {
   ClusterState state = load_snapshot_state(log);
   for (const LogEntry& entry : log.entries) {
     if (entry.type == EntryType::kCommand) apply_to_copy(state, entry.data);
   }
-  return state.record_count;
+  return state;
+}
+
+// A restoration can leave the positions ahead of the terms. The forced term must be above both, or
+// its leader would take its own restoration for done.
+ForcedRecoveryOptions make_forced_recovery_options(const StoredConsensusState& log,
+                                                   std::uint64_t ledger_record_count,
+                                                   std::chrono::microseconds unix_time) {
+  return {.unix_time = unix_time,
+          .committed_index = find_committed_index(log, ledger_record_count),
+          .min_base_term = load_final_state(log).position >> kTermPositionShift};
+}
+
+std::uint64_t count_log_records(const StoredConsensusState& log) {
+  return load_final_state(log).record_count;
 }
 
 }  // namespace tfb

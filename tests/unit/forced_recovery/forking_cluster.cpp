@@ -354,8 +354,8 @@ void ForkingReplica::wipe_disk() {
 }
 
 void ForkingReplica::force_recovery() {
-  prepare_forced_recovery(log, {.unix_time = to_microseconds(cluster.environment.get_time()),
-                                .committed_index = find_committed_index(log, ledger.size())});
+  const auto unix_time = to_microseconds(cluster.environment.get_time());
+  prepare_forced_recovery(log, make_forced_recovery_options(log, ledger.size(), unix_time));
 }
 
 const Replica* ForkingReplica::find_replica() const {
