@@ -31,12 +31,18 @@ term, and a restoration, now start at the clock's offset too.
 | Default run ids that never repeat | Readouts and scripts expect consecutive ids, and `--run-id` could still repeat one. |
 
 **Open:** Only the first bound applies if the new leader's clock is behind the lost position, the lost log made over 1,953 decisions a
-second, or its term was over 102 days old. A lost leader whose clock was over 102 days ahead can send the active run's frames to the
-quarantine. The start of a restored run is only a lower bound, so it is not told from another lost run with its id
-(`KnownIssueLateFrameEntersARestoredRunWithTheSameId`, found by reading the code). A journal's checkpoint would need each run's start position.
+second, or its term was over 102 days old. [A restored run](bug-late-frame-enters-restored-run.md) is not always told from another lost
+run with its id. Both bounds can also be too low, so that a frame of the active run is taken for another run's: it is not restored,
+and its receiver quarantines it once the run has used its id.
 
-**Cost:** Two fields in a gap. If the replicas are rolled back together with their restart records, as by snapshots of running
-virtual machines, no recovery takes place. The nodes' knowledge of runs since the previous one is then taken for that of other runs.
+| Case | Why it is not fixed | Expected failure |
+|---|---|---|
+| The lost leader's clock was over 102 days ahead | The offset has 35 bits, so 150 days ahead is the position of a term 54 days ago, whose frames must not enter the run. More bits change the stored positions. | `KnownIssueFrameOfTheActiveRunConflictsIfTheLostLeadersClockWasFarAhead` |
+| The replicas are rolled back with their restart records, as by snapshots of running virtual machines. No recovery takes place, so the first bound is the previous one. | Ignoring that bound for a position with a later offset would fix it. But a restore with a clock that is behind gives the same log, lost term and offset (`ALateFrameEntersNoOtherRunIfTheNewLeadersClockIsBehind`), and workers would get the wrong bytes there. | `KnownIssueFrameOfTheActiveRunConflictsAfterARollbackWithoutARecovery` |
+
+Both were shown with the planner alone, not on virtual machines. A run identity in the nodes' files would fix both, and changes their formats.
+
+**Cost:** Two fields in a gap.
 
 **Test:** `RestorationPlan.ALateNodeWithAHigherPositionChangesNoRunThatBeganAfterTheRecovery` and
 `CopyPolicyTest.FileWithAHigherLostPositionIsNoBackupOfAFrameSavedSinceTheRecovery`. Of the second fix:

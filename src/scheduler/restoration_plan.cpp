@@ -160,8 +160,12 @@ class RestorationPlanner {
         if (!segment.checkpoint.run.is_active()) {
           idle_position_ = std::max(idle_position_, segment.checkpoint.position);
         }
+        std::set<RunId> started_run_ids{segment.checkpoint.run.run_id};
         Decoder decoder(segment.decisions, segment.checkpoint.format_version);
         for (Decisions decisions; decoder.read_value(decisions);) {
+          if (decisions.position > segment.checkpoint.position) {
+            read_run_starts(decisions, started_run_ids);
+          }
           if (decisions.position <= evidence_.kept_position) continue;
           for (const LedgerEvent& event : decisions.events) used_run_ids_.insert(get_run_id(event));
           std::erase_if(decisions.events, [&](const LedgerEvent& event) {
@@ -172,6 +176,18 @@ class RestorationPlanner {
             open_run_ids_[decisions.position] = decisions.open_run_id;
           }
         }
+      }
+    }
+  }
+
+  // A run also changes while it is running, when its open start is settled. `started_run_ids` has
+  // the runs that may have done so, as their start precedes `decisions`.
+  void read_run_starts(const Decisions& decisions, std::set<RunId>& started_run_ids) {
+    for (const LedgerEvent& event : decisions.events) {
+      const auto* change = std::get_if<RunChanged>(&event);
+      if (change != nullptr && change->run.state == RunState::kRunning &&
+          started_run_ids.insert(change->run.run_id).second) {
+        journal_run_starts_.emplace(change->run.run_id, decisions.position);
       }
     }
   }
@@ -524,13 +540,15 @@ class RestorationPlanner {
     record_restored_start(continuation.run.run_id);
   }
 
-  // The run began after the last decision that the log had kept at that time.
+  // A checkpoint shows only that the run began after the last decision that the log had kept.
   void record_restored_start(RunId run_id) {
-    const PositionGap* gap = state_.decision_loss.find_original_gap(replayed_position_);
     if (state_.run.run_id != run_id) return;
-    const LogPosition position = state_.decision_loss.get_ordered_position(replayed_position_);
-    start_positions_.try_emplace(run_id,
-                                 gap != nullptr ? std::min(gap->kept_position, position) : 0);
+    const DecisionLoss& loss = state_.decision_loss;
+    const LogPosition position = journal_run_starts_.contains({run_id, replayed_position_})
+                                     ? replayed_position_
+                                     : loss.get_preceding_position(replayed_position_);
+    const bool is_in_gap = loss.find_original_gap(replayed_position_) != nullptr;
+    start_positions_.try_emplace(run_id, is_in_gap ? position : 0);
   }
 
   // A run that the journals do not mention may have started after the recovery.
@@ -751,6 +769,7 @@ class RestorationPlanner {
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
   std::set<RunId> journal_run_ids_;
+  std::set<std::pair<RunId, LogPosition>> journal_run_starts_;
   std::set<RunId> used_run_ids_;                  // Also of the decisions that do not apply.
   std::optional<ReinstateRun> replaced_run_;      // By the first restored run.
   std::map<RunId, LogPosition> start_positions_;  // Of the restored runs.

@@ -194,7 +194,8 @@ FrameId RunBoundaries::find_drop_limit(const std::vector<SenderId>& senders,
       const FrameTracker::Readout& readout = tracker_.get_readout(id);
       return readout.report_time != kLongAgo && readout.publish_time == kLongAgo &&
              start != start_positions.end() &&
-             to_integer(state_.senders.at(to_integer(id)).incarnation) < start->second;
+             to_integer(state_.senders.at(to_integer(id)).incarnation) <
+                 state_.decision_loss.get_preceding_position(start->second);
     };
     return !remaining.empty() && std::ranges::all_of(remaining, has_not_begun) ? 0 : UINT64_MAX;
   }

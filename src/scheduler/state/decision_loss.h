@@ -43,14 +43,13 @@ struct DecisionLoss {
   }
   // Only the result orders a lost `position` among those of this log.
   LogPosition get_ordered_position(LogPosition position) const;
+  // The last position of this log that precedes a lost `position`. Any other is returned unchanged.
+  LogPosition get_preceding_position(LogPosition position) const;
   // The timestamp at which the positions after a new gap start, modulo kMaxPositionOffset. It is
   // above that of every earlier gap, even if `unix_time` is behind.
   LogPosition get_position_offset(std::chrono::microseconds unix_time) const;
   // True if the run began after `position`, so a run with its id at that position was another one.
-  bool has_started_after(RunId run_id, LogPosition position) const {
-    const auto start = run_start_positions.find(run_id);
-    return start != run_start_positions.end() && start->second > get_ordered_position(position);
-  }
+  bool has_started_after(RunId run_id, LogPosition position) const;
   // True if the run has gone on in this log since the lost decisions at `position`.
   bool has_saved_after(RunId run_id, LogPosition position) const {
     return run_id == latest_save_run_id && latest_save_position > get_ordered_position(position);
@@ -76,10 +75,11 @@ struct DecisionLoss {
   OutcomeRanges unrecorded_frames;
   // The runs of the catalog of which only the id is known.
   std::vector<RunId> lost_run_ids;
-  // Of the catalog's runs; for a restored one, a lower bound. It is like unrecorded_frames.
+  // Of the catalog's runs. That of a restored one is a lost position, or a lower bound outside the
+  // gaps if no journal had the start. It is like unrecorded_frames.
   std::map<RunId, LogPosition> run_start_positions;
-  // One above the highest known frame of each lost run, and of each restored run whose stop is
-  // lost.
+  // One above the highest known frame of each lost run, of each restored run whose stop is lost,
+  // and of each run that has saved no frame between an election or a restoration and its stop.
   std::map<RunId, FrameId> presumed_ends;
   // From the log's first term, so a receiver whose registration is lost gets it again. See
   // CopySource.

@@ -36,6 +36,20 @@ LogPosition DecisionLoss::get_ordered_position(LogPosition position) const {
   return later_gap != gaps.end() ? std::min(max_position, later_gap->last) : max_position;
 }
 
+LogPosition DecisionLoss::get_preceding_position(LogPosition position) const {
+  const LogPosition ordered_position = get_ordered_position(position);
+  const PositionGap* gap = find_original_gap(ordered_position);
+  return gap != nullptr ? gap->kept_position : ordered_position;
+}
+
+bool DecisionLoss::has_started_after(RunId run_id, LogPosition position) const {
+  const auto start = run_start_positions.find(run_id);
+  if (start == run_start_positions.end()) return false;
+  // Every history that has a restored run has continued above its lost start position.
+  return start->second > position ||
+         get_preceding_position(start->second) > get_ordered_position(position);
+}
+
 LogPosition DecisionLoss::get_position_offset(std::chrono::microseconds unix_time) const {
   const auto offset = static_cast<LogPosition>(unix_time / kPositionOffsetPeriod);
   const LogPosition min_offset = gaps.empty() ? 1 : gaps.back().position_offset + 1;

@@ -651,24 +651,123 @@ TEST(RestorationPlan, AFrameOfTheActiveRunIsRestoredIfTheLostLeadersClockWasBehi
   }
 }
 
-// An expected failure: the start position of a restored run is only a lower bound.
-TEST(RestorationPlan, KnownIssueLateFrameEntersARestoredRunWithTheSameId) {
-  TimedLog log;
-  log.save_lost_frame(2, /*frame_id=*/1);
-  const ClusterState first_lost_state = log.lost;
-  log.save_lost_frame(18);
+// The log recovers in term 18, and restores the run of `log.lost` from a sender's journal.
+void restore_lost_run(TimedLog& log, bool has_start_in_journal) {
+  if (!has_start_in_journal) log.begin_journal_segment();
   log.recover_automatically(18);
   log.add_running_sender();
-  log.evidence.kept_position = log.journal.checkpoint.position;
+  const PositionGap* gap = log.kept.decision_loss.find_gap(log.lost.position);
+  log.evidence.kept_position = gap != nullptr ? gap->before : log.kept.position;
+  log.evidence.position_offset = log.kept.decision_loss.get_position_offset(log.unix_time += 1h);
   for (const Command& command : plan_restoration(log.kept, log.evidence, 0)) {
     log.apply_to_kept(command);
   }
-  ASSERT_TRUE(log.kept.frames.contains({kRunId + 1, 0}));
+  ASSERT_EQ(log.kept.run.run_id, kRunId + 1);
   log.evidence.journals.clear();
-  log.lost = first_lost_state;
+}
+
+// Two histories continue one copy, and each starts a run with the same id.
+bool is_frame_of_other_run_restored(bool is_other_run_earlier, bool has_start_in_journal) {
+  TimedLog log;
+  log.save_lost_frame(2, /*frame_id=*/is_other_run_earlier ? 1 : 0);
+  ClusterState other_state = log.lost;
+  const JournalSegment first_journal = log.journal;
+  log.save_lost_frame(3, /*frame_id=*/is_other_run_earlier ? 0 : 1);
+  if (!is_other_run_earlier) {
+    std::swap(log.lost, other_state);
+    log.journal = first_journal;
+  }
+  restore_lost_run(log, has_start_in_journal);
+  EXPECT_EQ(log.find_outcome(0, kRunId + 1), Outcome::kSaved);
+  log.lost = other_state;
   log.add_receiver(0);
   log.restore_decisions();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log.kept.frames.contains({kRunId + 1, 1})), "contains");
+  return log.kept.frames.contains({kRunId + 1, 1});
+}
+
+TEST(RestorationPlan, ALateFrameFromBeforeTheStartOfARestoredRunDoesNotEnterIt) {
+  EXPECT_FALSE(
+      is_frame_of_other_run_restored(/*is_other_run_earlier=*/true, /*has_start_in_journal=*/true));
+}
+
+// An expected failure: a checkpoint lacks its run's start position, and a higher position may be
+// from a later term of the restored history.
+TEST(RestorationPlan, KnownIssueLateFrameEntersARestoredRunWithTheSameId) {
+  for (const bool is_other_run_earlier : {false, true}) {
+    const bool is_restored = is_frame_of_other_run_restored(
+        is_other_run_earlier, /*has_start_in_journal=*/!is_other_run_earlier);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
+  }
+}
+
+TEST(RestorationPlan, EveryPositionSinceTheStartOfARestoredRunIsOfThatRun) {
+  for (const auto& [start_term, last_term, has_start_in_journal] :
+       std::vector<std::tuple<std::uint64_t, std::uint64_t, bool>>{
+           {2, 3, false}, {2, 3, true}, {2, 18, true}, {2, 80, false}, {19, 80, true}}) {
+    SCOPED_TRACE(testing::Message() << "start_term=" << start_term << " last_term=" << last_term
+                                    << " has_start_in_journal=" << has_start_in_journal);
+    TimedLog log;
+    log.save_lost_frame(start_term);
+    const LogPosition save_position = log.lost.position;
+    log.begin_term(log.lost, last_term);
+    log.assign_frame(1, 1);
+    restore_lost_run(log, has_start_in_journal);
+    log.begin_term(log.lost, last_term + 17);
+    for (const LogPosition position : {save_position, log.lost.position, log.kept.position}) {
+      EXPECT_FALSE(log.kept.decision_loss.has_started_after(kRunId + 1, position)) << position;
+    }
+  }
+}
+
+// The checkpoint has the run, so its next RunChanged is no start.
+TEST(RestorationPlan, AMovedRunStartIsNoStartPosition) {
+  TimedLog log;
+  log.save_lost_frame(2, /*frame_id=*/5);
+  const LogPosition save_position = log.lost.position;
+  log.commit_command(SetRunStart{kRunId + 1});
+  log.begin_journal_segment();
+  log.commit_command(SetRunStart{kRunId + 1, 5});
+  restore_lost_run(log, /*has_start_in_journal=*/true);
+  EXPECT_FALSE(log.kept.decision_loss.has_started_after(kRunId + 1, save_position));
+}
+
+// An expected failure: the position's offset wraps, so it equals one from 54 days before the run.
+TEST(RestorationPlan, KnownIssueFrameOfTheActiveRunConflictsIfTheLostLeadersClockWasFarAhead) {
+  TimedLog log;
+  log.recover_automatically(18);
+  log.apply_to_kept(log.start);
+  log.unix_time += 24h * 150;
+  log.save_lost_frame(19);
+  log.unix_time -= 24h * 150;
+  log.recover_automatically(35);
+  log.add_receiver(0);
+  log.restore_decisions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.kept.frames.contains({kRunId + 1, 0})), "contains");
+}
+
+// An expected failure: the replicas resume from snapshots of their machines, without a recovery.
+TEST(RestorationPlan, KnownIssueFrameOfTheActiveRunConflictsAfterARollbackWithoutARecovery) {
+  TimedLog log;
+  log.recover_automatically(18);
+  log.apply_to_kept(log.start);
+  log.save_lost_frame(19);
+  log.add_receiver(0);
+  log.restore_decisions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.kept.frames.contains({kRunId + 1, 0})), "contains");
+}
+
+// The log, and the lost term and its offset, equal those of the previous test. The run is another.
+TEST(RestorationPlan, ALateFrameEntersNoOtherRunIfTheNewLeadersClockIsBehind) {
+  TimedLog log;
+  log.unix_time += 1h;
+  log.save_lost_frame(19);
+  log.unix_time -= 2h;
+  log.recover_automatically(18);
+  log.apply_to_kept(log.start);
+  log.unix_time += 1h;
+  log.add_receiver(0);
+  log.restore_decisions();
+  EXPECT_FALSE(log.kept.frames.contains({kRunId + 1, 0}));
 }
 
 TEST(RestorationPlan, ARunWhoseStartIsLostContinues) {
