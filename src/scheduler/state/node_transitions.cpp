@@ -28,7 +28,7 @@ bool Transition::operator()(const BeginTerm& command) {
   // A restoration can leave the positions ahead of the terms. A new term needs its gap then too,
   // but must not skip the first position of another term, which would pass for that term's start.
   const LogPosition current_base = state_.position >> kTermPositionShift << kTermPositionShift;
-  if (command.position_offset != 0 && current_base > base_position) {
+  if (command.position_offset != 0 && current_base >= base_position) {
     const bool is_offset_used =
         current_base + command.position_offset % kMaxPositionOffset <= state_.position;
     base_position = current_base + (is_offset_used ? kMaxPositionOffset : 0);

@@ -26,6 +26,19 @@ TEST(PositionOffsetTest, LaterLogOfTheSameTermSkipsTheLostPositions) {
   EXPECT_FALSE(repeats_lost_position(1000, 2000, 100));
 }
 
+// A restoration can leave the position among those of a later term.
+TEST(PositionOffsetTest, EveryTermAfterARestorationHasAGap) {
+  for (const std::uint64_t term : {52, 53, 54}) {
+    ClusterState state = make_running_cluster(1, {1});
+    const LogPosition position = (LogPosition{53} << kTermPositionShift) + kMaxPositionOffset + 500;
+    state.position = position;
+    Effects effects;
+    ASSERT_TRUE(apply_command(state, BeginTerm{.term = term, .position_offset = 1000}, effects));
+    EXPECT_FALSE(state.has_position(position + 10)) << "term=" << term;
+    EXPECT_GT(state.position, position + 10) << "term=" << term;
+  }
+}
+
 // An expected failure: the leader's clock is behind, or the offset has wrapped.
 TEST(PositionOffsetTest, KnownIssueLogWithALowerOffsetReachesTheLostPositions) {
   const bool is_repeated = repeats_lost_position(1000, 950, 100);
