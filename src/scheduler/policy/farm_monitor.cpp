@@ -158,6 +158,16 @@ Duration FarmMonitor::get_stall_overlap(TimePoint start_time) const {
   return overlap;
 }
 
+bool FarmMonitor::is_sender_silent_between_stalls(SenderId sender_id, TimePoint start_time,
+                                                  Duration max_stall, TimePoint now) const {
+  const auto is_long = [&](const auto& stall) {
+    return stall.first - std::max(start_time, stall.second) > max_stall;
+  };
+  const TimePoint silence_time = std::max(start_time, get_sender(sender_id).status_time);
+  return std::ranges::none_of(stall_start_times_, is_long) &&
+         now - silence_time - get_stall_overlap(silence_time) > get_sender_timeout();
+}
+
 void FarmMonitor::delay_evidence(Duration delay, TimePoint now) {
   sender_evidence_time_ = std::max(sender_evidence_time_, now + std::min(delay, kToleratedOutage));
   receiver_evidence_time_ = std::max(receiver_evidence_time_, now + std::min(delay, kMaxSilence));

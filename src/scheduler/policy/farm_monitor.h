@@ -72,6 +72,10 @@ class FarmMonitor {
   TimePoint get_restart_time() const { return restart_time_; }
   // How much of the time since `start_time` the recent stalls have taken together.
   Duration get_stall_overlap(TimePoint start_time) const;
+  // True if, since `start_time`, no stall has exceeded `max_stall`, and the leader has run for the
+  // sender timeout after the sender's latest status.
+  bool is_sender_silent_between_stalls(SenderId sender_id, TimePoint start_time, Duration max_stall,
+                                       TimePoint now) const;
 
   void record_position(LogPosition position, TimePoint now) {
     position_clock_.record_position(position, now);

@@ -40,10 +40,13 @@ std::vector<DropFrames> FrameExpiry::find_drops(TimePoint now) const {
   return drops;
 }
 
+Duration FrameExpiry::get_election_time(const FrameTracker::Frame& frame) const {
+  return context_.term_start_time - std::max(frame.first_piece_time, context_.outage_start_time);
+}
+
 Duration FrameExpiry::get_outage_time(const FrameTracker::Frame& frame) const {
-  return std::max(
-      context_.term_start_time - std::max(frame.first_piece_time, context_.outage_start_time),
-      context_.farm.get_stall_overlap(frame.first_piece_time));
+  return std::max(get_election_time(frame),
+                  context_.farm.get_stall_overlap(frame.first_piece_time));
 }
 
 bool FrameExpiry::is_before_run(TimePoint first_piece_time, TimePoint now) const {
@@ -83,9 +86,17 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
   const bool is_report_overdue =
       frame.piece_count < run.senders.size() &&
       now - context_.timing.drop_margin > context_.tracker.get_run_start_time();
+  // Short stalls do not hide a sender that is down. A long one can close healthy connections.
+  const auto is_silent = [&](SenderId id) {
+    return context_.farm.is_sender_silent_between_stalls(id, frame.first_piece_time, half_age, now);
+  };
+  const auto lacks_silent_sender = [&] {
+    return frame.piece_count < run.senders.size() && get_election_time(frame) <= half_age &&
+           std::ranges::any_of(context_.tracker.list_responsible_senders(frame), is_silent);
+  };
   if (is_before_run(frame.first_piece_time, now) && !is_report_overdue) {
     drop.reason = Outcome::kOutsideRun;
-  } else if (get_outage_time(frame) > half_age) {
+  } else if (get_outage_time(frame) > half_age && !lacks_silent_sender()) {
     drop.reason = Outcome::kSchedulerUnavailable;
   } else if (frame.piece_count < run.senders.size()) {
     drop.senders = context_.tracker.list_responsible_senders(frame);

@@ -23,6 +23,8 @@ class FrameExpiry {
  private:
   // The senders of a continued run that the latest run excludes, and that a receiver lacks.
   std::vector<SenderId> list_cut_excluded_senders(FrameId frame_id) const;
+  // How long the frame has waited for this term.
+  Duration get_election_time(const FrameTracker::Frame& frame) const;
   // How long the frame has waited for this term, or through the stalls of this leader.
   Duration get_outage_time(const FrameTracker::Frame& frame) const;
   // True if the frame has waited for the start of its run for over half of its age.

@@ -85,6 +85,20 @@ TEST_F(LeaderStallTest, DropAfterSeveralMediumStallsNamesNoSender) {
   EXPECT_EQ(outcome, Outcome::kSchedulerUnavailable);
 }
 
+TEST_F(LeaderStallTest, DropAfterSeveralShortStallsNamesTheSenderThatHasExited) {
+  const auto sender_id = static_cast<SenderId>(--up_sender_count_);
+  farm_.record_sender_disconnect(sender_id, now_);
+  publish_frame(next_frame_id_, up_sender_count_);
+  for (int count = 0; count < 4; ++count) {
+    stall_leader(300ms);
+    advance_by(200ms);
+  }
+  const auto drops = list_commands<DropFrames>();
+  ASSERT_EQ(drops.size(), 1);
+  EXPECT_EQ(drops[0].reason, Outcome::kMissingPiece);
+  EXPECT_THAT(drops[0].senders, testing::ElementsAre(sender_id));
+}
+
 TEST_F(LeaderStallTest, OverlappingStallsCountOnce) {
   const TimePoint start_time = now_;
   stall_leader(300ms);
