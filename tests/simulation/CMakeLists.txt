@@ -34,6 +34,7 @@ add_test(NAME simulation_continuation_before_first_frame COMMAND tfb-simulate --
 add_test(NAME simulation_continuation_before_planned_end COMMAND tfb-simulate --seed 200593)
 add_test(NAME simulation_inclusion_after_expiry COMMAND tfb-simulate --seed 1036133)
 add_test(NAME simulation_dropped_stray_beyond_boundary COMMAND tfb-simulate --seed 1974)
+add_test(NAME simulation_view_from_before_a_continuation COMMAND tfb-simulate --seed 12021255)
 foreach(seed 6003033 5091473)
   add_test(NAME simulation_saved_stray_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()

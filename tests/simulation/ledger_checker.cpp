@@ -197,6 +197,9 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
   require_property(!history_.is_dropped(event.key) && !frame.is_released &&
                        event.is_saved == frame.owner_index.has_value(),
                    "P2: {} is assigned after its outcome", event.key);
+  const RunId run_id = history_.get_run(event.key).run_id;
+  require_property(event.is_saved || run_id == event.key.run_id,
+                   "P2: {} is assigned, but belongs to run {}", event.key, run_id);
   require_property(event.incarnation == receiver.incarnation && !receiver.is_retired,
                    "P4: {} is assigned to a superseded incarnation", event.key);
   if (frame.owner_index != index || frame.is_owner_retired || event.number != 0) {

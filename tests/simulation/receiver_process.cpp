@@ -168,10 +168,13 @@ void ReceiverProcess::begin_transfer(const Assembly& assembly) {
                        assignment->second.incarnation == incarnation_,
                    "P2: {} builds {} without a committed assignment", host_.get_name(),
                    assembly.key);
-  require_property(assembly.senders == history.get_run(assembly.key).senders &&
-                       assembly.frame_bytes <= context_.scenario.get_slot_bytes(),
-                   "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
-                   assembly.key);
+  // A continuation may have revoked the attempt since the receiver's view, and passed the frame id
+  // to the next run. LedgerChecker requires that the run has the id at the assignment and the save.
+  const RunInfo& run = history.runs.at(assembly.key.run_id).parts.at(assembly.key.run_id);
+  require_property(
+      assembly.senders == run.senders && assembly.frame_bytes <= context_.scenario.get_slot_bytes(),
+      "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
+      assembly.key);
   assembly.source ? copies_.begin_assembly(assembly) : assembler_.begin_assembly(assembly);
 }
 

@@ -33,6 +33,35 @@ void check_continuation(const char* stop_description, FrameId boundary) {
       .check_records(UnusedHost(environment, "replica", 0s), 0, records);
 }
 
+// `key` is assigned while the second run of a series has the frame ids from 100 on.
+void check_assignment(FrameKey key) {
+  Environment environment(1, TraceLevel::kNone);
+  Scenario scenario;
+  scenario.receivers.resize(1);
+  History history;
+  history.receivers.resize(1);
+  history.receiver_indexes[ReceiverId{0}] = 0;
+  history.credit_limits[Incarnation{}] = 1;
+  const std::vector senders{SenderId{0}};
+  const RunId run_id = get_first_run_id(1);
+  const std::vector<LedgerRecord> records{
+      {{}, RunChanged{{run_id, RunState::kRunning, 10, {}, senders}}},
+      {{}, RunChanged{{run_id, RunState::kStopping, 10, 100, senders}}},
+      {{}, RunChanged{{run_id + 1, RunState::kRunning, 100, {}, senders}}},
+      {{}, FrameAssigned{.key = key, .attempt = AttemptId{1}, .number = 1}}};
+  LedgerChecker checker(environment, scenario, history);
+  checker.on_assignment = [](std::size_t, const FrameAssigned&) {};
+  checker.check_records(UnusedHost(environment, "replica", 0s), 0, records);
+}
+
+TEST(ContinuationCheckerTest, AcceptsAnAssignmentOnlyInTheRunThatHasTheFrameId) {
+  const RunId run_id = get_first_run_id(1);
+  EXPECT_NO_THROW(check_assignment({run_id, 99}));
+  EXPECT_NO_THROW(check_assignment({run_id + 1, 100}));
+  EXPECT_THROW(check_assignment({run_id, 100}), Violation);
+  EXPECT_THROW(check_assignment({run_id + 1, 99}), Violation);
+}
+
 TEST(ContinuationCheckerTest, AcceptsABoundaryOnlyWithinAPlannedRange) {
   EXPECT_NO_THROW(check_continuation("plan end", 99));
   EXPECT_THROW(check_continuation("plan end", 100), Violation);
