@@ -64,5 +64,44 @@ TEST_F(OpenRunBugsTest, KnownIssueIdThatOnlyTheExcludedReadoutHadReachedIsDecide
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kMissingPiece), "outcome");
 }
 
+TEST_F(OpenRunBugsTest, KnownIssueNonAdjacentFramesAfterAJumpAreOutsideTheRun) {
+  start_run(3);
+  advance_by(1s);
+  next_frame_id_ = kFarFrameId;
+  id_step_ = 2;
+  advance_by(3 * kFramePeriod);
+  pause_detector(100ms);
+  const FrameId last_frame_id = next_frame_id_ - id_step_;
+  ASSERT_TRUE(saved_ids_.contains(last_frame_id));
+  const CommandResult result = execute_request(StopRunRequest{});
+  ASSERT_EQ(result.status, CommandStatus::kDone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.run.end_frame_id, last_frame_id + 1), "end_frame_id");
+}
+
+TEST_F(OpenRunBugsTest, KnownIssueStopDropsAFrameInTransferAfterAJump) {
+  start_run(3);
+  advance_by(1s);
+  sources_[2].has_cut_paths = true;
+  next_frame_id_ = kFarFrameId;
+  advance_by(kFramePeriod);
+  ASSERT_NE(get_state().find_frame({kRunId, kFarFrameId}), nullptr);
+  ASSERT_EQ(execute_request(StopRunRequest{}).status, CommandStatus::kDone);
+  sources_[2].has_cut_paths = false;
+  pause_detector(1s);
+  const auto outcome = get_state().history.find_outcome({kRunId, kFarFrameId});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSaved), "outcome");
+}
+
+TEST_F(OpenRunBugsTest, KnownIssueSavedStrayJustAboveTheLastFramePreventsAStopThere) {
+  start_run(3);
+  advance_by(500ms);
+  publish_stray(110, 3);
+  advance_by(500ms);
+  ASSERT_TRUE(saved_ids_.contains(110));
+  const CommandResult result = execute_request(StopRunRequest{99});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.status, CommandStatus::kDone) << result.message,
+                          "frame_id=110, which is saved");
+}
+
 }  // namespace
 }  // namespace tfb
