@@ -17,6 +17,10 @@ Found by a sweep of 72,000 simulator seeds from 12,000,001. Each failure below w
 With the failed check removed for an experiment, the five seeds with an inherited frame and 12,014,955 passed every other check to
 their end.
 
+In 20,000 further seeds from 13,000,001, four fail, also with the checker from before
+[its correction](bug-checker-uses-next-runs-senders.md): 13,010,215 and 13,017,635 with a restart after a jump, and 13,009,133 and 13,017,633 with
+void drops. In 13,009,133 the only remaining readout had published the ids, but its restarted sender had not reported them yet.
+
 These changes were considered, and not built:
 
 | Change | Why not |
