@@ -3,7 +3,6 @@
 **Found by:** A fixer, a model, from an unverified lead.
 
 **How it showed:** After the exception, the iterator yielded no more frames. It also kept holding a frame that the worker had dropped.
-An abandonment by the signal itself was suspected, but not shown.
 
 **Cause:** The iterator was a generator, which ends at any exception and refers to its last frame.
 

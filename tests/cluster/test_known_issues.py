@@ -1,15 +1,17 @@
 """Open defects. Each test fails only with KnownIssueError, so a set-up error is a real failure."""
 
+import sys
 import time
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import SENDERS
+from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
 from test_sender_buffers import (
     consume_until_final,
     open_producer,
     publish_frames,
     publish_pieces,
+    restart_nodes,
     start_run,
     wait_for_outcomes,
 )
@@ -74,3 +76,34 @@ def test_piece_of_another_run_is_counted_before_a_planned_end(operator_cluster):
 
     piece_count = cluster.run_json("run", "report")["discarded_pieces"]["outside_run"]
     assert piece_count == 1
+
+
+@mark_known_issue("the interpreter runs a handler between the builtin next and the assignment")
+def test_interruption_after_the_builtin_next_counts_as_no_delivery(operator_cluster):
+    def raise_after_next(_frame, event, function):
+        if event == "c_return" and function is next:
+            raise InterruptedError
+
+    operator_cluster.start_run(4, consumer_indexes=[1, 2, 3])
+    frames = iter(tfb.FrameConsumer(operator_cluster.get_data_directory(RECEIVERS[0])))
+    sys.setprofile(raise_after_next)  # The exception removes it.
+    with pytest.raises(InterruptedError):
+        next(frames)
+
+    with next(frames) as frame:
+        check_known_issue(frame.is_possible_redelivery, expected=False, defective=True)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, reason="a restarted replica has no time of a drop")
+def test_status_shows_a_recent_drop_after_a_restart_of_all_schedulers(operator_cluster):
+    producers = start_run(operator_cluster)
+    start_time = time.monotonic()
+    for producer in producers:
+        producer.skip_frame(1, 0)
+    operator_cluster.wait_for_status(lambda status: status["frames"]["dropped"] == 1)
+    restart_nodes(operator_cluster, SCHEDULERS)
+
+    status = operator_cluster.wait_for_status(lambda status: status["frames"]["dropped"] == 1)
+    if time.monotonic() - start_time >= 2:
+        pytest.skip("the restart took longer than a drop stays active")
+    check_known_issue(len(status["active_drops"]), expected=1, defective=0)
