@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <random>
 
@@ -44,6 +47,14 @@ bool have_equal_content(const std::filesystem::path& first, const std::filesyste
   } catch (const std::ios_base::failure&) {
     return false;
   }
+}
+
+// A zombie has exited too, but only a pidfd shows that.
+bool has_process_exited(pid_t process_id) {
+  const FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  if (!descriptor.is_open()) return kill(process_id, 0) != 0 && errno == ESRCH;
+  pollfd request{.fd = descriptor.get(), .events = POLLIN};
+  return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
@@ -234,11 +245,16 @@ class FrameStore::Implementation {
   }
 
   std::uint32_t find_worker_process(SlotIndex index) const {
+    const std::uint32_t locking_id = file.find_locking_process(get_process_lock_offset(index));
     const std::uint64_t identity = get_slot(index).worker_identity.load();
-    if (identity != 0 && identity >> 32 == process_identity_ >> 32) {
-      return static_cast<std::uint32_t>(identity);
+    if (identity == 0 || identity >> 32 != process_identity_ >> 32) return locking_id;
+    const auto stored_id = static_cast<std::uint32_t>(identity);
+    if (stored_id == locking_id || !has_process_exited(static_cast<pid_t>(stored_id))) {
+      return stored_id;
     }
-    return file.find_locking_process(get_process_lock_offset(index));
+    // Forked children keep the slot's lock, and the kernel may give stored_id to another process.
+    get_slot(index).worker_identity.store(0);
+    return locking_id;
   }
 
   // A worker locks the slot and then reads the offer. So if this returns false, no worker holds the

@@ -49,6 +49,33 @@ TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerWhoseProcessHasClosedAnotherConsu
   EXPECT_EQ(store->get_worker_status().held_slots.at(0).process_id, getpid());
 }
 
+TEST_F(FrameBufferTest, StatusOmitsTheIdOfAnExitedWorkerWhoseChildKeepsItsFrame) {
+  for (const SlotIndex index : {0, 1}) {
+    offer_frame(index, index);
+    std::array<int, 2> descriptors{};
+    check_system_call(pipe(descriptors.data()), "pipe");
+    const FileDescriptor read_end(descriptors[0]);
+    FileDescriptor write_end(descriptors[1]);
+    const pid_t worker_id = check_system_call(fork(), "fork");
+    if (worker_id == 0) {
+      write_end = {};
+      const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
+      char byte = 0;
+      if (fork() == 0) std::ignore = read(read_end.get(), &byte, 1);  // Until write_end is closed.
+      _exit(0);
+    }
+    // The second worker remains a zombie.
+    siginfo_t exit_info{};
+    ASSERT_EQ(waitid(P_PID, worker_id, &exit_info, WEXITED | (index == 1 ? WNOWAIT : 0)), 0);
+    const auto held_slots = store->get_worker_status().held_slots;
+    EXPECT_THAT(store->poll_events(), testing::Not(testing::Contains(make_loss(index))));
+    ASSERT_FALSE(held_slots.empty());
+    EXPECT_EQ(held_slots.back().slot_index, index);
+    EXPECT_EQ(held_slots.back().process_id, 0);
+    waitpid(worker_id, nullptr, 0);
+  }
+}
+
 TEST_F(FrameBufferTest, LossNamesTheOtherFramesOfItsProcess) {
   for (SlotIndex index = 0; index < 3; ++index) offer_frame(index, index);
   FrameConsumer other_consumer(directory.get_path());
