@@ -8,6 +8,6 @@
 
 **Fix:** The rule also uses the drop times that were scraped in the last minute. Replaying the log was rejected: a snapshot has no drops.
 
-**Cost and limits:** A subquery of 60 steps. A drop is still missed if every replica exits before its next scrape; the report has it.
+**Cost and limits:** A subquery of 60 steps. For a drop that no scrape has seen, see [bug-unscraped-drop.md](bug-unscraped-drop.md).
 
 **Tests:** "Every scheduler restarts 5 s after a drop" in `monitoring/alerts_test.yml`.

@@ -122,13 +122,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} senders of the run are down'
+      # The latest leader's drop counts. The second term keeps them while no scheduler leads.
+      - record: cluster_outcome:tfb_frames_total:max
+        expr: |
+          max by (cluster, outcome) (
+            tfb_frames_total{outcome!="saved"} and on (cluster, node) tfb_scheduler_leader == 1
+          ) or cluster_outcome:tfb_frames_total:max
       - alert: TfbFramesDropped
         # A scheduler forgets its drops at a restart, so the second term uses their scraped times.
+        # The third finds those that no scrape has seen in the counts, which survive a restart.
         expr: |
           min by (cluster, outcome, responsible) (tfb_last_drop_age_seconds) < 60
           or time() - max by (cluster, outcome, responsible) (
             max_over_time((timestamp(tfb_last_drop_age_seconds) - tfb_last_drop_age_seconds)[1m:1s])
           ) < 60
+          or max_over_time((
+            cluster_outcome:tfb_frames_total:max > cluster_outcome:tfb_frames_total:max offset 1s
+            unless on (cluster, outcome) tfb_last_drop_age_seconds
+          )[1m:1s])
         labels: {severity: critical}
         annotations:
           summary: 'Frames are dropped as {{ $labels.outcome }}{{ with $labels.responsible }}, because of {{ . }}{{ end }}'

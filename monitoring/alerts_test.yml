@@ -244,6 +244,39 @@ tests:
           - exp_labels: {cluster: c, outcome: no_credit, severity: critical}
             exp_annotations: {summary: 'Frames are dropped as no_credit'}
       - {alertname: TfbFramesDropped, eval_time: 60s}
+  - name: Every scheduler exits between a drop and the next scrape, and returns after 10 minutes
+    interval: 1s
+    input_series:
+      - {series: 'tfb_scheduler_leader{cluster="c",node="a"}', values: 1x9 stale _x599 0x70}
+      - {series: 'tfb_scheduler_leader{cluster="c",node="b"}', values: 0x9 stale _x599 1x70}
+      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
+      - {series: 'tfb_frames_total{cluster="c",node="b",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
+    alert_rule_test:
+      - {alertname: TfbFramesDropped, eval_time: 609s}
+      - alertname: TfbFramesDropped
+        eval_time: 610s
+        exp_alerts: &unscraped_drop_alerts
+          - exp_labels: {cluster: c, outcome: no_credit, severity: critical}
+            exp_annotations: {summary: 'Frames are dropped as no_credit'}
+      - {alertname: TfbFramesDropped, eval_time: 669s, exp_alerts: *unscraped_drop_alerts}
+      - {alertname: TfbFramesDropped, eval_time: 671s}
+  - name: A scraped drop raises one alert; a late follower, a restart and a new run raise none
+    interval: 1s
+    input_series:
+      - {series: 'tfb_scheduler_leader{cluster="c",node="a"}', values: 1x99 stale _x9 1x40}
+      - {series: 'tfb_scheduler_leader{cluster="c",node="b"}', values: 0x150}
+      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="saved"}', values: 0+9x150}
+      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="missing_piece"}', values: 0x9 4x89 stale _x9 4x9 0x30}
+      - {series: 'tfb_frames_total{cluster="c",node="b",outcome="missing_piece"}', values: 0x79 4x70}
+      - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="missing_piece",responsible="s"}', values: _x10 0+1x59 stale}
+    alert_rule_test:
+      - alertname: TfbFramesDropped
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {cluster: c, outcome: missing_piece, responsible: s, severity: critical}
+            exp_annotations: {summary: 'Frames are dropped as missing_piece, because of s'}
+      - {alertname: TfbFramesDropped, eval_time: 70s}
+      - {alertname: TfbFramesDropped, eval_time: 125s}
   - name: A readout's frame counter wraps at 10 s
     interval: 1s
     input_series:

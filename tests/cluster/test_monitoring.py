@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -14,6 +15,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, get_loopback_prefix, wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
+from test_known_issues import check_known_issue, mark_known_issue
 
 MONITORING_DIRECTORY = PROJECT_DIRECTORY / "monitoring"
 ALERT_RULES = (MONITORING_DIRECTORY / "alerts.yml").read_text()
@@ -72,6 +74,30 @@ def alertmanager():
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
+
+
+def start_prometheus(cluster, alertmanager):
+    directory = shutil.copytree(MONITORING_DIRECTORY, cluster.directory / "prometheus")
+    (directory / "targets.json").write_text(cluster.run_operator("config", "targets"))
+    config_file = directory / "prometheus.yml"
+    address = f"127.0.0.1:{alertmanager.server_port}"
+    config_file.write_text(config_file.read_text().replace("localhost:9093", address))
+    process = cluster.start_program(
+        "prometheus",
+        f"--config.file={config_file}",
+        f"--storage.tsdb.path={directory}/data",
+        f"--web.listen-address={PROMETHEUS_ADDRESS}",
+    )
+    wait_until(lambda: query_labels("tfb_farm_slots"), 60)
+    return process
+
+
+def restart_schedulers(cluster):
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
 
 
 def test_every_alert_has_a_passing_rule_test_and_a_runbook_entry():
@@ -136,18 +162,7 @@ def test_stalled_clients_delay_no_frame_and_no_scrape(monitored_cluster):
 
 def test_prometheus_alerts_before_a_stalled_farm_drops_a_frame(monitored_cluster, alertmanager):
     cluster = monitored_cluster
-    directory = shutil.copytree(MONITORING_DIRECTORY, cluster.directory / "prometheus")
-    (directory / "targets.json").write_text(cluster.run_operator("config", "targets"))
-    config_file = directory / "prometheus.yml"
-    address = f"127.0.0.1:{alertmanager.server_port}"
-    config_file.write_text(config_file.read_text().replace("localhost:9093", address))
-    cluster.start_program(
-        "prometheus",
-        f"--config.file={config_file}",
-        f"--storage.tsdb.path={directory}/data",
-        f"--web.listen-address={PROMETHEUS_ADDRESS}",
-    )
-    wait_until(lambda: query_labels("tfb_farm_slots"), 60)
+    start_prometheus(cluster, alertmanager)
     # Nothing is released, so 256 slots are full after 25.6 s.
     cluster.start_run(1000, consumer_indexes=[], frame_period_ms=100)
     wait_until(lambda: "TfbFarmFillingUp" in alertmanager.alert_names)
@@ -156,3 +171,32 @@ def test_prometheus_alerts_before_a_stalled_farm_drops_a_frame(monitored_cluster
     wait_until(lambda: len(query_labels("tfb_node_info")) == len(cluster.nodes))
     (labels,) = query_labels('tfb_node_info{node="receiver-0"}')
     assert labels["label_rack"] == LABEL_VALUE
+
+
+def test_drop_that_no_scrape_saw_raises_its_alert_after_a_restart(monitored_cluster, alertmanager):
+    cluster = monitored_cluster
+    prometheus = start_prometheus(cluster, alertmanager)
+    wait_until(lambda: query_labels("cluster_outcome:tfb_frames_total:max"))
+    prometheus.send_signal(signal.SIGSTOP)
+    # Nothing is released, so the frames beyond the 256 slots are dropped.
+    cluster.start_run(300, consumer_indexes=[])
+    cluster.wait_for_output(["run", "report"], lambda report: report["total"] == 300)
+    restart_schedulers(cluster)
+    prometheus.send_signal(signal.SIGCONT)
+    wait_until(lambda: query_labels('ALERTS{alertname="TfbFramesDropped",outcome="no_credit"}'))
+
+
+@mark_known_issue("tfb_frames_total counts only the latest run")
+def test_drop_of_an_earlier_run_stays_in_the_metrics_after_a_restart(monitored_cluster):
+    cluster = monitored_cluster
+    cluster.start_run(300, consumer_indexes=[])
+    cluster.wait_for_output(["run", "report"], lambda report: report["total"] == 300)
+    cluster.run_json("run", "stop", "--last-frame-id", 299, "--wait")
+    cluster.run_json("run", "start", "--allow-unready-receivers", "--wait")
+    restart_schedulers(cluster)
+    addresses = list_metrics_addresses(cluster)[: len(SCHEDULERS)]
+    pages = "".join(fetch_text(f"http://{address}/metrics") for address in addresses)
+    samples = re.findall(r'^(\w+){.*outcome="no_credit".*} (\S+)$', pages, re.MULTILINE)
+    assert samples
+    has_drop_sample = any(float(value) > 0 for _, value in samples)
+    check_known_issue(has_drop_sample, expected=True, defective=False)
