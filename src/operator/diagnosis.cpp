@@ -7,8 +7,6 @@
 namespace tfb {
 namespace {
 
-constexpr std::size_t kMaxRecordCount = 50'000;
-
 struct CauseText {
   const char* category;
   const char* name;
@@ -133,7 +131,7 @@ LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter perio
       {.types = get_condition_record_types(), .max_unix_time = period.max_unix_time},
       kMaxRecordCount, {}, records.empty() ? UINT64_MAX : records.front().index);
   std::vector<Symptom> symptoms = find_recorded_symptoms(
-      earlier_records, records,
+      ledger, earlier_records, records,
       ledger.find_context_before(earlier_records.empty() ? records : earlier_records),
       period.min_unix_time, period.max_unix_time);
   set_outage_onsets(ledger, records, period.min_unix_time, symptoms);

@@ -274,20 +274,67 @@ void attribute_to_outage(Symptom& symptom, const Outages& outages) {
   }
 }
 
-// Schedulers that were cut off have a majority again before the receivers have reconnected. Such a
-// receiver is not at fault, unless it has restarted, or was absent earlier or for longer.
-void attribute_reconnections(std::vector<Symptom>& symptoms,
-                             const std::multimap<microseconds, NodeId>& registration_times) {
-  std::vector<microseconds> majority_times;  // An outage's first drop is recorded at its end.
+// An outage that drops no frame shows only as a gap in the records before its election.
+std::vector<microseconds> find_late_elections(LedgerSession& ledger,
+                                              const std::vector<IndexedRecord>& records) {
+  std::vector<microseconds> times;
+  const IndexedRecord* election = nullptr;
+  for (const IndexedRecord& entry : records) {
+    if (std::holds_alternative<LeaderElected>(entry.record.event)) election = &entry;
+    // Only a term with retries needs the query.
+    if (election == nullptr || !std::holds_alternative<AttemptRevoked>(entry.record.event))
+      continue;
+    for (const IndexedRecord& last : ledger.find_last_records({}, 1, {}, election->index)) {
+      if (election->record.unix_time - last.record.unix_time > kReconnectTime) {
+        times.push_back(election->record.unix_time);
+      }
+    }
+    election = nullptr;
+  }
+  return times;
+}
+
+// For each receiver, when it first saved an attempt that was assigned between the two times.
+std::map<NodeId, microseconds> find_first_saves(LedgerSession& ledger, microseconds min_time,
+                                                microseconds max_time) {
+  std::set<AttemptId> attempts;
+  std::map<NodeId, microseconds> save_times;
+  const RecordFilter filter{.types = get_type_mask<FrameAssigned, FrameSaved>(),
+                            .min_unix_time = min_time,
+                            .max_unix_time = max_time};
+  for (const IndexedRecord& entry : ledger.find_last_records(filter, kMaxRecordCount)) {
+    if (const auto* assignment = std::get_if<FrameAssigned>(&entry.record.event)) {
+      attempts.insert(assignment->attempt);
+    } else if (const auto& save = std::get<FrameSaved>(entry.record.event);
+               attempts.contains(save.attempt)) {
+      save_times.try_emplace(get_node_id(save.receiver_id), entry.record.unix_time);
+    }
+  }
+  return save_times;
+}
+
+// Schedulers that were cut off have a majority again before the receivers have reconnected, so the
+// first attempts are retried. Such a receiver is not at fault, unless it has restarted, has already
+// saved a new frame, or the leader, which waits for the reconnections, has recorded its absence.
+void attribute_reconnections(LedgerSession& ledger, std::vector<Symptom>& symptoms,
+                             const std::multimap<microseconds, NodeId>& registration_times,
+                             const std::vector<microseconds>& late_election_times) {
+  std::vector<std::pair<FaultCause, microseconds>> outage_ends;
   microseconds aftermath_end_time = microseconds::min();
   for (const Symptom& symptom : symptoms) {
     if (symptom.cause != FaultCause::kNoMajority) continue;
-    if (symptom.start_time > aftermath_end_time) majority_times.push_back(symptom.start_time);
+    // An outage's first drop is recorded at its end.
+    if (symptom.start_time > aftermath_end_time) {
+      outage_ends.emplace_back(FaultCause::kNoMajority, symptom.start_time);
+    }
     aftermath_end_time = symptom.start_time + kAftermathTime;
   }
-  for (const microseconds majority_time : majority_times) {
+  for (const microseconds time : late_election_times) {
+    outage_ends.emplace_back(FaultCause::kLeaderChanged, time);
+  }
+  for (const auto& [cause, majority_time] : outage_ends) {
     const microseconds min_time = majority_time - kDetectionTime;
-    const microseconds max_time = majority_time + kAftermathTime;
+    const auto max_time = majority_time + kSilenceTimeout;
     std::set<NodeId> faulty_receivers;
     for (auto entry = registration_times.lower_bound(min_time);
          entry != registration_times.end() && entry->first <= max_time; ++entry) {
@@ -300,15 +347,24 @@ void attribute_reconnections(std::vector<Symptom>& symptoms,
       if (!is_receiver_outage || symptom.end_time < min_time || symptom.start_time > max_time) {
         continue;
       }
-      if (symptom.is_active || symptom.start_time < min_time || symptom.end_time > max_time) {
+      if (symptom.is_active || symptom.end_time > symptom.start_time) {
         faulty_receivers.insert(symptom.nodes.front());
       } else if (symptom.start_time <= majority_time + kDetectionTime) {
         candidates.push_back(&symptom);
       }
     }
+    if (candidates.empty()) continue;
+    // The first drop can follow the election.
+    const auto save_times =
+        find_first_saves(ledger, cause == FaultCause::kNoMajority ? min_time : majority_time,
+                         majority_time + kDetectionTime);
     for (Symptom* symptom : candidates) {
-      if (faulty_receivers.contains(symptom->nodes.front())) continue;
-      *symptom = {.cause = FaultCause::kNoMajority,
+      const auto save = save_times.find(symptom->nodes.front());
+      if (faulty_receivers.contains(symptom->nodes.front()) ||
+          (save != save_times.end() && save->second < symptom->start_time)) {
+        continue;
+      }
+      *symptom = {.cause = cause,
                   .start_time = majority_time,
                   .end_time = majority_time,
                   .cost = symptom->cost};
@@ -402,7 +458,8 @@ RecordTypeMask get_condition_record_types() {
                        SenderRegistered, ReceiverRegistered, ReceiverChanged>();
 }
 
-std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
+std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
+                                            const std::vector<IndexedRecord>& earlier_records,
                                             const std::vector<IndexedRecord>& records,
                                             const LedgerContext& context, microseconds start_time,
                                             microseconds now) {
@@ -417,7 +474,8 @@ std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& ea
   for (Symptom& symptom : reader.symptoms) {
     if (is_explained_by_outage(symptom.cause)) attribute_to_outage(symptom, outages);
   }
-  attribute_reconnections(reader.symptoms, reader.registration_times);
+  attribute_reconnections(ledger, reader.symptoms, reader.registration_times,
+                          find_late_elections(ledger, records));
   attribute_retries_to_overload(reader.symptoms);
   return std::move(reader.symptoms);
 }

@@ -70,13 +70,16 @@ struct Symptom {
   std::optional<std::chrono::microseconds> onset_time;
 };
 
+inline constexpr std::size_t kMaxRecordCount = 50'000;  // Of one query.
+
 // The records that begin or end a condition of a node.
 RecordTypeMask get_condition_record_types();
 
 // `records` are in ledger order. `earlier_records` precede them, and supply the conditions that
 // still last at `start_time`. A retry or a drop that involves a node which was down at the time
-// is attributed to that.
-std::vector<Symptom> find_recorded_symptoms(const std::vector<IndexedRecord>& earlier_records,
+// is attributed to that. `ledger` supplies the routine records around an outage of the schedulers.
+std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
+                                            const std::vector<IndexedRecord>& earlier_records,
                                             const std::vector<IndexedRecord>& records,
                                             const LedgerContext& context,
                                             std::chrono::microseconds start_time,

@@ -26,7 +26,7 @@ LeaderTerm::LeaderTerm(const ClusterState& committed_state, const FarmMonitor& f
               farm, options.consensus.timing, outage_start_time, now),
       runs_(leader_, farm, options, now),
       supervisor_(leader_, farm, options.consensus.timing, now),
-      observer_(leader_, farm, now) {}
+      observer_(leader_, farm, outage_start_time, now) {}
 
 void LeaderTerm::submit_command(std::uint64_t request_id, const OperatorCommand& command,
                                 double frame_rate_hz, TimePoint now) {

@@ -15,7 +15,8 @@ constexpr std::size_t kResetFractionDivisor = 4;
 
 }  // namespace
 
-ConditionObserver::ConditionObserver(const Leader& leader, const FarmMonitor& farm, TimePoint now)
+ConditionObserver::ConditionObserver(const Leader& leader, const FarmMonitor& farm,
+                                     TimePoint outage_start_time, TimePoint now)
     : state_(leader.get_state()),
       tracker_(leader.get_tracker()),
       farm_(farm),
@@ -25,6 +26,33 @@ ConditionObserver::ConditionObserver(const Leader& leader, const FarmMonitor& fa
     worker_lost_counts_.push_back(
         farm.get_receiver(static_cast<ReceiverId>(index)).report.worker_lost_count);
   }
+  if (outage_start_time < now - kReconnectTime) begin_reconnection(now);
+}
+
+void ConditionObserver::begin_reconnection(TimePoint outage_end_time) {
+  outage_end_time_ = outage_end_time;
+  reconnection_deadline_ = outage_end_time + kMissedPeriodCount * kReceiverHeartbeatPeriod;
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    reconnecting_receivers_.insert(static_cast<ReceiverId>(index));
+  }
+}
+
+void ConditionObserver::update_reconnection() {
+  // A search must lie between two reconnections, or repeated stalls would hide an absent receiver.
+  if (search_time_ >= reconnection_deadline_ &&
+      farm_.get_stall_overlap(search_time_) > kReconnectTime) {
+    begin_reconnection(farm_.get_restart_time());
+  }
+  std::erase_if(reconnecting_receivers_, [&](ReceiverId receiver_id) {
+    const TimePoint report_time = farm_.get_receiver(receiver_id).report_time;
+    if (report_time < outage_end_time_) return false;
+    // While other receivers still return, the rest may be waiting for their handshakes.
+    if (report_time < reconnection_deadline_) {
+      reconnection_deadline_ =
+          std::max(reconnection_deadline_, report_time + kReceiverHeartbeatPeriod);
+    }
+    return true;
+  });
 }
 
 std::vector<ConditionObserved> ConditionObserver::find_changes(const Consensus& consensus,
@@ -41,6 +69,7 @@ std::vector<ConditionObserved> ConditionObserver::find_changes(const Consensus& 
                        is_silent ? NodeCondition::kSilent : NodeCondition::kRecovered});
   }
   leader_stall_time_ = consensus.get_leader_stall_time();
+  update_reconnection();
   const auto traffic = survey_senders(now);
   for (std::uint32_t index = 0; index < state_.senders.size(); ++index) {
     const auto condition = find_sender_condition(static_cast<SenderId>(index), traffic[index], now);
@@ -88,6 +117,11 @@ NodeCondition ConditionObserver::find_sender_condition(SenderId sender_id,
                                                        TimePoint now) const {
   const SenderHealth& health = farm_.get_sender(sender_id);
   const NodeCondition condition = state_.senders[to_integer(sender_id)].condition;
+  // A connection from before an outage can time out between two statuses on its replacement.
+  if (health.is_disconnected && now < reconnection_deadline_ &&
+      farm_.is_sender_heard(sender_id, farm_.get_timing().get_status_timeout(), now)) {
+    return condition;
+  }
   // The connection of a cut path times out later. The next leader must not take that for an exit.
   if (health.is_disconnected && (health.has_exited || condition != NodeCondition::kSilent)) {
     return NodeCondition::kDisconnected;
@@ -118,6 +152,9 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
   const auto observe = [&](NodeCondition condition) {
     return ConditionObserved{NodeRole::kReceiver, index, condition};
   };
+  if (now < reconnection_deadline_ && reconnecting_receivers_.contains(receiver_id)) {
+    return observe(receiver.condition);
+  }
   const auto worker_condition = find_worker_condition(receiver, health.report);
   const std::uint64_t lost_count = health.report.worker_lost_count;
   if (std::exchange(worker_lost_counts_[index], lost_count) < lost_count &&

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "consensus/consensus.h"
 #include "scheduler/policy/leader.h"
 
@@ -8,7 +10,9 @@ namespace tfb {
 // Finds changes in the nodes' conditions, which the leader writes to the ledger for diagnosis.
 class ConditionObserver {
  public:
-  ConditionObserver(const Leader& leader, const FarmMonitor& farm, TimePoint now);
+  // `outage_start_time` is that of Leader.
+  ConditionObserver(const Leader& leader, const FarmMonitor& farm, TimePoint outage_start_time,
+                    TimePoint now);
 
   // Returns nothing until a period after the previous search.
   std::vector<ConditionObserved> find_changes(const Consensus& consensus, TimePoint now);
@@ -19,6 +23,8 @@ class ConditionObserver {
     bool is_readout_late = false;
   };
 
+  void begin_reconnection(TimePoint outage_end_time);
+  void update_reconnection();
   std::vector<SenderTraffic> survey_senders(TimePoint now) const;
   NodeCondition find_sender_condition(SenderId sender_id, const SenderTraffic& traffic,
                                       TimePoint now) const;
@@ -30,6 +36,11 @@ class ConditionObserver {
   TimePoint start_time_;
   TimePoint search_time_;
   Duration leader_stall_time_{};  // At that search.
+  // After an outage of the schedulers, a receiver that has not reported since keeps its condition
+  // until reconnection_deadline_.
+  TimePoint outage_end_time_ = kLongAgo;
+  TimePoint reconnection_deadline_ = kLongAgo;
+  std::set<ReceiverId> reconnecting_receivers_;
   std::vector<bool> is_replica_silent_;
   std::vector<std::uint64_t> worker_lost_counts_;  // Indexed by ReceiverId.
 };

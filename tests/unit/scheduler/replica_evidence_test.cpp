@@ -139,6 +139,22 @@ TEST_F(ReplicaEvidenceTest, LeaderThatKeepsStallingCallsOnlyADeadSenderSilent) {
   }
 }
 
+TEST_F(ReplicaEvidenceTest, ReplacedConnectionThatTimesOutAfterAnOutageIsNoExit) {
+  advance_by(3s);
+  now_ += 2s;
+  for (std::uint64_t step = 1; step <= 500; ++step) {
+    advance_by(1ms);
+    send_message(SubscribeSender{.process_token = kToken}, ConnectionId{step});
+    replica_.handle_node_disconnect(ConnectionId{step}, now_);
+    replica_.advance_time(now_, {});
+    replica_.complete_writes(written_sequence_, now_);
+    ASSERT_EQ(get_status().senders[0].condition, NodeCondition::kRecovered);
+  }
+  up_sender_count_ = 0;
+  advance_by(300ms);
+  EXPECT_EQ(get_status().senders[0].condition, NodeCondition::kDisconnected);
+}
+
 TEST_F(ReplicaEvidenceTest, OnlyTheRegisteredSendersExitAdmitsASuccessor) {
   const Incarnation incarnation = get_status().senders[0].incarnation;
   for (const std::uint64_t exiting_token : {kToken + 1, kToken}) {

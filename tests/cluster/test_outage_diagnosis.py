@@ -1,0 +1,43 @@
+"""The receivers that `tfb diagnose` names after an outage of the schedulers."""
+
+import signal
+import time
+
+from cluster_harness import wait_until
+from operator_cluster import SCHEDULERS
+
+
+def test_pause_of_a_receiver_just_after_an_outage_is_diagnosed(operator_cluster):
+    cluster = operator_cluster
+    name = "receiver-3"
+    cluster.start_run(6000)
+    wait_until(lambda: cluster.select_records("frame_saved"))
+    for scheduler in SCHEDULERS:
+        cluster.kill_node(scheduler)
+    time.sleep(2.2)  # Above the frame deadline, so that frames are dropped.
+    for scheduler in SCHEDULERS:
+        cluster.start_node(scheduler)
+    cluster.wait_for_status(lambda status: status["has_majority"])
+
+    # The first saves can be those of attempts from before the outage.
+    save_count = len(cluster.select_records("frame_saved", receiver=name))
+    wait_until(lambda: len(cluster.select_records("frame_saved", receiver=name)) > save_count + 5)
+
+    def count_retries():
+        return len(
+            cluster.select_records("attempt_revoked", receiver=name, cause="receiver_silent")
+        )
+
+    retry_count = count_retries()
+    cluster.nodes[name].send_signal(signal.SIGSTOP)
+    wait_until(
+        lambda: (
+            count_retries() > retry_count
+            or cluster.select_records("condition_observed", node=name, condition="silent")
+        )
+    )
+    cluster.nodes[name].send_signal(signal.SIGCONT)
+    cluster.wait_for_status(lambda status: status["receivers"]["ready"] == 4)
+
+    findings = cluster.run_json("diagnose", "--limit", 100)["findings"]
+    assert any(item["cause"] == "receiver_silent" and name in item["nodes"] for item in findings)
