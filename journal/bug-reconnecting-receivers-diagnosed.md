@@ -16,6 +16,8 @@ in 2 of 2 runs. An outage without drops has no such finding: isolations of 0.5 a
 - Retries still happen. They count for the outage, which is also recognized by a gap of over 0.3 s before an election.
 - That alone still hid the pause: a receiver that is not probed gets a retry, but no condition. So a retry counts for its
   receiver if that has saved an attempt that was assigned after the outage.
+- With 200 receivers, one was still named in 2 of 6 runs: its `leader_path` condition counted for its retry, and then passed for a recorded absence.
+  The check now uses the symptoms from before that attribution.
 - In 3 runs, healthy senders were `sender_down` for 0.2 s: a connection from before the outage timed out between two
   statuses on its replacement. During the reconnection, the leader now waits until a status is overdue.
 

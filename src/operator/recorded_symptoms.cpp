@@ -316,7 +316,8 @@ std::map<NodeId, microseconds> find_first_saves(LedgerSession& ledger, microseco
 // Schedulers that were cut off have a majority again before the receivers have reconnected, so the
 // first attempts are retried. Such a receiver is not at fault, unless it has restarted, has already
 // saved a new frame, or the leader, which waits for the reconnections, has recorded its absence.
-void attribute_reconnections(LedgerSession& ledger, std::vector<Symptom>& symptoms,
+void attribute_reconnections(LedgerSession& ledger, const Outages& outages,
+                             std::vector<Symptom>& symptoms,
                              const std::multimap<microseconds, NodeId>& registration_times,
                              const std::vector<microseconds>& late_election_times) {
   std::vector<std::pair<FaultCause, microseconds>> outage_ends;
@@ -340,16 +341,19 @@ void attribute_reconnections(LedgerSession& ledger, std::vector<Symptom>& sympto
          entry != registration_times.end() && entry->first <= max_time; ++entry) {
       faulty_receivers.insert(entry->second);
     }
+    // Only a recorded condition has a duration there. `symptoms` also has the outages' effects.
+    for (const auto& [node, outage] : outages) {
+      if ((outage.is_active || outage.end_time > outage.start_time) &&
+          outage.end_time >= min_time && outage.start_time <= max_time) {
+        faulty_receivers.insert(node);
+      }
+    }
     std::vector<Symptom*> candidates;
     for (Symptom& symptom : symptoms) {
       const bool is_receiver_outage = symptom.cause == FaultCause::kReceiverDown ||
                                       symptom.cause == FaultCause::kReceiverSilent;
-      if (!is_receiver_outage || symptom.end_time < min_time || symptom.start_time > max_time) {
-        continue;
-      }
-      if (symptom.is_active || symptom.end_time > symptom.start_time) {
-        faulty_receivers.insert(symptom.nodes.front());
-      } else if (symptom.start_time <= majority_time + kDetectionTime) {
+      if (is_receiver_outage && symptom.start_time >= min_time &&
+          symptom.start_time <= majority_time + kDetectionTime) {
         candidates.push_back(&symptom);
       }
     }
@@ -358,12 +362,15 @@ void attribute_reconnections(LedgerSession& ledger, std::vector<Symptom>& sympto
     const auto save_times =
         find_first_saves(ledger, cause == FaultCause::kNoMajority ? min_time : majority_time,
                          majority_time + kDetectionTime);
-    for (Symptom* symptom : candidates) {
+    for (const Symptom* symptom : candidates) {
       const auto save = save_times.find(symptom->nodes.front());
-      if (faulty_receivers.contains(symptom->nodes.front()) ||
-          (save != save_times.end() && save->second < symptom->start_time)) {
-        continue;
+      if (symptom->cost.retry_count > 0 && save != save_times.end() &&
+          save->second < symptom->start_time) {
+        faulty_receivers.insert(save->first);
       }
+    }
+    for (Symptom* symptom : candidates) {
+      if (faulty_receivers.contains(symptom->nodes.front())) continue;
       *symptom = {.cause = cause,
                   .start_time = majority_time,
                   .end_time = majority_time,
@@ -474,7 +481,7 @@ std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
   for (Symptom& symptom : reader.symptoms) {
     if (is_explained_by_outage(symptom.cause)) attribute_to_outage(symptom, outages);
   }
-  attribute_reconnections(ledger, reader.symptoms, reader.registration_times,
+  attribute_reconnections(ledger, outages, reader.symptoms, reader.registration_times,
                           find_late_elections(ledger, records));
   attribute_retries_to_overload(reader.symptoms);
   return std::move(reader.symptoms);

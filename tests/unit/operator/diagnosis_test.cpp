@@ -226,6 +226,20 @@ TEST_F(DiagnosisTest, RetriesAfterASchedulerOutageWithoutDropsCountForTheElectio
   expect_members(findings[0], R"({"cause": "leader_changed", "retry_count": 1})");
 }
 
+TEST_F(DiagnosisTest, AReceiverThatReconnectsToAFollowerFirstIsNotAtFault) {
+  add_event(10s, LeaderElected{2, 1});
+  add_drop(10s, Outcome::kSchedulerUnavailable, {});
+  add_event(10s, AttemptRevoked{{}, {}, ReceiverId{0}, RevocationCause::kReceiverDisconnected});
+  add_event(10100ms, FrameAssigned{{1, 105}, AttemptId{2}, ReceiverId{0}});
+  add_event(10150ms, FrameSaved{{1, 105}, AttemptId{2}, ReceiverId{0}});
+  add_condition(10200ms, NodeRole::kReceiver, 0, NodeCondition::kLeaderPath);
+  add_condition(10400ms, NodeRole::kReceiver, 0, NodeCondition::kRecovered);
+  const Json findings = find_faults(15s);
+  ASSERT_EQ(findings.size(), 2) << findings;
+  expect_members(findings[0], R"({"cause": "no_majority", "retry_count": 1})");
+  expect_members(findings[1], R"({"cause": "leader_changed"})");
+}
+
 TEST_F(DiagnosisTest, ARetryAfterAQuickFailoverCountsForItsReceiver) {
   add_event(9900ms, FrameSaved{{1, 99}});
   add_event(10s, LeaderElected{2, 1});
