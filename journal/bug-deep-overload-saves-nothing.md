@@ -10,4 +10,5 @@ then occupy the link.
 
 **Fix:** Not attempted.
 
-**Tests:** None yet.
+**Tests:** `test_deeply_overloaded_link_keeps_its_goodput` is an expected failure. Its simulations have a goodput of 80%
+behind a sender's link at 10% of the load, and of 85% behind a shared uplink at 15%.

@@ -74,6 +74,16 @@ def test_receiver_links_that_become_slow_keep_their_goodput():
     assert float(re.findall(r"goodput=([0-9.]+)", result.stdout)[0]) >= 0.95
 
 
+@mark_open_bug("the attempts from before the limit occupy the link, and expire")
+@pytest.mark.parametrize(("link", "ratio"), [("sender-link", 0.1), ("sender-uplink", 0.15)])
+def test_deeply_overloaded_link_keeps_its_goodput(link, ratio):
+    arguments = (
+        "farm --senders 4 --receivers 40 --rate-hz 100 --piece-bytes 1e6 --sender-load 0.27"
+        f" --utilisation 0.4 --bottleneck {link} --capacity-ratio {ratio}"
+    )
+    run_simulator("bin/tfb-simulate", arguments.split(), ["of what the bottleneck can carry"])
+
+
 def run_balance_test(program, name):
     arguments = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
     run_simulator(f"test-bin/{program}", arguments, ["P5:"])
