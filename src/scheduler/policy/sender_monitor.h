@@ -36,7 +36,7 @@ class SenderMonitor {
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
-  // True if the pieces of some sender arrive within `share` of the slowest one's time.
+  // True if some sender's pieces, unless tiny, arrive within `share` of the slowest one's time.
   bool is_any_quicker(double share) const;
   // True if the pieces of half of the senders arrive within `share` of the slowest one's time.
   bool is_median_quicker(double share) const;

@@ -1,4 +1,6 @@
 // The links of all receivers together carry less than is offered.
+#include <gtest/gtest-spi.h>
+
 #include "leader_fixture.h"
 
 namespace tfb {
@@ -23,6 +25,15 @@ class ReceiverLinkOverloadTest : public LeaderTest {
     edit_report_ = [this](ReceiverReport& report) { advance_link(report); };
     advance_by(100ms);
     publish_frames(duration / 10ms, 10ms);
+  }
+
+  // The senders that are never missing hold pieces of 64 bytes, and the others of 100 kB.
+  void report_tiny_pieces() {
+    edit_status_ = [this](SenderStatus& status) {
+      const bool is_tiny = std::ranges::count(missing_senders_, status.sender_id) == 0;
+      status.held_piece_count = 10;
+      status.held_bytes = status.held_piece_count * (is_tiny ? 64 : 100'000);
+    };
   }
 
   std::optional<ReceiverId> overestimated_receiver_;
@@ -79,6 +90,27 @@ TEST_F(ReceiverLinkOverloadTest, LinksThatPassTheOtherPiecesAtOnceAreNotNamed) {
     ASSERT_EQ(drop.senders, missing_senders_);
     ASSERT_FALSE(drop.receiver_id);
   }
+}
+
+TEST_F(ReceiverLinkOverloadTest, SenderWithTinyPiecesDoesNotHideTheOverloadedLinks) {
+  missing_senders_.resize(2);
+  report_tiny_pieces();
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>()) {
+    ASSERT_THAT(drop.senders, IsEmpty());
+    ASSERT_TRUE(drop.receiver_id);
+  }
+}
+
+// An expected failure: the reports are the same as if the link of that sender were the limit.
+TEST_F(ReceiverLinkOverloadTest, KnownIssueMajorityWithTinyPiecesHidesTheOverloadedLinks) {
+  missing_senders_.resize(1);
+  report_tiny_pieces();
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  const auto senders = list_commands<DropFrames>().back().senders;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(senders, IsEmpty()), "senders");
 }
 
 // The senders' queues have become a part of the base duration.
@@ -153,6 +185,15 @@ TEST_F(StalePeakRateTest, LinksThatDelayTheAssignmentsAreNamed) {
 
 TEST_F(StalePeakRateTest, ASenderThatAloneIsLateIsNamed) {
   missing_senders_.resize(1);
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_EQ(drop.senders, missing_senders_);
+}
+
+TEST_F(StalePeakRateTest, OnlySenderWithLargePiecesIsNamedIfItIsLate) {
+  missing_senders_.resize(1);
+  report_tiny_pieces();
   run_overload(8s);
   ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
   for (const DropFrames& drop : list_commands<DropFrames>())
