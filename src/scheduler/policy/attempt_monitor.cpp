@@ -220,6 +220,15 @@ TimePoint AttemptMonitor::get_pause_end_time() const {
   return is_long ? farm.get_restart_time() : pause_end_time_;
 }
 
+// At the first check after a long stall of this replica, the statuses may still be in its queue.
+bool AttemptMonitor::are_statuses_overdue(TimePoint now) const {
+  const Duration batch_period = context_.timing.batch_period;
+  const TimePoint silence_time = senders_.get_shared_silence_time();
+  const bool is_own_stall = pause_end_time_ > context_.term_start_time &&
+                            silence_time < pause_end_time_ + batch_period / 2;
+  return now - silence_time <= batch_period && !is_own_stall;
+}
+
 // Until when its senders' silence, or the delay of their decisions, explains the lag of an attempt
 // whose receiver is alive.
 TimePoint AttemptMonitor::get_resume_time(const Attempt& attempt) const {

@@ -49,6 +49,8 @@ class AttemptMonitor {
     return get_time_since_save(now) > context_.timing.get_drop_age() / 2;
   }
   Duration get_time_since_save(TimePoint now) const { return now - save_time_; }
+  // True if the statuses of many senders were overdue within the latest batch_period.
+  bool are_statuses_overdue(TimePoint now) const;
   // When the farm last carried less than the offered rate.
   TimePoint get_overload_time() const { return overload_time_; }
   // The retry budget beyond a reserve of one rack's attempts.

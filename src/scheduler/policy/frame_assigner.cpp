@@ -204,8 +204,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
 bool FrameAssigner::has_room(std::size_t open_count, TimePoint now) const {
   const double usual_count = parts_.admission.get_estimate().open_count;
   return parts_.admission.has_room(open_count) &&
-         (now - parts_.attempts.get_senders().get_shared_silence_time() >
-              context_.timing.batch_period ||
+         (!parts_.attempts.are_statuses_overdue(now) ||
           static_cast<double>(open_count) < (1 + kSlackShare) * usual_count + kMinWindowCount);
 }
 

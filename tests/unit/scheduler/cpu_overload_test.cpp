@@ -75,6 +75,17 @@ TEST_F(CpuOverloadTest, WindowDoesNotGrowWhileTheStatusesAreOverdue) {
   EXPECT_LE(leader_->get_state().frames.size(), 5);
 }
 
+TEST_F(CpuOverloadTest, StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow) {
+  run_farm(1s);
+  work_ = 1s;
+  farm_.restart_timers(now_, now_ + 700ms);
+  now_ += 700ms;
+  silence_senders(timing_.batch_period);
+  publish_backlog(1s);
+  silence_senders(1ms);
+  EXPECT_LE(leader_->get_state().frames.size(), 5);
+}
+
 TEST_F(CpuOverloadTest, ReceiversThatStallWithTheSendersKeepTheirAttempts) {
   run_farm(1s);
   work_ = 1s;
