@@ -29,4 +29,5 @@ already did so if it read their statuses before its first check. This was not me
 
 **Tests:** `DropAfterSeveralMediumStallsNamesNoSender`, `OverlappingStallsCountOnce`,
 `BacklogIsAssignedBetweenStallsThatTogetherExceedTheDeadline`,
-`StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow`.
+`StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow`. `test_backlog_is_saved_between_repeated_stalls_of_all_replicas`
+shows the remaining drops, in 1 of 16 runs, as an expected failure that is not strict.
