@@ -19,6 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using SegmentMap = std::map<std::uint64_t, SegmentSummary>;  // By first index.
+
 constexpr LedgerFileType kFileTypes[] = {LedgerFileType::kIndex, LedgerFileType::kSegment};
 
 fs::path get_marker_path(const fs::path& directory, std::uint64_t index, std::string_view suffix) {
@@ -51,6 +53,25 @@ void write_archived_names(const fs::path& directory, std::uint64_t start_index,
   append_file_header(LedgerFileType::kIndex, contents);
   append_block(start_index, 0, encode(records), contents);
   write_marker(get_marker_path(directory, start_index, "names"), contents);
+}
+
+std::optional<std::vector<IndexedRecord>> read_names_file(const fs::path& path) {
+  BlockReader reader(path, LedgerFileType::kIndex);
+  const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
+  return payload ? decode<std::vector<IndexedRecord>>(*payload) : std::nullopt;
+}
+
+// A replica that took its start index from a peer has no such file.
+std::vector<IndexedRecord> read_intact_names(const fs::path& directory, std::uint64_t start_index) {
+  const fs::path path = get_marker_path(directory, start_index, "names");
+  auto records = read_names_file(path);
+  if (!records && fs::exists(path)) {
+    throw std::runtime_error(
+        fmt::format("cannot archive: {} is damaged or unreadable; replace it with a peer's file of "
+                    "the same name, or move it away to give up the archived node names",
+                    path.string()));
+  }
+  return std::move(records).value_or(std::vector<IndexedRecord>{});
 }
 
 // Follows the ledger until every run that starts before `kept_run_id` has a final report. Their
@@ -153,14 +174,35 @@ class ArchivePlanner {
                                        index, directory.string()));
 }
 
+// On a full disk, an interrupted command has removed segments before it wrote the start index.
+// Returns those of its copy in `output`.
+SegmentMap find_removed_segments(const LedgerReader& reader, const fs::path& output) {
+  SegmentMap segments;
+  if (read_start_index(output) != reader.get_start_index()) return segments;
+  const std::uint64_t end_index = read_archive_end_index(output).value_or(0);
+  for (const SegmentSummary& segment : LedgerReader(output).list_segments()) {
+    const RecordRange range{std::max(segment.range.first, reader.get_start_index()),
+                            segment.range.end};
+    if (range.end <= end_index && reader.find_missing_ranges(range) == std::vector{range}) {
+      segments[segment.range.first] = segment;
+    }
+  }
+  return segments;
+}
+
 // Returns the segments that hold the records of the archived runs.
-std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const LedgerReader& reader,
+std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const fs::path& output,
+                                        const LedgerReader& reader,
+                                        const SegmentMap& removed_segments,
                                         ArchivePlanner& planner) {
   std::uint64_t index = reader.get_start_index();
-  for (const IndexedRecord& entry : read_archived_names(directory, index))
-    planner.add_record(entry);
-  std::vector<SegmentSummary> segments;
+  for (const IndexedRecord& entry : read_intact_names(directory, index)) planner.add_record(entry);
+  SegmentMap all_segments = removed_segments;
   for (const SegmentSummary& segment : reader.list_segments()) {
+    all_segments.emplace(segment.range.first, segment);
+  }
+  std::vector<SegmentSummary> segments;
+  for (const auto& [segment_index, segment] : all_segments) {
     if (planner.is_complete()) break;
     if (segment.range.first > index && is_range_lost(directory, {index, segment.range.first})) {
       if (!list_number_pairs(directory, "salvage").empty()) {
@@ -180,12 +222,13 @@ std::vector<SegmentSummary> scan_ledger(const fs::path& directory, const LedgerR
                       index));
     }
     const std::uint64_t first_index = index;
-    index = scan_segment(directory, segment.range.first, {index, segment.range.end},
+    const fs::path& source = removed_segments.contains(segment_index) ? output : directory;
+    index = scan_segment(source, segment.range.first, {index, segment.range.end},
                          [&](const IndexedRecord& entry) {
                            planner.add_record(entry);
                            return !planner.is_complete();
                          });
-    if (!planner.is_complete() && index < segment.range.end) reject_damage(index, directory);
+    if (!planner.is_complete() && index < segment.range.end) reject_damage(index, source);
     const bool has_only_kept_runs = planner.start_index == first_index && index == first_index + 1;
     if (!has_only_kept_runs || !planner.is_complete()) segments.push_back(segment);
   }
@@ -214,7 +257,7 @@ void write_archive(const fs::path& directory, const fs::path& output, RecordRang
   const fs::path partial_output = output.string() + ".partial";
   fs::remove_all(partial_output);
   create_synced_directories(partial_output);
-  write_archived_names(partial_output, range.first, read_archived_names(directory, range.first));
+  write_archived_names(partial_output, range.first, read_intact_names(directory, range.first));
   write_start_index(partial_output, range.first);
   write_marker(get_marker_path(partial_output, range.end, "end"));
   write_marker(get_marker_path(partial_output, range.end, "pending"));
@@ -241,11 +284,13 @@ std::vector<std::uint64_t> compute_record_checksums(const fs::path& directory,
 
 // The copy of an interrupted command may be of another ledger, or may have been damaged since.
 void verify_archive(const fs::path& directory, const fs::path& output, RecordRange range,
-                    const std::vector<SegmentSummary>& segments) {
+                    const std::vector<SegmentSummary>& segments,
+                    const SegmentMap& removed_segments) {
   for (const SegmentSummary& segment : segments) {
     const RecordRange overlap{std::max(range.first, segment.range.first),
                               std::min(range.end, segment.range.end)};
-    if (overlap.first >= overlap.end) continue;
+    // scan_ledger has read a removed segment from the copy.
+    if (overlap.first >= overlap.end || removed_segments.contains(segment.range.first)) continue;
     const auto checksums = compute_record_checksums(output, segment.range.first, overlap);
     if (checksums.size() != overlap.end - overlap.first ||
         checksums != compute_record_checksums(directory, segment.range.first, overlap)) {
@@ -288,10 +333,8 @@ std::optional<std::uint64_t> read_archive_end_index(const fs::path& directory) {
 
 std::vector<IndexedRecord> read_archived_names(const fs::path& directory,
                                                std::uint64_t start_index) {
-  BlockReader reader(get_marker_path(directory, start_index, "names"), LedgerFileType::kIndex);
-  const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
-  auto records = payload ? decode<std::vector<IndexedRecord>>(*payload) : std::nullopt;
-  return std::move(records).value_or(std::vector<IndexedRecord>{});
+  return read_names_file(get_marker_path(directory, start_index, "names"))
+      .value_or(std::vector<IndexedRecord>{});
 }
 
 RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
@@ -304,7 +347,10 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
   }
   const LedgerReader reader(directory);
   ArchivePlanner planner(run_id);
-  const std::vector<SegmentSummary> segments = scan_ledger(directory, reader, planner);
+  const SegmentMap removed_segments =
+      is_repeat ? find_removed_segments(reader, output) : SegmentMap{};
+  const std::vector<SegmentSummary> segments =
+      scan_ledger(directory, output, reader, removed_segments, planner);
   const RecordRange range{reader.get_start_index(), planner.start_index.value()};
   // An interrupted command may have written the start index already, so that `range` is empty.
   const RecordRange archived_range{is_repeat ? read_start_index(output) : range.first, range.end};
@@ -313,7 +359,8 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
     write_archive(directory, output, range, segments);
   } else if (read_archive_end_index(output) == range.end && (is_empty || archived_range == range)) {
     verify_archive(directory, output,
-                   {archived_range.first, is_empty ? range.end : planner.end_index}, segments);
+                   {archived_range.first, is_empty ? range.end : planner.end_index}, segments,
+                   removed_segments);
   } else {
     reject_output(output);
   }
@@ -350,7 +397,8 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
                   : fmt::format("cannot archive: {}; nothing is changed", error.what()));
     }
     if (!is_full) throw;
-    // On a full disk, the removal comes first. After a crash, the records then count as missing.
+    // On a full disk, the removal comes first. After a crash, the records count as missing until a
+    // repeat.
     remove_segments(directory, segments, range.end);
     write_start();
   }

@@ -147,6 +147,24 @@ TEST_F(InterruptedArchiveTest, RepeatRemovesTheSegmentsBelowAWrittenStartIndex) 
   EXPECT_EQ(LedgerReader(directory).list_segments().size(), 3U);
 }
 
+// On a full disk, the command removes the segments before it writes the start index.
+TEST_F(InterruptedArchiveTest, RepeatReadsTheRemovedSegmentsFromTheCopy) {
+  fs::remove(get_ledger_file_path(directory, 0, LedgerFileType::kSegment));
+  fs::remove(get_ledger_file_path(directory, 100, LedgerFileType::kSegment));
+  EXPECT_THAT([&] { archive_ledger(data, 9, archive); }, throws_message("exists"));
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+  expect_records(archive, {0, 300});
+  expect_records(data, {230, 450});
+}
+
+TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedCopyOfARemovedSegment) {
+  fs::remove(get_ledger_file_path(directory, 100, LedgerFileType::kSegment));
+  std::fstream(get_ledger_file_path(get_ledger_directory(archive), 100, LedgerFileType::kSegment))
+          .seekp(60)
+      << "damage";
+  expect_refusal(8, "index=100");
+}
+
 TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedCopy) {
   fs::resize_file(
       get_ledger_file_path(get_ledger_directory(archive), 100, LedgerFileType::kSegment), 60);
@@ -158,6 +176,16 @@ TEST_F(InterruptedArchiveTest, RepeatRefusesTheCopyOfAnotherLedger) {
   records[150].unix_time += 1us;
   write_store(directory, records, 100);
   expect_refusal(8, "exists");
+}
+
+TEST_F(ArchiveTest, RefusesADamagedNamesFileUntilItIsRemoved) {
+  archive_ledger(data, 8, temporary.get_path() / "first");
+  const fs::path names_path = directory / "00000000000000000230.names";
+  std::fstream(names_path).seekp(kFileHeaderBytes) << "damage";
+  EXPECT_THAT([&] { archive_ledger(data, 9, archive); }, throws_message("230.names"));
+  expect_records(data, {230, 450});
+  fs::remove(names_path);
+  EXPECT_EQ(archive_ledger(data, 9, archive), (RecordRange{230, 400}));
 }
 
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
