@@ -122,16 +122,40 @@ def test_frame_survives_its_owner_a_sender_and_both_first_holders(cluster):
     assert cluster.reconstruct_frame()
 
 
-def test_cluster_id_that_is_too_long_for_a_file_name_gets_backups(run_with_saved_frame):
-    def create_cluster(directory):
-        cluster = BackupCluster(directory)
-        text = cluster.cluster_file.read_text()
-        cluster.cluster_file.write_text(text.replace("backup-test", "c" * 300))
-        return cluster
+def create_cluster_with_id(cluster_id, directory):
+    cluster = BackupCluster(directory)
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("backup-test", cluster_id))
+    return cluster
 
-    cluster = run_with_saved_frame(create_cluster)
+
+@pytest.mark.parametrize("cluster_id", ["c" * 300, "cluster/" * 525], ids=["name", "path"])
+def test_cluster_id_that_is_too_long_for_a_file_name_gets_backups(run_with_saved_frame, cluster_id):
+    cluster = run_with_saved_frame(partial(create_cluster_with_id, cluster_id))
     cluster.destroy_node(cluster.owner)
     cluster.wait_for_backups()
+    cluster.run_operator("retire", cluster.owner)
+    assert cluster.reconstruct_frame()
+
+
+def test_absolute_cluster_id_is_a_subdirectory_unless_its_path_has_backups(
+    run_with_saved_frame, tmp_path
+):
+    cluster_id = tmp_path / "absolute"
+    cluster = run_with_saved_frame(partial(create_cluster_with_id, str(cluster_id)))
+    cluster.destroy_node(cluster.owner)
+    holders = cluster.wait_for_backups()
+    subdirectory = cluster.directory / "state/tfb" / cluster_id.relative_to("/")
+    assert len(list(subdirectory.glob("*/backups/*.tfb"))) == 2
+    assert not cluster_id.exists()
+
+    # Release 0.2.0 wrote its files there.
+    for name in holders:
+        cluster.kill_node(name)
+        shutil.move(subdirectory / name, cluster_id / name)
+    cluster.destroy_node("sender-0")
+    for name in ("sender-0", *holders):
+        cluster.start_node(name)
     cluster.run_operator("retire", cluster.owner)
     assert cluster.reconstruct_frame()
 
