@@ -148,8 +148,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.node }} discards pieces as {{ $labels.cause }}'
+      # The latest leader's totals. The second term keeps them while no scheduler leads.
+      - record: cluster_result:tfb_all_runs_released_frames_total:max
+        expr: |
+          max by (cluster, result) (
+            tfb_all_runs_released_frames_total{result!="reconstructed"}
+            and on (cluster, node) tfb_scheduler_leader == 1
+          ) or cluster_result:tfb_all_runs_released_frames_total:max
       - alert: TfbFramesNotReconstructed
-        expr: max by (cluster, result) (increase(tfb_all_runs_released_frames_total{result!="reconstructed"}[5m])) > 0
+        # After an outage of over 5 minutes, only the second term has an earlier sample.
+        expr: |
+          max by (cluster, result) (increase(tfb_all_runs_released_frames_total{result!="reconstructed"}[5m])) > 0
+          or cluster_result:tfb_all_runs_released_frames_total:max
+          - min_over_time(cluster_result:tfb_all_runs_released_frames_total:max[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: 'Saved frames are recorded as {{ $labels.result }}'

@@ -212,6 +212,23 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, receiver: s, severity: warning}
             exp_annotations: {summary: 'The workers on s exit on healthy frames'}
+  - name: A forced recovery after 10 minutes records unknown frames; a later restart records none
+    interval: 1s
+    input_series:
+      - {series: 'tfb_scheduler_leader{cluster="c",node="a"}', values: 1x9 stale}
+      - {series: 'tfb_scheduler_leader{cluster="c",node="b"}', values: _x610 1x319 stale _x399 1x9}
+      - {series: 'tfb_all_runs_released_frames_total{cluster="c",node="a",result="unknown"}', values: 0x9 stale}
+      - {series: 'tfb_all_runs_released_frames_total{cluster="c",node="b",result="unknown"}', values: _x610 100x319 stale _x399 100x9}
+    alert_rule_test:
+      - {alertname: TfbFramesNotReconstructed, eval_time: 609s}
+      - alertname: TfbFramesNotReconstructed
+        eval_time: 610s
+        exp_alerts: &unknown_frame_alerts
+          - exp_labels: {cluster: c, result: unknown, severity: critical}
+            exp_annotations: {summary: 'Saved frames are recorded as unknown'}
+      - {alertname: TfbFramesNotReconstructed, eval_time: 905s, exp_alerts: *unknown_frame_alerts}
+      - {alertname: TfbFramesNotReconstructed, eval_time: 915s}
+      - {alertname: TfbFramesNotReconstructed, eval_time: 1335s}
   - name: A new run resets the counters, and then loses frames
     interval: 1s
     input_series:
