@@ -19,7 +19,7 @@ ExitStatus diagnose_cluster(const LedgerCommandOptions& options) {
     if (options.since.empty()) period.min_unix_time = period.max_unix_time - kDefaultPeriod;
   };
   set_period(get_unix_time());
-  std::chrono::microseconds last_record_time{};
+  std::optional<std::chrono::microseconds> last_record_time;
   try {
     // The ledger's times come from the leader's clock, which may be ahead of this host's.
     for (const IndexedRecord& last : access.get_ledger().find_last_records({}, 1)) {
@@ -35,8 +35,9 @@ ExitStatus diagnose_cluster(const LedgerCommandOptions& options) {
     add_current_symptoms(*access.get_config(), *access.get_view(), period.min_unix_time,
                          period.max_unix_time, access.get_nodes(), evidence.symptoms);
     for (Symptom& symptom : evidence.symptoms) {
-      if (symptom.cause != FaultCause::kNoMajority || !symptom.is_active) continue;
-      symptom.onset_time = std::max(last_record_time, period.min_unix_time);
+      if (symptom.cause != FaultCause::kNoMajority || !symptom.is_active || !last_record_time)
+        continue;
+      symptom.onset_time = std::max(*last_record_time, period.min_unix_time);
     }
   }
   return access.print_report(describe_diagnosis(std::move(evidence), access.get_nodes(), period,

@@ -77,6 +77,9 @@ def test_diagnose_names_a_rack_then_a_sender_then_the_lost_majority(operator_clu
     for name in SCHEDULERS:
         cluster.kill_node(name)
     wait_for_first_finding(cluster, "no_majority", SCHEDULERS)
+    # Without a record, the start of the outage is unknown.
+    report = cluster.run_json("diagnose", exit_status=3)
+    assert report["findings"][0]["start_time"] == report["until"]
     assert cluster.run_json("status", exit_status=3)["leader"] is None
 
 
