@@ -3,6 +3,7 @@
 #include "operator/finding.h"
 #include "operator/json_text.h"
 #include "operator/text.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 namespace {
@@ -104,20 +105,63 @@ Json describe_finding(const Finding& finding, const NodeDirectory& nodes) {
   return json;
 }
 
+// False if the elected leader has saved a frame or changed a run before `max_time`.
+bool is_election_after_outage(LedgerSession& ledger, const IndexedRecord& election,
+                              std::chrono::microseconds max_time, std::uint64_t end_index) {
+  if (election.record.unix_time >= max_time) return true;
+  const auto last = ledger.find_last_records({.types = get_type_mask<FrameSaved, RunChanged>(),
+                                              .min_unix_time = election.record.unix_time,
+                                              .max_unix_time = max_time},
+                                             1, {}, end_index);
+  return last.empty() || last.front().index < election.index;
+}
+
+// The start of the longest interval without records that ends from `min_time` on, and below
+// `end_index`. Returns nullopt if none exceeds kReconnectTime.
+std::optional<std::chrono::microseconds> find_longest_gap(LedgerSession& ledger,
+                                                          std::chrono::microseconds min_time,
+                                                          std::uint64_t end_index) {
+  auto records =
+      ledger.find_last_records({.min_unix_time = min_time}, kMaxRecordCount, {}, end_index);
+  if (records.empty()) return std::nullopt;
+  const auto earlier = ledger.find_last_records({}, 1, {}, records.front().index);
+  records.insert(records.begin(), earlier.begin(), earlier.end());
+  std::optional<std::chrono::microseconds> start_time;
+  Duration max_duration = kReconnectTime;
+  for (std::size_t index = 1; index < records.size(); ++index) {
+    const auto time = records[index - 1].record.unix_time;
+    if (records[index].record.unix_time - time <= max_duration) continue;
+    max_duration = records[index].record.unix_time - time;
+    start_time = time;
+  }
+  return start_time;
+}
+
 // Nothing is recorded without a majority, so its loss follows the last record before the election.
+// If the leader has kept its term, only a gap in the records shows it.
 void set_outage_onsets(LedgerSession& ledger, const std::vector<IndexedRecord>& records,
                        std::chrono::microseconds min_time, std::vector<Symptom>& symptoms) {
   auto entry = records.begin();
+  auto previous_time = std::chrono::microseconds::min();
   for (Symptom& symptom : symptoms) {
     if (symptom.cause != FaultCause::kNoMajority) continue;
-    std::optional<std::uint64_t> election_index;
+    const IndexedRecord* election = nullptr;
     for (; entry != records.end() && entry->record.unix_time <= symptom.start_time; ++entry) {
-      if (std::holds_alternative<LeaderElected>(entry->record.event)) election_index = entry->index;
+      if (std::holds_alternative<LeaderElected>(entry->record.event)) election = &*entry;
     }
-    if (!election_index) continue;
-    for (const IndexedRecord& last : ledger.find_last_records({}, 1, {}, *election_index)) {
-      symptom.onset_time = std::max(last.record.unix_time, min_time);
+    if (entry == records.begin()) continue;
+    const std::uint64_t end_index = std::prev(entry)->index + 1;
+    const auto min_end_time = symptom.start_time - kAftermathTime;
+    if (election != nullptr &&
+        is_election_after_outage(ledger, *election, min_end_time, end_index)) {
+      for (const IndexedRecord& last : ledger.find_last_records({}, 1, {}, election->index)) {
+        symptom.onset_time = last.record.unix_time;
+      }
+    } else if (previous_time < min_end_time) {  // Only an outage's first drop needs the query.
+      symptom.onset_time = find_longest_gap(ledger, min_end_time, end_index);
     }
+    if (symptom.onset_time) symptom.onset_time = std::max(*symptom.onset_time, min_time);
+    previous_time = std::max(previous_time, symptom.start_time);
   }
 }
 

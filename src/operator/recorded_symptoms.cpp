@@ -9,8 +9,7 @@ namespace {
 
 using std::chrono::microseconds;
 
-// A frame is dropped up to its deadline after the fault, and a fault is noticed with some delay.
-constexpr microseconds kAftermathTime = 2500ms;
+// A fault is noticed with some delay.
 constexpr microseconds kDetectionTime = 1s;
 // Within it, a receiver's silence has become a condition.
 constexpr Duration kSilenceTimeout = kMissedPeriodCount * kReceiverHeartbeatPeriod + kDetectionTime;

@@ -71,6 +71,8 @@ struct Symptom {
 };
 
 inline constexpr std::size_t kMaxRecordCount = 50'000;  // Of one query.
+// A frame is dropped up to its deadline after the fault.
+inline constexpr std::chrono::microseconds kAftermathTime = std::chrono::milliseconds(2500);
 
 // The records that begin or end a condition of a node.
 RecordTypeMask get_condition_record_types();

@@ -358,6 +358,24 @@ TEST_F(DiagnosisTest, ARetiredReceiverIsNotDownUntilItHasReturned) {
   expect_members(find_faults(22s)[0], R"({"nodes": ["r1"], "is_active": true})");
 }
 
+TEST_F(DiagnosisTest, AnOutageWithoutAnElectionBeginsAtTheLastRecordBeforeIt) {
+  add_event(5s, LeaderElected{2, 0});
+  add_event(30s, FrameSaved{{1, 98}});
+  add_event(33s, FrameSaved{{1, 99}});
+  add_drop(33030ms, Outcome::kSchedulerUnavailable, {});
+  expect_members(find_faults(40s)[0],
+                 R"({"cause": "no_majority", "start_time": "1970-01-01T00:00:30.000Z"})");
+}
+
+TEST_F(DiagnosisTest, AnOutageBeginsBeforeItsElectionIfNoFrameIsSavedUntilItsDrops) {
+  add_event(10s, FrameSaved{{1, 98}});
+  add_event(17s, LeaderElected{2, 0});
+  add_event(30s, FrameSaved{{1, 99}});
+  add_drop(30030ms, Outcome::kSchedulerUnavailable, {});
+  expect_members(find_faults(40s)[0],
+                 R"({"cause": "no_majority", "start_time": "1970-01-01T00:00:10.000Z"})");
+}
+
 TEST_F(DiagnosisTest, APastLossOfTheMajorityBeginsAtTheLastRecordAndBlamesNoReplica) {
   add_event(10s, FrameSaved{{1, 99}});
   add_event(17s, LeaderElected{2, 0});
