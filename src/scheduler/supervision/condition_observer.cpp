@@ -180,7 +180,11 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
       health.direct_report_time == kLongAgo
           ? start_time_ + get_spare_link_delay(state_.receivers.size()) * 3 / 2
           : start_time_;
-  if (health.report_time > link_time &&
+  // After an outage, its first link can be to a follower.
+  const bool is_reconnecting = now < reconnection_deadline_ &&
+                               health.direct_report_time == kLongAgo &&
+                               receiver.condition != NodeCondition::kLeaderPath;
+  if (!is_reconnecting && health.report_time > link_time &&
       health.report_time - health.direct_report_time > kReceiverHeartbeatPeriod * 3 / 2) {
     return observe(NodeCondition::kLeaderPath);
   }

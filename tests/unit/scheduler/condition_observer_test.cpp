@@ -41,8 +41,14 @@ class ConditionObserverTest : public testing::Test, ReplicaOutput {
       const auto receivers = replica_->get_status(now_).receivers;
       for (std::uint32_t index = 0; index < receivers.size() && index < up_receiver_count_;
            ++index) {
-        send_message(
-            ReceiverReport{ReceiverId{index}, receivers[index].incarnation, ++sequence_, 2});
+        const ReceiverReport report{ReceiverId{index}, receivers[index].incarnation, ++sequence_,
+                                    2};
+        if (forwards_reports_) {
+          const ReplicaMessage message = ForwardedReports{{report}};
+          ASSERT_TRUE(replica_->receive_replica_message(0, encode(message), now_));
+        } else {
+          send_message(report);
+        }
       }
       replica_->advance_time(now_, {});
       replica_->complete_writes(written_sequence_, now_);
@@ -59,6 +65,8 @@ class ConditionObserverTest : public testing::Test, ReplicaOutput {
   TimePoint now_{1h};
   std::uint32_t up_receiver_count_ = kReceiverCount;
   std::set<std::uint32_t> absent_indexes_;  // Of the receivers recorded as silent or disconnected.
+  bool forwards_reports_ = false;           // As a follower would.
+  std::uint32_t leader_path_count_ = 0;
   std::uint64_t sequence_ = 0;
   std::uint64_t written_sequence_ = 0;
   StoredConsensusState stored_state_ = make_bootstrap_state();
@@ -75,6 +83,7 @@ class ConditionObserverTest : public testing::Test, ReplicaOutput {
                         std::span<const LedgerRecord> records) override {
     for (const LedgerRecord& record : records) {
       const auto* event = std::get_if<ConditionObserved>(&record.event);
+      if (event != nullptr && event->condition == NodeCondition::kLeaderPath) ++leader_path_count_;
       if (event != nullptr && event->role == NodeRole::kReceiver &&
           (event->condition == NodeCondition::kSilent ||
            event->condition == NodeCondition::kDisconnected)) {
@@ -102,6 +111,15 @@ TEST_F(ConditionObserverTest, ReceiversAreNotAbsentWhileTheyReconnectToARestarte
   for (; up_receiver_count_ <= kReceiverCount; ++up_receiver_count_) advance_by(800ms);
   advance_by(5s);
   EXPECT_THAT(absent_indexes_, IsEmpty());
+}
+
+TEST_F(ConditionObserverTest, ForwardedReportsAreALeaderPathFaultOnlyAfterTheReconnection) {
+  forwards_reports_ = true;
+  start_replica();
+  advance_by(2s);
+  EXPECT_EQ(leader_path_count_, 0U);
+  advance_by(3s);
+  EXPECT_EQ(leader_path_count_, kReceiverCount);
 }
 
 TEST_F(ConditionObserverTest, ReceiverThatDoesNotReconnectIsAbsent) {
