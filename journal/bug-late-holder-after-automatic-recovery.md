@@ -12,13 +12,11 @@ them, and `drain --wait` called the holders empty.
 
 **Cost:** A frame that the ledger has as dropped reaches a worker, marked as a possible redelivery.
 
-**Second fix:** A run that was stopped before the holders returned omitted their frames. Only a restoration marked the active run's end
-as presumed, and none had taken place yet. Every new term now does, until the run saves a frame, so a late node raises that end by
-`unknown` frames. A saved frame beyond the end, such as a stray, raises nothing: the stop knew it. A term of 0.2.0 marks nothing,
-because replicas that load its snapshots could not agree on that. The cost is one entry for each run that stops in this way.
+**Open:** The ledger keeps the drop, and a run that was stopped before the holders returned omits the frames. When it decided, the
+cluster could not be told from one that had stopped at the time of the copies. Changing the drop would change an outcome that readouts have been told.
 
-**Open:** The ledger keeps a drop (`KnownIssueLateFrameStaysDropped`). No fix is possible without changing an outcome that readouts
-have been told, and when the cluster decided, it could not be told from one that had stopped at the time of the copies.
+**Failed attempt:** Every new term marked the active run's end as presumed until its next save, so that a late node could raise it. An
+independent tester, a model, showed that a recovery which lost nothing then added 999,995 `unknown` frames to an old run's final report,
+and that a run of 40 frames could report 10^9. That was worse than the omission, and was undone. `KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames` is expected to fail.
 
-**Test:** `OrphanedBackupsTest.FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned`. Of the second fix: `UnnoticedLossTest`, and
-`test_late_owner_raises_the_end_of_a_run_that_was_stopped_after_a_restore`.
+**Test:** `OrphanedBackupsTest.FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned`.

@@ -115,25 +115,3 @@ def test_late_frame_enters_no_other_run_after_a_second_recovery(cluster, lost_re
     assert not cluster.select_records("frame_saved")
     with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
         assert consumer.acquire_frame(0) is None
-
-
-def test_late_owner_raises_the_end_of_a_run_that_was_stopped_after_a_restore(cluster):
-    def replace_copy(directory, copy):
-        shutil.rmtree(copy)
-        shutil.copytree(directory, copy)
-
-    cluster.save_frame(0)
-    cluster.reboot_replicas(replace_copy)
-    cluster.wait_for_replicas()
-    cluster.wait_for_nodes()
-    owner = cluster.save_frame(1)
-    wait_until(lambda: cluster.select_records("pieces_released", frame_id=1))
-    for name in RECEIVERS[:-1]:
-        cluster.kill_node(name)
-    cluster.restore_replicas()
-    cluster.run_operator("run", "stop", "--last-frame-id", "0")
-    cluster.wait_for_status(lambda status: status["run"]["state"] == "stopped")
-    cluster.start_node(owner)
-    records = wait_until(lambda: cluster.select_records("frame_records_lost"))
-    assert [(record["first_frame_id"], record["outcome"]) for record in records] == [(1, "unknown")]
-    assert cluster.get_status()["run"]["end_frame_id"] == 2

@@ -119,8 +119,6 @@ bool Transition::raise_presumed_end(RunId run_id, FrameId end) {
       find_active_run(run_id) != nullptr) {
     return false;
   }
-  // The stop has left out a saved frame that it knew, such as a stray.
-  if (state_.history.ranges.find_outcome({run_id, end - 1}) == Outcome::kSaved) return false;
   const FrameRange range{std::exchange(entry->second, end), end - 1};
   if (std::ranges::count(loss.lost_run_ids, run_id) > 0) return true;
   for (const FrameRange hole : state_.history.ranges.find_holes(run_id, range)) {

@@ -34,11 +34,6 @@ bool Transition::operator()(const BeginTerm& command) {
     base_position = current_base + (is_offset_used ? kMaxPositionOffset : 0);
   }
   skip_positions(base_position, command.position_offset);
-  // The term may follow a loss that no node has shown yet. Until the run saves another frame, a
-  // stop cannot know its last one. Version 2 has neither an offset nor presumed ends.
-  if (command.position_offset != 0 && state_.run.is_active()) {
-    state_.decision_loss.presumed_ends.try_emplace(state_.run.run_id);
-  }
   if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
     state_.decision_loss.copy_token = command.copy_token;
     // A snapshot of version 2 lacks them, so each replica has counted from another entry on.

@@ -73,65 +73,19 @@ TEST_F(OrphanedBackupsTest, FrameThatWasDroppedAfterTheLossOfItsSaveIsOrphaned) 
   EXPECT_FALSE(is_orphaned({kRunId, 1}));
 }
 
-// No node has shown yet that the recovery before term 18 has lost decisions.
-class UnnoticedLossTest : public OrphanedBackupsTest {
- protected:
-  UnnoticedLossTest() { state_ = make_running_cluster(1, {1}); }
-
-  void begin_term() { apply_to_state(BeginTerm{.term = 18, .position_offset = 1}); }
-
-  void stop_run(FrameId end_frame_id) {
-    for (const RunState run_state : {RunState::kStopping, RunState::kStopped}) {
-      apply_to_state(RunChanged{{kRunId, run_state, 0, end_frame_id}});
-    }
+// An expected failure: the run has stopped before any node has shown that decisions are lost.
+TEST(OrphanedBackups, KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames) {
+  ClusterState state = make_running_cluster(1, {1});
+  Effects effects;
+  for (const RunState run_state : {RunState::kStopping, RunState::kStopped}) {
+    ASSERT_TRUE(apply_command(state, RunChanged{{kRunId, run_state, 0, 0}}, effects));
   }
-
-  void report_late_frame(FrameId frame_id) {
-    const LossEvidence evidence{.kept_position = state_.position, .known_position = 100};
-    for (const Command& command : plan_restoration(state_, evidence, 0)) apply_to_state(command);
-    Effects effects;
-    apply_command(state_, RecordLostRun{kRunId, /*is_lost=*/true, frame_id + 1}, effects);
+  for (const Command& command :
+       plan_restoration(state, {.kept_position = state.position, .known_position = 100}, 0)) {
+    ASSERT_TRUE(apply_command(state, command, effects));
   }
-};
-
-TEST_F(UnnoticedLossTest, LateFrameRaisesTheEndOfAStoppedRun) {
-  begin_term();
-  stop_run(0);
-  report_late_frame(4);
-  EXPECT_EQ(state_.run.end_frame_id, 5);
-  EXPECT_EQ(state_.history.find_outcome({kRunId, 4}), Outcome::kUnknown);
-}
-
-TEST_F(UnnoticedLossTest, LateFrameRaisesTheEndAfterTheNextRunHasStarted) {
-  begin_term();
-  stop_run(0);
-  apply_to_state(RunChanged{{kRunId + 1, RunState::kRunning, 0, {}, {SenderId{0}}}});
-  report_late_frame(4);
-  EXPECT_EQ(state_.history.find_outcome({kRunId, 4}), Outcome::kUnknown);
-  EXPECT_EQ(state_.run.end_frame_id, std::nullopt);
-}
-
-TEST_F(UnnoticedLossTest, SavedStrayDoesNotRaiseTheEnd) {
-  save_frame({kRunId, 1'000'000});
-  begin_term();
-  stop_run(0);
-  report_late_frame(1'000'000);
-  EXPECT_EQ(state_.run.end_frame_id, 0);
-}
-
-// A replica that has loaded a snapshot of version 2 has no presumed end either.
-TEST_F(UnnoticedLossTest, TermOfTheEarlierReleasePresumesNoEnd) {
-  apply_to_state(BeginTerm{.term = 18});
-  EXPECT_TRUE(state_.decision_loss.presumed_ends.empty());
-}
-
-// An expected failure: an outcome never changes.
-TEST_F(UnnoticedLossTest, KnownIssueLateFrameStaysDropped) {
-  begin_term();
-  apply_to_state(DropFrames{kRunId, {0, 4}, Outcome::kMissingPiece});
-  report_late_frame(4);
-  const bool is_dropped = is_drop(state_.history.find_outcome({kRunId, 4}).value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+  apply_command(state, RecordLostRun{kRunId, /*is_lost=*/true, 5}, effects);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.run.end_frame_id, 5), "end_frame_id");
 }
 
 TEST_F(OrphanedBackupsTest, ReconstructedFrameIsNotDeliveredAgain) {
