@@ -18,8 +18,8 @@ does. One that restarted before that file was written also offered the frame, be
 position. Its journal now keeps the conflict (`ConflictingFrameIsNotOfferedIfARestartPrecedesItsQuarantine`).
 
 While the new run's start is open, every id counted as used at first, and an independent tester, a model, found healthy frames in
-the quarantine. They are now delivered, which is before any frame of that run. Holding them until the start is settled was
-rejected: a receiver's later subscriptions no longer show that its frames are of lost decisions.
+the quarantine. They are now offered while it is open. That was taken to be before any frame of that run, which was wrong: an offer
+can outlast the open start. See [bug-open-start-hides-conflict.md](bug-open-start-hides-conflict.md).
 
 **Test.** `restoration_plan_test.cpp`: `ALateReceiverPutsNoFrameIntoAnotherRunWithTheSameId`; `copy_policy_test.cpp`:
 `FileFromBeforeItsRunsStartIsNoBackupAfterALateRestoration`; `test_late_receiver_delivers_no_frame_as_that_of_another_run`.

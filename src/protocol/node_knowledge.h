@@ -23,10 +23,12 @@ struct KnownFrame {
 struct NodeKnowledge {
   static constexpr std::size_t kVersion2FieldCount = 6;
 
-  LogPosition position = 0;          // The highest that the node has acted on.
-  bool is_stored = false;            // It is from the file of an earlier process, which may be old.
-  LogPosition journal_position = 0;  // A sender's journal has every decision after it.
-  std::vector<KnownFrame> frames;    // A receiver's, at `position`, like the next two.
+  LogPosition position = 0;  // The highest that the node has acted on.
+  bool is_stored = false;    // It is from the file of an earlier process, which may be old.
+  // A sender's journal has every decision after it. For a receiver, it is the position of the last
+  // view that listed the oldest of orphaned_frames, or 0.
+  LogPosition journal_position = 0;
+  std::vector<KnownFrame> frames;  // A receiver's, at `position`, like the next two.
   std::vector<KnownFrame> backups;
   // Saved under lost decisions and absent from the log. The receiver delivers them by itself.
   std::vector<FrameKey> orphaned_frames;

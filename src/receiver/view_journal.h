@@ -31,13 +31,15 @@ class ViewJournal {
   }
 
   void record_view(const ReceiverView& view, std::vector<FrameKey> orphaned_frames) {
-    // Only the views of a subscription with the lost position list the conflicts.
+    // A conflict is permanent, even if a later view omits it.
     std::vector<FrameKey> conflicting_frames = orphaned_frames;
     std::erase_if(conflicting_frames, [&](FrameKey key) {
       return std::ranges::count(view.conflicting_frames, key) == 0 &&
              std::ranges::count(knowledge_.conflicting_frames, key) == 0;
     });
+    const LogPosition lost_position = find_lost_position(orphaned_frames);
     knowledge_ = {.position = view.position,
+                  .journal_position = lost_position,
                   .orphaned_frames = std::move(orphaned_frames),
                   .conflicting_frames = std::move(conflicting_frames)};
     for (const ListedFrame& frame : view.frames) {
@@ -55,6 +57,16 @@ class ViewJournal {
   const NodeKnowledge& get_knowledge() const { return knowledge_; }
 
  private:
+  // Later subscriptions present it, so that a replica can tell which runs began after the frames.
+  LogPosition find_lost_position(const std::vector<FrameKey>& orphaned_frames) const {
+    if (orphaned_frames.empty()) return 0;
+    const bool has_earlier_frame =
+        std::ranges::find_first_of(orphaned_frames, knowledge_.orphaned_frames) !=
+        orphaned_frames.end();
+    return has_earlier_frame && knowledge_.journal_position != 0 ? knowledge_.journal_position
+                                                                 : knowledge_.position;
+  }
+
   RecordJournal records_;
   NodeKnowledge knowledge_;
 };

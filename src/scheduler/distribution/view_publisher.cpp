@@ -48,9 +48,10 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
   }
 }
 
-// For a frame of the lost decisions at `position`. A run whose start is open has no known ids yet.
+// For a frame that a receiver had at `position`. A run whose start is open has no known ids yet.
 bool is_conflicting(const ClusterState& state, FrameKey key, LogPosition position) {
-  return state.decision_loss.has_started_after(key.run_id, position) &&
+  return state.decision_loss.find_original_gap(position) != nullptr &&
+         state.decision_loss.has_started_after(key.run_id, position) &&
          (state.is_run_start_open ? state.history.find_outcome(key).has_value()
                                   : state.is_frame_key_used(key));
 }
@@ -62,8 +63,14 @@ ViewPublisher::ViewPublisher(const ClusterState& state, ReplicaOutput& output)
 
 void ViewPublisher::add_subscriber(ConnectionId connection, const SubscribeReceiver& subscription) {
   remove_subscriber(connection);
-  subscribers_[connection] = {subscription.name, subscription.knowledge.position,
-                              subscription.knowledge.frames};
+  const NodeKnowledge& knowledge = subscription.knowledge;
+  Subscriber& subscriber = subscribers_[connection] = {subscription.name, knowledge.position};
+  for (const KnownFrame& frame : knowledge.frames) {
+    subscriber.frame_positions.emplace_back(frame.key, knowledge.position);
+  }
+  for (const FrameKey key : knowledge.orphaned_frames) {
+    subscriber.frame_positions.emplace_back(key, knowledge.journal_position);
+  }
   index_subscriber(connection);
 }
 
@@ -101,6 +108,7 @@ void ViewPublisher::send_views() {
   if (std::exchange(loss_command_count_, loss.command_count) != loss.command_count) {
     mark_all_changed();
   }
+  if (loss.command_count != 0) mark_changed_conflicts();
   for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
     Subscriber& subscriber = subscribers_.at(outdated_.front());
     subscriber.is_outdated = false;
@@ -109,15 +117,30 @@ void ViewPublisher::send_views() {
     if (gap == nullptr || gap->is_loss_recorded) {
       ReceiverView view = create_view(subscriber.receiver_id);
       view.gap_end_position = gap != nullptr ? gap->last : 0;
-      for (const KnownFrame& frame : subscriber.known_frames) {
-        if (gap != nullptr && is_conflicting(state_, frame.key, subscriber.known_position)) {
-          view.conflicting_frames.push_back(frame.key);
-        }
-      }
+      view.conflicting_frames = subscriber.sent_conflicts = list_conflicts(subscriber);
       output_.send_to_node(outdated_.front(), encode(ReceiverMessage{std::move(view)}));
     }
     outdated_.pop_front();
   }
+}
+
+// A run takes keys without a change to the receivers that have orphaned frames with them: with its
+// range, or with each outcome while its start is open.
+void ViewPublisher::mark_changed_conflicts() {
+  const RunInfo& run = state_.run;
+  const RunRange range{run.run_id, run.first_frame_id, run.end_frame_id, state_.is_run_start_open};
+  if (std::exchange(checked_range_, range) == range && !state_.is_run_start_open) return;
+  for (const auto& [connection, subscriber] : subscribers_) {
+    if (list_conflicts(subscriber) != subscriber.sent_conflicts) mark_outdated(connection);
+  }
+}
+
+std::vector<FrameKey> ViewPublisher::list_conflicts(const Subscriber& subscriber) const {
+  std::vector<FrameKey> keys;
+  for (const auto& [key, position] : subscriber.frame_positions) {
+    if (is_conflicting(state_, key, position)) keys.push_back(key);
+  }
+  return keys;
 }
 
 void ViewPublisher::index_subscriber(ConnectionId connection) {

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
+#include <tuple>
 
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/state/cluster_state.h"
@@ -29,13 +30,19 @@ class ViewPublisher {
   struct Subscriber {
     std::string name;
     LogPosition known_position = 0;
-    std::vector<KnownFrame> known_frames;
+    // The subscription's frames, each with the position of the last view that listed it.
+    std::vector<std::pair<FrameKey, LogPosition>> frame_positions;
+    std::vector<FrameKey> sent_conflicts;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;
   };
   // A name has several connections while an old process or a dead connection lingers.
   using Connections = boost::container::small_vector<ConnectionId, 1>;
+  // The latest run's id, first frame id and end, and whether its start is open.
+  using RunRange = std::tuple<RunId, FrameId, std::optional<FrameId>, bool>;
 
+  void mark_changed_conflicts();
+  std::vector<FrameKey> list_conflicts(const Subscriber& subscriber) const;
   void index_subscriber(ConnectionId connection);
   void mark_outdated(ConnectionId connection);
   Connections& get_connections(ReceiverId receiver_id);
@@ -48,6 +55,7 @@ class ViewPublisher {
   std::set<std::pair<std::string, ConnectionId>> unregistered_;
   std::deque<ConnectionId> outdated_;
   std::uint64_t loss_command_count_ = 0;
+  RunRange checked_range_;
 };
 
 }  // namespace tfb
