@@ -12,7 +12,9 @@ as `missing_piece`, because the senders had released their pieces.
 | The senders' latest decision batches, as received, and each receiver's latest view | Chosen: one copy and one checksum per batch. Outcome ranges cover what is older. |
 
 Senders alone are not enough. A receiver learns of a save up to one batch before them and delivers at once, so a frame that
-they last saw in transfer is dropped only if its running receiver confirms that. Otherwise it is `unknown`.
+they last saw in transfer is dropped only if its running receiver confirms that. Otherwise it is `unknown`. An automatic
+recovery at first missed this for the frames that only the log had in transfer
+([bug-restored-log-drops-saved-frames.md](bug-restored-log-drops-saved-frames.md)).
 
 | When the decisions are restored | Verdict |
 |---|---|

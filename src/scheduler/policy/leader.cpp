@@ -21,6 +21,24 @@ std::uint64_t get_known_bytes(const Frame& frame) {
   return frame.payload_bytes == kUnknownBytes ? kUnknownBytes : frame.frame_bytes;
 }
 
+// Lists the frames of `drop` that were in transfer at a restoration with incomplete knowledge. Lost
+// decisions may have saved them, so that their pieces are gone and the drop would be false.
+std::vector<SettleFrames> list_uncertain_frames(const ClusterState& state, const DropFrames& drop) {
+  const FrameKey end = state.decision_loss.uncertain_end;
+  std::vector<SettleFrames> commands;
+  if (end.run_id == 0) return commands;
+  for (const auto& [run_id, range] : state.run_catalog.resolve_range(drop.run_id, drop.range)) {
+    if (run_id != end.run_id) continue;
+    for (auto entry = state.frames.lower_bound({run_id, range.first});
+         entry != state.frames.end() && entry->first < end && entry->first.frame_id <= range.last;
+         ++entry) {
+      const FrameId frame_id = entry->first.frame_id;
+      if (!entry->second.is_saved) commands.push_back({run_id, {frame_id, frame_id}});
+    }
+  }
+  return commands;
+}
+
 }  // namespace
 
 Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMonitor& farm,
@@ -61,8 +79,15 @@ Leader::Leader(ClusterState committed_state, const BeginTerm& term, const FarmMo
 }
 
 bool Leader::propose_command(const Command& command, TimePoint now) {
+  // This is no rule of the state, because the entries of an earlier release must keep their effect.
+  bool has_settled_frame = false;
+  if (const auto* drop = std::get_if<DropFrames>(&command)) {
+    for (const SettleFrames& settlement : list_uncertain_frames(state_, *drop)) {
+      has_settled_frame |= propose_command(settlement, now);
+    }
+  }
   Effects effects;
-  if (!apply_command(state_, command, effects)) return false;
+  if (!apply_command(state_, command, effects)) return has_settled_frame;
   commands_.push_back(command);
   submit_time_ = std::min(submit_time_, is_urgent(command) ? now : now + timing_.batch_period);
   if (const auto* completion = std::get_if<CompleteFrame>(&command)) {

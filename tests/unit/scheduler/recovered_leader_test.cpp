@@ -29,6 +29,49 @@ TEST_F(RecoveredLeaderTest, AFrameThatIsSettledAsUnknownLeavesEveryTable) {
   EXPECT_EQ(count_assignments(0), 0);
 }
 
+// Frame 0 is in transfer at a restoration, and frame 1 is assigned after it.
+class OpenFramesAtRestorationTest : public LeaderTest {
+ protected:
+  void restore_during_transfers(bool is_uncertain) {
+    start_leader({1, 1, 1});
+    receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
+    publish_frames(1, 5ms);
+    ASSERT_EQ(leader_->get_state().frames.size(), 1);
+    ASSERT_TRUE(leader_->propose_command(RecordLoss{.is_uncertain = is_uncertain}, now_));
+    ASSERT_TRUE(leader_->propose_command(RecordLoss{}, now_));
+    publish_frames(1, 5ms);
+    ASSERT_EQ(leader_->get_state().frames.size(), 2);
+  }
+};
+
+TEST_F(OpenFramesAtRestorationTest, ExpireAsUnknownIfLostDecisionsMayHaveSavedThem) {
+  restore_during_transfers(/*is_uncertain=*/true);
+  advance_by(2 * timing_.frame_deadline);
+  EXPECT_EQ(count_outcomes(Outcome::kUnknown), 1);
+  EXPECT_EQ(count_outcomes(Outcome::kTransferTimeout), 1);
+}
+
+TEST_F(OpenFramesAtRestorationTest, AreUnknownWithinTheRangeOfAnyDrop) {
+  restore_during_transfers(/*is_uncertain=*/true);
+  ASSERT_TRUE(leader_->propose_command(
+      DropFrames{kRunId, {0, 2}, Outcome::kMissingPiece, {SenderId{1}}}, now_));
+  EXPECT_EQ(count_outcomes(Outcome::kUnknown), 1);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 2);
+}
+
+TEST_F(OpenFramesAtRestorationTest, AreDroppedIfAllLostDecisionsAreKnown) {
+  restore_during_transfers(/*is_uncertain=*/false);
+  advance_by(2 * timing_.frame_deadline);
+  EXPECT_EQ(count_outcomes(Outcome::kTransferTimeout), 2);
+}
+
+TEST_F(OpenFramesAtRestorationTest, AreSavedIfTheSendersHaveTheirPieces) {
+  restore_during_transfers(/*is_uncertain=*/true);
+  receivers_missing_a_piece_.clear();
+  advance_by(100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
+}
+
 TEST_F(RecoveredLeaderTest, ARevokedFrameBeyondABoundaryIsBuiltInTheNextRun) {
   start_leader({1});
   publish_frame(0);
