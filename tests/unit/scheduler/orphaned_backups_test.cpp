@@ -88,6 +88,22 @@ TEST(OrphanedBackups, KnownIssueStopBeforeALossIsNoticedOmitsTheLostFrames) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state.run.end_frame_id, 5), "end_frame_id");
 }
 
+// An expected failure: the late receiver's frame is a stray, or the first one of an open start.
+TEST_F(OrphanedBackupsTest, KnownIssueRaisedEndCountsUnpublishedIdsAsUnknown) {
+  constexpr FrameId kLateFrameId = 1'000'000'000;
+  apply_to_state(SetRunStart{kRunId});
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    apply_to_state(RunChanged{{.run_id = kRunId, .state = state, .end_frame_id = 0}});
+  }
+  const NodeKnowledge knowledge{.position = 50,
+                                .frames = {{{kRunId, kLateFrameId}, /*is_saved=*/true}}};
+  for (const RecordLostRun& command : list_lost_runs(knowledge, state_)) apply_to_state(command);
+  ASSERT_EQ(state_.history.find_outcome({kRunId, kLateFrameId}), Outcome::kUnknown);
+  const auto outcome = state_.history.ranges.find_outcome({kRunId, kLateFrameId / 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kUnknown), "outcome");
+}
+
 TEST_F(OrphanedBackupsTest, ReconstructedFrameIsNotDeliveredAgain) {
   save_frame({kRunId, 2});
   EXPECT_FALSE(is_orphaned({kRunId, 2}));
