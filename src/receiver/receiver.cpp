@@ -145,6 +145,11 @@ class Receiver::Implementation {
   }
 
   void advance_time(TimePoint now) {
+    if (is_registered() && !is_superseded_ && table_.has_unblocked_frame()) {
+      journal_.record_view(view_, mark_orphaned_frames());
+      table_.apply_view(view_.frames);
+      report_time_ = kLongAgo;
+    }
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
     if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);

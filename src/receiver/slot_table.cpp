@@ -55,7 +55,9 @@ std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey
     if (slot.is_from_backup) continue;
     const bool has_frame =
         get_status(slot.state).value_or(SlotStatus::kComplete) == SlotStatus::kComplete;
-    slot.is_orphaned = has_frame && std::ranges::count(keys, slot.key) > 0;
+    const bool has_key = std::ranges::count(keys, slot.key) > 0;
+    slot.is_orphaned = has_frame && has_key;
+    slot.is_released_orphan = slot.state == State::kReleased && has_key;
     if (!slot.is_orphaned) continue;
     marked_keys.push_back(slot.key);
     if (slot.state == State::kComplete) slot.state = State::kSealed;
@@ -88,20 +90,32 @@ void SlotTable::apply_view(const std::vector<ListedFrame>& frames) {
     const bool has_attempt = slot.state == State::kBuilding || slot.state == State::kComplete;
     const bool is_committed = frame != frames.end() && frame->is_saved &&
                               frame->attempt == AttemptId{} && slot.state == State::kComplete;
-    slot.is_listed = frame != frames.end() &&
+    slot.is_listed = frame != frames.end() && !slot.is_released_orphan &&
                      (!has_attempt || is_committed || frame->attempt == slot.attempt) &&
                      (has_attempt || frame->is_saved);
     if (!slot.is_listed) discard_frame(index);
   }
   unplaced_frames_.clear();
+  blocked_keys_.clear();
   for (const ListedFrame& frame : frames) {
+    const bool is_blocked = has_orphaned_frame(frame.key);
+    if (is_blocked) blocked_keys_.push_back(frame.key);
     const auto slot_index = find_slot(frame.key);
-    if (slot_index) {
+    if (slot_index && !is_blocked) {
       advance_frame(*slot_index, frame);
     } else {
       unplaced_frames_.push_back(frame);
     }
   }
+}
+
+bool SlotTable::has_orphaned_frame(FrameKey key) const {
+  return std::ranges::any_of(slots_,
+                             [&](const Slot& slot) { return slot.is_orphaned && slot.key == key; });
+}
+
+bool SlotTable::has_unblocked_frame() const {
+  return std::ranges::any_of(blocked_keys_, [&](FrameKey key) { return !has_orphaned_frame(key); });
 }
 
 // Returns the listed slot of `key`, or else the lowest empty one, whose pages are the most recent.
@@ -571,9 +585,14 @@ void SlotTable::finish_frame(SlotIndex slot_index, State state) {
   if (!has_view_ || is_handing_over_ || slot.is_listed) return;
   discard_frame(slot_index);
   if (was_orphaned) deliver_sealed_frames();
-  if (unplaced_frames_.empty()) return;
-  advance_frame(slot_index, unplaced_frames_.back());
-  unplaced_frames_.pop_back();
+  // The journal still has a blocked key as orphaned, and would take the new slot for the old one.
+  const auto frame = std::find_if(unplaced_frames_.rbegin(), unplaced_frames_.rend(),
+                                  [&](const ListedFrame& candidate) {
+                                    return std::ranges::count(blocked_keys_, candidate.key) == 0;
+                                  });
+  if (frame == unplaced_frames_.rend()) return;
+  advance_frame(slot_index, *frame);
+  unplaced_frames_.erase(std::next(frame).base());
 }
 
 void SlotTable::withdraw_offer(SlotIndex slot_index) {

@@ -18,7 +18,11 @@ class SlotTable {
   // These orphaned frames go to the quarantine: a worker would take them for another run's.
   void mark_conflicting_frames(const std::vector<FrameKey>& keys);
   // Makes the slots match `frames`, the receiver's frames in the committed log.
+  // One with the key of an orphaned frame is blocked: it gets no slot until a later apply_view,
+  // because a stored slot is identified by its key alone.
   void apply_view(const std::vector<ListedFrame>& frames);
+  // The orphaned frame that blocked a listed frame is gone: record and apply the view again.
+  bool has_unblocked_frame() const;
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
   void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss);
@@ -83,8 +87,9 @@ class SlotTable {
     bool has_redundant_attempt = false;
     bool is_listed = false;  // In the latest view or HandoverReply, or orphaned.
     bool is_orphaned = false;
-    bool is_from_backup = false;  // See begin_load.
-    bool is_incomplete = false;   // As in ListedFrame, like the next two.
+    bool is_released_orphan = false;  // Released before this process could mark it as orphaned.
+    bool is_from_backup = false;      // See begin_load.
+    bool is_incomplete = false;       // As in ListedFrame, like the next two.
     bool is_quarantine_allowed = false;
     AttemptId fence{};
     bool is_possible_redelivery = false;
@@ -134,6 +139,7 @@ class SlotTable {
   void deliver_sealed_frames();
   void finish_frame(SlotIndex slot_index, State state);
   std::optional<SlotIndex> find_slot(FrameKey key) const;
+  bool has_orphaned_frame(FrameKey key) const;
 
   const ReceiverOptions& options_;
   ReceiverOutput& output_;
@@ -147,6 +153,7 @@ class SlotTable {
   std::uint64_t offer_count_ = 0;
   TimePoint delivery_deadline_ = kNever;      // Of advance_deliveries.
   std::vector<ListedFrame> unplaced_frames_;  // Listed frames that wait for an empty slot.
+  std::vector<FrameKey> blocked_keys_;  // Those of unplaced_frames_ that apply_view has blocked.
   ReceiverCounters counters_;
 };
 

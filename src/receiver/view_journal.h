@@ -26,17 +26,15 @@ class ViewJournal {
     for (const KnownFrame& frame : knowledge_.frames) {
       if (frame.is_saved && knowledge_.position <= view.gap_end_position) keys.push_back(frame.key);
     }
-    for (const ListedFrame& frame : view.frames) std::erase(keys, frame.key);
+    for (const ListedFrame& frame : view.frames) {
+      if (!may_differ_from_orphan(view, frame)) std::erase(keys, frame.key);
+    }
     return keys;
   }
 
   void record_view(const ReceiverView& view, std::vector<FrameKey> orphaned_frames) {
-    // A conflict is permanent, even if a later view omits it.
     std::vector<FrameKey> conflicting_frames = orphaned_frames;
-    std::erase_if(conflicting_frames, [&](FrameKey key) {
-      return std::ranges::count(view.conflicting_frames, key) == 0 &&
-             std::ranges::count(knowledge_.conflicting_frames, key) == 0;
-    });
+    std::erase_if(conflicting_frames, [&](FrameKey key) { return !is_conflicting(view, key); });
     const LogPosition lost_position = find_lost_position(orphaned_frames);
     knowledge_ = {.position = view.position,
                   .journal_position = lost_position,
@@ -57,6 +55,19 @@ class ViewJournal {
   const NodeKnowledge& get_knowledge() const { return knowledge_; }
 
  private:
+  // A conflict is permanent, even if a later view omits it.
+  bool is_conflicting(const ReceiverView& view, FrameKey key) const {
+    return std::ranges::count(view.conflicting_frames, key) > 0 ||
+           std::ranges::count(knowledge_.conflicting_frames, key) > 0;
+  }
+
+  // An orphaned frame that the log takes back is listed as saved, and is no conflict. Any other
+  // listed frame with its key may be of another run.
+  bool may_differ_from_orphan(const ReceiverView& view, const ListedFrame& frame) const {
+    return is_conflicting(view, frame.key) ||
+           (!frame.is_saved && std::ranges::count(knowledge_.orphaned_frames, frame.key) > 0);
+  }
+
   // Later subscriptions present it, so that a replica can tell which runs began after the frames.
   LogPosition find_lost_position(const std::vector<FrameKey>& orphaned_frames) const {
     if (orphaned_frames.empty()) return 0;

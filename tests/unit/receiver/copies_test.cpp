@@ -31,7 +31,7 @@ struct CopyOutput : ReceiverOutput {
   void offer_slot(SlotIndex /*slot_index*/, bool /*is_possible_redelivery*/) override {
     ++offer_count;
   }
-  bool withdraw_slot(SlotIndex /*slot_index*/) override { return true; }
+  bool withdraw_slot(SlotIndex /*slot_index*/) override { return !is_slot_held; }
   void clear_slot(SlotIndex /*slot_index*/) override {}
   void quarantine_slot(SlotIndex /*slot_index*/) override { ++quarantine_count; }
   void list_backups(std::uint64_t /*copy_token*/) override {}
@@ -45,6 +45,7 @@ struct CopyOutput : ReceiverOutput {
   int offer_count = 0;
   int deletion_count = 0;
   int quarantine_count = 0;
+  bool is_slot_held = false;
 };
 
 // The receiver's cluster file lists the senders c, b and a.
@@ -87,6 +88,27 @@ class ReceiverCopiesTest : public testing::Test {
     receiver_->advance_time(now_);
     ASSERT_THAT(output_.assemblies, IsEmpty());
     receive_message(OrphanedBackups{{kAttempt}});
+  }
+
+  // Slot 0 of 2 has a frame whose save a recovery has lost.
+  void add_orphaned_frame(StoredSlotState state, std::vector<FrameKey> conflicting_frames) {
+    journal_memory_.resize(kReceiverJournalBytes);
+    start_receiver({{0, kKey, state}}, 2);
+    receive_view({{.key = kKey, .is_saved = true}});
+    view_.gap_end_position = view_.position = 100;
+    view_.conflicting_frames = std::move(conflicting_frames);
+    receive_view({});
+    output_.offer_count = 0;
+  }
+
+  // The receiver has begun to build the listed frame with kKey, and must deliver it.
+  void expect_delivery_of_listed_frame() {
+    ASSERT_EQ(output_.assemblies.size(), 1);
+    ASSERT_EQ(output_.offer_count, 0);
+    receiver_->complete_assembly(kAttempt);
+    receive_view({{.key = kKey, .is_saved = true}});
+    EXPECT_EQ(output_.offer_count, 1);
+    EXPECT_THAT(output_.report.slots, IsEmpty());
   }
 
   TimePoint now_{1h};
@@ -168,6 +190,50 @@ TEST_F(ReceiverCopiesTest, ConflictingFrameIsNotOfferedIfARestartPrecedesItsQuar
   receive_view({});
   EXPECT_EQ(output_.offer_count, 0);
   EXPECT_EQ(output_.quarantine_count, 2);
+}
+
+TEST_F(ReceiverCopiesTest, FrameIsNotBuiltUntilTheConflictingFrameWithItsKeyIsQuarantined) {
+  add_orphaned_frame(StoredSlotState::kSealed, {kKey});
+  receive_view({{.key = kKey, .attempt = kAttempt}});
+  EXPECT_THAT(output_.assemblies, IsEmpty());
+  receiver_->complete_quarantine(0);
+  receiver_->advance_time(now_);
+  expect_delivery_of_listed_frame();
+  EXPECT_EQ(output_.quarantine_count, 1);
+}
+
+TEST_F(ReceiverCopiesTest, ConflictingFrameIsNotTakenForARefetchedFrameAfterARestart) {
+  add_orphaned_frame(StoredSlotState::kSealed, {kKey});
+  const ListedFrame frame{.key = kKey, .attempt = kAttempt, .is_saved = true};
+  receive_view({frame});
+  start_receiver({{0, kKey, StoredSlotState::kSealed}}, 2);
+  view_.conflicting_frames.clear();
+  receive_view({frame});
+  EXPECT_EQ(output_.quarantine_count, 2);
+  EXPECT_THAT(output_.report.unplaced_frames, ElementsAre(kKey));
+  EXPECT_THAT(output_.report.slots, IsEmpty());
+  receiver_->complete_quarantine(0);
+  receiver_->advance_time(now_);
+  expect_delivery_of_listed_frame();
+}
+
+// While a run's start is open, a key is no conflict before its outcome.
+TEST_F(ReceiverCopiesTest, FrameIsNotBuiltWhileAWorkerHoldsAnOrphanedFrameWithItsKey) {
+  output_.is_slot_held = true;
+  add_orphaned_frame(StoredSlotState::kHeld, {});
+  receive_view({{.key = kKey, .attempt = kAttempt}});
+  EXPECT_THAT(output_.assemblies, IsEmpty());
+  receiver_->release_slot(0);
+  receiver_->advance_time(now_);
+  expect_delivery_of_listed_frame();
+}
+
+TEST_F(ReceiverCopiesTest, ReleaseOfAConflictingFrameDuringARestartIsNotReported) {
+  output_.is_slot_held = true;
+  add_orphaned_frame(StoredSlotState::kHeld, {kKey});
+  start_receiver({{0, kKey, StoredSlotState::kReleased}}, 2);
+  receive_view({{.key = kKey, .attempt = kAttempt, .is_saved = true}});
+  expect_delivery_of_listed_frame();
 }
 
 // An expected failure: only a replica can tell the receiver that another run has taken the key.
