@@ -160,7 +160,19 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   };
   // After lost decisions, the state turns some drops into this.
   const auto handle_record_loss = [&](const FrameRecordsLost& loss) {
-    handle_drop(FramesDropped{loss.run_id, loss.range});
+    assigner_.remove_frames(loss.run_id, loss.range);
+    // The raised end of an earlier run can cover the frame ids of an active one.
+    std::vector<FrameId> frame_ids;
+    const auto& frames = tracker_.get_frames();
+    for (auto entry = frames.lower_bound(loss.range.first);
+         entry != frames.end() && entry->first <= loss.range.last; ++entry) {
+      const FrameKey key = state_.get_frame_key(entry->first);
+      const RunInfo& run = state_.get_run(key.frame_id);
+      const bool is_of_other_run =
+          key.run_id != loss.run_id && run.is_active() && run.contains_frame(key);
+      if (!is_of_other_run) frame_ids.push_back(key.frame_id);
+    }
+    for (const FrameId frame_id : frame_ids) tracker_.remove_frames({frame_id, frame_id});
   };
   const auto handle_release = [&](const FrameReleased& release) {
     const FrameKey key = release.key;

@@ -72,6 +72,23 @@ TEST_F(OpenFramesAtRestorationTest, AreSavedIfTheSendersHaveTheirPieces) {
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 2);
 }
 
+TEST_F(RecoveredLeaderTest, RaisedEndOfAnEarlierRunKeepsTheFramesOfTheActiveRun) {
+  start_leader({1});
+  RunInfo next = leader_->get_state().run;
+  ++next.run_id;
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    ASSERT_TRUE(leader_->propose_command(RunChanged{{kRunId, state, 0, 0}}, now_));
+  }
+  ASSERT_TRUE(leader_->propose_command(RecordLoss{.presumed_ends = {{kRunId, 0}}}, now_));
+  ASSERT_TRUE(leader_->propose_command(RunChanged{next}, now_));
+  edit_status_ = [&](SenderStatus& status) { status.run_id = next.run_id; };
+  publish_frame(0);
+  ASSERT_TRUE(leader_->propose_command(RecordLostRun{kRunId, /*is_lost=*/true, 5}, now_));
+  ASSERT_EQ(leader_->get_state().history.find_outcome({kRunId, 0}), Outcome::kUnknown);
+  ASSERT_NO_THROW(advance_by(100ms));
+  EXPECT_EQ(leader_->get_state().history.find_outcome({next.run_id, 0}), Outcome::kSaved);
+}
+
 TEST_F(RecoveredLeaderTest, ARevokedFrameBeyondABoundaryIsBuiltInTheNextRun) {
   start_leader({1});
   publish_frame(0);
