@@ -1,6 +1,7 @@
 #include "transfer/pacing/grant_scheduler.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -96,6 +97,40 @@ class GrantSchedulerTest : public testing::Test {
   std::deque<FrameAssembly> frames_;
   GrantScheduler scheduler_{kLink};
 };
+
+class GrantRoundTripTest : public GrantSchedulerTest {
+ protected:
+  // The share of its rate that the link carries for a backlog, after a congestion elsewhere has
+  // ended. A piece arrives `round_trip_time` after its grant, or once the link has carried it.
+  double measure_link_utilization(Duration round_trip_time) {
+    constexpr int kFrameCount = 10;
+    build_frame(kSenderCount, /*slowdown_factor=*/4);
+    const TimePoint start_time = now_;
+    for (int count = 0; count < kFrameCount; ++count) add_frame();
+    std::deque<std::pair<TimePoint, Grant>> arrivals;
+    for (TimePoint link_time = now_; frames_.back().get_missing_count() > 0; now_ += 100us) {
+      for (; !arrivals.empty() && arrivals.front().first <= now_; arrivals.pop_front()) {
+        const Grant& grant = arrivals.front().second;
+        receive_piece(frames_.at(to_integer(grant.attempt) - 1), grant.sender_id);
+      }
+      for (const Grant& grant : scheduler_.issue_grants(now_)) {
+        link_time = std::max(link_time, now_ + round_trip_time) + kLink.get_wire_time(kPieceBytes);
+        arrivals.emplace_back(link_time, grant);
+      }
+    }
+    return to_seconds(kLink.get_wire_time(kFrameCount * kSenderCount * kPieceBytes)) /
+           to_seconds(now_ - start_time);
+  }
+};
+
+TEST_F(GrantRoundTripTest, GrantsFillANearbyLink) {
+  EXPECT_GT(measure_link_utilization(kWakeupRoundTrip), 0.9);
+}
+
+TEST_F(GrantRoundTripTest, KnownIssueGrantsLeaveADistantLinkIdle) {
+  const double utilization = measure_link_utilization(30ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(utilization, 0.9), "utilization");
+}
 
 TEST_F(GrantSchedulerTest, TellsOverduePiecesFromThoseThatAreNotYetDue) {
   FrameAssembly& first = add_frame();
