@@ -566,7 +566,7 @@ bool AttemptMonitor::is_path_at_fault(AttemptId id, TimePoint now) const {
 
 std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) const {
   if (may_links_be_limit(now) && senders_.list_down_senders(now).empty())
-    return context_.state.run.senders;
+    return senders_.list_slow_majority();
   return find_silent_receiver(now) ? senders_.list_down_senders(now)
                                    : senders_.list_bottleneck_senders(now);
 }

@@ -63,7 +63,7 @@ class AttemptMonitor {
   // True if no node holds up the farm, and later attempts have overtaken this one.
   bool is_path_at_fault(AttemptId id, TimePoint now) const;
   // Those that hold up the farm. Silent receivers are no evidence against a sender that is up.
-  // While the receivers' links may be the limit, no sender stands out.
+  // While the receivers' links may be the limit, no minority of the senders stands out.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
   // A receiver whose report is overdue, if the farm is stalled and no attempt was reported since.
   std::optional<ReceiverId> find_silent_receiver(TimePoint now) const {

@@ -117,6 +117,22 @@ bool SenderMonitor::is_any_quicker(double share) const {
   return get_count(fastest) < share * get_count(slowest);
 }
 
+// The losses of a slow majority make the receivers require grants. The other senders' pieces then
+// wait for a part of the queue's time too, but a gap remains between the two groups.
+std::vector<SenderId> SenderMonitor::list_slow_majority() const {
+  std::vector<SenderId> senders = context_.state.run.senders;
+  if (senders.empty()) return senders;
+  std::vector<double> counts;
+  for (const SenderId id : list_comparable_senders(context_))
+    counts.push_back(get_missing_count(id));
+  std::ranges::sort(counts);
+  std::size_t index = (counts.size() - 1) / 2;
+  while (index > 0 && kLagMargin * counts[index - 1] >= counts[index]) --index;
+  const double min_count = index > 0 ? counts[index] : 0;
+  std::erase_if(senders, [&](SenderId id) { return get_missing_count(id) < min_count; });
+  return senders;
+}
+
 std::vector<SenderId> SenderMonitor::list_down_senders(TimePoint now) const {
   std::vector<SenderId> senders = context_.state.run.senders;
   std::erase_if(senders, [&](SenderId id) { return context_.farm.is_sender_up(id, now); });
@@ -140,7 +156,7 @@ std::vector<SenderId> SenderMonitor::list_slowest_senders() const {
   const double queue_count = get_count(slowest) * queue_share_;
   if (get_count(slowest) - find_median_count() < kSlackShare * queue_count &&
       get_count(slowest) - get_count(fastest) < (1 - kSlackShare) * queue_count) {
-    return senders;
+    return list_slow_majority();
   }
   // A difference within the averages' noise tells no sender from another.
   const double threshold =

@@ -39,8 +39,9 @@ class ReceiverLinkOverloadTest : public LeaderTest {
   std::optional<ReceiverId> overestimated_receiver_;
   Duration measured_link_time_ = kWireTime;
   Duration view_delay_{};  // Until a receiver first reports an attempt.
-  // Sender 0 is missing this many times as long as the others.
+  // The first slow_sender_count_ senders are missing this many times as long as the others.
   int slowest_sender_factor_ = 2;
+  std::size_t slow_sender_count_ = 1;
   std::vector<SenderId> missing_senders_{SenderId{0}, SenderId{1}, SenderId{2}};
 
  private:
@@ -57,7 +58,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       slot.status = SlotStatus::kBuilding;
       slot.missing_senders = missing_senders_;
       if (now_.time_since_epoch() % (slowest_sender_factor_ * 1ms) != 0ms)
-        slot.missing_senders.resize(1);
+        slot.missing_senders.resize(slow_sender_count_);
       if (now_ < view_times_.try_emplace(slot.attempt, now_ + view_delay_).first->second) continue;
       const bool is_overestimated = report.receiver_id == overestimated_receiver_;
       slot.forecast = {false, 20ms, to_microseconds(is_overestimated ? 20ms : end_delay)};
@@ -207,6 +208,26 @@ TEST_F(StalePeakRateTest, OneQuickSenderAmongSlowOnesIsNotNamed) {
   ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
   for (const DropFrames& drop : list_commands<DropFrames>())
     ASSERT_EQ(drop.senders, missing_senders_);
+}
+
+// Sender 2 is missing for a third of the time, as if it waited for grants.
+TEST_F(StalePeakRateTest, SenderThatWaitsBehindASlowMajorityIsNotNamed) {
+  slowest_sender_factor_ = 3;
+  slow_sender_count_ = 2;
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_THAT(drop.senders, testing::ElementsAre(SenderId{0}, SenderId{1}));
+}
+
+TEST_F(StalePeakRateTest, SenderWithTinyPiecesDoesNotSingleOutTheOthers) {
+  missing_senders_.resize(2);
+  slowest_sender_factor_ = 1;
+  report_tiny_pieces();
+  run_overload(8s);
+  ASSERT_GT(count_outcomes(Outcome::kNoBandwidth), 100);
+  for (const DropFrames& drop : list_commands<DropFrames>())
+    ASSERT_EQ(drop.senders.size(), kSenderCount);
 }
 
 TEST_F(StalePeakRateTest, WindowHasTwoAttemptsPerLink) {
