@@ -1,4 +1,4 @@
-# After an election, three strays set a run's end (open)
+# After an election, three strays set a run's end
 
 **Found by:** an independent tester, a model. Release 0.2.0 has it too.
 
@@ -9,4 +9,13 @@ killed. `run stop` then reported 2,999,798 drops. `run restart --exclude` began 
 **Cause:** The usual gap comes from the median of the last 16 steps between ids. A new leader's `ReadoutPosition` has only the
 ids above the settled ones, here the strays.
 
-**Tests:** `KnownIssueThreeTrailingStraysMoveTheEndAfterAnElection` and `KnownIssueNineTrailingStraysMoveTheEnd`.
+**Fix:** The last 17 settled ids precede the recorded ones in that median, so a new leader estimates the gap as its predecessor
+did. No format changes.
+
+**Cost:** If consecutive ids become sparse, the new step is usual only after nine frames, now also after an election.
+
+**Still open:** Nine or more trailing strays are the majority of the steps, with or without an election. They look like a change
+to sparse ids, so a longer window would put more real frames outside the run. It was not tried.
+
+**Tests:** `StrayIdTest.TrailingStraysDoNotMoveTheEndAfterAnElection` and `TrailingStraysDoNotMoveTheBoundaryAfterAnElection`.
+`KnownIssueNineTrailingStraysMoveTheEnd` is an expected failure.

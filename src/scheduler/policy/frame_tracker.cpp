@@ -43,22 +43,21 @@ void FrameTracker::restore_position(TimePoint now) {
   runs.push_back(state_.run);
   FrameId start = settled_end_ = runs.front().first_frame_id;
   std::vector<FrameId> frame_ids;
-  std::vector<FrameId> settled_ids;  // Complete frames since the last two adjacent ones.
+  std::vector<FrameId> settled_ids;  // The last ids of each span of complete frames.
   const auto& spans = state_.history.ranges.spans;
   for (const RunInfo& run : runs) {
     for (auto entry = spans.lower_bound({run.run_id, run.first_frame_id});
          entry != spans.end() && run.contains_frame(entry->first); ++entry) {
       const FrameId first = entry->first.frame_id;
       const auto [last, outcome] = entry->second;
+      const FrameId count = std::min<FrameId>(last - first, ReadoutPosition::kConfirmationCount);
       if (first == settled_end_) {
         settled_end_ = last + 1;
         if (implies_all_pieces(outcome) || outcome == Outcome::kUnknown) start = settled_end_;
         if (!implies_all_pieces(outcome)) continue;
-        if (first < last) settled_ids.clear();
-        settled_ids.push_back(last);
+        for (FrameId id = last - count; id <= last; ++id) settled_ids.push_back(id);
       } else if (implies_all_pieces(outcome) && state_.newest_frame.run_id == run.run_id &&
                  first <= state_.newest_frame.frame_id) {
-        const FrameId count = std::min<FrameId>(last - first, ReadoutPosition::kConfirmationCount);
         for (FrameId id = last - count; id <= last; ++id) frame_ids.push_back(id);
       }
     }

@@ -1,7 +1,6 @@
 #include "scheduler/policy/readout_position.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 #include <vector>
 
@@ -13,14 +12,12 @@ constexpr FrameId kUsualGapFactor = 4;
 // The median of this many steps is not that of a single jump. Nor are two equal steps.
 constexpr std::size_t kMinStepCount = 3;
 
-// From the last steps between the ascending ids of `frames`, if there are enough.
-template <typename Frames, typename Projection>
-std::optional<FrameId> estimate_gap(const Frames& frames, Projection get_id) {
+// From the last steps between the ascending `frame_ids`, if there are enough.
+std::optional<FrameId> estimate_gap(std::span<const FrameId> frame_ids) {
   std::vector<FrameId> steps;
-  for (std::size_t index = frames.size();
+  for (std::size_t index = frame_ids.size();
        index > 1 && steps.size() < ReadoutPosition::kConfirmationCount; --index) {
-    steps.push_back(std::invoke(get_id, frames[index - 1]) -
-                    std::invoke(get_id, frames[index - 2]));
+    steps.push_back(frame_ids[index - 1] - frame_ids[index - 2]);
   }
   const bool is_regular = steps.size() == 2 && steps[0] == steps[1];
   if (steps.size() < kMinStepCount && !is_regular) return std::nullopt;
@@ -32,8 +29,10 @@ std::optional<FrameId> estimate_gap(const Frames& frames, Projection get_id) {
 }  // namespace
 
 ReadoutPosition::ReadoutPosition(Duration drop_age, std::span<const FrameId> earlier_ids)
-    : drop_age_(drop_age),
-      earlier_gap_(estimate_gap(earlier_ids, std::identity()).value_or(kUsualGapFactor)) {}
+    : drop_age_(drop_age) {
+  const auto last_ids = earlier_ids.last(std::min(earlier_ids.size(), kConfirmationCount + 1));
+  earlier_ids_.assign(last_ids.begin(), last_ids.end());
+}
 
 void ReadoutPosition::set_start(FrameId frame_id) {
   passed_id_ = frame_id;
@@ -84,7 +83,12 @@ TimePoint ReadoutPosition::get_first_arrival_time() const {
 }
 
 FrameId ReadoutPosition::estimate_usual_gap() const {
-  return estimate_gap(arrivals_, &Arrival::frame_id).value_or(earlier_gap_);
+  std::vector<FrameId> frame_ids = earlier_ids_;
+  const std::size_t count = std::min(arrivals_.size(), kConfirmationCount + 1);
+  for (std::size_t index = arrivals_.size() - count; index < arrivals_.size(); ++index) {
+    frame_ids.push_back(arrivals_[index].frame_id);
+  }
+  return estimate_gap(frame_ids).value_or(kUsualGapFactor);
 }
 
 double ReadoutPosition::estimate_frame_rate_hz(Duration min_duration, TimePoint now) const {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/run_catalog.h"
@@ -27,7 +28,7 @@ class ReadoutPosition {
   // After any gap, this many ascending ids do.
   static constexpr std::size_t kConfirmationCount = 16;
 
-  // `earlier_ids` ascend. They give the usual gap until enough frames are recorded.
+  // `earlier_ids` ascend. For the usual gap, they precede the recorded frames.
   explicit ReadoutPosition(Duration drop_age, std::span<const FrameId> earlier_ids = {});
 
   // Moves the position up to `frame_id` without evidence, and forgets the lower ids.
@@ -56,7 +57,7 @@ class ReadoutPosition {
   };
 
   Duration drop_age_;
-  FrameId earlier_gap_;
+  std::vector<FrameId> earlier_ids_;  // The last kConfirmationCount + 1 at most.
   FrameId passed_id_ = 0;
   // Ids and times ascend: a lower id removes the higher ones before it.
   std::deque<Arrival> arrivals_;

@@ -103,16 +103,6 @@ TEST_F(OpenRunBugsTest, KnownIssueSavedStrayJustAboveTheLastFramePreventsAStopTh
                           "frame_id=110, which is saved");
 }
 
-TEST_F(OpenRunBugsTest, KnownIssueThreeTrailingStraysMoveTheEndAfterAnElection) {
-  start_run(3);
-  advance_by(1s);
-  for (const FrameId index : {1, 2, 3}) publish_stray(index * kFarFrameId, 3);
-  elect_leader();
-  const CommandResult result = execute_request(StopRunRequest{});
-  ASSERT_EQ(result.status, CommandStatus::kDone);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.run.end_frame_id, 100), "end_frame_id");
-}
-
 TEST_F(OpenRunBugsTest, KnownIssueNineTrailingStraysMoveTheEnd) {
   start_run(3);
   advance_by(1s);

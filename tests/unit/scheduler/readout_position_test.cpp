@@ -192,6 +192,23 @@ TEST_F(StrayIdTest, AdjacentStraysThatTheReadoutsHaveLeftDoNotMoveTheBoundary) {
   EXPECT_EQ(exclude_sender(0).run.first_frame_id, 200);
 }
 
+TEST_F(StrayIdTest, TrailingStraysDoNotMoveTheEndAfterAnElection) {
+  start_run(3);
+  advance_by(1s);
+  for (FrameId index = 1; index <= 8; ++index) publish_stray(index * kFarFrameId, 3);
+  elect_leader();
+  EXPECT_EQ(execute_request(StopRunRequest{}).run.end_frame_id, 100);
+}
+
+TEST_F(StrayIdTest, TrailingStraysDoNotMoveTheBoundaryAfterAnElection) {
+  start_run(3);
+  advance_by(1s);
+  for (const FrameId index : {1, 2, 3}) publish_stray(index * kFarFrameId, 3);
+  elect_leader();
+  EXPECT_EQ(exclude_sender(2).run.first_frame_id, 100);
+  expect_building();
+}
+
 TEST_F(StrayIdTest, FewIdsThatAreAllFarApartAreInTheRun) {
   start_run(3, /*is_start_open=*/true);
   next_frame_id_ = id_step_ = 2000;
