@@ -9,11 +9,11 @@ The run, with 40 frames from id 10^9, was stopped before a receiver with saved f
 **Cause:** `Transition::raise_presumed_end` settles every id between the presumed end and the late frame as `unknown`. A start
 that was never settled stays 0, and the gap has no limit.
 
-**Fixes considered, none implemented:**
+**Fixes rejected:**
 
-- A limit on the gap. The state has no time or rate for the lost decisions, and 1,024 ids are 3 s at 357 Hz. A receiver that
-  shows a longer loss would no longer raise the end, so the report would omit real frames.
-- Moving the start. The state does not record that the start of a stopped run was open, unless its end is provisional.
+- A limit of 1,024 ids on the gap, tried. A late frame 2,000 ids above the presumed end then had no outcome. That is under 6 s at
+  357 Hz, so the report would omit real frames. The state has no time or rate for the lost decisions to give a better limit.
+- Moving the start, not tried. The state does not record that the start of a stopped run was open, unless its end is provisional.
   `RunEndChanged` has no start, and a further late receiver would have to lower it again. This changes stored formats, and does
   not cover strays.
 
