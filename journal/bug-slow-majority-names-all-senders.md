@@ -10,15 +10,16 @@ drops named all eight. Release 0.2.0 named the other three in none.
 receivers' links [could be the limit](bug-drops-name-healthy-senders.md), for which all senders stand.
 
 **Fix:** Where all senders stood for a shared limit, a minority is left out if every other sender's pieces are missing over 1.5 times
-as long as theirs. [Tiny pieces](bug-small-piece-hides-receiver-overload.md) alone do not count. The window is computed as before.
+as long as theirs. The window is computed as before.
 
 No drop named a healthy sender in 10 runs on busy cores. Three failed otherwise, as runs of the old code did: two exceeded the
 allowed drops (576 and 707, of 573), and in two `status` named receivers for `transfer_timeout`. Of 300 `overloaded` seeds from
 884000, the same 15 failed before and after.
 
-**Cost:** If a limit that all share delays a minority far less, the drops name only the majority.
+**Cost:** If a limit that all share delays a minority far less, the drops name only the majority. That includes a minority with
+[tiny pieces](bug-small-piece-hides-receiver-overload.md).
 
 **Open:** With 15 ms of delay at the receivers, the two groups are closer, and 14 and 49% of the drops still named all senders in two runs,
 against 90% in one before.
 
-**Tests:** `SenderThatWaitsBehindASlowMajorityIsNotNamed` and `SenderWithTinyPiecesDoesNotSingleOutTheOthers`.
+**Tests:** `SenderThatWaitsBehindASlowMajorityIsNotNamed`.

@@ -1,4 +1,4 @@
-# One sender with tiny pieces hides overloaded receiver links (partly open)
+# One sender with tiny pieces hides overloaded receiver links (open)
 
 **Found by:** An independent tester, a model.
 
@@ -8,19 +8,10 @@ and the others of 100 kB. In 4 of 4 runs, 37 to 100% of the drops named healthy 
 **Cause:** `SenderMonitor::is_any_quicker` takes a sender whose pieces arrive far sooner than the slowest one's as proof
 that the receivers' links have no queue. Tiny pieces arrive early behind any limit.
 
-**Fix:** A sender is no such proof if the mean size of its held pieces is under a quarter of the median sender's.
+**Failed attempt:** A sender was no such proof if the mean size of its held pieces was under a quarter of the median sender's.
+In five runs of each build, the drops that named only some senders fell from 43, 0, 44, 8 and 0 to 1, 0, 0, 0 and 0. But
+another tester, a model, overloaded the links of the senders with large pieces instead, and every drop then named a healthy
+node, in 7 of 7 runs. The reports are the same in both cases, so the change was undone.
 
-The case was repeated at 20 Hz on a busy machine, five times for each build. The `no_bandwidth` drops that named only
-some senders were 43, 0, 44, 8 and 0 before, and 1, 0, 0, 0 and 0 after, of about 120 in each run. With both builds, up
-to 16 `transfer_timeout` drops in a run listed the senders whose pieces were missing. At 50 and 100 Hz, three runs did not
-show the bug. Of 200 `overloaded` seeds from 9910000, the same 11 failed before and after; their senders have equal
-mean sizes.
-
-**Cost:** If all senders with large pieces share an overloaded link, and only those with tiny pieces do not, the drops
-can name all senders or a receiver instead of that group. This was not measured.
-
-**Still open:** If at least half of the senders have tiny pieces, they still count. Otherwise the overloaded link of the
-only large sender would not be named: the reports are the same in both cases.
-
-**Tests:** `SenderWithTinyPiecesDoesNotHideTheOverloadedLinks`, `OnlySenderWithLargePiecesIsNamedIfItIsLate`.
-`KnownIssueMajorityWithTinyPiecesHidesTheOverloadedLinks` is an expected failure.
+**Tests:** `KnownIssueSenderWithTinyPiecesHidesTheOverloadedLinks` and `KnownIssueMajorityWithTinyPiecesHidesTheOverloadedLinks` are
+expected failures. `OnlySenderWithLargePiecesIsNamedIfItIsLate` covers the other case.

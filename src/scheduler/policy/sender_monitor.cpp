@@ -4,26 +4,6 @@
 
 namespace tfb {
 
-namespace {
-
-// The senders of the run, without those whose pieces are far smaller than the median sender's. Such
-// pieces arrive early behind any limit.
-std::vector<SenderId> list_comparable_senders(const PolicyContext& context) {
-  const auto get_piece_bytes = [&](SenderId sender_id) {
-    const SenderHealth& sender = context.farm.get_sender(sender_id);
-    return static_cast<double>(sender.held_bytes) /
-           static_cast<double>(std::max<std::uint64_t>(sender.held_piece_count, 1));
-  };
-  std::vector<SenderId> senders = context.state.run.senders;
-  const auto median = senders.begin() + (std::ssize(senders) - 1) / 2;
-  std::ranges::nth_element(senders, median, {}, get_piece_bytes);
-  const double min_bytes = kSlackShare * get_piece_bytes(*median);
-  std::erase_if(senders, [&](SenderId id) { return get_piece_bytes(id) < min_bytes; });
-  return senders;
-}
-
-}  // namespace
-
 void SenderMonitor::update_silences(TimePoint now) {
   bool is_any_slow = false;
   std::size_t silent_count = 0;
@@ -112,8 +92,7 @@ bool SenderMonitor::is_median_quicker(double share) const {
 bool SenderMonitor::is_any_quicker(double share) const {
   if (context_.state.run.senders.empty()) return false;
   const auto get_count = [&](SenderId id) { return get_missing_count(id); };
-  const SenderId fastest = std::ranges::min(list_comparable_senders(context_), {}, get_count);
-  const SenderId slowest = std::ranges::max(context_.state.run.senders, {}, get_count);
+  const auto [fastest, slowest] = std::ranges::minmax(context_.state.run.senders, {}, get_count);
   return get_count(fastest) < share * get_count(slowest);
 }
 
@@ -123,8 +102,7 @@ std::vector<SenderId> SenderMonitor::list_slow_majority() const {
   std::vector<SenderId> senders = context_.state.run.senders;
   if (senders.empty()) return senders;
   std::vector<double> counts;
-  for (const SenderId id : list_comparable_senders(context_))
-    counts.push_back(get_missing_count(id));
+  for (const SenderId id : senders) counts.push_back(get_missing_count(id));
   std::ranges::sort(counts);
   std::size_t index = (counts.size() - 1) / 2;
   while (index > 0 && kLagMargin * counts[index - 1] >= counts[index]) --index;

@@ -36,12 +36,11 @@ class SenderMonitor {
   TimePoint get_outage_time() const { return outage_time_; }
   // True if the queue of one of `senders` can explain that its piece is `delay` overdue.
   bool is_any_queued(const std::vector<SenderId>& senders, Duration delay) const;
-  // True if some sender's pieces, unless tiny, arrive within `share` of the slowest one's time.
+  // True if the pieces of some sender arrive within `share` of the slowest one's time.
   bool is_any_quicker(double share) const;
   // True if the pieces of half of the senders arrive within `share` of the slowest one's time.
   bool is_median_quicker(double share) const;
   // All senders, except a minority whose pieces arrive kLagMargin times sooner than any other's.
-  // Tiny pieces alone do not make such a minority.
   std::vector<SenderId> list_slow_majority() const;
   std::vector<SenderId> list_down_senders(TimePoint now) const;
   // Call for each progress report. `earlier_senders` had stalled the attempt at its previous one,
