@@ -91,9 +91,18 @@ class SymptomReader {
     retired_receivers_.insert(get_node_id(event.receiver_id));
   }
 
+  // A restart is the only record of a receiver that exits while the leader awaits reconnections.
   void operator()(const ReceiverRegistered& event) {
-    retired_receivers_.erase(get_node_id(event.receiver_id));
-    registration_times.emplace(time_, get_node_id(event.receiver_id));
+    const NodeId receiver = get_node_id(event.receiver_id);
+    const bool is_new = registered_receivers_.insert(receiver).second;
+    const bool was_retired = retired_receivers_.erase(receiver) > 0;
+    const auto entry = open_conditions_.find(receiver);
+    const bool is_absent =
+        entry != open_conditions_.end() && is_outage(symptoms[entry->second].cause);
+    if (!is_new && !was_retired && !is_absent && context_.active_run_id) {
+      add_symptom(FaultCause::kReceiverDown, {receiver});
+    }
+    registration_times.emplace(time_, receiver);
   }
 
   void operator()(const ConditionObserved& event) {
@@ -250,6 +259,7 @@ class SymptomReader {
   microseconds time_{};
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
   std::map<NodeId, microseconds> silence_times_;   // The latest evidence that a node was silent.
+  std::set<NodeId> registered_receivers_;
   std::set<NodeId> retired_receivers_;
 };
 

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from cluster_harness import wait_until
+from cluster_harness import RECEIVERS, make_event, run_passing_scenario, wait_until
 from operator_cluster import SCHEDULERS
 
 
@@ -41,3 +41,16 @@ def test_pause_of_a_receiver_just_after_an_outage_is_diagnosed(operator_cluster)
 
     findings = cluster.run_json("diagnose", "--limit", 100)["findings"]
     assert any(item["cause"] == "receiver_silent" and name in item["nodes"] for item in findings)
+
+
+def test_repeated_outages_do_not_hide_an_absent_receiver(tmp_path):
+    output = run_passing_scenario(
+        tmp_path,
+        *(make_event(1 + 2.5 * index, "isolate", "schedulers", 0.5) for index in range(4)),
+        make_event(1.2, "kill", "receivers:3", 9),
+        receivers=[RECEIVERS | {"count": 40, "slot_count": 48, "processing_time_s": 2}],
+        frame_period_ms=100,
+        duration_s=11,
+    )
+    records = output.select_records("condition_observed", node="receiver-3")
+    assert {"silent", "disconnected"} & {record["condition"] for record in records}

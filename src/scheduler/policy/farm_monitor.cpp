@@ -41,6 +41,7 @@ bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, Ti
   update_link_classes(previous, report);
   health.report = report;
   health.report_time = now;
+  health.report_service_duration = service_duration_;
   if (const TimePoint probe_time = std::exchange(health.probe_time, kNever); probe_time != kNever)
     health.late_answer_time = now - probe_time > timing_.get_lag_timeout() ? now : kLongAgo;
   health.is_disconnected = false;
@@ -149,6 +150,11 @@ void FarmMonitor::restart_timers(TimePoint stall_start_time, TimePoint now) {
   restart_time_ = now;
   // The longer the stall, the more connections have closed, and the longer the nodes' backoff.
   delay_evidence(kMissedPeriodCount * (now - std::max(stall_start_time, now - kMaxSilence)), now);
+}
+
+void FarmMonitor::record_service(bool has_served, TimePoint now) {
+  if (has_served) service_duration_ += now - std::max(service_update_time_, restart_time_);
+  service_update_time_ = now;
 }
 
 Duration FarmMonitor::get_stall_overlap(TimePoint start_time) const {

@@ -18,6 +18,7 @@ struct ReceiverHealth {
   TimePoint probe_time = kNever;            // Of the oldest unanswered probe.
   TimePoint late_answer_time = kLongAgo;    // Of the latest probe, if that answer was overdue.
   bool is_disconnected = false;             // The connection closed after the latest report.
+  Duration report_service_duration{};       // FarmMonitor::service_duration_ at report_time.
 };
 
 struct SenderHealth {
@@ -68,6 +69,12 @@ class FarmMonitor {
   void restart_timers(TimePoint stall_start_time, TimePoint now);
   // The nodes may have to find this leader first, so it cannot yet prove any of them to be down.
   void begin_term(TimePoint now) { delay_evidence(kMaxSilence, now); }
+  // `has_served` is true if this replica has had a working leader since the previous call.
+  void record_service(bool has_served, TimePoint now);
+  // The time since the receiver's latest report, less this replica's stalls and outages.
+  Duration get_silence_in_service(ReceiverId receiver_id) const {
+    return service_duration_ - get_receiver(receiver_id).report_service_duration;
+  }
   TimePoint get_stall_start_time() const { return stall_start_time_; }
   TimePoint get_restart_time() const { return restart_time_; }
   // How much of the time since `start_time` the recent stalls have taken together.
@@ -151,6 +158,8 @@ class FarmMonitor {
   TimePoint decay_time_ = kLongAgo;                  // Of SenderHealth::missing_count.
   TimePoint stall_start_time_ = kLongAgo;
   TimePoint restart_time_ = kLongAgo;
+  Duration service_duration_{};  // The total, until service_update_time_.
+  TimePoint service_update_time_ = kLongAgo;
   // Start times by end time, of the stalls that ended within the drop age before the latest began.
   std::map<TimePoint, TimePoint> stall_start_times_;
   // From these times on, a running node has reached this replica.

@@ -31,9 +31,16 @@ ConditionObserver::ConditionObserver(const Leader& leader, const FarmMonitor& fa
 
 void ConditionObserver::begin_reconnection(TimePoint outage_end_time) {
   outage_end_time_ = outage_end_time;
-  reconnection_deadline_ = outage_end_time + kMissedPeriodCount * kReceiverHeartbeatPeriod;
+  const Duration timeout = kMissedPeriodCount * kReceiverHeartbeatPeriod;
+  reconnection_deadline_ = outage_end_time + timeout;
+  // Repeated outages must not hide a receiver that has had the time to reach even a follower.
+  const Duration max_silence = timeout + get_spare_link_delay(state_.receivers.size()) * 3 / 2;
+  reconnecting_receivers_.clear();
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
-    reconnecting_receivers_.insert(static_cast<ReceiverId>(index));
+    const auto receiver_id = static_cast<ReceiverId>(index);
+    if (farm_.get_silence_in_service(receiver_id) <= max_silence) {
+      reconnecting_receivers_.insert(receiver_id);
+    }
   }
 }
 

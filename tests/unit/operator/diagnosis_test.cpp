@@ -71,6 +71,22 @@ TEST_F(DiagnosisTest, AQuickSenderRestartIsFound) {
   expect_members(find_faults(11s)[0], R"({"cause": "sender_down", "nodes": ["s1"]})");
 }
 
+TEST_F(DiagnosisTest, AReceiverRestartDuringAReconnectionIsFound) {
+  add_event(10s, LeaderElected{2, 1});
+  add_drop(10s, Outcome::kSchedulerUnavailable, {});
+  add_event(12s, ReceiverRegistered{ReceiverId{3}, {}, {"r3"}});
+  const Json findings = find_faults(15s);
+  ASSERT_EQ(findings.size(), 3) << findings;
+  expect_members(findings[1], R"({"cause": "receiver_down", "nodes": ["r3"], "is_active": false})");
+}
+
+TEST_F(DiagnosisTest, ANewOrRetiredReceiverRegistersWithoutAFinding) {
+  add_event(9s, ReceiverChanged{.receiver_id = ReceiverId{3}, .is_retired = true});
+  add_event(10s, ReceiverRegistered{ReceiverId{3}, {}, {"r3"}});
+  add_event(10s, ReceiverRegistered{ReceiverId{8}, {}, {"r8"}});
+  EXPECT_EQ(find_faults(11s).size(), 0);
+}
+
 TEST_F(DiagnosisTest, BrokenPathsNameTheirCommonEnd) {
   for (std::uint32_t index = 0; index < 3; ++index)
     add_revocation(10s + index * 1s, index, {SenderId{3}});

@@ -137,6 +137,18 @@ TEST_F(ConditionObserverTest, ReceiverThatFailsAfterItsReconnectionIsAbsentAtOnc
   EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
 }
 
+TEST_F(ConditionObserverTest, OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdue) {
+  --up_receiver_count_;
+  // The receiver becomes overdue after the last search before the outage.
+  advance_by(2900ms);
+  now_ += 1s;
+  advance_by(150ms);
+  now_ += 1s;
+  ASSERT_THAT(absent_indexes_, IsEmpty());
+  advance_by(500ms);
+  EXPECT_THAT(absent_indexes_, ElementsAre(kReceiverCount - 1));
+}
+
 TEST_F(ConditionObserverTest, RepeatedStallsDoNotHideAnAbsentReceiver) {
   --up_receiver_count_;
   for (int stall_count = 0; stall_count < 8; ++stall_count) {
