@@ -17,4 +17,4 @@ Five such isolations, 2.5 s apart, hid a receiver that was down for 12 s.
 condition records that are not archived. A replica that restarts measures from 0, so repeated restarts of all replicas still hide a receiver until they end or it restarts.
 
 **Tests:** `AReceiverRestartDuringAReconnectionIsFound`, `ANewOrRetiredReceiverRegistersWithoutAFinding`, `OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdue`,
-`test_repeated_outages_do_not_hide_an_absent_receiver`.
+`test_repeated_outages_do_not_hide_an_absent_receiver`, whose case `kill` is an expected failure.

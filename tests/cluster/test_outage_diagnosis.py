@@ -3,8 +3,13 @@
 import signal
 import time
 
+import pytest
 from cluster_harness import RECEIVERS, make_event, run_passing_scenario, wait_until
 from operator_cluster import SCHEDULERS
+
+
+class HiddenAbsenceError(Exception):
+    """The ledger has no absence of a receiver that was down."""
 
 
 def test_pause_of_a_receiver_just_after_an_outage_is_diagnosed(operator_cluster):
@@ -43,14 +48,21 @@ def test_pause_of_a_receiver_just_after_an_outage_is_diagnosed(operator_cluster)
     assert any(item["cause"] == "receiver_silent" and name in item["nodes"] for item in findings)
 
 
-def test_repeated_outages_do_not_hide_an_absent_receiver(tmp_path):
+XFAIL_RESTART = pytest.mark.xfail(
+    raises=HiddenAbsenceError, reason="a restarted replica measures a receiver's silence from 0"
+)
+
+
+@pytest.mark.parametrize("action", ["isolate", pytest.param("kill", marks=XFAIL_RESTART)])
+def test_repeated_outages_do_not_hide_an_absent_receiver(tmp_path, action):
     output = run_passing_scenario(
         tmp_path,
-        *(make_event(1 + 2.5 * index, "isolate", "schedulers", 0.5) for index in range(4)),
+        *(make_event(1 + 2.5 * index, action, "schedulers", 0.5) for index in range(4)),
         make_event(1.2, "kill", "receivers:3", 9),
         receivers=[RECEIVERS | {"count": 40, "slot_count": 48, "processing_time_s": 2}],
         frame_period_ms=100,
         duration_s=11,
     )
     records = output.select_records("condition_observed", node="receiver-3")
-    assert {"silent", "disconnected"} & {record["condition"] for record in records}
+    if not {"silent", "disconnected"} & {record["condition"] for record in records}:
+        raise HiddenAbsenceError(f"records={records}")
