@@ -21,6 +21,9 @@ its copy server could tell them apart.
 receiver drained, six blocked attempts took all credit, and 11 later frames were dropped as `no_credit`. Without another receiver, the
 blocked frame can be dropped too.
 
-**Limit:** From reading the code: the copy server sends a slot's frame if the backup with that key is absent or unreadable, and does not check the orphan mark.
+**The copy server:** It sent the old slot's bytes if the backup with that key was absent or unreadable. This was found by reading the code, and shown
+by a unit test only. It now ignores a slot whose key is a conflict, and reads the conflict from the journal, so also before a restarted process has a view. Other orphaned
+slots are still served, because they can be the last copy of a frame that the log has given to another receiver.
 
-**Test:** `copies_test.cpp`: `FrameIsNotBuiltUntilTheConflictingFrameWithItsKeyIsQuarantined` and the three tests after it.
+**Test:** `copies_test.cpp`: `FrameIsNotBuiltUntilTheConflictingFrameWithItsKeyIsQuarantined` and the five tests after it;
+`copy_server_test.cpp`: `ConflictingSlotIsNoCopyOfTheFrameWithItsKey`.

@@ -205,6 +205,13 @@ class Receiver::Implementation {
     return orphaned_frames;
   }
 
+  // The journal applies before the first view too. A superseded process records no view.
+  bool has_conflicting_frame(FrameKey key) const {
+    return std::ranges::count(journal_.get_knowledge().conflicting_frames, key) > 0 ||
+           (table_.has_orphaned_frame(key) &&
+            std::ranges::count(view_.conflicting_frames, key) > 0);
+  }
+
   std::uint64_t get_credit_limit() const {
     return view_.assignment_count + table_.get_counters().free_slot_count;
   }
@@ -391,6 +398,10 @@ TimePoint Receiver::get_next_deadline() const { return implementation_->get_next
 
 std::optional<AttemptKey> Receiver::find_listed_backup(FrameKey key) const {
   return implementation_->backups_.find_served_backup(key);
+}
+
+bool Receiver::has_conflicting_frame(FrameKey key) const {
+  return implementation_->has_conflicting_frame(key);
 }
 
 bool Receiver::is_registered() const { return implementation_->is_registered(); }

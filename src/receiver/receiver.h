@@ -120,6 +120,8 @@ class Receiver {
 
   // See BackupTable::find_served_backup.
   std::optional<AttemptKey> find_listed_backup(FrameKey key) const;
+  // A slot with `key` has a lost run's frame, which is no copy of the log's frame with that key.
+  bool has_conflicting_frame(FrameKey key) const;
   bool is_registered() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
   bool is_drained() const;

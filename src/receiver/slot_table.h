@@ -23,6 +23,7 @@ class SlotTable {
   void apply_view(const std::vector<ListedFrame>& frames);
   // The orphaned frame that blocked a listed frame is gone: record and apply the view again.
   bool has_unblocked_frame() const;
+  bool has_orphaned_frame(FrameKey key) const;
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
   void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss);
@@ -139,7 +140,6 @@ class SlotTable {
   void deliver_sealed_frames();
   void finish_frame(SlotIndex slot_index, State state);
   std::optional<SlotIndex> find_slot(FrameKey key) const;
-  bool has_orphaned_frame(FrameKey key) const;
 
   const ReceiverOptions& options_;
   ReceiverOutput& output_;

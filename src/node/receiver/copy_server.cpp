@@ -14,13 +14,14 @@ constexpr std::size_t kMaxConnectionCount = 16;
 
 CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
                        const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
-                       BackupFinder find_backup)
+                       BackupFinder find_backup, ConflictPredicate has_conflicting_frame)
     : loop_(loop),
       credentials_(credentials),
       slots_(slots),
       backups_(backups),
       on_damage_(std::move(on_damage)),
-      find_backup_(std::move(find_backup)) {
+      find_backup_(std::move(find_backup)),
+      has_conflicting_frame_(std::move(has_conflicting_frame)) {
   listen_on(endpoint);
 }
 
@@ -39,7 +40,7 @@ void CopyServer::serve_peer(FileDescriptor socket, const Peer& peer) {
   }
   const FrameKey key = request->key;
   const auto backup = find_backup_(key);
-  auto pieces = slots_.find_frame(key);
+  auto pieces = has_conflicting_frame_(key) ? std::nullopt : slots_.find_frame(key);
   // A disk that counts as blocked may only be slow.
   if (backup && (!pieces || backups_.is_readable(backup->attempt))) {
     return backups_.send_backup(*backup, std::move(socket));

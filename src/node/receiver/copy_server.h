@@ -17,11 +17,13 @@ class CopyServer {
 
   // As Receiver::find_listed_backup.
   using BackupFinder = std::function<std::optional<AttemptKey>(FrameKey key)>;
+  // As Receiver::has_conflicting_frame.
+  using ConflictPredicate = std::function<bool(FrameKey key)>;
 
   // Throws like Listener. The loop must not run after this object's destruction.
   CopyServer(EventLoop& loop, const Credentials& credentials, const Endpoint& endpoint,
              const FrameStore& slots, BackupStore& backups, DamageCallback on_damage,
-             BackupFinder find_backup);
+             BackupFinder find_backup, ConflictPredicate has_conflicting_frame);
 
   // Replaces the listener; running transfers continue. Throws like Listener.
   void listen_on(const Endpoint& endpoint);
@@ -37,6 +39,7 @@ class CopyServer {
   BackupStore& backups_;
   DamageCallback on_damage_;
   BackupFinder find_backup_;
+  ConflictPredicate has_conflicting_frame_;
   std::list<std::optional<SocketThread>> threads_;
   std::optional<Listener> listener_;
 };

@@ -13,6 +13,7 @@ FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceRec
       on_slot_complete_(std::move(callbacks.on_slot_complete)),
       on_slot_damage_(std::move(callbacks.on_slot_damage)),
       find_backup_(std::move(callbacks.find_backup)),
+      has_conflicting_frame_(std::move(callbacks.has_conflicting_frame)),
       backups_(context.loop, std::move(backup_directory), std::move(callbacks.backups)),
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
@@ -24,7 +25,7 @@ const std::string& FrameCopier::start_server(ReplicaIndex replica, const std::st
   const Endpoint endpoint{hosts.listen_host, context_.node.endpoint.port};
   if (!server_) {
     server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_,
-                    on_slot_damage_, find_backup_);
+                    on_slot_damage_, find_backup_, has_conflicting_frame_);
   } else if (hosts.listen_host == "0.0.0.0" || is_foreign_address(hosts.listen_host)) {
     return server_address_;  // The network is down, and the former address may return.
   } else {

@@ -15,6 +15,7 @@ class FrameCopier {
     BackupStore::Callbacks backups;
     CopyServer::DamageCallback on_slot_damage;
     CopyServer::BackupFinder find_backup;
+    CopyServer::ConflictPredicate has_conflicting_frame;
   };
 
   // `transport` must call complete_assembly, and be destroyed first: it writes to backups' memory.
@@ -47,6 +48,7 @@ class FrameCopier {
   CopyFetcher::Callback on_slot_complete_;
   CopyServer::DamageCallback on_slot_damage_;
   CopyServer::BackupFinder find_backup_;
+  CopyServer::ConflictPredicate has_conflicting_frame_;
   BackupStore backups_;
   CopyFetcher fetcher_;
   std::optional<CopyServer> server_;

@@ -237,7 +237,8 @@ class ReceiverNode final : ReceiverOutput {
               if (!receiver_.discard_corrupt_frame(key)) return;
               log_error("frame_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
             },
-            std::bind_front(&Receiver::find_listed_backup, &receiver_)};
+            std::bind_front(&Receiver::find_listed_backup, &receiver_),
+            std::bind_front(&Receiver::has_conflicting_frame, &receiver_)};
   }
 
   ReplicaLinks::Callbacks make_link_callbacks() {

@@ -236,6 +236,49 @@ TEST_F(ReceiverCopiesTest, ReleaseOfAConflictingFrameDuringARestartIsNotReported
   expect_delivery_of_listed_frame();
 }
 
+TEST_F(ReceiverCopiesTest, ConflictLastsAcrossARestartUntilItsFrameIsQuarantined) {
+  add_orphaned_frame(StoredSlotState::kSealed, {kKey});
+  EXPECT_TRUE(receiver_->has_conflicting_frame(kKey));
+  start_receiver({{0, kKey, StoredSlotState::kSealed}}, 2);
+  EXPECT_TRUE(receiver_->has_conflicting_frame(kKey));
+  receive_view({{.key = kKey, .attempt = kAttempt}});
+  receiver_->complete_quarantine(0);
+  receiver_->advance_time(now_);
+  expect_delivery_of_listed_frame();
+  EXPECT_FALSE(receiver_->has_conflicting_frame(kKey));
+}
+
+TEST_F(ReceiverCopiesTest, SupersededProcessTakesAConflictFromItsLastView) {
+  add_orphaned_frame(StoredSlotState::kSealed, {});
+  EXPECT_FALSE(receiver_->has_conflicting_frame(kKey));
+  view_.is_retired = true;
+  view_.conflicting_frames = {kKey};
+  receive_view({});
+  ASSERT_TRUE(receiver_->is_superseded());
+  EXPECT_TRUE(receiver_->has_conflicting_frame(kKey));
+}
+
+// An expected failure: the journal has the frame as unsaved, like one whose attempt was revoked.
+TEST_F(ReceiverCopiesTest, KnownIssueFrameIsDeletedIfItsLostSaveNeverReachedTheReceiver) {
+  const auto count_retained_frames = [&](bool is_save_received) {
+    journal_memory_.assign(kReceiverJournalBytes, 0);
+    view_.gap_end_position = view_.position = 0;
+    start_receiver();
+    receive_view({{.key = kKey, .attempt = kAttempt}});
+    receiver_->complete_assembly(kAttempt);
+    receiver_->advance_time(now_);
+    if (is_save_received) receive_view({{.key = kKey, .is_saved = true}});
+    start_receiver({{0, kKey, StoredSlotState::kSealed}});
+    output_.offer_count = output_.quarantine_count = 0;
+    view_.gap_end_position = view_.position = 100;
+    receive_view({});
+    return output_.offer_count + output_.quarantine_count;
+  };
+  EXPECT_EQ(count_retained_frames(/*is_save_received=*/true), 1);
+  const int retained_count = count_retained_frames(/*is_save_received=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retained_count, 1), "retained_count");
+}
+
 // An expected failure: only a replica can tell the receiver that another run has taken the key.
 TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedUntilAViewArrives) {
   start_receiver({{0, kKey, StoredSlotState::kSealed}});
