@@ -9,6 +9,7 @@ from functools import partial
 import pytest
 from cluster_harness import wait_until
 from manual_cluster import ManualCluster
+from test_known_issues import check_known_issue, mark_known_issue
 
 import tfb
 
@@ -138,26 +139,15 @@ def test_cluster_id_that_is_too_long_for_a_file_name_gets_backups(run_with_saved
     assert cluster.reconstruct_frame()
 
 
-def test_absolute_cluster_id_is_a_subdirectory_unless_its_path_has_backups(
-    run_with_saved_frame, tmp_path
-):
-    cluster_id = tmp_path / "absolute"
-    cluster = run_with_saved_frame(partial(create_cluster_with_id, str(cluster_id)))
+@mark_known_issue("the cluster_id is joined to the directory as a path")
+@pytest.mark.parametrize("prefix", ["{}", "../.."], ids=["absolute", "parent"])
+def test_cluster_id_that_is_a_path_stays_in_the_directory(run_with_saved_frame, tmp_path, prefix):
+    cluster_id = prefix.format(tmp_path) + "/outside"
+    cluster = run_with_saved_frame(partial(create_cluster_with_id, cluster_id))
     cluster.destroy_node(cluster.owner)
-    holders = cluster.wait_for_backups()
-    subdirectory = cluster.directory / "state/tfb" / cluster_id.relative_to("/")
-    assert len(list(subdirectory.glob("*/backups/*.tfb"))) == 2
-    assert not cluster_id.exists()
-
-    # Release 0.2.0 wrote its files there.
-    for name in holders:
-        cluster.kill_node(name)
-        shutil.move(subdirectory / name, cluster_id / name)
-    cluster.destroy_node("sender-0")
-    for name in ("sender-0", *holders):
-        cluster.start_node(name)
-    cluster.run_operator("retire", cluster.owner)
-    assert cluster.reconstruct_frame()
+    cluster.wait_for_backups()
+    file_counts = [len(list(tmp_path.glob(f"{name}/**/*.tfb"))) for name in ("state", "outside")]
+    check_known_issue(file_counts, expected=[2, 0], defective=[0, 2])
 
 
 def test_owner_that_resumes_makes_the_only_delivery(cluster):

@@ -100,7 +100,7 @@ DirectoryListing BackupFiles::list_files() const {
       listing.backups.push_back(backup);
     } else if (entry.path() == get_path(backup).concat(kPartialSuffix)) {
       listing.partial_paths.push_back(entry.path());
-    } else {
+    } else if (entry.path() != get_version_2_path(backup)) {
       ++listing.other_file_count;
     }
   }

@@ -17,7 +17,7 @@ struct DirectoryListing {
   std::optional<DirectoryId> directory_id;  // Empty if the directory does not exist.
   std::vector<AttemptKey> backups;
   std::vector<std::filesystem::path> partial_paths;  // Of interrupted writes.
-  std::size_t other_file_count = 0;                  // Of another copy_token, or of release 0.2.0.
+  std::size_t other_file_count = 0;                  // Excludes the backups of release 0.2.0.
 };
 
 struct FileCheck {

@@ -54,52 +54,35 @@ std::filesystem::path get_state_directory() {
   return "/var/lib";
 }
 
-// A cluster_id that is too long for a file name, or for half a path, is replaced by its checksum.
+// A cluster_id that is too long for a file name or a path is replaced by its checksum.
 std::filesystem::path get_node_subdirectory(const NodeContext& context) {
   const std::string& cluster_id = context.config.cluster_id;
-  std::filesystem::path path = std::filesystem::path(cluster_id).relative_path();
+  std::filesystem::path path = cluster_id;
   const auto is_too_long = [](const auto& name) { return name.native().size() > NAME_MAX; };
-  if (cluster_id.size() > PATH_MAX / 2 || std::any_of(path.begin(), path.end(), is_too_long)) {
+  if (cluster_id.size() >= PATH_MAX || std::any_of(path.begin(), path.end(), is_too_long)) {
     path = fmt::format("{:016x}", compute_checksum(get_array_bytes<char>(cluster_id)));
   }
   return path / context.node.name;
 }
 
 // A file may become its frame's only copy, so this is never in a data_directory on tmpfs.
-std::filesystem::path get_disk_directory(const NodeContext& context, const FrameStore& store,
-                                         const std::filesystem::path& subdirectory) {
+std::filesystem::path get_disk_directory(const NodeContext& context, const FrameStore& store) {
   if (store.is_sync_required()) return context.node.data_directory;
-  return get_state_directory() / "tfb" / subdirectory;
+  return get_state_directory() / "tfb" / get_node_subdirectory(context);
 }
 
 std::filesystem::path choose_quarantine_directory(const NodeContext& context,
                                                   const ReceiverNodeOptions& options,
                                                   const FrameStore& store) {
   if (!options.quarantine_directory.empty()) return options.quarantine_directory;
-  return get_disk_directory(context, store, get_node_subdirectory(context)) / "quarantine";
-}
-
-bool has_backup_files(const std::filesystem::path& directory) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    if (entry->path().extension() == ".tfb") return true;
-  }
-  return false;
+  return get_disk_directory(context, store) / "quarantine";
 }
 
 std::filesystem::path choose_backup_directory(const NodeContext& context,
                                               const ReceiverNodeOptions& options,
                                               const FrameStore& store) {
-  const auto get_directory = [&](const std::filesystem::path& subdirectory) {
-    if (!options.backup_directory.empty()) return options.backup_directory / subdirectory;
-    return get_disk_directory(context, store, subdirectory) / "backups";
-  };
-  // Release 0.2.0 used every cluster_id unchanged, so an absolute one replaced the directory.
-  const auto legacy_directory =
-      get_directory(std::filesystem::path(context.config.cluster_id) / context.node.name);
-  return has_backup_files(legacy_directory) ? legacy_directory
-                                            : get_directory(get_node_subdirectory(context));
+  if (options.backup_directory.empty()) return get_disk_directory(context, store) / "backups";
+  return options.backup_directory / get_node_subdirectory(context);
 }
 
 class ReceiverNode final : ReceiverOutput {

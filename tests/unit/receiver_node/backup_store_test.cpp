@@ -96,6 +96,13 @@ TEST_F(BackupStoreTest, FileOnAFailedDiskDoesNotCountUntilTheDiskWorksAgain) {
   wait_for_status(SlotStatus::kComplete);
 }
 
+TEST_F(BackupStoreTest, FileWithoutATokenIsNotCountedAsAnotherClusters) {
+  write_backup();
+  std::filesystem::copy_file(get_path(), directory_ / "run-1-frame-6-12.tfb");
+  EXPECT_EQ(BackupFiles(directory_, kCopyToken).list_files().other_file_count, 0);
+  EXPECT_EQ(BackupFiles(directory_, kCopyToken + 1).list_files().other_file_count, 1);
+}
+
 TEST_F(BackupStoreTest, UnreadableSectorIsFoundAtTheStart) {
   write_backup();
   disk_faults.set_unreadable(get_path(), kSectorOffset);
