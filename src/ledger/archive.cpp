@@ -286,6 +286,7 @@ std::vector<std::uint64_t> compute_record_checksums(const fs::path& directory,
 void verify_archive(const fs::path& directory, const fs::path& output, RecordRange range,
                     const std::vector<SegmentSummary>& segments,
                     const SegmentMap& removed_segments) {
+  read_intact_names(output, range.first);  // Throws if the copy's file is damaged.
   for (const SegmentSummary& segment : segments) {
     const RecordRange overlap{std::max(range.first, segment.range.first),
                               std::min(range.end, segment.range.end)};

@@ -165,6 +165,12 @@ TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedCopyOfARemovedSegment) {
   expect_refusal(8, "index=100");
 }
 
+TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedNamesFileInTheCopy) {
+  std::fstream(get_ledger_directory(archive) / "00000000000000000000.names").seekp(kFileHeaderBytes)
+      << "damage";
+  expect_refusal(8, "0.names is damaged");
+}
+
 TEST_F(InterruptedArchiveTest, RepeatRefusesADamagedCopy) {
   fs::resize_file(
       get_ledger_file_path(get_ledger_directory(archive), 100, LedgerFileType::kSegment), 60);
