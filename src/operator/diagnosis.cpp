@@ -105,14 +105,20 @@ Json describe_finding(const Finding& finding, const NodeDirectory& nodes) {
   return json;
 }
 
-// False if the elected leader has saved a frame or changed a run before `max_time`.
+// False if the elected leader has saved a frame, dropped one for another reason than an outage, or
+// changed a run before `max_time`.
 bool is_election_after_outage(LedgerSession& ledger, const IndexedRecord& election,
                               std::chrono::microseconds max_time, std::uint64_t end_index) {
   if (election.record.unix_time >= max_time) return true;
-  const auto last = ledger.find_last_records({.types = get_type_mask<FrameSaved, RunChanged>(),
-                                              .min_unix_time = election.record.unix_time,
-                                              .max_unix_time = max_time},
-                                             1, {}, end_index);
+  const auto is_normal_operation = [](const LedgerRecord& record) {
+    const auto* drop = std::get_if<FramesDropped>(&record.event);
+    return drop == nullptr || drop->reason != Outcome::kSchedulerUnavailable;
+  };
+  const auto last =
+      ledger.find_last_records({.types = get_type_mask<FrameSaved, FramesDropped, RunChanged>(),
+                                .min_unix_time = election.record.unix_time,
+                                .max_unix_time = max_time},
+                               1, is_normal_operation, end_index);
   return last.empty() || last.front().index < election.index;
 }
 

@@ -383,6 +383,19 @@ TEST_F(DiagnosisTest, AnOutageWithoutAnElectionBeginsAtTheLastRecordBeforeIt) {
                  R"({"cause": "no_majority", "start_time": "1970-01-01T00:00:30.000Z"})");
 }
 
+TEST_F(DiagnosisTest, AnOutageDoesNotBeginAtAnElectionWhoseLeaderHasOnlyDroppedFrames) {
+  add_event(4s, FrameSaved{{1, 98}});
+  add_event(5s, LeaderElected{2, 0});
+  add_drop(30s, Outcome::kNoCredit, {});
+  add_drop(33030ms, Outcome::kSchedulerUnavailable, {});
+  const Json findings = find_faults(40s);
+  const auto outage = std::find_if(findings.begin(), findings.end(), [](const Json& finding) {
+    return finding["cause"] == "no_majority";
+  });
+  ASSERT_NE(outage, findings.end());
+  expect_members(*outage, R"({"start_time": "1970-01-01T00:00:30.000Z"})");
+}
+
 TEST_F(DiagnosisTest, AnOutageBeginsBeforeItsElectionIfNoFrameIsSavedUntilItsDrops) {
   add_event(10s, FrameSaved{{1, 98}});
   add_event(17s, LeaderElected{2, 0});
