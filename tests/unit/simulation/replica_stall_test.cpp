@@ -1,6 +1,8 @@
-// All replicas stall repeatedly, and run only for a few ms in between.
+// All replicas stall at the same time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "farm_scenario.h"
 #include "simulation.h"
 
 namespace tfb::simulation {
@@ -25,6 +27,51 @@ TEST(ReplicaStallTest, BacklogIsAssignedBetweenStallsThatTogetherExceedTheDeadli
     for (const auto& [name, count] : result.event_counts)
       EXPECT_FALSE(name.starts_with("dropped.")) << name << ": " << count;
   }
+}
+
+// The senders' uplink carries two thirds of its load for the first 10 s.
+Scenario make_sender_overload_scenario() {
+  Scenario scenario =
+      make_farm_scenario({.sender_count = 4,
+                          .receiver_count = 12,
+                          .rate_hz = 100,
+                          .utilisation = 0.3,
+                          .piece_bytes = 1e4,
+                          .sender_load = 0.25,
+                          .declared_ratio = 0,
+                          .bottleneck = Bottleneck{.kind = BottleneckKind::kSenderUplink,
+                                                   .capacity_ratio = 2.0 / 3,
+                                                   .start_time = 0s},
+                          .duration_s = 12});
+  scenario.profile = Profile::kSevere;
+  scenario.links->senders_per_rack = scenario.sender_count;
+  for (ReceiverShape& receiver : scenario.receivers) receiver.slot_count = 32;
+  return scenario;
+}
+
+// An expected failure. See journal/bug-replica-stall-in-sender-overload.md.
+TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadLowersGoodputAndNamesReceivers) {
+  constexpr std::uint64_t kSeedCount = 4;
+  // 95% of the capacity, for the 7.2 s of the measured 8 s in which the replicas run.
+  constexpr double kMinGoodput = 0.95 * 7.2 / 8;
+  Scenario scenario = make_sender_overload_scenario();
+  ASSERT_EQ(run_simulation(scenario, 1, TraceLevel::kNone).violation, std::nullopt);
+
+  scenario.faults = {{FaultKind::kPause, 2500ms, 800ms, {TargetRole::kReplicas, 0, 3}}};
+  double mean_goodput = 0;
+  int misattributed_run_count = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const SimulationResult result = run_simulation(scenario, seed, TraceLevel::kNone);
+    const auto goodput =
+        std::ranges::find(result.measurements, "goodput", &Measurements::value_type::first);
+    ASSERT_NE(goodput, result.measurements.end()) << result.violation.value_or("");
+    mean_goodput += goodput->second / kSeedCount;
+    // A no_bandwidth drop without senders names a receiver.
+    misattributed_run_count += result.violation.value_or("").find(
+                                   "no_bandwidth names the senders []") != std::string::npos;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mean_goodput, kMinGoodput), "mean_goodput");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misattributed_run_count, 0), "misattributed_run_count");
 }
 
 }  // namespace
