@@ -17,7 +17,8 @@ allowed drops (576 and 707, of 573), and in two `status` named receivers for `tr
 884000, the same 15 failed before and after.
 
 **Cost:** If a limit that all share delays a minority far less, the drops name only the majority. That includes a minority with
-[tiny pieces](bug-small-piece-hides-receiver-overload.md).
+[tiny pieces](bug-small-piece-hides-receiver-overload.md). Another tester, a model, showed it for overloaded receiver links and
+pieces of 0.1 to 0.5 times the others' size, as in release 0.2.0. Before the fix, those drops named all senders, which was wrong too.
 
 **Open:** With 15 ms of delay at the receivers, the two groups are closer, and 14 and 49% of the drops still named all senders in two runs,
 against 90% in one before.
