@@ -26,8 +26,10 @@ class ViewJournal {
     for (const KnownFrame& frame : knowledge_.frames) {
       if (frame.is_saved && knowledge_.position <= view.gap_end_position) keys.push_back(frame.key);
     }
+    // An orphaned frame that the log takes back is listed as saved, and is no conflict. Any other
+    // listed frame with its key is of another run, or is one whose save the log has lost.
     for (const ListedFrame& frame : view.frames) {
-      if (!may_differ_from_orphan(view, frame)) std::erase(keys, frame.key);
+      if (frame.is_saved && !is_conflicting(view, frame.key)) std::erase(keys, frame.key);
     }
     return keys;
   }
@@ -59,13 +61,6 @@ class ViewJournal {
   bool is_conflicting(const ReceiverView& view, FrameKey key) const {
     return std::ranges::count(view.conflicting_frames, key) > 0 ||
            std::ranges::count(knowledge_.conflicting_frames, key) > 0;
-  }
-
-  // An orphaned frame that the log takes back is listed as saved, and is no conflict. Any other
-  // listed frame with its key may be of another run.
-  bool may_differ_from_orphan(const ReceiverView& view, const ListedFrame& frame) const {
-    return is_conflicting(view, frame.key) ||
-           (!frame.is_saved && std::ranges::count(knowledge_.orphaned_frames, frame.key) > 0);
   }
 
   // Later subscriptions present it, so that a replica can tell which runs began after the frames.

@@ -258,6 +258,24 @@ TEST_F(ReceiverCopiesTest, SupersededProcessTakesAConflictFromItsLastView) {
   EXPECT_TRUE(receiver_->has_conflicting_frame(kKey));
 }
 
+TEST_F(ReceiverCopiesTest, SavedFrameIsDeliveredIfARestoredLogListsItAsInTransfer) {
+  journal_memory_.resize(kReceiverJournalBytes);
+  const std::vector<StoredSlot> slots{{0, kKey, StoredSlotState::kSealed}};
+  start_receiver(slots);
+  receive_view({{.key = kKey, .is_saved = true}});
+  start_receiver(slots);
+  output_.offer_count = 0;
+  view_.gap_end_position = view_.position = 100;
+  receive_view({{.key = kKey, .attempt = kAttempt}});
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_THAT(output_.assemblies, IsEmpty());
+  start_receiver(slots);
+  view_.gap_end_position = 0;
+  receive_view({});
+  EXPECT_EQ(output_.offer_count, 2);
+  EXPECT_EQ(output_.quarantine_count, 0);
+}
+
 // An expected failure: the journal has the frame as unsaved, like one whose attempt was revoked.
 TEST_F(ReceiverCopiesTest, KnownIssueFrameIsDeletedIfItsLostSaveNeverReachedTheReceiver) {
   const auto count_retained_frames = [&](bool is_save_received) {

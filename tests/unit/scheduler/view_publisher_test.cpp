@@ -1,6 +1,7 @@
 #include "scheduler/distribution/view_publisher.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 #include "receiver/view_journal.h"
@@ -122,6 +123,23 @@ TEST_F(ViewPublisherTest, FrameOfALaterLossHasItsOwnPosition) {
   journal_->record_view({.position = 200, .frames = {{.key = key, .is_saved = true}}}, {kLowKey});
   journal_->record_view({.position = 300}, {key});
   EXPECT_EQ(journal_->get_knowledge().journal_position, 200);
+}
+
+// An expected failure: the journal has one lost position, that of the oldest orphaned frame.
+TEST_F(ViewPublisherTest, KnownIssueOlderOrphanedFrameMakesAFrameOfALaterLossAConflict) {
+  start_run(10, /*is_start_open=*/false);
+  restart_receiver();
+  const FrameKey key{kLostRunId, 12};
+  const LogPosition save_position = state_.position + 10;
+  journal_->record_view({.position = save_position, .frames = {{.key = key, .is_saved = true}}},
+                        {kLowKey});
+  apply_to_state(RecordLoss{.min_position = save_position + 100});
+  apply_to_state(RecordLoss{.known_position = save_position});
+  restart_receiver();
+  ASSERT_THAT(journal_->get_knowledge().orphaned_frames, ElementsAre(kLowKey, key));
+  ASSERT_THAT(get_conflicts(), IsEmpty());
+  restart_receiver();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_conflicts(), IsEmpty()), "get_conflicts");
 }
 
 }  // namespace
