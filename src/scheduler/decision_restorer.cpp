@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "scheduler/orphaned_backups.h"
 #include "scheduler/run_supervisor.h"
 
 namespace tfb {
@@ -97,6 +98,20 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
     consensus.submit_entry(encode(batch), now);
     phase_ = Phase::kCommitting;
   }
+}
+
+std::vector<RecordLostRun> DecisionRestorer::list_subscribers_lost_runs() const {
+  std::vector<RecordLostRun> commands;
+  for (const auto& [connection, node] : nodes_) {
+    if (node.receiver_name.empty() || !node.has_frames) continue;
+    NodeKnowledge knowledge = node.knowledge;
+    // A recorded frame after its run's end is a stray, which must not raise that end.
+    std::erase_if(knowledge.frames, [&](const KnownFrame& frame) {
+      return state_.history.find_outcome(frame.key) == Outcome::kSaved;
+    });
+    std::ranges::copy(list_lost_runs(knowledge, state_), std::back_inserter(commands));
+  }
+  return commands;
 }
 
 void DecisionRestorer::begin_collection(bool is_forced, TimePoint now) {

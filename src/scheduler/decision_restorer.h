@@ -29,6 +29,8 @@ class DecisionRestorer {
   bool update_restoration(const Consensus& consensus, TimePoint now);
   bool is_active() const { return phase_ != Phase::kIdle; }
   void advance_time(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
+  // Repeats list_lost_runs for each subscribed receiver, without the frames that the log has.
+  std::vector<RecordLostRun> list_subscribers_lost_runs() const;
 
  private:
   struct Node {

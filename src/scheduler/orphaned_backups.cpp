@@ -34,6 +34,12 @@ std::vector<RecordLostRun> list_lost_runs(const NodeKnowledge& knowledge,
                                           const ClusterState& state) {
   const DecisionLoss& loss = state.decision_loss;
   std::vector<RecordLostRun> commands;
+  // A follower's view may already have replaced a lost knowledge.position. These frames raise no
+  // end, because the position at which each was saved is unknown.
+  for (const FrameKey key : knowledge.orphaned_frames) {
+    if (!state.run_catalog.has_started(key.run_id))
+      commands.push_back({key.run_id, /*is_lost=*/true});
+  }
   if (loss.find_gap(knowledge.position) == nullptr) return commands;
   for (const KnownFrame& frame : knowledge.frames) {
     if (!frame.is_saved || loss.has_started_after(frame.key.run_id, knowledge.position)) continue;

@@ -254,6 +254,10 @@ bool Replica::update_term() {
     farm_.begin_term(now_);
     term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
                   unix_time_);
+    // A receiver may have subscribed while no replica could propose these commands.
+    for (const RecordLostRun& command : restorer_.list_subscribers_lost_runs()) {
+      term_->get_leader().propose_command(command, now_);
+    }
   }
   return term_.has_value();
 }

@@ -25,10 +25,14 @@ class ConditionObserverTest : public testing::Test, ReplicaOutput {
     advance_by(10s);
   }
 
-  void start_replica() {
+  void start_replica(const std::optional<NodeMessage>& message_before_election = {}) {
     written_sequence_ = 0;
     replica_.emplace(ReplicaOptions{.consensus = {.replica_count = 1}, .senders = {{"0"}}},
                      stored_state_, static_cast<ReplicaOutput&>(*this), now_);
+    if (message_before_election) {
+      ASSERT_FALSE(replica_->is_leader());
+      send_message(*message_before_election);
+    }
     while (!replica_->is_leader()) advance_by(10ms);
   }
 
@@ -111,6 +115,19 @@ TEST_F(ConditionObserverTest, ReceiversAreNotAbsentWhileTheyReconnectToARestarte
   for (; up_receiver_count_ <= kReceiverCount; ++up_receiver_count_) advance_by(800ms);
   advance_by(5s);
   EXPECT_THAT(absent_indexes_, IsEmpty());
+}
+
+TEST_F(ConditionObserverTest, SubscriptionBeforeAnElectionReservesItsLostRunId) {
+  constexpr RunId kLostRunId = 1;
+  const LogPosition lost_position = (replica_->get_term() + 1) << kTermPositionShift;
+  send_message(SubscribeReceiver{.name = "0", .knowledge = {.position = lost_position}});
+  advance_by(5s);
+  ASSERT_EQ(replica_->get_status(now_).next_run_id, kLostRunId);
+  start_replica(SubscribeReceiver{
+      .name = "1",
+      .knowledge = {.position = lost_position, .frames = {{{kLostRunId, 8}, /*is_saved=*/true}}}});
+  advance_by(5s);
+  EXPECT_EQ(replica_->get_status(now_).next_run_id, kLostRunId + 1);
 }
 
 TEST_F(ConditionObserverTest, ForwardedReportsAreALeaderPathFaultOnlyAfterTheReconnection) {

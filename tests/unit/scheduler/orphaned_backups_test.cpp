@@ -168,6 +168,27 @@ TEST_F(OrphanedBackupsTest, RunOfALateReceiversSlotCountsAsUsed) {
   EXPECT_TRUE(list_lost_runs(knowledge, state_).empty());
 }
 
+TEST_F(OrphanedBackupsTest, RunOfAnOrphanedFrameCountsAsUsed) {
+  const NodeKnowledge knowledge{.position = state_.position,
+                                .orphaned_frames = {{kRunId, 9}, {kRunId + 1, 3}}};
+  const std::vector<RecordLostRun> commands = list_lost_runs(knowledge, state_);
+  ASSERT_EQ(commands.size(), 1);
+  apply_to_state(commands.front());
+  EXPECT_EQ(state_.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
+}
+
+// An expected failure: a follower's view has orphaned the frame before the leader's subscription.
+TEST_F(OrphanedBackupsTest, KnownIssueOrphanedFrameDoesNotRaiseAPresumedEnd) {
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+    apply_to_state(RunChanged{{.run_id = kRunId, .state = state, .end_frame_id = 0}});
+  }
+  const NodeKnowledge knowledge{
+      .position = state_.position, .journal_position = 50, .orphaned_frames = {{kRunId, 8}}};
+  for (const RecordLostRun& command : list_lost_runs(knowledge, state_)) apply_to_state(command);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, 9), "end_frame_id");
+}
+
 TEST(CopyToken, ReplicasCountReleasesFromTheFirstTermAfterAnUpgrade) {
   Effects effects;
   ClusterState state;
