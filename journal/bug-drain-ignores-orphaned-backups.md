@@ -10,4 +10,6 @@ Each file stays until its frame is released.
 
 **Cost.** None.
 
+**Open.** [Orphaned frames in slots](bug-drain-ignores-orphaned-frames.md) are still not counted.
+
 **Test.** `orphaned_backups_test.cpp`: `HolderIsNotEmptyAndWaitsForTheSenders`.

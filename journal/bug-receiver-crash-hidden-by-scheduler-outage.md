@@ -1,4 +1,4 @@
-# `diagnose` omitted a receiver that crashed during an outage of the schedulers
+# `diagnose` omitted a receiver that crashed during an outage of the schedulers (partly fixed)
 
 **Found by:** an independent tester, a model. A regression of the second fix in [bug-reconnecting-receivers-diagnosed.md](bug-reconnecting-receivers-diagnosed.md).
 
@@ -15,6 +15,9 @@ Five such isolations, 2.5 s apart, hid a receiver that was down for 12 s.
 
 **Cost and limits:** The finding of such a restart has the time of the registration, and no duration. It needs the previous registration among the last 50,000
 condition records that are not archived. A replica that restarts measures from 0, so repeated restarts of all replicas still hide a receiver until they end or it restarts.
+
+**Open:** [An archive still hides the restart](bug-archive-hides-receiver-restart.md). As a regression, [a registration after a forced
+recovery counts as a restart](bug-recovery-names-healthy-receivers.md).
 
 **Tests:** `AReceiverRestartDuringAReconnectionIsFound`, `ANewOrRetiredReceiverRegistersWithoutAFinding`, `OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdue`,
 `test_repeated_outages_do_not_hide_an_absent_receiver`, whose case `kill` is an expected failure.

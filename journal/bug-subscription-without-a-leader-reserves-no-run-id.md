@@ -8,8 +8,9 @@ frames although frame 8 was delivered.
 
 **Cause:** A replica proposed `list_lost_runs` only if it was the leader at the subscription.
 
-**Fix:** Each leader term begins with those commands for all subscribed receivers. It omits the frames that the log has as saved,
-so that an election does not raise an end to a recorded stray.
+**Fix:** Each leader term begins with those commands for all subscribed receivers. It omits the frames that the outcome history
+still has as saved. An election can nevertheless raise an end, also to a recorded stray that the history has forgotten:
+[an open regression](bug-election-changes-final-report.md).
 
 That alone failed when all replicas restarted: a follower's view orphaned the frame before the receiver connected to the leader.
 [Orphaned frames now reserve their run id](bug-orphaned-frames-reserve-no-run-id.md) too.

@@ -1,5 +1,6 @@
 #include "ledger/archive.h"
 
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -192,6 +193,26 @@ TEST_F(ArchiveTest, RefusesADamagedNamesFileUntilItIsRemoved) {
   expect_records(data, {230, 450});
   fs::remove(names_path);
   EXPECT_EQ(archive_ledger(data, 9, archive), (RecordRange{230, 400}));
+}
+
+// An expected failure: the repeat neither refuses the copy nor restores its names file.
+TEST_F(ArchiveTest, KnownIssueRepeatAcceptsACopyWithoutItsNamesFile) {
+  records[0].event = ReceiverRegistered{ReceiverId{3}, {}, {"r3"}};
+  fs::remove_all(directory);
+  write_store(directory, records, 100);
+  archive_ledger(data, 8, temporary.get_path() / "first");
+  // The archive of a duplicate, marked as pending, equals the copy of an interrupted command.
+  const fs::path duplicate = temporary.get_path() / "duplicate";
+  fs::copy(data, duplicate, fs::copy_options::recursive);
+  archive_ledger(duplicate, 9, archive);
+  const fs::path output_directory = get_ledger_directory(archive);
+  std::ofstream(output_directory / "00000000000000000400.pending").close();
+  const std::size_t name_count = read_archived_names(output_directory, 230).size();
+  ASSERT_GT(name_count, 0U);
+  ASSERT_TRUE(fs::remove(output_directory / "00000000000000000230.names"));
+  ASSERT_EQ(archive_ledger(data, 9, archive), (RecordRange{230, 400}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_archived_names(output_directory, 230).size(), name_count),
+                          "name_count");
 }
 
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }

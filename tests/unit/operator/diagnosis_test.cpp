@@ -80,6 +80,32 @@ TEST_F(DiagnosisTest, AReceiverRestartDuringAReconnectionIsFound) {
   expect_members(findings[1], R"({"cause": "receiver_down", "nodes": ["r3"], "is_active": false})");
 }
 
+// An expected failure: without its archived first registration, the receiver counts as new.
+TEST_F(DiagnosisTest, KnownIssueArchiveHidesAReceiverRestart) {
+  add_event(12s, ReceiverRegistered{ReceiverId{3}, Incarnation{2}, {"r3"}});
+  ASSERT_EQ(find_faults(15s).size(), 1);
+  // The archive removes the records before the run's start, and `nodes` keeps their names.
+  records.erase(records.begin(), std::ranges::find_if(records, [](const LedgerRecord& record) {
+                  return std::holds_alternative<RunChanged>(record.event);
+                }));
+  const std::size_t finding_count = find_faults(15s).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 1), "finding_count");
+}
+
+// An expected failure: the running process registers again, because the recovered log has only
+// its predecessor.
+TEST_F(DiagnosisTest, KnownIssueRegistrationAfterARecoveryCountsAsAReceiverRestart) {
+  add_event(10s, LeaderElected{2, 0});
+  add_condition(10s, NodeRole::kScheduler, 0, NodeCondition::kDecisionsLost);
+  const auto count_down_findings = [&] {
+    return std::ranges::count_if(
+        find_faults(15s), [](const Json& finding) { return finding["cause"] == "receiver_down"; });
+  };
+  ASSERT_EQ(count_down_findings(), 0);
+  add_event(10100ms, ReceiverRegistered{ReceiverId{3}, Incarnation{2}, {"r3"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_down_findings(), 0), "count_down_findings");
+}
+
 TEST_F(DiagnosisTest, ANewOrRetiredReceiverRegistersWithoutAFinding) {
   add_event(9s, ReceiverChanged{.receiver_id = ReceiverId{3}, .is_retired = true});
   add_event(10s, ReceiverRegistered{ReceiverId{3}, {}, {"r3"}});

@@ -276,6 +276,16 @@ TEST_F(ReceiverCopiesTest, SavedFrameIsDeliveredIfARestoredLogListsItAsInTransfe
   EXPECT_EQ(output_.quarantine_count, 0);
 }
 
+// An expected failure: is_drained tests only the frames that the view lists.
+TEST_F(ReceiverCopiesTest, KnownIssueReceiverWithAnOrphanedFrameCountsAsDrained) {
+  add_orphaned_frame(StoredSlotState::kSealed, {});
+  ASSERT_THAT(ViewJournal(journal_memory_).get_knowledge().orphaned_frames, ElementsAre(kKey));
+  ASSERT_FALSE(receiver_->is_drained());
+  view_.is_shutting_down = true;
+  receive_view({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(receiver_->is_drained()), "is_drained");
+}
+
 // An expected failure: the journal has the frame as unsaved, like one whose attempt was revoked.
 TEST_F(ReceiverCopiesTest, KnownIssueFrameIsDeletedIfItsLostSaveNeverReachedTheReceiver) {
   const auto count_retained_frames = [&](bool is_save_received) {

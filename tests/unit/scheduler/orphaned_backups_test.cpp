@@ -3,7 +3,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
+#include "recorded_output.h"
 #include "scheduler/cluster_summary.h"
+#include "scheduler/decision_restorer.h"
 #include "scheduler/restoration_plan.h"
 
 namespace tfb {
@@ -187,6 +189,64 @@ TEST_F(OrphanedBackupsTest, KnownIssueOrphanedFrameDoesNotRaiseAPresumedEnd) {
       .position = state_.position, .journal_position = 50, .orphaned_frames = {{kRunId, 8}}};
   for (const RecordLostRun& command : list_lost_runs(knowledge, state_)) apply_to_state(command);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, 9), "end_frame_id");
+}
+
+// A receiver subscribes with a lost position, and keeps its connection across leader terms.
+class LostSubscriptionTest : public OrphanedBackupsTest {
+ protected:
+  void subscribe_receiver(FrameKey saved_key) {
+    const NodeKnowledge knowledge{.position = 50, .frames = {{saved_key, /*is_saved=*/true}}};
+    restorer_.add_node(ConnectionId{1}, "receiver-0", knowledge);
+  }
+
+  void stop_run(FrameId end_frame_id) {
+    for (const RunState state : {RunState::kStopping, RunState::kStopped}) {
+      apply_to_state(RunChanged{{.run_id = kRunId, .state = state, .end_frame_id = end_frame_id}});
+    }
+  }
+
+  // Applies the commands with which Replica::update_term begins a term. They may have no effect.
+  void begin_term() {
+    Effects effects;
+    for (const RecordLostRun& command : restorer_.list_subscribers_lost_runs()) {
+      apply_command(state_, command, effects);
+    }
+  }
+
+  ReplicaOptions options_;
+  RecordedOutput output_;
+  DecisionRestorer restorer_{state_, options_, output_};
+};
+
+// An expected failure: the subscription has no effect on the active run, and each term repeats it.
+TEST_F(LostSubscriptionTest, KnownIssueElectionChangesTheEndOfAStoppedRun) {
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  subscribe_receiver({kRunId, 8});
+  begin_term();
+  stop_run(0);
+  const auto final_end_frame_id = state_.run.end_frame_id;
+  begin_term();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, final_end_frame_id), "end_frame_id");
+}
+
+// An expected failure: only the bounded outcome history shows that the stray is recorded.
+TEST_F(LostSubscriptionTest, KnownIssueElectionRaisesAnEndToAForgottenStray) {
+  constexpr FrameKey kStrayKey{kRunId, 1'000'000};
+  constexpr FrameId kEndFrameId = 40;
+  save_frame(kStrayKey);
+  apply_to_state(ReleaseFrame{kStrayKey, state_.receivers[0].incarnation});
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, kEndFrameId}}});
+  apply_to_state(SettleFrames{kRunId, {0, kEndFrameId - 1}});
+  subscribe_receiver(kStrayKey);
+  stop_run(kEndFrameId);
+  begin_term();
+  ASSERT_EQ(state_.run.end_frame_id, kEndFrameId);
+  for (FrameId frame_id = 0; frame_id < OutcomeHistory::kMaxSpanCount; ++frame_id) {
+    const Outcome outcome = frame_id % 2 == 0 ? Outcome::kSaved : Outcome::kNoCredit;
+    state_.history.record_outcome(kRunId + 1, {frame_id, frame_id}, outcome);
+  }
+  begin_term();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, kEndFrameId), "end_frame_id");
 }
 
 TEST(CopyToken, ReplicasCountReleasesFromTheFirstTermAfterAnUpgrade) {
