@@ -1,4 +1,6 @@
 // A drop has the reason that took the frame's time, and names a node only on evidence against it.
+#include <gtest/gtest-spi.h>
+
 #include "leader_fixture.h"
 
 namespace tfb {
@@ -58,6 +60,40 @@ TEST_F(DropAttributionTest, SilentReceiversAreNamedInsteadOfSenders) {
     EXPECT_THAT(drop.senders, IsEmpty());
     EXPECT_TRUE(drop.receiver_id);
   }
+}
+
+// An expected failure. Each transfer takes 30 ms. The workers of receivers 1 to 47 stall, that of
+// receiver 0 releases its frames every 50 ms, and the other receivers exit or become silent.
+TEST_F(DropAttributionTest, KnownIssueFullAndUnreachableReceiversMakeDropsNameSenders) {
+  start_leader(std::vector<double>(128, 1));
+  publish_frames(50, 10ms);
+  std::map<AttemptId, TimePoint> start_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.status != SlotStatus::kComplete) continue;
+      if (now_ - start_times.try_emplace(slot.attempt, now_).first->second >= 30ms) continue;
+      slot.status = SlotStatus::kBuilding;
+      slot.missing_senders = {SenderId{0}, SenderId{1}, SenderId{2}};
+    }
+    const auto index = to_integer(report.receiver_id);
+    if (index >= 48 || (index == 0 && now_.time_since_epoch() % 50ms == 0ms)) return;
+    std::erase_if(report.slots,
+                  [](const SlotReport& slot) { return slot.status == SlotStatus::kReleased; });
+  };
+  publish_frames(200, 10ms);
+  for (std::uint32_t index = 48; index < 64; ++index) {
+    silent_receivers_.insert(ReceiverId{index});
+    farm_.record_receiver_disconnect(ReceiverId{index});
+    leader_->handle_receiver_change(ReceiverId{index}, now_);
+  }
+  publish_frames(50, 10ms);
+  ASSERT_THAT(list_commands<DropFrames>(), IsEmpty());
+  for (std::uint32_t index = 64; index < 128; ++index) silent_receivers_.insert(ReceiverId{index});
+  publish_frames(550, 10ms);
+  ASSERT_GT(count_outcomes(Outcome::kNoCredit), 100);
+  const auto sender_drop_count = std::ranges::count_if(
+      list_commands<DropFrames>(), [](const DropFrames& drop) { return !drop.senders.empty(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sender_drop_count, 0), "sender_drop_count");
 }
 
 TEST_F(DropAttributionTest, AQueueThatDelaysAllSendersSinglesOutNone) {
