@@ -7,9 +7,7 @@ and the archive had `receiver#0`.
 
 **Cause:** `verify_archive` compared only the segments.
 
-**Fix:** It refuses a damaged names file before anything is removed. An absent one is accepted, since the error offers to move it
-away. A command that is not interrupted still syncs that file without reading it back.
-
-**Open:** With [an absent file](bug-archive-repeat-accepts-absent-names.md), the repeat still removes the replica's intact one.
+**Fix:** It refuses a damaged names file before anything is removed. The error offers to move it away, and
+[a later fix](bug-archive-repeat-accepts-absent-names.md) then restores it from the replica.
 
 **Test:** `InterruptedArchiveTest.RepeatRefusesADamagedNamesFileInTheCopy`.

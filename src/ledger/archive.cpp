@@ -47,18 +47,25 @@ void write_marker(const fs::path& path, ByteView contents = {}) {
   sync_file_and_directory(file.get(), path);
 }
 
-void write_archived_names(const fs::path& directory, std::uint64_t start_index,
-                          const std::vector<IndexedRecord>& records) {
-  Bytes contents;
-  append_file_header(LedgerFileType::kIndex, contents);
-  append_block(start_index, 0, encode(records), contents);
-  write_marker(get_marker_path(directory, start_index, "names"), contents);
-}
-
 std::optional<std::vector<IndexedRecord>> read_names_file(const fs::path& path) {
   BlockReader reader(path, LedgerFileType::kIndex);
   const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
   return payload ? decode<std::vector<IndexedRecord>>(*payload) : std::nullopt;
+}
+
+// Reads the file back, because the source of `records` is about to be removed.
+void write_archived_names(const fs::path& directory, std::uint64_t start_index,
+                          const std::vector<IndexedRecord>& records) {
+  const fs::path path = get_marker_path(directory, start_index, "names");
+  Bytes contents;
+  append_file_header(LedgerFileType::kIndex, contents);
+  append_block(start_index, 0, encode(records), contents);
+  write_marker(path, contents);
+  BlockReader(path, LedgerFileType::kIndex).evict_cached_pages();
+  if (!read_names_file(path)) {
+    throw std::system_error(std::make_error_code(std::errc::io_error),
+                            "read back " + path.string());
+  }
 }
 
 // A replica that took its start index from a peer has no such file.
@@ -286,7 +293,7 @@ std::vector<std::uint64_t> compute_record_checksums(const fs::path& directory,
 void verify_archive(const fs::path& directory, const fs::path& output, RecordRange range,
                     const std::vector<SegmentSummary>& segments,
                     const SegmentMap& removed_segments) {
-  read_intact_names(output, range.first);  // Throws if the copy's file is damaged.
+  const bool has_names = !read_intact_names(output, range.first).empty();
   for (const SegmentSummary& segment : segments) {
     const RecordRange overlap{std::max(range.first, segment.range.first),
                               std::min(range.end, segment.range.end)};
@@ -297,6 +304,10 @@ void verify_archive(const fs::path& directory, const fs::path& output, RecordRan
         checksums != compute_record_checksums(directory, segment.range.first, overlap)) {
       reject_output(output);
     }
+  }
+  if (!has_names) {
+    const auto names = read_intact_names(directory, range.first);
+    if (!names.empty()) write_archived_names(output, range.first, names);
   }
   sync_directory(fs::absolute(output).parent_path());
 }

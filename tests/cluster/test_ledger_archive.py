@@ -1,7 +1,9 @@
 """`tfb ledger archive` on a running cluster, one replica at a time."""
 
 import json
+import shutil
 
+from cluster_harness import wait_until
 from operator_cluster import SCHEDULERS
 
 
@@ -42,3 +44,42 @@ def test_archived_run_is_read_from_the_archive(operator_cluster, tmp_path):
     )
     records = [json.loads(line) for line in export.stdout.splitlines()]
     assert {record["run_id"] for record in records if "run_id" in record} == {1}
+
+
+def start_idle_run(cluster, run_id):
+    if run_id > 1:
+        cluster.run_json("run", "stop", "--wait")
+    cluster.run_json("run", "start", "--allow-unready-receivers", "--wait")
+    for name in SCHEDULERS:
+        cluster.wait_for_output(
+            ["run", "report", "--data-directory", cluster.get_data_directory(name)],
+            lambda report: report["run_id"] == run_id,
+        )
+
+
+def archive_replica(cluster, name, run_id, output_directory):
+    arguments = ["--name", name, "--before-run", run_id, "--output-directory", output_directory]
+    cluster.run_json("ledger", "archive", *arguments)
+
+
+def test_repeat_restores_the_names_file_of_its_copy(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    name = SCHEDULERS[0]
+    start_idle_run(cluster, 1)
+    start_idle_run(cluster, 2)
+    cluster.kill_node(name)
+    archive_replica(cluster, name, 1, tmp_path / "first")
+    # The original ledger and a pending copy are the state after an interrupted command.
+    ledger_directory = cluster.get_data_directory(name) / "ledger"
+    shutil.copytree(ledger_directory, tmp_path / "original")
+    archive_replica(cluster, name, 2, tmp_path / "second")
+    shutil.rmtree(ledger_directory)
+    (tmp_path / "original").rename(ledger_directory)
+    (end_file,) = tmp_path.glob("second/ledger/*.end")
+    end_file.with_suffix(".pending").touch()
+    (names_file,) = tmp_path.glob("second/ledger/*.names")
+    expected_bytes = names_file.read_bytes()
+    names_file.unlink()
+
+    archive_replica(cluster, name, 2, tmp_path / "second")
+    assert names_file.read_bytes() == expected_bytes

@@ -1,6 +1,5 @@
 #include "ledger/archive.h"
 
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -9,6 +8,7 @@
 
 #include "ledger/lost_ranges.h"
 #include "ledger_fixture.h"
+#include "support/disk_faults.h"
 
 namespace tfb {
 namespace {
@@ -195,8 +195,17 @@ TEST_F(ArchiveTest, RefusesADamagedNamesFileUntilItIsRemoved) {
   EXPECT_EQ(archive_ledger(data, 9, archive), (RecordRange{230, 400}));
 }
 
-// An expected failure: the repeat neither refuses the copy nor restores its names file.
-TEST_F(ArchiveTest, KnownIssueRepeatAcceptsACopyWithoutItsNamesFile) {
+TEST_F(ArchiveTest, RemovesNothingIfAWrittenNamesFileIsUnreadable) {
+  const DiskFaultScope fault_scope;
+  const fs::path names_path = directory / "00000000000000000230.names";
+  std::ofstream(names_path).close();
+  disk_faults.set_unreadable(names_path, 0);
+  expect_refusal(8, "230.names");
+  disk_faults.clear_faults();
+  EXPECT_EQ(archive_ledger(data, 8, archive), (RecordRange{0, 230}));
+}
+
+TEST_F(ArchiveTest, RepeatRestoresTheNamesFileOfTheCopy) {
   records[0].event = ReceiverRegistered{ReceiverId{3}, {}, {"r3"}};
   fs::remove_all(directory);
   write_store(directory, records, 100);
@@ -211,8 +220,7 @@ TEST_F(ArchiveTest, KnownIssueRepeatAcceptsACopyWithoutItsNamesFile) {
   ASSERT_GT(name_count, 0U);
   ASSERT_TRUE(fs::remove(output_directory / "00000000000000000230.names"));
   ASSERT_EQ(archive_ledger(data, 9, archive), (RecordRange{230, 400}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_archived_names(output_directory, 230).size(), name_count),
-                          "name_count");
+  EXPECT_EQ(read_archived_names(output_directory, 230).size(), name_count);
 }
 
 TEST_F(ArchiveTest, RefusesAnUnknownRun) { expect_refusal(7, "has no run 7"); }
