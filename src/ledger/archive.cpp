@@ -122,6 +122,9 @@ class ArchivePlanner {
   void operator()(const FrameRecordsLost& event) { erase_frames(event.run_id, event.range); }
   void operator()(const SenderRegistered& event) { keep_name(to_integer(event.sender_id)); }
   void operator()(const ReceiverRegistered& event) { keep_name(to_integer(event.receiver_id)); }
+  void operator()(const ReceiverChanged& event) {
+    if (event.is_retired) keep_name(to_integer(event.receiver_id));
+  }
   void operator()(const SendersListed& /*event*/) { keep_name(0); }
   void operator()(const auto& /*event*/) {}
 

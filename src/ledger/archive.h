@@ -1,8 +1,8 @@
 // Moves old records out of a ledger. An empty file INDEX.start marks the records below INDEX as
 // archived: they are neither read, nor copied, nor missing. INDEX.names keeps those of them that
-// give later records their node names. In an archive, an empty file INDEX.end marks the start of
-// the first run that it does not have whole, and INDEX.pending exists until the command has
-// finished.
+// give later records their node names, and the receivers' retirements. In an archive, an empty file
+// INDEX.end marks the start of the first run that it does not have whole, and INDEX.pending exists
+// until the command has finished.
 #pragma once
 
 #include <filesystem>

@@ -54,7 +54,7 @@ struct LedgerQuery {
   RecordFilter filter;
   // Return this run's LedgerPage::progress instead of records. `filter` is then ignored.
   std::optional<RunId> summarized_run_id;
-  // Also return the archived registrations and sender list that name the nodes of later records.
+  // Also return the latest archived sender list, and each node's registration and retirement.
   bool includes_archived_names = false;
 };
 

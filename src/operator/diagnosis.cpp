@@ -177,13 +177,16 @@ LedgerEvidence collect_ledger_evidence(LedgerSession& ledger, RecordFilter perio
   period.types = ~get_routine_type_mask();
   const std::vector<IndexedRecord> records = ledger.find_last_records(period, kMaxRecordCount);
   const bool is_truncated = records.size() == kMaxRecordCount;
-  const std::vector<IndexedRecord> earlier_records = ledger.find_last_records(
+  std::vector<IndexedRecord> earlier_records = ledger.find_last_records(
       {.types = get_condition_record_types(), .max_unix_time = period.max_unix_time},
       kMaxRecordCount, {}, records.empty() ? UINT64_MAX : records.front().index);
+  const auto& oldest_records = earlier_records.empty() ? records : earlier_records;
+  const LedgerContext context = ledger.find_context_before(oldest_records);
+  // They distinguish a restart from the registration of a new or retired receiver.
+  const auto receiver_records = ledger.find_receiver_records_before(oldest_records);
+  earlier_records.insert(earlier_records.begin(), receiver_records.begin(), receiver_records.end());
   std::vector<Symptom> symptoms = find_recorded_symptoms(
-      ledger, earlier_records, records,
-      ledger.find_context_before(earlier_records.empty() ? records : earlier_records),
-      period.min_unix_time, period.max_unix_time);
+      ledger, earlier_records, records, context, period.min_unix_time, period.max_unix_time);
   set_outage_onsets(ledger, records, period.min_unix_time, symptoms);
   return {std::move(symptoms), is_truncated};
 }

@@ -41,12 +41,20 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
   const auto get_complete_end = [](const LedgerPage& page) {
     return page.missing.empty() ? UINT64_MAX : page.missing.front().first;
   };
+  // A replica that took its start index from a peer has no archived names.
+  const auto lacks_names = [&query = request.query](const LedgerPage& page) {
+    return query.includes_archived_names && query.range.end <= page.start_index &&
+           page.records.empty();
+  };
+  const auto get_rank = [&](const LedgerPage& page) {
+    return std::pair(get_complete_end(page), !lacks_names(page));
+  };
   std::string cause = "no replica answered the ledger query";
   for (const ReplicaIndex index : std::vector(replicas)) {
     auto reply = client.exchange_request(index, request, get_current_time() + kPageTimeout);
     if (auto* page = reply ? std::get_if<LedgerPage>(&*reply) : nullptr) {
-      if (!best || get_complete_end(*page) > get_complete_end(*best)) best = std::move(*page);
-      if (best->missing.empty()) break;
+      if (!best || get_rank(*page) > get_rank(*best)) best = std::move(*page);
+      if (best->missing.empty() && !lacks_names(*best)) break;
       continue;
     }
     if (const auto* refusal = reply ? std::get_if<LedgerRefusal>(&*reply) : nullptr) {
@@ -240,6 +248,19 @@ LedgerContext LedgerSession::find_context_before(const std::vector<IndexedRecord
                 return true;
               });
   return context;
+}
+
+std::vector<IndexedRecord> LedgerSession::find_receiver_records_before(
+    const std::vector<IndexedRecord>& records) {
+  std::vector<IndexedRecord> receiver_records;
+  visit_pages({.range = {0, records.empty() ? 0 : records.front().index},
+               .filter = {.types = get_type_mask<ReceiverRegistered, ReceiverChanged>()},
+               .includes_archived_names = true},
+              [&](LedgerPage& page) {
+                std::ranges::move(page.records, std::back_inserter(receiver_records));
+                return true;
+              });
+  return receiver_records;
 }
 
 RunProgress LedgerSession::summarize_run(RunId run_id) {

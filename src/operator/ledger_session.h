@@ -56,6 +56,9 @@ class LedgerSession {
   // The senders of a run that find_run has returned, in the same order, with translated ids.
   std::vector<SenderId> find_run_senders(RunId run_id);
   LedgerContext find_context_before(const std::vector<IndexedRecord>& records);
+  // The receivers' registrations and changes, including those that an archive has left.
+  std::vector<IndexedRecord> find_receiver_records_before(
+      const std::vector<IndexedRecord>& records);
   RunProgress summarize_run(RunId run_id);
   void add_registrations(NodeDirectory& directory);
 

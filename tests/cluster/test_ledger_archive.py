@@ -83,3 +83,26 @@ def test_repeat_restores_the_names_file_of_its_copy(operator_cluster, tmp_path):
 
     archive_replica(cluster, name, 2, tmp_path / "second")
     assert names_file.read_bytes() == expected_bytes
+
+
+def test_receiver_restart_is_diagnosed_after_an_archive(operator_cluster, tmp_path):
+    cluster = operator_cluster
+    start_idle_run(cluster, 1)
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+        archive_replica(cluster, name, 1, tmp_path / "archive" / name)
+    cluster.kill_node("receiver-3")
+    for name in ["receiver-3", *SCHEDULERS]:
+        cluster.start_node(name)
+    leader = wait_for_voters(cluster)["leader"]
+    wait_until(lambda: cluster.select_records("receiver_registered"))
+
+    def list_down_receivers():
+        findings = cluster.run_json("diagnose")["findings"]
+        return [item["nodes"] for item in findings if item["cause"] == "receiver_down"]
+
+    assert list_down_receivers() == [["receiver-3"]]
+    # A replica that has got a new disk lacks this file.
+    (names_file,) = cluster.get_data_directory(leader).glob("ledger/*.names")
+    names_file.unlink()
+    assert wait_until(list_down_receivers) == [["receiver-3"]]

@@ -4,6 +4,9 @@
 
 #include "consensus/membership.h"
 #include "history_fixture.h"
+#include "ledger/archive.h"
+#include "ledger/store.h"
+#include "support/temporary_directory.h"
 
 namespace tfb {
 namespace {
@@ -80,16 +83,44 @@ TEST_F(DiagnosisTest, AReceiverRestartDuringAReconnectionIsFound) {
   expect_members(findings[1], R"({"cause": "receiver_down", "nodes": ["r3"], "is_active": false})");
 }
 
-// An expected failure: without its archived first registration, the receiver counts as new.
-TEST_F(DiagnosisTest, KnownIssueArchiveHidesAReceiverRestart) {
+class ArchivedDiagnosisTest : public DiagnosisTest {
+ public:
+  // Archives the records before the run's start.
+  Json find_faults_after_archive(RunId run_id) {
+    const TemporaryDirectory temporary;
+    const std::filesystem::path data_directory = temporary.get_path() / "data";
+    {
+      LedgerStore store(get_ledger_directory(data_directory), 100);
+      store.write_records(0, records);
+      store.sync_segments();
+    }
+    archive_ledger(data_directory, run_id, temporary.get_path() / "archive");
+    LedgerSession ledger = open_stored_ledger(data_directory);
+    const RecordFilter period{.min_unix_time = 0s, .max_unix_time = 15s};
+    return describe_diagnosis(collect_ledger_evidence(ledger, period), nodes, period,
+                              10)["findings"];
+  }
+};
+
+TEST_F(ArchivedDiagnosisTest, AReceiverRestartIsFound) {
   add_event(12s, ReceiverRegistered{ReceiverId{3}, Incarnation{2}, {"r3"}});
   ASSERT_EQ(find_faults(15s).size(), 1);
-  // The archive removes the records before the run's start, and `nodes` keeps their names.
-  records.erase(records.begin(), std::ranges::find_if(records, [](const LedgerRecord& record) {
-                  return std::holds_alternative<RunChanged>(record.event);
-                }));
-  const std::size_t finding_count = find_faults(15s).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 1), "finding_count");
+  const Json findings = find_faults_after_archive(1);
+  ASSERT_EQ(findings.size(), 1) << findings;
+  expect_members(findings[0], R"({"cause": "receiver_down", "nodes": ["r3"]})");
+}
+
+TEST_F(ArchivedDiagnosisTest, ANewOrRetiredReceiverRegistersWithoutAFinding) {
+  add_event(3s, ReceiverChanged{.receiver_id = ReceiverId{2}, .is_retired = true});
+  add_event(3s, ReceiverChanged{.receiver_id = ReceiverId{3}, .is_retired = true});
+  add_event(4s, ReceiverRegistered{ReceiverId{2}, {}, {"r2"}});
+  add_event(5s, RunChanged{{1, RunState::kStopped, 100, 100}});
+  add_event(6s, RunChanged{{2, RunState::kRunning, 100}});
+  add_event(10s, ReceiverRegistered{ReceiverId{3}, {}, {"r3"}});
+  add_event(10s, ReceiverRegistered{ReceiverId{8}, {}, {"r8"}});
+  EXPECT_EQ(find_faults_after_archive(2).size(), 0);
+  add_event(12s, ReceiverRegistered{ReceiverId{2}, {}, {"r2"}});
+  EXPECT_EQ(find_faults_after_archive(2).size(), 1);
 }
 
 // An expected failure: the running process registers again, because the recovered log has only
