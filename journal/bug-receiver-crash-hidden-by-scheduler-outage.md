@@ -13,11 +13,11 @@ Five such isolations, 2.5 s apart, hid a receiver that was down for 12 s.
 - Each replica measures a receiver's silence over the time in which it had a working leader. A receiver gets no new wait if that exceeds 3 s plus
   its delay in dialing a follower. The outages themselves do not count, or a long one would make every receiver overdue.
 
-**Cost and limits:** The finding of such a restart has the time of the registration, and no duration. It needs the previous registration among the last 50,000
-condition records that are not archived. A replica that restarts measures from 0, so repeated restarts of all replicas still hide a receiver until they end or it restarts.
+**Cost and limits:** The finding of such a restart has the time of the registration, and no duration.
+A replica that restarts measures from 0, so repeated restarts of all replicas still hide a receiver until they end or it restarts.
 
-**Open:** [An archive still hides the restart](bug-archive-hides-receiver-restart.md). As a regression, [a registration after a forced
-recovery counts as a restart](bug-recovery-names-healthy-receivers.md).
+**Fixed later:** [An archive still hid the restart](bug-archive-hides-receiver-restart.md). As a regression, [a registration after a forced
+recovery counted as a restart](bug-recovery-names-healthy-receivers.md).
 
 **Tests:** `AReceiverRestartDuringAReconnectionIsFound`, `ANewOrRetiredReceiverRegistersWithoutAFinding`, `OutageBeginsNoWaitForAReceiverThatWasAlreadyOverdue`,
 `test_repeated_outages_do_not_hide_an_absent_receiver`, whose case `kill` is an expected failure.

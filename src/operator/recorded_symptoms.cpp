@@ -61,7 +61,12 @@ class SymptomReader {
     }
   }
 
-  void operator()(const RunChanged& event) { context_.record_run(event.run); }
+  void operator()(const RunChanged& event) {
+    const bool is_start =
+        event.run.state == RunState::kRunning && context_.active_run_id != event.run.run_id;
+    if (is_start && loss_time_) run_start_times.try_emplace(*loss_time_, time_);
+    context_.record_run(event.run);
+  }
 
   void operator()(const RunContinued& event) {
     if (event.is_automatic)
@@ -116,6 +121,7 @@ class SymptomReader {
     if (!cause) return;
     if (cause == FaultCause::kDecisionsLost) {
       add_symptom(*cause, {});  // No record ends it.
+      loss_time_ = time_;
       return;
     }
     open_conditions_[node] = symptoms.size();
@@ -191,6 +197,8 @@ class SymptomReader {
 
   std::vector<Symptom> symptoms;
   std::multimap<microseconds, NodeId> registration_times;  // Of the receivers' incarnations.
+  // Of the first run whose start follows each loss of decisions, by the time of its restoration.
+  std::map<microseconds, microseconds> run_start_times;
 
  private:
   Symptom& add_symptom(FaultCause cause, std::vector<NodeId> nodes,
@@ -257,6 +265,7 @@ class SymptomReader {
   LedgerContext context_;
   microseconds now_;
   microseconds time_{};
+  std::optional<microseconds> loss_time_;          // Of the latest restoration of lost decisions.
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
   std::map<NodeId, microseconds> silence_times_;   // The latest evidence that a node was silent.
   std::set<NodeId> registered_receivers_;
@@ -320,6 +329,51 @@ std::map<NodeId, microseconds> find_first_saves(LedgerSession& ledger, microseco
     }
   }
   return save_times;
+}
+
+// A running receiver registers again if a recovery has lost its registration. If the recovered log
+// has the start of the run, the lost registration was a restart during that run. Otherwise the
+// first registration within the wait for reconnections shows no restart, unless the log's
+// incarnation has saved a new frame.
+void attribute_repeated_registrations(LedgerSession& ledger, microseconds loss_time,
+                                      microseconds run_start_time, microseconds period_start_time,
+                                      std::multimap<microseconds, NodeId>& registration_times,
+                                      std::vector<Symptom>& symptoms) {
+  std::map<NodeId, microseconds> repeat_times;
+  auto max_time = loss_time + std::chrono::duration_cast<microseconds>(kSilenceTimeout);
+  for (auto entry = registration_times.upper_bound(loss_time);
+       entry != registration_times.end() && entry->first <= max_time; ++entry) {
+    if (!repeat_times.try_emplace(entry->second, entry->first).second) continue;
+    max_time =
+        std::max(max_time,
+                 std::chrono::duration_cast<microseconds>(entry->first + kReceiverHeartbeatPeriod));
+  }
+  std::erase_if(repeat_times, [&](const auto& entry) { return entry.second < run_start_time; });
+  if (repeat_times.empty() || max_time < period_start_time) return;
+  // The restored records have `loss_time`.
+  for (const auto& [receiver, save_time] : find_first_saves(ledger, loss_time + 1us, max_time)) {
+    const auto repeat = repeat_times.find(receiver);
+    if (repeat != repeat_times.end() && save_time < repeat->second) repeat_times.erase(repeat);
+  }
+  const auto is_repeat = [&](NodeId receiver, microseconds time) {
+    return repeat_times.contains(receiver) && repeat_times.at(receiver) == time;
+  };
+  std::erase_if(registration_times,
+                [&](const auto& entry) { return is_repeat(entry.second, entry.first); });
+  for (Symptom& symptom : symptoms) {
+    if (!is_outage(symptom.cause) || !repeat_times.contains(symptom.nodes.front())) continue;
+    const NodeId receiver = symptom.nodes.front();
+    // Until the registration, the leader ignores the receiver's reports, and takes it as silent.
+    const bool is_effect = symptom.cause == FaultCause::kReceiverDown
+                               ? is_repeat(receiver, symptom.start_time)
+                               : symptom.cost.retry_count > 0 && symptom.start_time > loss_time &&
+                                     symptom.start_time <= repeat_times.at(receiver);
+    if (!is_effect) continue;
+    symptom = {.cause = FaultCause::kDecisionsLost,
+               .start_time = loss_time,
+               .end_time = loss_time,
+               .cost = symptom.cost};
+  }
 }
 
 // Schedulers that were cut off have a majority again before the receivers have reconnected, so the
@@ -483,6 +537,10 @@ std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
   for (const IndexedRecord& entry : earlier_records) reader.read_record(entry.record);
   reader.begin_period(start_time);
   for (const IndexedRecord& entry : records) reader.read_record(entry.record);
+  for (const auto& [loss_time, run_start_time] : reader.run_start_times) {
+    attribute_repeated_registrations(ledger, loss_time, run_start_time, start_time,
+                                     reader.registration_times, reader.symptoms);
+  }
   Outages outages;
   for (const Symptom& symptom : reader.symptoms) {
     if (is_outage(symptom.cause)) outages.emplace(symptom.nodes.front(), symptom);

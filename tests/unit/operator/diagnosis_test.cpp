@@ -123,18 +123,74 @@ TEST_F(ArchivedDiagnosisTest, ANewOrRetiredReceiverRegistersWithoutAFinding) {
   EXPECT_EQ(find_faults_after_archive(2).size(), 1);
 }
 
-// An expected failure: the running process registers again, because the recovered log has only
-// its predecessor.
-TEST_F(DiagnosisTest, KnownIssueRegistrationAfterARecoveryCountsAsAReceiverRestart) {
-  add_event(10s, LeaderElected{2, 0});
-  add_condition(10s, NodeRole::kScheduler, 0, NodeCondition::kDecisionsLost);
-  const auto count_down_findings = [&] {
-    return std::ranges::count_if(
-        find_faults(15s), [](const Json& finding) { return finding["cause"] == "receiver_down"; });
-  };
-  ASSERT_EQ(count_down_findings(), 0);
-  add_event(10100ms, ReceiverRegistered{ReceiverId{3}, Incarnation{2}, {"r3"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_down_findings(), 0), "count_down_findings");
+class RecoveryDiagnosisTest : public DiagnosisTest {
+ public:
+  void add_recovery() {
+    add_event(9s, LeaderElected{2, 0});
+    add_condition(10s, NodeRole::kScheduler, 0, NodeCondition::kDecisionsLost);
+  }
+
+  // The recovered log ends before the start of the run, which is restored.
+  void add_recovery_with_lost_start() {
+    records.pop_back();
+    add_recovery();
+    add_event(10s, RunChanged{run});
+  }
+
+  void add_registration(std::chrono::microseconds time, std::uint32_t index) {
+    add_event(time,
+              ReceiverRegistered{ReceiverId{index}, Incarnation{2}, {"r" + std::to_string(index)}});
+  }
+
+  void add_saved_frame(std::chrono::microseconds time, std::uint32_t index) {
+    add_event(time, FrameAssigned{{1, 100 + index}, AttemptId{index}, ReceiverId{index}});
+    add_event(time, FrameSaved{{1, 100 + index}, AttemptId{index}, ReceiverId{index}});
+  }
+
+  std::set<std::string> list_faulty_receivers() {
+    std::set<std::string> names;
+    for (const Json& finding : find_faults(30s)) {
+      if (finding["category"] != "receiver") continue;
+      for (const Json& name : finding["nodes"]) names.insert(name.get<std::string>());
+    }
+    return names;
+  }
+};
+
+TEST_F(RecoveryDiagnosisTest, ARepeatedRegistrationIsNoRestart) {
+  add_recovery_with_lost_start();
+  add_saved_frame(10s, 3);
+  for (std::uint32_t index = 0; index < 8; ++index)
+    add_registration(10100ms + index * 900ms, index);
+  EXPECT_THAT(list_faulty_receivers(), testing::IsEmpty());
+}
+
+TEST_F(RecoveryDiagnosisTest, RetriesBeforeARepeatedRegistrationCountForTheRecovery) {
+  add_recovery_with_lost_start();
+  add_event(10050ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverSilent});
+  add_event(10100ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverRestarted});
+  add_registration(10100ms, 3);
+  EXPECT_THAT(list_faulty_receivers(), testing::IsEmpty());
+  expect_members(find_faults(15s)[0], R"({"cause": "decisions_lost", "retry_count": 2})");
+}
+
+TEST_F(RecoveryDiagnosisTest, RestartsAfterTheRecoveryAreFound) {
+  add_recovery_with_lost_start();
+  add_registration(10100ms, 0);
+  add_saved_frame(10200ms, 1);
+  add_condition(10300ms, NodeRole::kReceiver, 2, NodeCondition::kDisconnected);
+  add_event(10400ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverDisconnected});
+  for (std::uint32_t index = 0; index < 4; ++index) add_registration(11s, index);
+  add_registration(15s, 4);
+  EXPECT_THAT(list_faulty_receivers(), testing::ElementsAre("r0", "r1", "r2", "r3", "r4"));
+}
+
+// Any registration that such a log lacks has followed the start of the run.
+TEST_F(RecoveryDiagnosisTest, ARestartIsFoundIfTheRecoveredLogHasTheStartOfTheRun) {
+  add_recovery();
+  add_registration(10100ms, 3);
+  add_event(11s, RunChanged{{2, RunState::kRunning, 200}});
+  EXPECT_THAT(list_faulty_receivers(), testing::ElementsAre("r3"));
 }
 
 TEST_F(DiagnosisTest, ANewOrRetiredReceiverRegistersWithoutAFinding) {
