@@ -1,4 +1,4 @@
-# An older orphaned frame makes a receiver quarantine the active run's frames (open)
+# An older orphaned frame made a receiver quarantine the active run's frames
 
 **Found by:** an independent tester, a model. It is a regression of [bug-open-start-hides-conflict.md](bug-open-start-hides-conflict.md):
 release 0.2.0 delivers these frames.
@@ -7,10 +7,15 @@ release 0.2.0 delivers these frames.
 on that receiver, and a replica and the receiver restarted. Those frames were quarantined and not delivered, although no run id was
 reused (3 of 3 runs). If the worker had released the older frame, all were delivered.
 
-**Cause:** `ViewJournal::find_lost_position` keeps one position, that of the oldest orphaned frame. The replica's `is_conflicting` then
-finds that the later frames' run started after that position.
+**Cause:** `ViewJournal::find_lost_position` kept one position, that of the oldest orphaned frame. The replica's `is_conflicting` then
+found that the later frames' run started after that position.
 
-**Not fixed.** No fix was attempted. A position for each frame would change the journal's stored format, and keeping the latest
-position would hide the older frame's conflict. The frames remain as quarantine files, for `tfb replay`.
+**Fix:** The journal and the subscription have a position for each orphaned frame, in `NodeKnowledge::lost_positions`.
 
-**Test:** `view_publisher_test.cpp`: `KnownIssueOlderOrphanedFrameMakesAFrameOfALaterLossAConflict`, a strict expected failure.
+**Rejected:** Keeping only the latest position would hide the older frame's conflict.
+
+**Cost:** The receiver's journal record and the subscriptions gain a trailing field, of up to 10 bytes for each orphaned frame. Earlier
+records are still read, and their frames take the single position, if the record has one.
+
+**Test:** `view_publisher_test.cpp`: `OlderOrphanedFrameMakesNoFrameOfALaterLossAConflict` and the two tests after it;
+`test_orphaned_frames.py`: `test_orphaned_frames_of_two_recoveries_are_delivered`.

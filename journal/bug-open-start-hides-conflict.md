@@ -14,8 +14,8 @@ position, and the replica did not examine its orphaned frames.
 format is unchanged. A replica examines those frames too, and sends a view when a subscriber's conflicts change. It checks that after each
 change of the run's range, and in each round while the start is open, because a frame can be saved then.
 
-**Cost:** Those checks visit every subscriber, but only in a log that has had a restoration. The journal has one position: if a receiver
-has orphaned frames of two recoveries at once, the earlier position counts, and a frame of the later one may be quarantined needlessly.
+**Cost:** Those checks visit every subscriber, but only in a log that has had a restoration. The single position caused
+[needless quarantines](bug-older-orphan-quarantines-active-run.md), and that fix added a position for each frame to the stored format.
 
 **Limit:** A worker that acquires the old frame while the start is open keeps it, and may finish after the new run's frame with that key.
 That also holds for one that acquired it before the recovery. Withholding the frames until the start is settled would close the first

@@ -23,16 +23,23 @@ struct KnownFrame {
 struct NodeKnowledge {
   static constexpr std::size_t kVersion2FieldCount = 6;
 
+  // For orphaned_frames[index]. A record of an earlier version has no lost_positions.
+  LogPosition get_lost_position(std::size_t index) const {
+    return index < lost_positions.size() ? lost_positions[index] : journal_position;
+  }
+
   LogPosition position = 0;  // The highest that the node has acted on.
   bool is_stored = false;    // It is from the file of an earlier process, which may be old.
-  // A sender's journal has every decision after it. For a receiver, it is the position of the last
-  // view that listed the oldest of orphaned_frames, or 0.
+  // A sender's journal has every decision after it. For a receiver, it is the lowest of
+  // lost_positions, or 0.
   LogPosition journal_position = 0;
   std::vector<KnownFrame> frames;  // A receiver's, at `position`, like the next two.
   std::vector<KnownFrame> backups;
   // Saved under lost decisions and absent from the log. The receiver delivers them by itself.
   std::vector<FrameKey> orphaned_frames;
   std::vector<FrameKey> conflicting_frames;  // Those of orphaned_frames that it must not deliver.
+  // For each of orphaned_frames, the position of the last view that listed it.
+  std::vector<LogPosition> lost_positions;
 };
 
 // A saved frame that is not released.

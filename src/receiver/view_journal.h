@@ -15,6 +15,11 @@ class ViewJournal {
     for (const RecordJournal::Segment& records : records_.read_segments()) {
       auto knowledge = decode<NodeKnowledge>(records.front());
       if (!knowledge) knowledge = decode<NodeKnowledge>(records.front(), 2);
+      if (!knowledge) {
+        Bytes record(records.front().begin(), records.front().end());
+        record.push_back(0);  // The size of lost_positions, for a record that ends before it.
+        knowledge = decode<NodeKnowledge>(record);
+      }
       knowledge_ = knowledge.value_or(knowledge_);
     }
     knowledge_.is_stored = true;
@@ -37,11 +42,15 @@ class ViewJournal {
   void record_view(const ReceiverView& view, std::vector<FrameKey> orphaned_frames) {
     std::vector<FrameKey> conflicting_frames = orphaned_frames;
     std::erase_if(conflicting_frames, [&](FrameKey key) { return !is_conflicting(view, key); });
-    const LogPosition lost_position = find_lost_position(orphaned_frames);
+    std::vector<LogPosition> lost_positions(orphaned_frames.size());
+    std::ranges::transform(orphaned_frames, lost_positions.begin(),
+                           [&](FrameKey key) { return find_lost_position(key); });
+    const LogPosition min_position = lost_positions.empty() ? 0 : std::ranges::min(lost_positions);
     knowledge_ = {.position = view.position,
-                  .journal_position = lost_position,
+                  .journal_position = min_position,
                   .orphaned_frames = std::move(orphaned_frames),
-                  .conflicting_frames = std::move(conflicting_frames)};
+                  .conflicting_frames = std::move(conflicting_frames),
+                  .lost_positions = std::move(lost_positions)};
     for (const ListedFrame& frame : view.frames) {
       knowledge_.frames.push_back(
           {frame.key, frame.is_saved, frame.frame_bytes, frame.attempt != AttemptId{}});
@@ -63,14 +72,13 @@ class ViewJournal {
            std::ranges::count(knowledge_.conflicting_frames, key) > 0;
   }
 
-  // Later subscriptions present it, so that a replica can tell which runs began after the frames.
-  LogPosition find_lost_position(const std::vector<FrameKey>& orphaned_frames) const {
-    if (orphaned_frames.empty()) return 0;
-    const bool has_earlier_frame =
-        std::ranges::find_first_of(orphaned_frames, knowledge_.orphaned_frames) !=
-        orphaned_frames.end();
-    return has_earlier_frame && knowledge_.journal_position != 0 ? knowledge_.journal_position
-                                                                 : knowledge_.position;
+  // Later subscriptions present it, so that a replica can tell which runs began after the frame.
+  LogPosition find_lost_position(FrameKey key) const {
+    const std::vector<FrameKey>& keys = knowledge_.orphaned_frames;
+    const auto entry = std::ranges::find(keys, key);
+    const LogPosition position =
+        entry != keys.end() ? knowledge_.get_lost_position(entry - keys.begin()) : 0;
+    return position != 0 ? position : knowledge_.position;
   }
 
   RecordJournal records_;

@@ -68,8 +68,9 @@ void ViewPublisher::add_subscriber(ConnectionId connection, const SubscribeRecei
   for (const KnownFrame& frame : knowledge.frames) {
     subscriber.frame_positions.emplace_back(frame.key, knowledge.position);
   }
-  for (const FrameKey key : knowledge.orphaned_frames) {
-    subscriber.frame_positions.emplace_back(key, knowledge.journal_position);
+  for (std::size_t index = 0; index < knowledge.orphaned_frames.size(); ++index) {
+    subscriber.frame_positions.emplace_back(knowledge.orphaned_frames[index],
+                                            knowledge.get_lost_position(index));
   }
   index_subscriber(connection);
 }

@@ -321,7 +321,7 @@ TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedUntilAViewArrives)
 
 TEST(ViewJournalTest, RecordOfVersion2IsRead) {
   Bytes record = encode(NodeKnowledge{.position = 7, .orphaned_frames = {kKey}});
-  record.pop_back();  // The size of conflicting_frames.
+  record.resize(record.size() - 2);  // The sizes of conflicting_frames and lost_positions.
   Bytes memory(kReceiverJournalBytes);
   RecordJournal(memory).begin_segment(record);
   const ViewJournal journal(memory);

@@ -1,7 +1,6 @@
 #include "scheduler/distribution/view_publisher.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 #include "receiver/view_journal.h"
@@ -125,8 +124,7 @@ TEST_F(ViewPublisherTest, FrameOfALaterLossHasItsOwnPosition) {
   EXPECT_EQ(journal_->get_knowledge().journal_position, 200);
 }
 
-// An expected failure: the journal has one lost position, that of the oldest orphaned frame.
-TEST_F(ViewPublisherTest, KnownIssueOlderOrphanedFrameMakesAFrameOfALaterLossAConflict) {
+TEST_F(ViewPublisherTest, OlderOrphanedFrameMakesNoFrameOfALaterLossAConflict) {
   start_run(10, /*is_start_open=*/false);
   restart_receiver();
   const FrameKey key{kLostRunId, 12};
@@ -139,7 +137,36 @@ TEST_F(ViewPublisherTest, KnownIssueOlderOrphanedFrameMakesAFrameOfALaterLossACo
   ASSERT_THAT(journal_->get_knowledge().orphaned_frames, ElementsAre(kLowKey, key));
   ASSERT_THAT(get_conflicts(), IsEmpty());
   restart_receiver();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_conflicts(), IsEmpty()), "get_conflicts");
+  EXPECT_THAT(get_conflicts(), IsEmpty());
+}
+
+TEST_F(ViewPublisherTest, FrameOfALaterLossHidesNoConflictOfAnOlderOrphanedFrame) {
+  start_run(0, /*is_start_open=*/true);
+  restart_receiver();
+  const FrameKey key{kLostRunId, 12};
+  const LogPosition save_position = state_.position + 10;
+  journal_->record_view({.position = save_position, .frames = {{.key = key, .is_saved = true}}},
+                        {kLowKey, kHighKey});
+  apply_to_state(RecordLoss{.min_position = save_position + 100});
+  apply_to_state(RecordLoss{.known_position = save_position});
+  // The keys are in slot order, and kLowKey has been released.
+  journal_->record_view({.position = state_.position}, {key, kHighKey});
+  restart_receiver();
+  apply_to_state(SetRunStart{kLostRunId, 5});
+  restart_receiver();
+  EXPECT_THAT(get_conflicts(), ElementsAre(kHighKey));
+}
+
+TEST_F(ViewPublisherTest, RecordWithoutLostPositionsKeepsItsSinglePosition) {
+  Bytes record = encode(NodeKnowledge{.position = state_.position,
+                                      .journal_position = kLostPosition,
+                                      .orphaned_frames = {kLowKey}});
+  record.pop_back();  // The size of lost_positions.
+  RecordJournal(journal_memory_).begin_segment(record);
+  restart_receiver();
+  start_run(0, /*is_start_open=*/false);
+  restart_receiver();
+  EXPECT_THAT(get_conflicts(), ElementsAre(kLowKey));
 }
 
 }  // namespace
