@@ -10,6 +10,6 @@ Each file stays until its frame is released.
 
 **Cost.** None.
 
-**Open.** [Orphaned frames in slots](bug-drain-ignores-orphaned-frames.md) are still not counted.
+**Related.** [Orphaned frames in slots](bug-drain-ignores-orphaned-frames.md) were not counted either.
 
 **Test.** `orphaned_backups_test.cpp`: `HolderIsNotEmptyAndWaitsForTheSenders`.

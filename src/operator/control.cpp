@@ -201,7 +201,9 @@ CommandResult ClusterControl::drain_receivers(const SelectorOptions& receivers,
   const auto are_empty = [&](const ClusterStatus& status) {
     busy_names.clear();
     for (const ReceiverSummary& receiver : status.receivers) {
-      if (receiver.building_count + receiver.saved_count + receiver.backup_count > 0 &&
+      const bool has_frames =
+          receiver.building_count + receiver.saved_count + receiver.backup_count > 0;
+      if ((has_frames || receiver.may_have_unreported_frames) &&
           matches_selector(request.receivers, receiver.profile.name, receiver.profile.labels)) {
         busy_names.push_back(receiver.profile.name);
       }

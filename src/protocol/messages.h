@@ -153,6 +153,8 @@ struct ReceiverReport {
   std::optional<LogPosition> path_test_position;
   // Of the files that an earlier process left, until a view or KnownBackups has them.
   std::vector<AttemptId> unknown_backups;
+  // Slots with a frame that the receiver delivers or quarantines by itself, because no log has it.
+  std::uint32_t orphaned_frame_count = 0;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.

@@ -124,12 +124,14 @@ struct ReceiverSummary {
   bool is_retired = false;
   NodeCondition condition{};
   std::uint32_t building_count = 0;
-  std::uint32_t saved_count = 0;  // Saved and not released.
+  std::uint32_t saved_count = 0;  // Saved and not released, with the orphaned frames.
   std::vector<SenderId> disconnected_senders;
   std::vector<HungWorker> hung_workers;
   std::uint32_t backup_count = 0;
   Liveness liveness{};
   std::vector<SenderId> closed_senders;  // As in ReceiverReport.
+  // It may have orphaned frames or backups that saved_count and backup_count lack.
+  bool may_have_unreported_frames = false;
 };
 
 // The latest drop for one reason and one responsible node. Without a node, the reason names them.

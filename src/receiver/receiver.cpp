@@ -44,10 +44,10 @@ class Receiver::Implementation {
     // A later view has a lower incarnation only if a recovery has lost the registration.
     const bool was_registered = is_registered() && next.incarnation >= view_.incarnation;
     // The leader saves a frame only on a report that follows its completion.
-    const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
-                              next.incarnation != view_.incarnation ||
-                              next.worker_fault != view_.worker_fault ||
-                              next.probe_position != view_.probe_position;
+    const bool needs_report =
+        std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
+        next.incarnation != view_.incarnation || next.worker_fault != view_.worker_fault ||
+        next.loss_position != view_.loss_position || next.probe_position != view_.probe_position;
     view_ = std::move(next);
     for (ListedFrame& frame : view_.frames) map_sender_ids(frame, options_.sender_names);
     for (ListedFrame& backup : view_.backups) map_sender_ids(backup, options_.sender_names);
@@ -246,7 +246,8 @@ class Receiver::Implementation {
         .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string(),
         .path_test_position =
             options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt,
-        .unknown_backups = backups_.list_unknown_backups()});
+        .unknown_backups = backups_.list_unknown_backups(),
+        .orphaned_frame_count = table_.count_orphaned_frames()});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -408,7 +409,8 @@ bool Receiver::is_registered() const { return implementation_->is_registered(); 
 
 bool Receiver::is_drained() const {
   const ReceiverView& view = implementation_->view_;
-  return is_registered() && !is_superseded() && view.is_shutting_down && view.frames.empty();
+  return is_registered() && !is_superseded() && view.is_shutting_down && view.frames.empty() &&
+         implementation_->table_.count_orphaned_frames() == 0;
 }
 
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }

@@ -50,6 +50,7 @@ SlotTable::SlotTable(const ReceiverOptions& options, ReceiverOutput& output)
 }
 
 std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey>& keys) {
+  const std::uint32_t previous_count = count_orphaned_frames();
   std::vector<FrameKey> marked_keys;
   for (Slot& slot : slots_) {
     if (slot.is_from_backup) continue;
@@ -64,6 +65,7 @@ std::vector<FrameKey> SlotTable::mark_orphaned_frames(const std::vector<FrameKey
     slot.is_listed = slot.is_quarantine_allowed = slot.is_possible_redelivery = true;
     slot.fence = {};
   }
+  is_changed_ |= count_orphaned_frames() != previous_count;
   return marked_keys;
 }
 
@@ -112,6 +114,10 @@ void SlotTable::apply_view(const std::vector<ListedFrame>& frames) {
 bool SlotTable::has_orphaned_frame(FrameKey key) const {
   return std::ranges::any_of(slots_,
                              [&](const Slot& slot) { return slot.is_orphaned && slot.key == key; });
+}
+
+std::uint32_t SlotTable::count_orphaned_frames() const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(slots_, &Slot::is_orphaned));
 }
 
 bool SlotTable::has_unblocked_frame() const {

@@ -24,6 +24,7 @@ class SlotTable {
   // The orphaned frame that blocked a listed frame is gone: record and apply the view again.
   bool has_unblocked_frame() const;
   bool has_orphaned_frame(FrameKey key) const;
+  std::uint32_t count_orphaned_frames() const;  // Includes the slot of begin_load.
   void complete_assembly(AttemptId attempt);
   void release_slot(SlotIndex slot_index);
   void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss);

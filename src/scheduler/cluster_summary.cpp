@@ -10,6 +10,20 @@ namespace tfb {
 
 namespace {
 
+// The log lacks these copies, and a receiver identifies them only by a view that follows the loss.
+void add_orphaned_copies(const ClusterState& state, const ReceiverReport& report,
+                         ReceiverSummary& summary) {
+  summary.saved_count += report.orphaned_frame_count;
+  summary.backup_count += find_orphaned_backups(report, state).attempts.size();
+  const DecisionLoss& loss = state.decision_loss;
+  const bool is_report_current = report.incarnation == summary.incarnation &&
+                                 report.view_position >= loss.command_position &&
+                                 state.has_position(report.view_position);
+  // A receiver that is not down may still present a loss that the log has not recorded.
+  summary.may_have_unreported_frames =
+      !is_report_current && (loss.command_count != 0 || summary.liveness != Liveness::kDown);
+}
+
 ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor& farm,
                                    ReceiverId receiver_id, TimePoint now) {
   const ReceiverRecord& record = state.get_receiver(receiver_id);
@@ -41,10 +55,11 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   for (const auto& entry : state.moves) {
     summary.building_count += entry.second.receiver_id == receiver_id ? 1 : 0;
   }
-  summary.backup_count =
-      record.backups.size() +
-      find_orphaned_backups(farm.get_receiver(receiver_id).report, state).attempts.size();
+  summary.backup_count = record.backups.size();
   summary.liveness = farm.get_receiver_liveness(state, receiver_id, now);
+  // A retired receiver's copies count as destroyed, and no report replaces its last one.
+  if (!record.is_retired)
+    add_orphaned_copies(state, farm.get_receiver(receiver_id).report, summary);
   return summary;
 }
 

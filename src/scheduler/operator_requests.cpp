@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scheduler/orphaned_backups.h"
 #include "scheduler/policy/copy_inventory.h"
 #include "scheduler/run_requests.h"
 #include "scheduler/waiting_frames.h"
@@ -79,6 +80,17 @@ class RequestPlanner : public RequestPlan {
     if (!node_names.empty()) {
       return "retirement would discard the last available copy of a saved frame; use tfb drain, "
              "and retry when other receivers have copied the frames of";
+    }
+    for (const ReceiverId id : hung_ids) {
+      const ReceiverReport& report = context_.farm.get_receiver(id).report;
+      if (report.orphaned_frame_count > 0 ||
+          !find_orphaned_backups(report, state_).attempts.empty()) {
+        node_names.push_back(state_.get_receiver(id).profile.name);
+      }
+    }
+    if (!node_names.empty()) {
+      return "no other receiver can rebuild the frames whose saves a recovery has lost; stop the "
+             "hung worker, and let another worker release the frames of";
     }
     return change_receivers(request.receivers,
                             [](ReceiverChanged& change) { change.is_retired = true; });

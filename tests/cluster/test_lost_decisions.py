@@ -63,13 +63,13 @@ class LossCluster(EditedCluster):
             "run", "start", "--first-frame-id", "0", "--allow-unready-receivers", "--wait"
         )
 
-    def save_frame(self, frame_id=0):
+    def save_frame(self, frame_id=0, run_id=1):
         """Returns the owner. Each piece is its sender's name."""
         for name in self.senders:
             with tfb.PieceProducer(self.get_data_directory(name)) as producer:
                 loan = producer.loan_buffer(len(name))
                 loan.payload[:] = list(name.encode())
-                producer.publish_loan(1, frame_id, loan)
+                producer.publish_loan(run_id, frame_id, loan)
         return self.wait_for_owner(frame_id=frame_id)
 
     def wait_for_owner(self, **fields):

@@ -276,14 +276,54 @@ TEST_F(ReceiverCopiesTest, SavedFrameIsDeliveredIfARestoredLogListsItAsInTransfe
   EXPECT_EQ(output_.quarantine_count, 0);
 }
 
-// An expected failure: is_drained tests only the frames that the view lists.
-TEST_F(ReceiverCopiesTest, KnownIssueReceiverWithAnOrphanedFrameCountsAsDrained) {
+TEST_F(ReceiverCopiesTest, ShutdownWaitsForTheReleaseOfAnOrphanedFrame) {
   add_orphaned_frame(StoredSlotState::kSealed, {});
   ASSERT_THAT(ViewJournal(journal_memory_).get_knowledge().orphaned_frames, ElementsAre(kKey));
   ASSERT_FALSE(receiver_->is_drained());
   view_.is_shutting_down = true;
   receive_view({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(receiver_->is_drained()), "is_drained");
+  EXPECT_FALSE(receiver_->is_drained());
+  EXPECT_EQ(output_.report.orphaned_frame_count, 1);
+  receiver_->release_slot(0);
+  receiver_->advance_time(now_);
+  EXPECT_TRUE(receiver_->is_drained());
+  EXPECT_EQ(output_.report.orphaned_frame_count, 0);
+}
+
+TEST_F(ReceiverCopiesTest, ShutdownWaitsForTheQuarantineOfAConflictingFrame) {
+  view_.is_shutting_down = true;
+  add_orphaned_frame(StoredSlotState::kSealed, {kKey});
+  EXPECT_FALSE(receiver_->is_drained());
+  receiver_->complete_quarantine(0);
+  receiver_->advance_time(now_);
+  EXPECT_TRUE(receiver_->is_drained());
+  EXPECT_EQ(output_.report.orphaned_frame_count, 0);
+}
+
+TEST_F(ReceiverCopiesTest, ShutdownWaitsForALoadedOrphanedBackupAndLoadsNoOther) {
+  start_receiver();
+  add_orphaned_backup();
+  receiver_->complete_assembly(kAttempt);
+  receiver_->add_stored_backup({{1, 6}, AttemptId{12}});
+  receive_message(OrphanedBackups{{AttemptId{12}}});
+  receiver_->begin_shutdown();
+  view_.is_shutting_down = true;
+  receive_view({});
+  EXPECT_FALSE(receiver_->is_drained());
+  receiver_->release_slot(0);
+  receiver_->advance_time(now_);
+  EXPECT_TRUE(receiver_->is_drained());
+  EXPECT_EQ(output_.deletion_count, 1);
+}
+
+TEST_F(ReceiverCopiesTest, OrphanedFrameIsReportedAfterARestartUntilTheLogListsIt) {
+  add_orphaned_frame(StoredSlotState::kSealed, {});
+  start_receiver({{0, kKey, StoredSlotState::kSealed}}, 2);
+  output_.report = {};
+  receive_view({});
+  EXPECT_EQ(output_.report.orphaned_frame_count, 1);
+  receive_view({{.key = kKey, .is_saved = true}});
+  EXPECT_EQ(output_.report.orphaned_frame_count, 0);
 }
 
 // An expected failure: the journal has the frame as unsaved, like one whose attempt was revoked.

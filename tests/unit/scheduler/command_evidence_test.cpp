@@ -1,5 +1,6 @@
 // Operator commands that arrive while the leader has not heard the nodes that they depend on.
 #include "run_fixture.h"
+#include "scheduler/cluster_summary.h"
 
 namespace tfb {
 namespace {
@@ -109,6 +110,81 @@ TEST_F(CommandEvidenceTest, NeitherAClosedConnectionNorAStallOfTheLeaderPermitsA
   farm_->restart_timers(now_ - 10s, now_);
   pause_detector(500ms);
   EXPECT_EQ(submit_command({"retire", kRetirement}).status, kDeferred);
+}
+
+TEST_F(CommandEvidenceTest, HungReceiverWithAnOrphanedFrameOrBackupIsNotRetired) {
+  stop_run();
+  const AttemptId lost_attempt{get_state().position + 10};
+  ASSERT_TRUE(leader_->propose_command(RecordLoss{get_state().position + 100}, now_));
+  ASSERT_TRUE(leader_->propose_command(RecordLoss{}, now_));
+  ASSERT_TRUE(leader_->propose_command(RecordLostRun{kRunId + 1}, now_));
+  const auto retire_receiver = [&](std::uint32_t frame_count, std::size_t backup_count) {
+    change_report_ = [=](ReceiverReport& report) {
+      if (report.receiver_id != ReceiverId{0}) return;
+      report.workers.hung_workers = {{}};
+      report.orphaned_frame_count = frame_count;
+      report.backups.assign(backup_count, {{kRunId + 1, 0}, lost_attempt, SlotStatus::kComplete});
+    };
+    pause_detector(2 * kReceiverHeartbeatPeriod);
+    return execute_request(kRetirement).status;
+  };
+  EXPECT_EQ(retire_receiver(1, 0), CommandStatus::kRefused);
+  EXPECT_EQ(retire_receiver(0, 1), CommandStatus::kRefused);
+  EXPECT_EQ(retire_receiver(0, 0), CommandStatus::kDone);
+}
+
+class ReceiverSummaryTest : public testing::Test {
+ protected:
+  void record_loss() {
+    Effects effects;
+    ASSERT_TRUE(apply_command(state_, RecordLoss{.min_position = 100}, effects));
+    ASSERT_TRUE(apply_command(state_, RecordLoss{.known_position = 50}, effects));
+  }
+
+  void record_report(LogPosition view_position, std::uint32_t orphaned_frame_count) {
+    farm_.record_report({.incarnation = state_.receivers[0].incarnation,
+                         .sequence = ++sequence_,
+                         .view_position = view_position,
+                         .orphaned_frame_count = orphaned_frame_count},
+                        /*is_direct=*/true, now_);
+  }
+
+  ReceiverSummary get_summary() const {
+    return summarize_cluster(state_, farm_, {}, now_).receivers.at(0);
+  }
+
+  ClusterState state_ = make_running_cluster(1, {1});
+  FarmMonitor farm_{Timing{}};
+  TimePoint now_{1h};
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(ReceiverSummaryTest, OnlyAReportAfterTheLossShowsTheOrphanedFrames) {
+  const LogPosition kept_position = state_.position;
+  record_loss();
+  for (const LogPosition position : {kept_position, LogPosition{50}, state_.position + 1}) {
+    record_report(position, 0);
+    EXPECT_TRUE(get_summary().may_have_unreported_frames) << position;
+  }
+  record_report(state_.position, 2);
+  EXPECT_FALSE(get_summary().may_have_unreported_frames);
+  EXPECT_EQ(get_summary().saved_count, 2);
+  now_ += 1h;
+  EXPECT_EQ(get_summary().saved_count, 2);
+  state_.receivers[0].is_retired = true;
+  EXPECT_EQ(get_summary().saved_count, 0);
+}
+
+TEST_F(ReceiverSummaryTest, ReceiverWithoutAReportIsEmptyIfRetiredOrDownWithoutALoss) {
+  farm_.record_position(state_.position, now_);
+  farm_.restart_timers(now_ - 10s, now_);
+  EXPECT_TRUE(get_summary().may_have_unreported_frames);
+  now_ += 1h;
+  EXPECT_FALSE(get_summary().may_have_unreported_frames);
+  record_loss();
+  EXPECT_TRUE(get_summary().may_have_unreported_frames);
+  state_.receivers[0].is_retired = true;
+  EXPECT_FALSE(get_summary().may_have_unreported_frames);
 }
 
 TEST_F(CommandEvidenceTest, AbandonmentWaitsForSendersThatHaveNotReconnected) {

@@ -1,0 +1,102 @@
+"""A receiver has the only copy of a frame whose save a forced recovery has lost."""
+
+import subprocess
+
+import pytest
+from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from test_lost_decisions import TIMEOUT_S, LossCluster
+
+import tfb
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = LossCluster(tmp_path)
+    try:
+        cluster.start_without_new_receiver()
+        yield cluster
+    finally:
+        cluster.stop_cluster()
+
+
+def restart_replicas(cluster):
+    for name in SCHEDULERS:
+        cluster.kill_node(name)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+
+
+def expect_drain_timeout(cluster, name):
+    output = cluster.run_json("drain", name, "--wait", "--timeout", 2, exit_status=3)
+    assert output["nodes"] == [name]
+
+
+@pytest.mark.parametrize("action", ["drain", "drain_late_receiver", "terminate"])
+def test_drain_waits_for_an_orphaned_frame(cluster, action):
+    cluster.stop_survivor()
+    cluster.start_run_at_zero()
+    owner = cluster.save_frame()
+    with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+        consumer.acquire_frame(TIMEOUT_S).abandon_frame()  # The owner knows of the save.
+    for name in RECEIVERS[:-1] + SENDERS:
+        if name != owner or action == "drain_late_receiver":
+            cluster.kill_node(name, wipes_disk=name != owner)
+    cluster.force_recovery()
+    if action == "drain_late_receiver":
+        expect_drain_timeout(cluster, owner)
+        cluster.start_node(owner)
+    cluster.wait_for_status(lambda status: status["receivers"]["up"] == 1)
+    if action == "terminate":
+        cluster.nodes[owner].terminate()
+        with pytest.raises(subprocess.TimeoutExpired):
+            cluster.nodes[owner].wait(2)
+    else:
+        expect_drain_timeout(cluster, owner)
+        restart_replicas(cluster)
+        cluster.run_operator("drain", owner, "--timeout", "30")  # After the election.
+        expect_drain_timeout(cluster, owner)
+    cluster.deliver_frame(owner)
+    if action == "terminate":
+        assert cluster.nodes[owner].wait(10) == 0
+    cluster.run_operator("drain", owner, "--wait")
+
+
+def test_drain_of_a_dead_receiver_completes_without_lost_decisions(cluster):
+    cluster.kill_node(RECEIVERS[0])
+    restart_replicas(cluster)
+    cluster.run_operator("drain", RECEIVERS[0], "--wait")
+
+
+def test_orphaned_frames_of_two_recoveries_are_delivered(cluster):
+    owner = RECEIVERS[0]
+    for name in RECEIVERS[1:-1]:
+        cluster.kill_node(name)
+        cluster.run_operator("retire", name, "--timeout", "30")
+    with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+        frames = []
+        for run_id in (1, 2):
+            # The first recovery loses the whole run, and the second only the frame.
+            if run_id == 1:
+                cluster.stop_survivor()
+            cluster.start_run_at_zero()
+            if run_id == 2:
+                cluster.stop_survivor()
+            cluster.save_frame(run_id=run_id)
+            frames.append(consumer.acquire_frame(TIMEOUT_S))
+            for name in [owner, *SENDERS]:
+                cluster.kill_node(name, wipes_disk=name != owner)
+            cluster.force_recovery()
+            for name in SENDERS:
+                cluster.start_node(name)
+            if run_id == 2:
+                cluster.run_operator(
+                    "run", "stop", "--last-frame-id", "0", "--readout-ended", "--wait"
+                )
+            cluster.start_node(owner)
+            cluster.wait_for_status(lambda status: status["receivers"]["up"] == 1)
+        cluster.restart_node(owner)
+        for frame in frames:
+            frame.abandon_frame()
+    for _ in frames:
+        cluster.deliver_frame(owner)
