@@ -1,0 +1,16 @@
+# A worker that is paused inside `acquire_frame` is not reported as hung (open)
+
+**Found by:** an independent tester, a model.
+
+**How it showed:** SIGSTOP reached one of two workers of a receiver just after it had locked a slot. The window is a few
+system calls, so `strace` timed the signal. The other worker could not acquire that frame. After 26 s, with a worker timeout
+of 5 s, `status` listed the frame as waiting, but it and `diagnose` named no hung worker, and `retire` refused the receiver,
+against BK6 and OP11. The same signal two writes later was reported. Release 0.2.0 does the same.
+
+**Cause:** `FrameStore::get_worker_status` takes a slot for an open offer until its delivery count rises, without testing
+its lock. Each delivery to the other worker resets the offer time in `WorkerWatchdog`. By reading, a pause between the
+release flag and the unlock blocks the next frame of that slot in the same way.
+
+**Fix:** Not attempted. An offered slot that stays locked could count as held.
+
+**Test:** `test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung` (expected failure).

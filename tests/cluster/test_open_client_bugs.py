@@ -1,0 +1,156 @@
+"""Open defects of clients, recordings and replays."""
+
+import json
+import resource
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from cluster_harness import PROJECT_DIRECTORY, wait_until
+from operator_cluster import PROGRAM, RECEIVERS, SENDERS
+from test_buffer_replacement import SAMPLE
+from test_known_issues import KnownIssueError, check_known_issue, mark_known_issue
+from test_sender_buffers import publish_frames, publish_pieces, start_run, wait_for_outcomes
+
+import tfb
+
+
+@pytest.fixture
+def start_process(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(PROJECT_DIRECTORY / "python"))
+    processes = []
+
+    def start_command(*command):
+        processes.append(subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE))
+        return processes[-1]
+
+    yield start_command
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+@mark_known_issue("a receiver sees only the frames that a process holds in its own slots")
+def test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver(tmp_path, start_process):
+    script = """
+import os, sys, tfb
+consumers = [tfb.FrameConsumer(directory) for directory in sys.argv[1:]]
+while True:
+    healthy_frame, corrupt_frame = [consumer.acquire_frame(10) for consumer in consumers]
+    if corrupt_frame:
+        os._exit(1)
+    if healthy_frame:
+        healthy_frame.release_frame()
+"""
+    directories = [tmp_path / "healthy", tmp_path / "corrupt"]
+    command = (PROGRAM, "replay", SAMPLE, "--frame-count", 1, "--json", "--data-directory")
+    replay, _ = [start_process(*command, directory) for directory in directories]
+    while replay.poll() is None:
+        worker = start_process(sys.executable, "-c", script, *directories)
+        wait_until(lambda worker=worker: (worker.poll(), replay.poll()) != (None, None), 120)
+
+    report = json.load(replay.stdout)
+    counts = (report["released_frame_count"], report["failed_frame_count"])
+    check_known_issue(counts, expected=(1, 0), defective=(0, 1))
+
+
+@pytest.mark.xfail(
+    strict=False, raises=KnownIssueError, reason="a race: any thread can finalize a loan"
+)
+def test_garbage_collection_in_another_thread_does_not_crash_a_producer(
+    operator_cluster, start_process
+):
+    script = """
+import gc, sys, threading, time, tfb
+deadline_s = time.monotonic() + 5
+def collect_garbage():
+    while time.monotonic() < deadline_s:
+        gc.collect(0)
+        time.sleep(0.001)
+producer = tfb.PieceProducer(sys.argv[1])
+gc.disable()
+threading.Thread(target=collect_garbage).start()
+while time.monotonic() < deadline_s:
+    cycle = [producer.loan_buffer(64)]
+    cycle.append(cycle)
+"""
+    directory = operator_cluster.get_data_directory(SENDERS[0])
+    readout = start_process(sys.executable, "-c", script, directory)
+    resource.prlimit(readout.pid, resource.RLIMIT_CORE, (0, 0))
+    try:
+        exit_status = readout.wait(20)
+    except subprocess.TimeoutExpired as error:
+        raise KnownIssueError("the readout hangs") from error
+    if exit_status in (-signal.SIGSEGV, -signal.SIGABRT, -signal.SIGBUS):
+        raise KnownIssueError(f"the readout has exit_status={exit_status}")
+    assert exit_status == 0
+
+
+@mark_known_issue("a locked slot without a raised delivery count counts as an open offer")
+def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
+    operator_cluster, start_process, tmp_path
+):
+    cluster = operator_cluster
+    producers = start_run(cluster)
+    directories = [cluster.get_data_directory(name) for name in RECEIVERS]
+    trace = tmp_path / "trace"
+    trace.touch()
+    tracer = ("strace", "-D", "-o", trace, "-e", "inject=pwrite64:signal=SIGSTOP:when=1")
+    example = PROJECT_DIRECTORY / "examples" / "reconstruction.py"
+    start_process(*tracer, sys.executable, example, directories[0])
+    frame_id = 2 * len(RECEIVERS)
+    publish_frames(producers, range(frame_id))
+    wait_until(lambda: "stopped by SIGSTOP" in trace.read_text())
+
+    consumers = [tfb.FrameConsumer(directory) for directory in directories]
+    deadline_s = time.monotonic() + 9  # The worker timeout is 5 s.
+    while not (workers := cluster.get_status()["hung_workers"]) and time.monotonic() < deadline_s:
+        publish_frames(producers, range(frame_id, frame_id + len(RECEIVERS)))
+        frame_id += len(RECEIVERS)
+        for consumer in consumers:
+            while frame := consumer.acquire_frame(0):
+                frame.release_frame()
+    receivers = [worker["receiver"] for worker in workers]
+    check_known_issue(receivers, expected=RECEIVERS[:1], defective=[])
+
+
+@mark_known_issue("read_recording is a generator, which ends at any exception")
+def test_interrupted_recording_reader_continues():
+    def interrupt_status_check(stack_frame, _event, _argument):
+        """A signal handler can raise at the start of any Python function."""
+        if stack_frame.f_code.co_name == "check_status":
+            raise KeyboardInterrupt
+
+    frames = tfb.read_recording(SAMPLE)
+    assert next(frames).frame_id == 100
+    previous_trace_function = sys.gettrace()
+    sys.settrace(interrupt_status_check)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            next(frames)
+    finally:
+        sys.settrace(previous_trace_function)
+    check_known_issue([frame.frame_id for frame in frames], expected=[101], defective=[])
+
+
+@mark_known_issue("a paced replay does not poll its workers between two frames")
+def test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due(tmp_path, start_process):
+    directory = tmp_path / "buffer"
+    start_process(PROGRAM, "replay", SAMPLE, "--data-directory", directory, "--rate-hz", 0.01)
+    with tfb.FrameConsumer(directory) as consumer:
+        consumer.acquire_frame(60).abandon_frame()
+        frame = consumer.acquire_frame(4)
+        check_known_issue(frame and frame.frame_id, expected=100, defective=None)
+
+
+@mark_known_issue("a sender does not remember which dropped frames had a piece of its own")
+def test_repeated_piece_of_a_dropped_frame_is_a_duplicate(operator_cluster):
+    producer, other_producer = start_run(operator_cluster)
+    assert other_producer.skip_frame(1, 0)
+    publish_frames([producer], [0], expected_outcome="missing_piece")
+
+    publish_pieces([producer], [0])
+    outcome = wait_for_outcomes(producer, 1)[0]
+    check_known_issue(outcome, expected="duplicate_piece", defective="missing_piece")
