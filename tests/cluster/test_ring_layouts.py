@@ -1,0 +1,52 @@
+"""Readouts whose first segments do not ascend evenly, in a farm on one host."""
+
+import time
+
+from cluster_harness import wait_until
+from test_backups import RECEIVERS
+from test_known_issues import check_known_issue, mark_known_issue
+from test_one_receiver_host import OneHostCluster
+
+import tfb
+
+SENDERS = [f"sender-{index}" for index in range(3)]
+HEADER_SEGMENT = (0, 64)
+
+
+class SegmentCluster(OneHostCluster):
+    def save_frame(self):
+        self.run_operator("bootstrap", "--name", "scheduler-0")
+        for name in ("scheduler-0", *SENDERS, *RECEIVERS):
+            self.start_node(name)
+        self.run_operator("run", "start", "--first-frame-id", "0", "--wait")
+        self.producers = [tfb.PieceProducer(self.directory / "buffers" / name) for name in SENDERS]
+        for producer in self.producers:
+            assert producer.publish_piece(1, 0, [HEADER_SEGMENT, (64, 64)])
+        self.owner = wait_until(lambda: self.select_records("frame_saved"))[0]["receiver"]
+
+
+def is_delayed_frame_released(cluster, segment_lists):
+    """Kills the owner of frame 0, and then publishes one piece per entry of `segment_lists`."""
+    cluster.kill_node(cluster.owner)
+    wait_until(lambda: len(cluster.select_records("backup_saved")) >= 2)
+    assert not cluster.get_wait()["are_pieces_released"]
+    for frame_id, segments in enumerate(segment_lists, 1):
+        assert cluster.producers[0].publish_piece(1, frame_id, segments)
+    deadline_s = time.monotonic() + 5
+    wait_until(lambda: cluster.get_wait()["are_pieces_released"] or time.monotonic() > deadline_s)
+    return cluster.get_wait()["are_pieces_released"]
+
+
+@mark_known_issue("a sender counts a jump to a higher offset as filled space")
+def test_one_piece_at_a_high_offset_releases_no_delayed_frame(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    is_released = is_delayed_frame_released(cluster, [[(1_600_000, 64)]])
+    check_known_issue(is_released, expected=False, defective=True)
+
+
+@mark_known_issue("a sender takes each repeated offset of a first segment for a wrap")
+def test_nearly_full_ring_with_a_header_segment_releases_a_delayed_frame(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    segment_lists = [[HEADER_SEGMENT, (128 + index * 200_000, 200_000)] for index in range(9)]
+    is_released = is_delayed_frame_released(cluster, segment_lists)
+    check_known_issue(is_released, expected=True, defective=False)
