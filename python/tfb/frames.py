@@ -244,13 +244,35 @@ class FrameMonitor(_native.BufferClient):
         return Frame(address.value, None) if address else None
 
 
+class _RecordingIterator(Iterator[Frame]):
+    """Unlike a generator, it continues after a signal handler's exception, and skips no frame."""
+
+    def __init__(self, path: PathArgument) -> None:
+        self._path = path
+        self._handle: _native.Handle | None = _native.Handle(library.tfb_close_recording)
+        self._frame_address = ctypes.c_size_t()  # Of a frame that is read but not returned, or 0.
+
+    def __next__(self) -> Frame:
+        handle, address = self._handle, self._frame_address
+        if handle is None:
+            raise StopIteration
+        try:
+            if not handle.pointer:
+                path = os.fsencode(self._path)
+                check_status(library.tfb_open_recording(path, ctypes.byref(handle.pointer)))
+            if not (address or check_status(library.tfb_read_frame(handle, ctypes.byref(address)))):
+                raise StopIteration
+        except (_native.TfbError, StopIteration):
+            self._handle = None
+            raise
+        frame = Frame(address.value, handle)
+        address.value = 0
+        return frame
+
+
 def read_recording(path: PathArgument) -> Iterator[Frame]:
     """Yields the verified frames of a recording, as views of the file that stay valid.
 
     Raises TfbError at the first frame that is truncated or corrupt.
     """
-    handle = _native.Handle(library.tfb_close_recording)
-    check_status(library.tfb_open_recording(os.fsencode(path), ctypes.byref(handle.pointer)))
-    address = ctypes.c_size_t()
-    while check_status(library.tfb_read_frame(handle.pointer, ctypes.byref(address))):
-        yield Frame(address.value, handle)
+    return _RecordingIterator(path)

@@ -66,6 +66,32 @@ def test_reader_yields_complete_frames_before_an_error(tmp_path):
     assert next(frames).frame_id == 100
     with pytest.raises(tfb.TfbError, match="offset 256 has a wrong checksum for sender_id=1"):
         next(frames)
+    assert list(frames) == []
+
+
+def test_reader_yields_each_frame_once_after_an_interruption_at_any_call():
+    remaining_call_count = 0
+
+    def interrupt_call(_stack_frame, _event, _argument):
+        nonlocal remaining_call_count
+        remaining_call_count -= 1
+        if remaining_call_count == 0:
+            raise KeyboardInterrupt
+
+    previous_trace_function = sys.gettrace()
+    call_count = 0
+    while remaining_call_count == 0:
+        remaining_call_count = call_count = call_count + 1
+        reader, frames = tfb.read_recording(SAMPLE), []
+        gc.collect()  # No finalizer of an earlier test may get the exception.
+        sys.settrace(interrupt_call)
+        try:
+            frames.extend(reader)
+        except KeyboardInterrupt:
+            frames.extend(reader)
+        finally:
+            sys.settrace(previous_trace_function)
+        assert list(map(describe_frame, frames)) == SAMPLE_FRAMES, f"call_count={call_count}"
 
 
 def test_consumer_reads_replayed_frames_without_a_copy(directory, start_command):

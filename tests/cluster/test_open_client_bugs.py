@@ -1,4 +1,4 @@
-"""Open defects of clients, recordings and replays."""
+"""Defects of clients, recordings and replays. The open ones are expected failures."""
 
 import json
 import resource
@@ -116,7 +116,6 @@ def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
     check_known_issue(receivers, expected=RECEIVERS[:1], defective=[])
 
 
-@mark_known_issue("read_recording is a generator, which ends at any exception")
 def test_interrupted_recording_reader_continues():
     def interrupt_status_check(stack_frame, _event, _argument):
         """A signal handler can raise at the start of any Python function."""
@@ -132,7 +131,7 @@ def test_interrupted_recording_reader_continues():
             next(frames)
     finally:
         sys.settrace(previous_trace_function)
-    check_known_issue([frame.frame_id for frame in frames], expected=[101], defective=[])
+    assert [frame.frame_id for frame in frames] == [101]
 
 
 @mark_known_issue("a paced replay does not poll its workers between two frames")
