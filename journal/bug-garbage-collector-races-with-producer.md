@@ -1,4 +1,4 @@
-# Python's garbage collector cancels a loan in another thread (open)
+# Python's garbage collector cancels a loan in another thread
 
 **Found by:** an independent tester, a model.
 
@@ -10,7 +10,14 @@ same race; 30 s of that gave no crash.
 **Cause:** The collector runs `_Owner.__del__` in whichever thread allocates, and `ctypes.CDLL` releases the GIL. So
 `tfb_cancel_loan` and `tfb_loan_buffer` change the maps of one producer at once.
 
-**Fix:** Not attempted. A finalizer could queue the loan or frame for the next call of its client, or the calls that never
-block could keep the GIL.
+**Fix:** The eight native functions that use the loan allocator or a consumer's held frames keep the GIL. None of them waits.
+The calls that wait or prefault use none of that state, and still release it.
 
-**Test:** `test_garbage_collection_in_another_thread_does_not_crash_a_producer` (expected failure; a race, so not strict).
+**Rejected, by reading:** A mutex in each handle can be inherited locked by a forked child, whose finalizers would then hang.
+A queue for the client's next call would delay the abandonment of an idle worker's frame, against CL12.
+
+**Cost and limits:** Other Python threads do not run during those calls. With a buffer on a stalled disk, they wait for
+the write of an acquisition or release. An interpreter without a GIL still has the race.
+
+**Tests:** `test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer`, and the race itself in
+`test_garbage_collection_in_another_thread_does_not_crash_a_producer`.

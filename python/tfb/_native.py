@@ -110,6 +110,20 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "read_frame": (c_int, [c_void_p, c_void_p]),
 }
 
+# The garbage collector can finalize a Lease in any thread. So the functions that use the state of
+# loans and held frames keep the GIL, which makes them mutually exclusive. None of them may wait:
+# acquire_frame is called only with timeout_ns=0.
+_GIL_HOLDING_FUNCTIONS = (
+    "publish_piece",
+    "loan_buffer",
+    "publish_loan",
+    "cancel_loan",
+    "poll_event",
+    "acquire_frame",
+    "release_frame",
+    "abandon_frame",
+)
+
 
 def _load_library() -> ctypes.CDLL:
     """Loads the copy that pip installed, that of this source tree's build, or the system's."""
@@ -117,6 +131,9 @@ def _load_library() -> ctypes.CDLL:
     directory = Path(__file__).resolve().parent
     paths = (directory / name, directory.parent.parent / "build" / "lib" / name)
     loaded = ctypes.CDLL(next((str(path) for path in paths if path.exists()), name))
+    gil_holding_library = ctypes.PyDLL(loaded._name)
+    for function_name in _GIL_HOLDING_FUNCTIONS:
+        setattr(loaded, f"tfb_{function_name}", gil_holding_library[f"tfb_{function_name}"])
     for function_name, (return_type, argument_types) in _SIGNATURES.items():
         function = getattr(loaded, f"tfb_{function_name}")
         function.restype = return_type

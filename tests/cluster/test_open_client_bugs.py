@@ -2,7 +2,6 @@
 
 import json
 import resource
-import signal
 import subprocess
 import sys
 import time
@@ -11,7 +10,7 @@ import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
 from operator_cluster import PROGRAM, RECEIVERS, SENDERS
 from test_buffer_replacement import SAMPLE
-from test_known_issues import KnownIssueError, check_known_issue, mark_known_issue
+from test_known_issues import check_known_issue, mark_known_issue
 from test_sender_buffers import publish_frames, publish_pieces, start_run, wait_for_outcomes
 
 import tfb
@@ -56,9 +55,6 @@ while True:
     check_known_issue(counts, expected=(1, 0), defective=(0, 1))
 
 
-@pytest.mark.xfail(
-    strict=False, raises=KnownIssueError, reason="a race: any thread can finalize a loan"
-)
 def test_garbage_collection_in_another_thread_does_not_crash_a_producer(
     operator_cluster, start_process
 ):
@@ -79,13 +75,44 @@ while time.monotonic() < deadline_s:
     directory = operator_cluster.get_data_directory(SENDERS[0])
     readout = start_process(sys.executable, "-c", script, directory)
     resource.prlimit(readout.pid, resource.RLIMIT_CORE, (0, 0))
-    try:
-        exit_status = readout.wait(20)
-    except subprocess.TimeoutExpired as error:
-        raise KnownIssueError("the readout hangs") from error
-    if exit_status in (-signal.SIGSEGV, -signal.SIGABRT, -signal.SIGBUS):
-        raise KnownIssueError(f"the readout has exit_status={exit_status}")
-    assert exit_status == 0
+    assert readout.wait(20) == 0
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "producer.loan_buffer(64)",
+        "(loan := producer.loan_buffer(64)) and producer.publish_loan(0, 0, loan)",
+        "producer.publish_piece(0, 0, [(0, 64)])",
+        "producer.poll_events()",
+        "consumer.acquire_frame(0)",
+        "(frame := consumer.acquire_frame(0)) and frame.release_frame()",
+    ],
+)
+def test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer(
+    operator_cluster, start_process, tmp_path, statement
+):
+    script = f"""
+import os, sys, threading, time, tfb
+producer, consumer = tfb.PieceProducer(sys.argv[1]), tfb.FrameConsumer(sys.argv[2])
+is_calling = False
+def exit_during_call():
+    while not is_calling:
+        time.sleep(0.001)
+    os._exit(2)
+sys.setswitchinterval(1000)  # Only a call that releases the GIL lets the other thread run.
+threading.Thread(target=exit_during_call).start()
+is_calling = True
+deadline_s = time.monotonic() + 0.2
+while time.monotonic() < deadline_s:
+    {statement}
+os._exit(0)
+"""
+    directories = operator_cluster.get_data_directory(SENDERS[0]), tmp_path / "replay"
+    start_process(
+        PROGRAM, "replay", SAMPLE, "--frame-count", 10**6, "--data-directory", directories[1]
+    )
+    assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
 
 @mark_known_issue("a locked slot without a raised delivery count counts as an open offer")
