@@ -1,4 +1,4 @@
-# A paced replay delays redeliveries (open)
+# A paced replay delays redeliveries
 
 **Found by:** an independent tester, a model.
 
@@ -7,6 +7,8 @@ against CL12. Without the option it took 0.5 s. Release 0.2.0 does the same.
 
 **Cause:** `replay_to_consumers` sleeps until the next frame is due, and polls no worker meanwhile.
 
-**Fix:** Not attempted. It could wait in its polling loop.
+**Fix:** The replay waits for the due time in its polling loop. `--timeout` still counts from the due time.
 
-**Test:** `test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due` (expected failure).
+**Cost:** A paced replay wakes every 0.1 s.
+
+**Test:** `test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due`.

@@ -161,14 +161,13 @@ def test_interrupted_recording_reader_continues():
     assert [frame.frame_id for frame in frames] == [101]
 
 
-@mark_known_issue("a paced replay does not poll its workers between two frames")
 def test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due(tmp_path, start_process):
     directory = tmp_path / "buffer"
     start_process(PROGRAM, "replay", SAMPLE, "--data-directory", directory, "--rate-hz", 0.01)
     with tfb.FrameConsumer(directory) as consumer:
         consumer.acquire_frame(60).abandon_frame()
         frame = consumer.acquire_frame(4)
-        check_known_issue(frame and frame.frame_id, expected=100, defective=None)
+        assert (frame and frame.frame_id) == 100
 
 
 @mark_known_issue("a sender does not remember which dropped frames had a piece of its own")

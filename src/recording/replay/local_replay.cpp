@@ -3,8 +3,6 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
-#include <thread>
-
 #include "base/mapped_file.h"
 #include "receiver/standalone_receiver.h"
 #include "receiver/worker_watchdog.h"
@@ -18,6 +16,7 @@ namespace {
 
 constexpr std::uint32_t kSlotCount = 6;
 constexpr std::uint32_t kMaxDeliveryCount = 3;
+constexpr Duration kPollPeriod = 100ms;
 
 // A replay overwrites the slots, so it must never use the directory of a node. It takes a node's
 // lock, and a node refuses a directory with replay.lock.
@@ -82,29 +81,39 @@ class LocalReplay : public StandaloneReceiver {
         store_(store),
         timeout_(timeout) {}
 
-  // Returns false after `timeout` in which the workers could have acted, and have not.
-  bool wait_until(const std::function<bool()>& is_done) {
-    TimePoint deadline = get_deadline_after(timeout_);
+  // Returns false after `timeout` in which the workers could have acted, and have not. Before
+  // `start_time` it only serves the workers: it does not return, and `timeout` does not elapse.
+  bool wait_until(const std::function<bool()>& is_done, TimePoint start_time = kLongAgo) {
+    TimePoint deadline = std::max(start_time, std::chrono::steady_clock::now()) + timeout_;
     while (true) {
       const std::vector<SlotEvent> events = store_.poll_events();
       for (const SlotEvent& event : events) event.apply_to(get_receiver());
       const WorkerStatus status = store_.get_worker_status();
       get_receiver().set_worker_status(status);
       advance_time(std::chrono::steady_clock::now());
+      if (const TimePoint now = std::chrono::steady_clock::now(); now < start_time) {
+        wait_for_workers(std::min(start_time - now, kPollPeriod));
+        continue;
+      }
       if (is_done()) return true;
       const std::size_t frame_count = kSlotCount - get_receiver().get_counters().free_slot_count;
       const bool withholds_frame =
           !status.is_absent && !status.has_open_offer && frame_count > status.held_slots.size();
       if (!events.empty() || withholds_frame) deadline = get_deadline_after(timeout_);
       if (std::chrono::steady_clock::now() >= deadline) return false;
-      pollfd request{.fd = store_.get_event_descriptor(), .events = POLLIN};
-      poll(&request, 1, /*timeout_ms=*/100);
+      wait_for_workers(kPollPeriod);
     }
   }
 
   LocalReplayResult result;
 
  private:
+  void wait_for_workers(Duration timeout) const {
+    pollfd request{.fd = store_.get_event_descriptor(), .events = POLLIN};
+    const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    ppoll(&request, 1, &limit, nullptr);
+  }
+
   void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
     const FrameView& frame = recording_.get_frame(frame_index);
     std::vector<PieceLocation> locations;
@@ -144,8 +153,7 @@ LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
   LocalReplay replay(recording, store, options.timeout);
   TimePoint due_time = std::chrono::steady_clock::now();
   for (std::uint64_t index = 0; index < options.frame_count; ++index) {
-    std::this_thread::sleep_until(due_time);
-    if (!replay.wait_until([&] { return replay.has_free_slot(); })) return replay.result;
+    if (!replay.wait_until([&] { return replay.has_free_slot(); }, due_time)) return replay.result;
     replay.add_frame(index, std::chrono::steady_clock::now());
     due_time = std::max(due_time + options.frame_period, std::chrono::steady_clock::now());
   }
