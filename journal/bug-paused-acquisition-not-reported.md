@@ -1,4 +1,4 @@
-# A worker that is paused inside `acquire_frame` is not reported as hung (open)
+# A worker that is paused inside `acquire_frame` is not reported as hung
 
 **Found by:** an independent tester, a model.
 
@@ -11,6 +11,12 @@ against BK6 and OP11. The same signal two writes later was reported. Release 0.2
 its lock. Each delivery to the other worker resets the offer time in `WorkerWatchdog`. By reading, a pause between the
 release flag and the unlock blocks the next frame of that slot in the same way.
 
-**Fix:** Not attempted. An offered slot that stays locked could count as held.
+**Fix:** An offered slot that a worker has locked counts as held, which covers both pauses. Such a lock can end without a
+delivery, so `WorkerWatchdog` now forgets the acquisition time of a slot that is no longer held. Otherwise it would report
+the next worker of that frame as hung at once.
 
-**Test:** `test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung` (expected failure).
+**Cost and limits:** One `fcntl` call for each open offer at each poll of the workers. The process id is `null` if the pause
+falls between the slot's lock and the process lock.
+
+**Tests:** `test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung`, `OfferedSlotCountsAsHeldWhileItIsLocked`,
+`LockThatEndsWithoutADeliveryAddsNothingToTheNextHoldDuration`.

@@ -8,6 +8,14 @@ namespace tfb {
 using std::chrono::duration_cast;
 using std::chrono::milliseconds;
 
+void WorkerWatchdog::set_status(WorkerStatus status) {
+  status_ = std::move(status);
+  // A worker's lock on an offered slot can end without a delivery.
+  std::erase_if(acquisition_times_, [&](const auto& entry) {
+    return std::ranges::count(status_.held_slots, entry.first, &HeldSlot::slot_index) == 0;
+  });
+}
+
 void WorkerWatchdog::record_delivery_end(SlotIndex slot_index, bool is_released) {
   std::erase_if(status_.held_slots,
                 [&](const HeldSlot& held) { return held.slot_index == slot_index; });

@@ -18,7 +18,7 @@ class WorkerWatchdog {
   explicit WorkerWatchdog(double capacity_hz) : capacity_hz_(capacity_hz) {}
 
   void set_capacity(double capacity_hz) { capacity_hz_ = capacity_hz; }
-  void set_status(WorkerStatus status) { status_ = std::move(status); }
+  void set_status(WorkerStatus status);
   void record_delivery_end(SlotIndex slot_index, bool is_released);
   // Returns true if WorkerReport::is_blocked has changed.
   bool advance_time(TimePoint now);

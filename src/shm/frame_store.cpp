@@ -210,7 +210,8 @@ class FrameStore::Implementation {
     bool has_waiting_frame = false;
     for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
       const SlotHeader& slot = get_slot(index);
-      if (slot.has_open_offer()) {
+      // A worker that is paused within an acquisition or a release keeps others from the offer.
+      if (slot.has_open_offer() && !is_locked_by_worker(index)) {
         status.has_open_offer = true;
       } else if (awaited_deliveries_[index]) {
         status.held_slots.push_back({index, find_worker_process(index)});

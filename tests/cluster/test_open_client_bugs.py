@@ -115,7 +115,6 @@ os._exit(0)
     assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
 
-@mark_known_issue("a locked slot without a raised delivery count counts as an open offer")
 def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
     operator_cluster, start_process, tmp_path
 ):
@@ -140,7 +139,7 @@ def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
             while frame := consumer.acquire_frame(0):
                 frame.release_frame()
     receivers = [worker["receiver"] for worker in workers]
-    check_known_issue(receivers, expected=RECEIVERS[:1], defective=[])
+    assert receivers == RECEIVERS[:1]
 
 
 def test_interrupted_recording_reader_continues():

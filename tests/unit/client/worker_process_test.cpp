@@ -1,10 +1,13 @@
 // What the receiver learns about the process that holds a slot.
+#include <fcntl.h>
 #include <gtest/gtest-spi.h>
 #include <sched.h>
+#include <sys/mman.h>
 
 #include <thread>
 
 #include "frame_fixture.h"
+#include "shm/frame_layout.h"
 
 namespace tfb {
 namespace {
@@ -47,6 +50,19 @@ TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerWhoseProcessHasClosedAnotherConsu
   const auto frame = consumer->acquire_frame(0s);
   { const FrameConsumer other_consumer(directory.get_path()); }
   EXPECT_EQ(store->get_worker_status().held_slots.at(0).process_id, getpid());
+}
+
+TEST_F(FrameBufferTest, OfferedSlotCountsAsHeldWhileItIsLocked) {
+  offer_frame(0, 10);
+  const MappedFile worker_file(directory.get_path() / kFrameBufferName, O_RDWR, PROT_READ);
+  ASSERT_TRUE(worker_file.try_lock(get_slot_lock_offset(0)));
+  EXPECT_THAT(store->get_worker_status().held_slots, testing::SizeIs(1));
+  EXPECT_FALSE(store->get_worker_status().has_open_offer);
+
+  worker_file.unlock(get_slot_lock_offset(0));
+  EXPECT_THAT(store->poll_events(), IsEmpty());
+  EXPECT_THAT(store->get_worker_status().held_slots, IsEmpty());
+  EXPECT_TRUE(store->get_worker_status().has_open_offer);
 }
 
 TEST_F(FrameBufferTest, StatusOmitsTheIdOfAnExitedWorkerWhoseChildKeepsItsFrame) {

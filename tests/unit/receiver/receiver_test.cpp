@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "protocol/messages.h"
+#include "receiver/worker_watchdog.h"
 
 namespace tfb {
 namespace {
@@ -560,6 +561,21 @@ TEST_F(ReceiverTest, CompletesTheFetchOfAFrameThatItAlreadyHas) {
     receiver_->advance_time(now_ += kReceiverHeartbeatPeriod);
     EXPECT_THAT(output_.report.slots, IsEmpty());
   }
+}
+
+TEST(WorkerWatchdogTest, LockThatEndsWithoutADeliveryAddsNothingToTheNextHoldDuration) {
+  WorkerWatchdog watchdog(/*capacity_hz=*/100);
+  const TimePoint unlock_time = TimePoint{} + watchdog.get_timeout();
+  watchdog.set_status({.held_slots = {HeldSlot{}}});
+  watchdog.advance_time(TimePoint{});
+  EXPECT_TRUE(watchdog.find_hung_worker(0, {}, unlock_time));
+
+  watchdog.set_status({.has_open_offer = true});
+  watchdog.advance_time(unlock_time);
+  EXPECT_FALSE(watchdog.is_held(0));
+  watchdog.set_status({.held_slots = {HeldSlot{}}});
+  watchdog.advance_time(unlock_time);
+  EXPECT_FALSE(watchdog.find_hung_worker(0, {}, unlock_time));
 }
 
 }  // namespace
