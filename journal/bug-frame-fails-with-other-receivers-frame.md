@@ -10,7 +10,8 @@ So it was in one run with four receivers, and in one with further frames, which 
 **Cause:** `LossObserver::record_loss` looks for the other frames of a process only in its own slots, so each receiver takes
 the loss for one without another cause.
 
-**Fix:** Not attempted. A consumer could record that its process holds frames of another buffer.
+**Fix:** Not attempted. A consumer could record that its process holds frames of another buffer. That needs a new field in the
+slot, and is not sufficient: the two receivers would also have to deliver their suspected frames at different times.
 
 **Test:** `test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver` (expected failure), with two replays as the
 receivers.

@@ -9,6 +9,8 @@ and was counted. The reported outcome is true of the frame. Release 0.2.0 does t
 **Cause:** `PieceTable::add_piece` takes the outcome from the history, and `report_outcome` turns only `saved` into
 `duplicate_piece`. Nothing tells a repeat from a first piece that is later than the drop.
 
-**Fix:** Not attempted. The sender would have to remember the dropped frames that had a piece or a skip.
+**Fix:** Not attempted. The sender would have to remember the dropped frames that had a piece or a skip. Across a
+restart that takes a new field of `sender.state`. `outcome.h` and the runbook say what `duplicate_piece` implies, and not that
+every repeat gets it. No data is lost.
 
 **Test:** `test_repeated_piece_of_a_dropped_frame_is_a_duplicate` (expected failure).
