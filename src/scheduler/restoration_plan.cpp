@@ -365,6 +365,7 @@ class RestorationPlanner {
   void replay_save(const FrameSaved& save) {
     const FrameKey key = save.key;
     if (is_original_receiver(save.receiver_id)) {
+      if (!state_.history.find_outcome(key)) replayed_saves_.insert(key);
       save_frame(save);
       restore_owner(key, save.receiver_id, replayed_position_);
     } else {
@@ -575,12 +576,18 @@ class RestorationPlanner {
   // For a saved frame that no receiver reports.
   bool is_released(FrameKey key, const FrameRecord& frame,
                    const JournalCheckpoint& checkpoint) const {
-    if (backup_sizes_.contains(key) || frame.copies.save_position > evidence_.kept_position) {
-      return false;
+    if (backup_sizes_.contains(key)) return false;
+    const bool is_list_complete =
+        has_version_3_fields(checkpoint) &&
+        checkpoint.unreleased_frames.size() < JournalCheckpoint::kMaxFrameCount;
+    if (replayed_saves_.contains(key)) {
+      // A checkpoint that lacks the save also lacks the frame in unreleased_frames.
+      return is_list_complete && checkpoint.outcomes.find_outcome(key) == Outcome::kSaved &&
+             !checkpoint.unreleased_frames.contains(key);
     }
+    if (frame.copies.save_position > evidence_.kept_position) return false;
     // After a recovery without this journal, its sender knows only one of two histories.
-    if (evidence_.forced_recovery_term != 0 && has_version_3_fields(checkpoint) &&
-        checkpoint.unreleased_frames.size() < JournalCheckpoint::kMaxFrameCount) {
+    if (evidence_.forced_recovery_term != 0 && is_list_complete) {
       return !checkpoint.unreleased_frames.contains(key);
     }
     const NodeKnowledge* owner = find_knowledge(*frame.receiver_id);
@@ -768,6 +775,7 @@ class RestorationPlanner {
   std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
+  std::set<FrameKey> replayed_saves_;  // The frames whose first save this plan has replayed.
   std::set<RunId> journal_run_ids_;
   std::set<std::pair<RunId, LogPosition>> journal_run_starts_;
   std::set<RunId> used_run_ids_;                  // Also of the decisions that do not apply.

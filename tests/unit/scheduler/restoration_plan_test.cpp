@@ -233,6 +233,45 @@ TEST(RestorationPlan, ACheckpointRestoresTheFrameOfAnAbsentReceiverWithRoomForIt
   EXPECT_EQ(frame.frame_bytes, 2 * get_aligned_size(8));
 }
 
+// The sender was stopped during the releases, and the frames' owner is absent.
+TEST(RestorationPlan, ACheckpointReleasesTheReplayedFramesThatItHasAsReleased) {
+  for (const bool is_forced : {true, false}) {
+    DivergedLog log;
+    if (!is_forced) log.evidence.forced_recovery_term = 0;
+    const FrameId slot_count = log.lost.receivers[0].profile.slot_count;
+    const auto save_frames = [&](FrameId first, FrameId end) {
+      for (FrameId frame_id = first; frame_id < end; ++frame_id) {
+        log.assign_frame(frame_id, 0);
+        log.save_frame(frame_id);
+      }
+    };
+    save_frames(0, slot_count);
+    const JournalSegment first_segment = log.journal;
+    for (FrameId frame_id = 1; frame_id < slot_count; ++frame_id) log.release_frame(frame_id, 0);
+    log.begin_journal_segment();
+    log.journal.checkpoint.unreleased_frames[{kRunId, 0}] = {ReceiverId{0}, 100};
+    save_frames(slot_count, 2 * slot_count - 1);
+    log.add_running_sender();
+    log.evidence.journals[0].segments = {first_segment, log.journal};
+    log.force_recovery();
+    EXPECT_EQ(log.kept.receivers[0].frames, log.lost.receivers[0].frames);
+    EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), slot_count - 1);
+  }
+}
+
+// The checkpoint is of another history, or precedes a batch that its journal could not hold.
+TEST(RestorationPlan, ACheckpointWithoutTheSaveReleasesNoReplayedFrame) {
+  DivergedLog log;
+  log.assign_frame(0, 0);
+  log.save_frame(0);
+  log.add_running_sender();
+  log.assign_frame(1, 0);
+  log.journal = {{log.lost.position, log.lost.run}};
+  log.add_running_sender();
+  log.force_recovery();
+  EXPECT_TRUE(log.kept.frames.contains({kRunId, 0}));
+}
+
 TEST(RestorationPlan, TheFrameOfAnUnknownOwnerWaitsForASlot) {
   DivergedLog log;
   log.commit_command(make_registration(kReceiverCount));
