@@ -46,8 +46,8 @@ class RestorationPlanner {
       owner_positions_[key] = frame.copies.slot_position;
     }
     skip_lost_positions();
-    read_receivers();
     read_journals();
+    read_receivers();
     read_unreleased_frames();
   }
 
@@ -122,25 +122,43 @@ class RestorationPlanner {
                            .position_offset = term != 0 ? evidence_.position_offset : 0});
   }
 
+  // The position of the journals' decision from which this plan starts the run, or 0 without one.
+  LogPosition find_replayed_start(RunId run_id) const {
+    const auto start = journal_run_starts_.upper_bound({run_id, evidence_.kept_position});
+    if (start == journal_run_starts_.end() || start->first != run_id) return 0;
+    const bool is_in_log = state_.run_catalog.has_started(run_id) &&
+                           std::ranges::count(state_.decision_loss.lost_run_ids, run_id) == 0;
+    const auto has_run = [&](const auto& entry) {
+      return entry.second->run.run_id == run_id ||
+             std::ranges::count(entry.second->earlier_runs, run_id, &RunInfo::run_id) > 0;
+    };
+    const bool is_in_checkpoint = std::any_of(checkpoints_.upper_bound(evidence_.kept_position),
+                                              checkpoints_.lower_bound(start->second), has_run);
+    return is_in_log || is_in_checkpoint ? 0 : start->second;
+  }
+
+  // True if the receiver's frame is of an earlier run than the one that has or gets its run id.
+  bool is_of_lost_run(FrameKey key, const NodeKnowledge& knowledge) const {
+    return state_.decision_loss.has_started_after(key.run_id, knowledge.position) ||
+           knowledge.position < find_replayed_start(key.run_id);
+  }
+
   void read_receivers() {
     for (const auto& [name, knowledge] : evidence_.receivers) {
       if (!state_.receiver_ids.contains(name)) {
         is_incomplete_ |= !knowledge.backups.empty();
         continue;
       }
-      const auto is_of_lost_run = [&, position = knowledge.position](FrameKey key) {
-        return state_.decision_loss.has_started_after(key.run_id, position);
-      };
       const ReceiverId receiver_id = state_.receiver_ids.at(name);
       free_slot_counts_[receiver_id] =
           state_.get_receiver(receiver_id).profile.slot_count - std::ssize(knowledge.frames);
       for (const KnownFrame& backup : knowledge.backups) {
-        if (!is_of_lost_run(backup.key)) backup_sizes_[backup.key] = backup.frame_bytes;
+        if (!is_of_lost_run(backup.key, knowledge)) backup_sizes_[backup.key] = backup.frame_bytes;
       }
       for (const KnownFrame& frame : knowledge.frames) {
         const LogPosition position = frame.has_open_attempt ? 0 : knowledge.position;
-        if (!frame.is_saved || is_of_lost_run(frame.key) ||
-            position < saved_frames_[frame.key].position)
+        if (!frame.is_saved || is_of_lost_run(frame.key, knowledge) ||
+            saved_frames_[frame.key].result || position < saved_frames_[frame.key].position)
           continue;
         saved_frames_[frame.key] = {receiver_id, frame.frame_bytes, position};
       }
@@ -250,7 +268,9 @@ class RestorationPlanner {
     }
     // A receiver whose name is lost, and which is present, delivers its frames by itself.
     for (const auto& [name, knowledge] : evidence_.receivers) {
-      for (const KnownFrame& frame : knowledge.frames) frames.erase(frame.key);
+      for (const KnownFrame& frame : knowledge.frames) {
+        if (!is_of_lost_run(frame.key, knowledge)) frames.erase(frame.key);
+      }
     }
     for (const auto& [key, frame] : frames) {
       payload_sizes_[key] = frame.payload_bytes;

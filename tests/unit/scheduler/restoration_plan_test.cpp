@@ -729,6 +729,24 @@ TEST(RestorationPlan, ALateFrameFromBeforeTheStartOfARestoredRunDoesNotEnterIt) 
       is_frame_of_other_run_restored(/*is_other_run_earlier=*/true, /*has_start_in_journal=*/true));
 }
 
+TEST(RestorationPlan, APresentReceiversFrameEntersARestoredRunOnlyIfItFollowsTheStart) {
+  for (const bool is_same_run : {false, true}) {
+    TimedLog log;
+    log.save_lost_frame(2, /*frame_id=*/1);
+    const LogPosition earlier_position = log.lost.position;
+    log.save_lost_frame(3);
+    NodeKnowledge& knowledge = log.evidence.receivers[log.lost.receivers[1].profile.name];
+    knowledge.position = is_same_run ? log.lost.position : earlier_position;
+    knowledge.frames.push_back({{kRunId + 1, 1}, true, 128});
+    knowledge.backups.push_back({{kRunId + 1, 2}, true, 128});
+    restore_lost_run(log, /*has_start_in_journal=*/true);
+    EXPECT_EQ(log.find_outcome(0, kRunId + 1), Outcome::kSaved);
+    for (const FrameId frame_id : {1, 2}) {
+      EXPECT_EQ(log.find_outcome(frame_id, kRunId + 1).has_value(), is_same_run) << frame_id;
+    }
+  }
+}
+
 // An expected failure: a checkpoint lacks its run's start position, and a higher position may be
 // from a later term of the restored history.
 TEST(RestorationPlan, KnownIssueLateFrameEntersARestoredRunWithTheSameId) {
