@@ -43,11 +43,12 @@ class Receiver::Implementation {
     if (is_superseded_ || next.position <= view_.position) return;
     // A later view has a lower incarnation only if a recovery has lost the registration.
     const bool was_registered = is_registered() && next.incarnation >= view_.incarnation;
+    const bool is_new_incarnation = next.incarnation != view_.incarnation;
     // The leader saves a frame only on a report that follows its completion.
-    const bool needs_report =
-        std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
-        next.incarnation != view_.incarnation || next.worker_fault != view_.worker_fault ||
-        next.loss_position != view_.loss_position || next.probe_position != view_.probe_position;
+    const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
+                              is_new_incarnation || next.worker_fault != view_.worker_fault ||
+                              next.loss_position != view_.loss_position ||
+                              next.probe_position != view_.probe_position;
     view_ = std::move(next);
     for (ListedFrame& frame : view_.frames) map_sender_ids(frame, options_.sender_names);
     for (ListedFrame& backup : view_.backups) map_sender_ids(backup, options_.sender_names);
@@ -64,7 +65,8 @@ class Receiver::Implementation {
       return table_.begin_handover();
     }
     journal_.record_view(view_, std::move(orphaned_frames));
-    if (!was_registered) output_.connect_to_senders(view_.receiver_id, view_.incarnation);
+    if (!was_registered || is_new_incarnation)
+      output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     const LogPosition test_position = view_.path_test.position;
     if (options_.can_test_paths &&
         std::exchange(begun_test_position_, test_position) != test_position) {

@@ -303,16 +303,19 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
   const bool is_direct = connection.has_value();
   if (!has_valid_ids(report)) return false;
   Leader* const leader = update_term() ? &term_->get_leader() : nullptr;
+  const auto get_latest_state = [&]() -> const ClusterState& {
+    return leader != nullptr ? leader->get_state() : get_state();
+  };
   std::visit(Overloaded{
                  [&](const ReceiverReport& receiver_report) {
-                   if (farm_.record_report(receiver_report, is_direct, now_) && leader != nullptr) {
+                   if (farm_.record_report(receiver_report, is_direct, now_, &get_latest_state()) &&
+                       leader != nullptr) {
                      leader->handle_receiver_change(receiver_report.receiver_id, now_);
                    }
                  },
                  [&](const SenderStatus& status) {
                    const std::size_t index = to_integer(status.sender_id);
-                   const ClusterState& state =
-                       leader != nullptr ? leader->get_state() : get_state();
+                   const ClusterState& state = get_latest_state();
                    if (index >= state.senders.size() ||
                        state.senders[index].incarnation != status.incarnation) {
                      return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "base/transport_tuning.h"
@@ -22,14 +23,22 @@ const Health& get_or_default(const std::vector<Health>& nodes, Id id) {
   return to_integer(id) < nodes.size() ? nodes[to_integer(id)] : unheard;
 }
 
+// True if the log has passed the position of the report's registration without having it.
+bool is_registration_lost(const ClusterState* state, const ReceiverReport& report) {
+  return state != nullptr && to_integer(report.receiver_id) < state->receivers.size() &&
+         report.incarnation > state->get_receiver(report.receiver_id).incarnation &&
+         to_integer(report.incarnation) <= state->position;
+}
+
 }  // namespace
 
-bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, TimePoint now) {
+bool FarmMonitor::record_report(const ReceiverReport& report, bool is_direct, TimePoint now,
+                                const ClusterState* state) {
   ReceiverHealth& health = get_or_add(receivers_, report.receiver_id);
   const ReceiverReport& previous = health.report;
   if (is_direct) health.direct_report_time = now;
-  if (std::pair(report.incarnation, report.sequence) <=
-      std::pair(previous.incarnation, previous.sequence)) {
+  if (std::tuple(!is_registration_lost(state, report), report.incarnation, report.sequence) <=
+      std::tuple(!is_registration_lost(state, previous), previous.incarnation, previous.sequence)) {
     return false;
   }
   if (report.incarnation != previous.incarnation) {

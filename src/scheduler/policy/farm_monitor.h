@@ -57,8 +57,10 @@ class FarmMonitor {
  public:
   explicit FarmMonitor(const Timing& timing) : timing_(timing) {}
 
-  // Returns false for a report that is not newer than the stored one.
-  bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now);
+  // Returns false for a report that is not newer than the stored one. With `state`, a report of an
+  // incarnation whose registration is lost is older than any other.
+  bool record_report(const ReceiverReport& report, bool is_direct, TimePoint now,
+                     const ClusterState* state = nullptr);
   // Returns false for a status that a later one has overtaken.
   bool record_status(const SenderStatus& status, TimePoint now);
   void record_receiver_disconnect(ReceiverId receiver_id);

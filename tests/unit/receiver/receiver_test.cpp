@@ -27,7 +27,9 @@ struct RecordedOutput : ReceiverOutput {
       report = std::get<ReceiverReport>(node_report);
     }
   }
-  void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation /*incarnation*/) override {}
+  void connect_to_senders(ReceiverId /*receiver_id*/, Incarnation incarnation) override {
+    connected_incarnations.push_back(incarnation);
+  }
   void test_paths(const std::vector<SenderId>& senders) override { path_tests.push_back(senders); }
   void begin_assembly(const Assembly& assembly) override { assemblies.push_back(assembly.attempt); }
   void set_log_position(LogPosition /*position*/) override {}
@@ -50,6 +52,7 @@ struct RecordedOutput : ReceiverOutput {
   AssemblyProgress progress;
   ReceiverReport report;
   HandoverReport handover_report;
+  std::vector<Incarnation> connected_incarnations;
   std::vector<AttemptId> assemblies;
   std::vector<AttemptId> redials;
   std::vector<std::vector<SenderId>> path_tests;
@@ -135,6 +138,16 @@ class ReceiverTest : public testing::Test {
   RecordedOutput output_;
   std::optional<Receiver> receiver_;
 };
+
+TEST_F(ReceiverTest, DataConnectionsFollowEachRestoredIncarnationOfTheProcess) {
+  start_receiver();
+  for (const LogPosition registration_position : {5, 5, 2, 5}) {
+    view_.incarnation = Incarnation{registration_position};
+    receive_view(0, {});
+  }
+  EXPECT_THAT(output_.connected_incarnations,
+              ElementsAre(Incarnation{5}, Incarnation{2}, Incarnation{5}));
+}
 
 TEST_F(ReceiverTest, TestsThePathsOfItsGroupOnceAndThenReportsThat) {
   receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount, .capacity_hz = 1},
