@@ -20,9 +20,12 @@ struct PublishedPiece {
   bool is_recovered = false;
   bool is_corrupt = false;           // Its payload is unusable, and `kind` is kSkipped.
   bool is_checksum_missing = false;  // The buffer has no record of a complete read.
-  std::uint64_t offset_bytes = 0;    // Of its first segment in the region.
+  std::uint64_t offset_bytes = 0;    // Of its first segment that is not shared.
   bool is_loan = false;              // The client library has chosen that offset.
   bool is_first_of_producer = false;
+  // Of segments at the same offset as in the previous piece, such as a constant header. It is 0 if
+  // that applies to all segments.
+  std::uint64_t shared_bytes = 0;
 };
 
 enum class StoredSlotState : std::uint8_t {

@@ -6,6 +6,7 @@
 
 #include "protocol/backup_timing.h"
 #include "protocol/buffer_content.h"
+#include "sender/readout_layout.h"
 
 namespace tfb {
 
@@ -19,7 +20,10 @@ class RingMonitor {
   // Call in the order of publication, which is that of the handles.
   void add_piece(const PublishedPiece& piece) {
     record_publication(piece);
+    if (piece.is_first_of_producer) blocks_ = {};
     if (piece.size_bytes == 0) return;
+    blocks_.add_offset(piece.offset_bytes);
+    count_previous_pieces(piece);
     // A readout may leave gaps, or fill several rings at once.
     const bool is_ahead = piece.offset_bytes > offset_bytes_;
     position_.passed_bytes +=
@@ -30,7 +34,9 @@ class RingMonitor {
     lap_.longest_interval = std::max(lap_.longest_interval, std::exchange(interval_, Duration{}));
     is_restarted_ = false;
     offset_bytes_ = piece.offset_bytes;
-    size_bytes_ = piece.size_bytes;
+    size_bytes_ = piece.size_bytes - piece.shared_bytes;
+    frame_id_ = piece.key.frame_id;
+    round_robin_.add_piece(piece.handle, offset_bytes_, size_bytes_, blocks_);
     held_pieces_.emplace_hint(held_pieces_.end(), piece.handle, position_);
     const std::uint64_t oldest_bytes = held_pieces_.begin()->second.passed_bytes;
     const bool skips_free_space = !piece.is_loan && oldest_bytes > lap_.start_bytes &&
@@ -49,17 +55,24 @@ class RingMonitor {
   // A readout that has wrapped twice since then does not need the space of that piece.
   bool is_nearly_full() const {
     if (held_pieces_.empty()) return false;
-    const Position& oldest = held_pieces_.begin()->second;
-    const std::uint64_t ring_bytes = get_lap_bytes() < ring_bytes_ ? ring_bytes_ : region_bytes_;
-    return position_.wrap_count - oldest.wrap_count <= 1 &&
-           position_.passed_bytes + size_bytes_ - oldest.passed_bytes >= ring_bytes / 4 * 3;
+    const auto& [handle, oldest] = *held_pieces_.begin();
+    const bool is_single_ring = position_.wrap_count - oldest.wrap_count <= 1;
+    const std::uint64_t ring_bytes =
+        is_single_ring && get_lap_bytes() < ring_bytes_ ? ring_bytes_ : region_bytes_;
+    return (is_single_ring || round_robin_.is_within_one_lap(handle)) &&
+           get_filled_bytes(oldest) + size_bytes_ >= ring_bytes / 4 * 3;
   }
 
  private:
   // Of the start of a piece.
   struct Position {
-    std::uint64_t passed_bytes = 0;
+    std::uint64_t passed_bytes = 0;  // Includes every forward jump.
     std::uint64_t wrap_count = 0;
+    // Totals of the earlier pieces.
+    std::uint64_t piece_count = 0;
+    std::uint64_t payload_bytes = 0;
+    std::uint64_t padded_bytes = 0;
+    std::uint64_t block_bytes = 0;  // The estimate at that time.
   };
   // The pieces since the latest wrap.
   struct Lap {
@@ -72,6 +85,33 @@ class RingMonitor {
   };
 
   std::uint64_t get_lap_bytes() const { return position_.passed_bytes - lap_.start_bytes; }
+
+  // From `start` to the start of the latest piece. Padding counts, but a jump does not.
+  std::uint64_t get_filled_bytes(const Position& start) const {
+    const std::uint64_t filled_bytes =
+        start.block_bytes == position_.block_bytes
+            ? position_.padded_bytes - start.padded_bytes
+            : std::max(position_.payload_bytes - start.payload_bytes,
+                       (position_.piece_count - start.piece_count) * position_.block_bytes);
+    return std::min(filled_bytes, position_.passed_bytes - start.passed_bytes);
+  }
+
+  // The frames between the latest piece and `piece` were skipped, or released before a restart of
+  // the sender. They count if the distance is exactly that of one equal piece per frame.
+  void count_previous_pieces(const PublishedPiece& piece) {
+    const std::uint64_t padded_bytes = blocks_.get_padded_bytes(size_bytes_);
+    if (padded_bytes == 0) return;
+    const std::uint64_t frame_count = piece.key.frame_id - frame_id_;
+    const std::uint64_t distance_bytes = piece.offset_bytes - offset_bytes_;
+    const bool has_piece_per_frame = piece.offset_bytes > offset_bytes_ &&
+                                     distance_bytes % padded_bytes == 0 &&
+                                     distance_bytes / padded_bytes == frame_count;
+    const std::uint64_t piece_count = has_piece_per_frame ? frame_count : 1;
+    position_.piece_count += piece_count;
+    position_.payload_bytes += piece_count * size_bytes_;
+    position_.padded_bytes += piece_count * padded_bytes;
+    position_.block_bytes = blocks_.get_block_bytes();
+  }
 
   void record_publication(const PublishedPiece& piece) {
     interval_ = std::max(interval_, piece.publish_time - publish_time_);
@@ -99,6 +139,8 @@ class RingMonitor {
   std::uint64_t region_bytes_;
   std::uint64_t ring_bytes_;
   Lap lap_;
+  BlockSizeEstimator blocks_;
+  RoundRobinDetector round_robin_;
   std::optional<RunId> run_id_;
   // Of the latest publication, with or without a payload.
   FrameKey key_;
@@ -109,6 +151,7 @@ class RingMonitor {
   bool is_restarted_ = false;
   // Of the latest piece.
   Position position_;
+  FrameId frame_id_ = 0;
   std::uint64_t offset_bytes_ = 0;
   std::uint64_t size_bytes_ = 0;
   std::map<PieceHandle, Position> held_pieces_;

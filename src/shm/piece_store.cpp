@@ -317,13 +317,27 @@ class PieceStore::Implementation {
     published.is_first_of_producer = sequence == layout_.producer->first_sequence.load();
     published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
-    if (!piece.segments.empty()) {
-      published.offset_bytes = ByteView(piece.segments[0]).data() - layout_.region.data();
-    }
+    if (!piece.segments.empty()) locate_payload(piece.segments, published);
     held_segment_count_ += piece.segments.size();
     piece.key = published.key;
     write_record(index, published.publish_time);
     return published;
+  }
+
+  // Sets `offset_bytes` and `shared_bytes` of `published`.
+  void locate_payload(const Piece::Segments& segments, PublishedPiece& published) {
+    std::uint64_t unshared_bytes = 0;
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      const ByteView segment = segments[index];
+      if (index < previous_segments_.size() && segment.data() == previous_segments_[index].data()) {
+        continue;
+      }
+      if (unshared_bytes == 0) payload_offset_bytes_ = segment.data() - layout_.region.data();
+      unshared_bytes += segment.size();
+    }
+    published.offset_bytes = payload_offset_bytes_;
+    published.shared_bytes = unshared_bytes == 0 ? 0 : published.size_bytes - unshared_bytes;
+    previous_segments_ = segments;
   }
 
   // The run id is 0 if neither the record nor the descriptor has an intact id.
@@ -410,6 +424,9 @@ class PieceStore::Implementation {
   std::uint64_t event_count_;
   std::uint64_t serial_number_ = 0;
   std::uint64_t held_segment_count_ = 0;
+  // Of the latest piece with a payload.
+  Piece::Segments previous_segments_;
+  std::uint64_t payload_offset_bytes_ = 0;
   bool has_unsignalled_events_ = false;
 };
 

@@ -4,7 +4,6 @@ import time
 
 from cluster_harness import wait_until
 from test_backups import RECEIVERS
-from test_known_issues import check_known_issue, mark_known_issue
 from test_one_receiver_host import OneHostCluster
 
 import tfb
@@ -37,16 +36,21 @@ def is_delayed_frame_released(cluster, segment_lists):
     return cluster.get_wait()["are_pieces_released"]
 
 
-@mark_known_issue("a sender counts a jump to a higher offset as filled space")
 def test_one_piece_at_a_high_offset_releases_no_delayed_frame(run_with_saved_frame):
     cluster = run_with_saved_frame(SegmentCluster)
     is_released = is_delayed_frame_released(cluster, [[(1_600_000, 64)]])
-    check_known_issue(is_released, expected=False, defective=True)
+    assert not is_released
 
 
-@mark_known_issue("a sender takes each repeated offset of a first segment for a wrap")
 def test_nearly_full_ring_with_a_header_segment_releases_a_delayed_frame(run_with_saved_frame):
     cluster = run_with_saved_frame(SegmentCluster)
     segment_lists = [[HEADER_SEGMENT, (128 + index * 200_000, 200_000)] for index in range(9)]
     is_released = is_delayed_frame_released(cluster, segment_lists)
-    check_known_issue(is_released, expected=True, defective=False)
+    assert is_released
+
+
+def test_shared_segments_do_not_fill_a_ring(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    trailer_segment = (1_000_000, 200_000)
+    segment_lists = [[(128 + index * 64, 64), trailer_segment] for index in range(9)]
+    assert not is_delayed_frame_released(cluster, segment_lists)

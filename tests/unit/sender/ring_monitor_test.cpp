@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 namespace tfb {
 namespace {
 
@@ -40,6 +42,83 @@ TEST(RingMonitor, IgnoresAReadoutThatReusesFreedSpace) {
   EXPECT_EQ(count_pieces_until_warning(
                 10, [](std::uint64_t index) { return index == 0 ? 0 : 10 + index % 3 * 10; }),
             0);
+}
+
+TEST(RingMonitor, CountsNoJumpAsFilledSpace) {
+  for (const std::uint64_t jump_index : {1, 2, 20}) {
+    const auto get_offset = [&](std::uint64_t index) {
+      return index < jump_index ? 10 * index : 800 + (index - jump_index) % 10 * 10;
+    };
+    EXPECT_EQ(count_pieces_until_warning(10, get_offset), 0);
+  }
+}
+
+TEST(RingMonitor, IgnoresAShuffledFreeList) {
+  std::vector<std::uint64_t> blocks(100);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::ranges::shuffle(blocks, std::mt19937(seed));
+    const auto get_offset = [&](std::uint64_t index) {
+      return 10 * blocks[index == 0 ? 99 : index % 99];
+    };
+    ASSERT_EQ(count_pieces_until_warning(10, get_offset), 0) << "seed " << seed;
+  }
+}
+
+TEST(RingMonitor, WarnsAtThreeQuartersOfRoundRobinRings) {
+  for (const std::uint64_t ring_count : {2, 3}) {
+    for (const std::uint64_t first_index : {0, 48, 95}) {
+      const auto get_offset = [&](std::uint64_t index) {
+        index = (first_index + index) % 96;
+        return index % ring_count * (960 / ring_count) + index / ring_count * 10;
+      };
+      EXPECT_EQ(count_pieces_until_warning(10, get_offset), 75);
+      EXPECT_EQ(count_pieces_until_warning(1, get_offset), 76);
+    }
+  }
+}
+
+// An expected failure: the sender's first piece is in the upper ring, so the lower one seems to
+// wrap twice.
+TEST(RingMonitor, KnownIssueIncompleteFirstRoundCountsAsAWrap) {
+  const std::uint64_t piece_count = count_pieces_until_warning(
+      10, [](std::uint64_t index) { return (index + 51) % 2 * 500 + (index + 51) % 100 / 2 * 10; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 75), "piece_count");
+}
+
+TEST(RingMonitor, TakesNoReusedSpaceForRoundRobinRings) {
+  const auto get_pool_offset = [](std::uint64_t index) {
+    return index % 2 == 0 ? index / 2 % 50 * 10 : 500;
+  };
+  EXPECT_EQ(count_pieces_until_warning(10, get_pool_offset), 0);
+  const auto get_shifting_offset = [](std::uint64_t index) {
+    return (index / 5 % 50 + index % 5) * 10;
+  };
+  EXPECT_EQ(count_pieces_until_warning(10, get_shifting_offset), 0);
+}
+
+// A restarted sender reads only frame 0 and frame 80, which is at `offset_bytes`.
+bool is_nearly_full_after_restart(std::uint64_t offset_bytes) {
+  RingMonitor ring(1000);
+  ring.add_piece({.handle = PieceHandle{1}, .key = {1, 0}, .size_bytes = 10});
+  ring.add_piece(
+      {.handle = PieceHandle{2}, .key = {1, 80}, .size_bytes = 10, .offset_bytes = offset_bytes});
+  return ring.is_nearly_full();
+}
+
+TEST(RingMonitor, CountsUnseenPiecesOfEqualSize) { EXPECT_TRUE(is_nearly_full_after_restart(800)); }
+
+// An expected failure: an allocator with a second pool publishes the same.
+TEST(RingMonitor, KnownIssueUnseenPiecesOfUnequalSizeDoNotCount) {
+  const bool is_full = is_nearly_full_after_restart(815);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_full), "is_full");
+}
+
+// An expected failure: until a pool uses a second offset, a ring of four slots publishes the same.
+TEST(RingMonitor, KnownIssueEquidistantPoolsAreTakenForSlots) {
+  const std::uint64_t piece_count = count_pieces_until_warning(
+      10, [](std::uint64_t index) { return 250 * std::min<std::uint64_t>(index, 3); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 0), "piece_count");
 }
 
 // Pieces of 10 bytes in a region of 100,000. Each but the one at `held_index` is released when
