@@ -27,6 +27,7 @@ void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_na
   node.receiver_name = std::move(receiver_name);
   node.knowledge = std::move(knowledge);
   node.has_frames = true;
+  node.subscription_index = subscription_count_++;
 }
 
 void DecisionRestorer::record_position(ConnectionId connection, LogPosition position) {
@@ -109,7 +110,11 @@ std::vector<RecordLostRun> DecisionRestorer::list_subscribers_lost_runs() const 
     std::erase_if(knowledge.frames, [&](const KnownFrame& frame) {
       return state_.history.find_outcome(frame.key) == Outcome::kSaved;
     });
-    std::ranges::copy(list_lost_runs(knowledge, state_), std::back_inserter(commands));
+    const bool is_handled = node.subscription_index < handled_subscription_count_;
+    for (const RecordLostRun& command : list_lost_runs(knowledge, state_)) {
+      if (is_handled && state_.run_catalog.has_started(command.run_id)) continue;
+      commands.push_back(command);
+    }
   }
   return commands;
 }

@@ -31,6 +31,9 @@ class DecisionRestorer {
   void advance_time(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
   // Repeats list_lost_runs for each subscribed receiver, without the frames that the log has.
   std::vector<RecordLostRun> list_subscribers_lost_runs() const;
+  // Call while a leader works. It handles the subscriptions so far, so in later terms they only
+  // reserve run ids: raising an end then would change a final report.
+  void mark_subscriptions_handled() { handled_subscription_count_ = subscription_count_; }
 
  private:
   struct Node {
@@ -38,6 +41,7 @@ class DecisionRestorer {
     NodeKnowledge knowledge;
     bool has_frames = true;  // knowledge.frames is of knowledge.position.
     bool is_journal_requested = false;
+    std::uint64_t subscription_index = 0;
   };
 
   void begin_collection(bool is_forced, TimePoint now);
@@ -52,6 +56,8 @@ class DecisionRestorer {
   const ReplicaOptions& options_;
   ReplicaOutput& output_;
   std::map<ConnectionId, Node> nodes_;
+  std::uint64_t subscription_count_ = 0;
+  std::uint64_t handled_subscription_count_ = 0;
   bool is_check_due_ = false;
   std::uint64_t leader_term_ = 0;  // 0 unless this replica leads.
 

@@ -355,6 +355,7 @@ void Replica::serve_nodes() {
       has_current_state() && get_leader_index() && (update_term() || link_.is_working(now_));
   farm_.record_service(was_serving && is_serving_, now_);
   if (!is_serving_) return;
+  restorer_.mark_subscriptions_handled();
   if (!get_state().run.is_active()) survey_.end_survey();  // No backlog awaits the farm.
   if (!was_serving) {
     committed_.get_stream().expedite_batches();

@@ -211,6 +211,7 @@ class LostSubscriptionTest : public OrphanedBackupsTest {
     for (const RecordLostRun& command : restorer_.list_subscribers_lost_runs()) {
       apply_command(state_, command, effects);
     }
+    restorer_.mark_subscriptions_handled();  // As in Replica::serve_nodes.
   }
 
   ReplicaOptions options_;
@@ -218,19 +219,35 @@ class LostSubscriptionTest : public OrphanedBackupsTest {
   DecisionRestorer restorer_{state_, options_, output_};
 };
 
-// An expected failure: the subscription has no effect on the active run, and each term repeats it.
-TEST_F(LostSubscriptionTest, KnownIssueElectionChangesTheEndOfAStoppedRun) {
+TEST_F(LostSubscriptionTest, SubscriptionWithoutALeaderRaisesTheEndInTheNextTerm) {
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  stop_run(0);
+  begin_term();
+  subscribe_receiver({kRunId, 8});
+  begin_term();
+  EXPECT_EQ(state_.run.end_frame_id, 9);
+}
+
+TEST_F(LostSubscriptionTest, FollowerReservesALostRunIdThatTheLeaderHasMissed) {
+  subscribe_receiver({kRunId + 1, 8});
+  restorer_.mark_subscriptions_handled();
+  begin_term();
+  EXPECT_EQ(state_.run_catalog.find_unused_run_id(kRunId), kRunId + 2);
+}
+
+// The subscription has no effect on the active run.
+TEST_F(LostSubscriptionTest, ElectionKeepsTheEndOfAStoppedRun) {
   apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
   subscribe_receiver({kRunId, 8});
   begin_term();
   stop_run(0);
   const auto final_end_frame_id = state_.run.end_frame_id;
   begin_term();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, final_end_frame_id), "end_frame_id");
+  EXPECT_EQ(state_.run.end_frame_id, final_end_frame_id);
 }
 
-// An expected failure: only the bounded outcome history shows that the stray is recorded.
-TEST_F(LostSubscriptionTest, KnownIssueElectionRaisesAnEndToAForgottenStray) {
+// Only the bounded outcome history shows that the stray is recorded.
+TEST_F(LostSubscriptionTest, ElectionRaisesNoEndToAForgottenStray) {
   constexpr FrameKey kStrayKey{kRunId, 1'000'000};
   constexpr FrameId kEndFrameId = 40;
   save_frame(kStrayKey);
@@ -246,7 +263,7 @@ TEST_F(LostSubscriptionTest, KnownIssueElectionRaisesAnEndToAForgottenStray) {
     state_.history.record_outcome(kRunId + 1, {frame_id, frame_id}, outcome);
   }
   begin_term();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, kEndFrameId), "end_frame_id");
+  EXPECT_EQ(state_.run.end_frame_id, kEndFrameId);
 }
 
 TEST(CopyToken, ReplicasCountReleasesFromTheFirstTermAfterAnUpgrade) {
