@@ -1,6 +1,6 @@
 # A new leader discards a full status, and its frames are dropped
 
-**Open.** Found by the simulator (seed 14,071,899) after the source was frozen. Commit `946a6dc` fails in the same way.
+Found by the simulator (seed 14,071,899) after the source was frozen. Commit `946a6dc` fails in the same way.
 
 **Symptom.** The leader is terminated and hands over to a follower. Six frames that both senders have published are never
 assigned. After 1.7 s the first are dropped as `missing_piece`, which ends the simulation.
@@ -11,7 +11,11 @@ working. A temporary print confirmed both. It sends a batch with the new term. T
 (sequence 1260), which `Replica::receive_report` discards, because there is no `Leader` yet. Afterwards neither the term,
 the replica nor `report_gap_count` changes, so the sender does not repeat those pieces in time.
 
-**Possible fix, not tried.** A replica that is itself the leader serves only if `update_term()` is true.
+`LeaderLink::advance_time` forgot its last receipt only if the leader differed from that of the previous call. A replica that
+accepted a leader's receipt and lost that leader between two calls had none in both, and kept the receipt.
 
-**Test.** `test_pieces_reported_during_a_leader_handover_are_saved` is expected to fail. It replays the seed, so a change of
-the simulation can make it pass without a fix.
+**Fix.** A link without a leader forgets its receipt in every call, so the successor serves only once it has its `LeaderTerm`.
+A second condition in `serve_nodes`, the first idea, would have left the link's wrong state in place.
+
+**Tests.** `LeaderLinkTest.DoesNotWorkWithoutALeader` and `simulation_status_during_leader_handover`, which replays the seed. Both
+fail without the fix. The latter replaces the expected failure `test_pieces_reported_during_a_leader_handover_are_saved`.

@@ -43,6 +43,7 @@ foreach(seed 1413 7215 13475 22473 8411015)
   add_test(NAME simulation_boundary_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
+add_test(NAME simulation_status_during_leader_handover COMMAND tfb-simulate --seed 14071899)
 if(NOT TFB_SANITIZERS)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)

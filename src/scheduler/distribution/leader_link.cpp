@@ -33,7 +33,7 @@ ForwardReceipt LeaderLink::create_receipt(ReplicaIndex follower, std::uint64_t s
 }
 
 void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now) {
-  if (std::exchange(leader_, leader) != leader) {
+  if (std::exchange(leader_, leader) != leader || !leader) {
     request_time_ = receipt_time_ = kLongAgo;
     requests_.clear();
   }

@@ -48,5 +48,13 @@ TEST_F(LeaderLinkTest, ForwardsAReceiverReportAtItsDeadline) {
   EXPECT_EQ(count_forwarded_reports(link_.get_next_deadline()), 1);
 }
 
+// A handover can begin and end a replica's time as a follower between two calls of advance_time.
+TEST_F(LeaderLinkTest, DoesNotWorkWithoutALeader) {
+  link_.advance_time(std::nullopt, kStartTime + 1ms);
+  link_.receive_receipt({}, 0, kStartTime + 2ms);
+  link_.advance_time(std::nullopt, kStartTime + 2ms);
+  EXPECT_FALSE(link_.is_working(kStartTime + 2ms));
+}
+
 }  // namespace
 }  // namespace tfb
