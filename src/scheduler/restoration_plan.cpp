@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "protocol/listed_runs.h"
 #include "scheduler/state/restored_size.h"
 
 namespace tfb {
@@ -178,6 +179,10 @@ class RestorationPlanner {
         if (!segment.checkpoint.run.is_active()) {
           idle_position_ = std::max(idle_position_, segment.checkpoint.position);
         }
+        if (ListedRuns runs = read_listed_runs(segment);
+            runs.sender_names == evidence_.sender_list.names) {
+          present_list_run_ids_.merge(runs.run_ids);
+        }
         std::set<RunId> started_run_ids{segment.checkpoint.run.run_id};
         Decoder decoder(segment.decisions, segment.checkpoint.format_version);
         for (Decisions decisions; decoder.read_value(decisions);) {
@@ -269,7 +274,8 @@ class RestorationPlanner {
     // A receiver whose name is lost, and which is present, delivers its frames by itself.
     for (const auto& [name, knowledge] : evidence_.receivers) {
       for (const KnownFrame& frame : knowledge.frames) {
-        if (!is_of_lost_run(frame.key, knowledge)) frames.erase(frame.key);
+        const bool is_being_fetched = frame.is_saved && frame.has_open_attempt;
+        if (!is_being_fetched && !is_of_lost_run(frame.key, knowledge)) frames.erase(frame.key);
       }
     }
     for (const auto& [key, frame] : frames) {
@@ -295,6 +301,15 @@ class RestorationPlanner {
   std::uint64_t estimate_frame_bytes(FrameKey key, std::uint64_t payload_bytes) const {
     if (assigned_sizes_.contains(key)) return assigned_sizes_.at(key);
     return cap_restored_size(state_, get_max_frame_bytes(payload_bytes), payload_bytes);
+  }
+
+  // The frame did fit a slot of its owner, which the bound of its padding may exceed.
+  std::uint64_t estimate_saved_bytes(const FrameSaved& save) const {
+    const std::uint64_t frame_bytes = estimate_frame_bytes(save.key, save.payload_bytes);
+    const std::uint64_t slot_bytes = state_.get_receiver(save.receiver_id).profile.slot_bytes;
+    const bool may_fit =
+        !assigned_sizes_.contains(save.key) && get_aligned_size(save.payload_bytes) <= slot_bytes;
+    return may_fit ? std::min(frame_bytes, slot_bytes) : frame_bytes;
   }
 
   // The lost log may have given a later id to another name.
@@ -386,12 +401,15 @@ class RestorationPlanner {
     const FrameKey key = save.key;
     if (is_original_receiver(save.receiver_id)) {
       if (!state_.history.find_outcome(key)) replayed_saves_.insert(key);
-      save_frame(save);
+      save_on_owner(save, estimate_saved_bytes(save));
       restore_owner(key, save.receiver_id, replayed_position_);
     } else {
       is_incomplete_ |= save.is_copy;
     }
     if (state_.history.find_outcome(key)) return;
+    // A rule has refused the save, and the senders may have the last copy.
+    if (payload_sizes_.contains(key) && !saved_frames_.contains(key))
+      backup_sizes_.try_emplace(key, estimate_frame_bytes(key, save.payload_bytes));
     settle_frames({key.run_id, {key.frame_id, key.frame_id}}, Outcome::kSaved);
   }
 
@@ -644,13 +662,14 @@ class RestorationPlanner {
     if (!frame.result && needs_new_owner(key, frame.receiver_id)) {
       restore_from_backup(key, backup_sizes_.at(key));
     }
+    const FrameSaved save{
+        .key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes};
     const std::uint64_t frame_bytes =
-        frame.is_size_aligned ? frame.size_bytes : estimate_frame_bytes(key, frame.size_bytes);
-    save_frame({.key = key, .receiver_id = frame.receiver_id, .payload_bytes = frame.size_bytes},
-               std::min(frame_bytes, state_.get_receiver(frame.receiver_id).profile.slot_bytes));
+        frame.is_size_aligned ? frame.size_bytes : estimate_saved_bytes(save);
+    save_on_owner(save, frame_bytes);
     if (frame.result) {
       release_frame(key, *frame.result);
-    } else if (find_knowledge(frame.receiver_id) == nullptr) {
+    } else if (find_knowledge(frame.receiver_id) == nullptr || payload_sizes_.contains(key)) {
       restore_from_backup(key, frame_bytes);  // No receiver is known to deliver it by itself.
     }
     // This applies only if a rule has refused the save.
@@ -673,8 +692,20 @@ class RestorationPlanner {
                               revocation.missing_senders});
   }
 
+  // The log may lack an increase of the owner's slot_bytes, without which AssignFrame is refused.
+  void save_on_owner(const FrameSaved& save, std::uint64_t frame_bytes) {
+    save_frame(save, frame_bytes);
+    const ReceiverRecord& owner = state_.get_receiver(save.receiver_id);
+    if (state_.history.find_outcome(save.key) || owner.is_retired ||
+        owner.frames.size() >= owner.profile.slot_count) {
+      return;
+    }
+    add_command(RestoreFrame{save.key, frame_bytes, save.payload_bytes});
+    add_command(RestoreOwner{save.key, save.receiver_id});
+  }
+
   // `frame_bytes` applies if the assignment is unknown too.
-  void save_frame(const FrameSaved& save, std::uint64_t frame_bytes = 0) {
+  void save_frame(const FrameSaved& save, std::uint64_t frame_bytes) {
     if (state_.history.find_outcome(save.key)) return;
     const FrameRecord* frame = state_.find_frame(save.key);
     if (frame == nullptr || frame->receiver_id != save.receiver_id) {
@@ -728,7 +759,8 @@ class RestorationPlanner {
     journal_run_ids_.insert(run.run_id);
     const bool uses_present_list =
         has_senders(run, evidence_.sender_list.names.size()) &&
-        (replayed_position_ > idle_position_ || !has_senders(run, state_.senders.size()));
+        (present_list_run_ids_.contains(run.run_id) || replayed_position_ > idle_position_ ||
+         !has_senders(run, state_.senders.size()));
     if (state_.run_catalog.has_started(run.run_id) ||
         !(uses_present_list || has_senders(run, state_.senders.size())) ||
         (state_.run.is_active() && !may_end_active_run())) {
@@ -788,6 +820,7 @@ class RestorationPlanner {
   // Of the latest checkpoint between runs. A change of the sender list, which restarts the
   // senders, leaves one.
   LogPosition idle_position_ = 0;
+  std::set<RunId> present_list_run_ids_;  // They started with evidence_.sender_list.
   std::map<FrameKey, SavedFrame> saved_frames_;
   std::map<FrameKey, std::uint64_t> backup_sizes_;   // Also of the frames of unknown receivers.
   std::map<FrameKey, std::uint64_t> payload_sizes_;  // Of the unreleased frames of the journals.

@@ -1,6 +1,7 @@
 #include "sender/decision_journal.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/codec.h"
 
@@ -32,8 +33,10 @@ void copy_spans(const OutcomeRanges& source, RunId min_run_id, FrameKey last_key
 
 }  // namespace
 
-// A segment's first record is a JournalCheckpoint, and each other is DecisionBatch::decisions.
-DecisionJournal::DecisionJournal(std::span<std::uint8_t> memory) : records_(memory) {
+// A segment's first record is a JournalCheckpoint, and each other has encoded Decisions.
+DecisionJournal::DecisionJournal(std::span<std::uint8_t> memory,
+                                 std::vector<std::string> sender_names)
+    : records_(memory), segment_bytes_(memory.size() / 2) {
   for (const JournalSegment& segment : create_report().segments) {
     const LogPosition start_position = segment.checkpoint.position;
     if (start_position > knowledge_.position) {
@@ -46,7 +49,9 @@ DecisionJournal::DecisionJournal(std::span<std::uint8_t> memory) : records_(memo
       if (decisions.position > knowledge_.position) follow_decisions(decisions);
       knowledge_.position = std::max(knowledge_.position, decisions.position);
     }
+    listed_runs_ = read_listed_runs(segment);
   }
+  if (listed_runs_.sender_names != sender_names) listed_runs_ = {std::move(sender_names)};
 }
 
 void DecisionJournal::record_snapshot(const SenderSnapshot& snapshot) {
@@ -81,6 +86,7 @@ void DecisionJournal::record_batch(const DecisionBatch& batch, const RunInfo& ru
 
 void DecisionJournal::follow_decisions(const Decisions& decisions) {
   open_run_id_ = decisions.open_run_id;
+  listed_runs_.follow_decisions(decisions);
   for (const LedgerEvent& event : decisions.events) {
     if (const auto* change = std::get_if<RunChanged>(&event)) follow_run(change->run);
     if (const auto* end = std::get_if<RunEndChanged>(&event);
@@ -148,6 +154,13 @@ void DecisionJournal::write_checkpoint(const RunInfo& run, const OutcomeHistory&
                 std::min<std::ptrdiff_t>(std::ssize(unreleased_frames_),
                                          JournalCheckpoint::kMaxFrameCount)));
   records_.begin_segment(encode(checkpoint));
+  std::erase_if(listed_runs_.run_ids,
+                [&](RunId run_id) { return !catalog.entries.contains(run_id); });
+  if (!listed_runs_.sender_names.empty()) {
+    // It has the same bound as the checkpoint, which leaves a third for the decisions.
+    const Bytes record = encode(listed_runs_.create_decisions());
+    if (record.size() <= segment_bytes_ / 3) std::ignore = records_.append_record(record);
+  }
   knowledge_.journal_position = std::max(knowledge_.journal_position, checkpoint_position_);
   checkpoint_position_ = checkpoint.position;
 }

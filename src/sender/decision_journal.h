@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/record_journal.h"
+#include "protocol/listed_runs.h"
 #include "protocol/messages.h"
 
 namespace tfb {
@@ -8,7 +9,8 @@ namespace tfb {
 // The latest decisions that a sender has acted on. Record each before acting on it.
 class DecisionJournal {
  public:
-  explicit DecisionJournal(std::span<std::uint8_t> memory);
+  explicit DecisionJournal(std::span<std::uint8_t> memory,
+                           std::vector<std::string> sender_names = {});
 
   void record_snapshot(const SenderSnapshot& snapshot);
   // `run`, `history` and `catalog` are those before the batch. Then pass each of its new decisions
@@ -28,11 +30,13 @@ class DecisionJournal {
   std::uint64_t follow_attempt(const LedgerEvent& event);
 
   RecordJournal records_;
+  std::size_t segment_bytes_;
   LogPosition checkpoint_position_ = 0;
   // What the next checkpoint needs, and the sender does not keep.
   RunId open_run_id_ = 0;
   RunId provisional_run_id_ = 0;  // The latest run while its end is provisional.
   std::vector<RunInfo> runs_;     // In the order of their starts.
+  ListedRuns listed_runs_;
   OwnedFrames unreleased_frames_;
   std::map<FrameKey, std::uint64_t> attempt_sizes_;  // The frame_bytes of the open attempts.
   NodeKnowledge knowledge_{.is_stored = true};

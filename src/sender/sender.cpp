@@ -246,7 +246,7 @@ class Sender::Implementation {
   TimePoint outcome_request_time_ = kLongAgo;
   PieceTable table_;
   ReplicaSelector selector_;
-  DecisionJournal journal_{options_.journal_memory};
+  DecisionJournal journal_{options_.journal_memory, options_.sender_names};
   Incarnation incarnation_{};
   SenderActivity activity_{};
   bool is_superseded_ = false;

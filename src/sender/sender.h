@@ -52,6 +52,7 @@ struct SenderOptions {
   // The highest keys of the saved pieces that were released from the buffer, in ascending order.
   std::vector<FrameKey> released_keys;
   std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
+  std::vector<std::string> sender_names;   // Of the cluster file, by sender id.
 };
 
 struct SenderCounters {

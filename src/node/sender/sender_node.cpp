@@ -68,6 +68,10 @@ class SenderNode final : SenderOutput {
   }
 
   SenderOptions make_sender_options() const {
+    std::vector<std::string> sender_names;
+    for (const NodeConfig& sender : list_nodes(context_.config, NodeRole::kSender)) {
+      sender_names.push_back(sender.name);
+    }
     return {.sender_id = static_cast<SenderId>(context_.node.index),
             .profile = {context_.node.name, context_.node.settings.labels},
             .replica_count = count_nodes(context_.config, NodeRole::kScheduler),
@@ -78,7 +82,8 @@ class SenderNode final : SenderOutput {
             .may_have_lost_state = store_.may_have_lost_state(),
             .restored_key = store_.get_restored_key(),
             .released_keys = store_.get_released_keys(),
-            .journal_memory = journal_file_.get_memory()};
+            .journal_memory = journal_file_.get_memory(),
+            .sender_names = std::move(sender_names)};
   }
 
   // Two checks must agree, so that a recursive deletion can finish first.

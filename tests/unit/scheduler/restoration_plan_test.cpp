@@ -288,6 +288,45 @@ TEST(RestorationPlan, TheFrameOfAnUnknownOwnerWaitsForASlot) {
   EXPECT_EQ(log.count_releases(ReleaseResult::kUnknown), 0);
 }
 
+TEST(RestorationPlan, TheSendersKeepAFrameThatItsRetiredOwnerLacks) {
+  for (const bool is_fetching : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_fetching=" << is_fetching);
+    DivergedLog log;
+    log.commit_command(ReceiverChanged{ReceiverId{0}, false, /*is_retired=*/true, 1.0});
+    log.kept = log.lost;
+    log.lost.receivers[0].is_retired = false;
+    log.assign_frame(0, 0);
+    log.save_frame(0);
+    log.add_running_sender();
+    if (is_fetching) {
+      log.add_receiver(0);
+      log.evidence.receivers.begin()->second.frames.at(0).has_open_attempt = true;
+    }
+    log.force_recovery();
+    const FrameRecord* frame = log.kept.find_frame({kRunId, 0});
+    ASSERT_NE(frame, nullptr);
+    EXPECT_TRUE(frame->is_saved && !frame->copies.are_pieces_released);
+    EXPECT_EQ(frame->frame_bytes, 128);
+  }
+}
+
+TEST(RestorationPlan, AFrameAboveTheLoggedSlotBytesKeepsItsSizeAndOwner) {
+  for (const bool is_owner_present : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_owner_present=" << is_owner_present);
+    DivergedLog log;
+    log.kept.receivers[0].profile.slot_bytes = 64;
+    log.assign_frame(0, 0);
+    log.save_frame(0);
+    log.add_running_sender();
+    if (is_owner_present) log.add_receiver(0);
+    log.force_recovery();
+    const FrameRecord* frame = log.kept.find_frame({kRunId, 0});
+    ASSERT_NE(frame, nullptr);
+    EXPECT_EQ(frame->receiver_id, ReceiverId{0});
+    EXPECT_EQ(frame->frame_bytes, 128);
+  }
+}
+
 TEST(RestorationPlan, TheBackupOfAnUnknownHolderIsTakenBackAndPreventsTheResultLost) {
   DivergedLog log;
   const FrameKey key{kRunId, 0};
