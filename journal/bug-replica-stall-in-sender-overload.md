@@ -1,6 +1,6 @@
 # A stall of the replicas early in a sender overload lowers the goodput, and the drops name receivers
 
-**Open.** It is a regression: release 0.2.0 did not show it.
+**Partly open.** It is a regression: release 0.2.0 did not show it.
 
 **Found by:** an independent tester, a model.
 
@@ -41,5 +41,8 @@ only way to lose the limit. In one cluster trace the base duration also rose fro
 attempts of an old backlog from expiring on busy CPUs. The next thing to try is to keep `has_met_limit` while those rules bound the
 window. No independent test of such a change was possible any more.
 
-**Test:** `ReplicaStallTest.KnownIssueStallInASenderOverloadLowersGoodputAndNamesReceivers` is a deterministic expected failure, for
-both symptoms. Its senders share one uplink. The same scenario passes without the stall.
+**Later:** Since the rules for an old backlog [use the mean duration](bug-backlog-pinned-at-deadline.md), the simulated goodput is 86 to
+91% on 20 seeds, and 2 of them name a receiver. The cluster runs were not repeated.
+
+**Tests:** `ReplicaStallTest.StallInASenderOverloadKeepsGoodputAndNamesNoReceiver` has the four seeds that showed both symptoms.
+`KnownIssueStallInASenderOverloadNamesReceivers` is a deterministic expected failure on the other two. The senders share one uplink.

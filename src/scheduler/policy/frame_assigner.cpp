@@ -46,6 +46,15 @@ void FrameAssigner::remove_frames(RunId run_id, FrameRange range) {
   }
 }
 
+// The base duration is the least that attempts have needed. If they need more now, limits that are
+// derived from it keep a backlog at its deadline. The mean includes the backlog's own queue, so it
+// is taken before the backlog, and again only if a frame that those limits delayed is dropped.
+void FrameAssigner::record_drop(FrameRange range) {
+  if (!held_frame_id_ || range.last < *held_frame_id_) return;
+  held_frame_id_.reset();
+  backlog_duration_ = parts_.admission.predict_duration();
+}
+
 void FrameAssigner::apply_run_change() {
   // A boundary or a later start removes frames from the state without an outcome.
   std::erase_if(retried_frames_, [&](const auto& entry) {
@@ -143,6 +152,14 @@ void FrameAssigner::assign_frames(TimePoint now) {
     }
   }
   admit_frames(now);
+  // Shedding moves a backlog away from its deadline by itself. While a sender is cut, attempts fail
+  // however much time they have.
+  const bool uses_mean =
+      !is_shedding(now) && parts_.attempts.get_senders().list_cut_senders(now).empty();
+  if (new_frames_.empty() || !uses_mean) {
+    held_frame_id_.reset();
+    backlog_duration_ = uses_mean ? parts_.admission.predict_duration() : 0ns;
+  }
   extender_.end_turn();
 }
 
@@ -187,6 +204,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
     } else if (is_too_late_for_backlog(key, now)) {
       continue;
     } else if (!extender_.is_turn_open() && exceeds_drain_time(open_count, max_drain_time)) {
+      if (!held_frame_id_) held_frame_id_ = key.frame_id;
       window_full_time_ = now;
       return;
     } else if (end_time < context_.get_drop_time(key) ||
@@ -211,7 +229,9 @@ bool FrameAssigner::has_room(std::size_t open_count, TimePoint now) const {
 // Attempts that share a CPU each need the time of all open ones, so the one that had the least
 // `available_time` limits the window. The result always permits the offered rate and a little more.
 Duration FrameAssigner::get_max_drain_time(Duration available_time) const {
-  const Duration base_duration = parts_.admission.get_base_duration();
+  const Duration base_duration =
+      std::max(parts_.admission.get_base_duration(),
+               std::min(backlog_duration_, parts_.admission.predict_duration()));
   const Duration margin =
       std::min(base_duration, scale_duration(parts_.admission.get_allowance(), kSlackShare / 2));
   return std::max(available_time - margin, base_duration + margin);

@@ -33,6 +33,7 @@ class FrameAssigner {
   // Queues the state's frames that have no receiver.
   void queue_unassigned_frames(TimePoint now);
   void remove_frames(RunId run_id, FrameRange range);
+  void record_drop(FrameRange range);
   // Call after a run has started or begun to stop, which can end a frame or move it to another run.
   void apply_run_change();
 
@@ -88,6 +89,9 @@ class FrameAssigner {
   TimePoint window_full_time_ = kLongAgo;    // When the window last held a frame that had credit.
   TimePoint paced_time_ = kLongAgo;  // Of the next assignment, while the farm is reconnecting.
   TimePoint shed_time_;              // When a frame was last shed from the backlog.
+  // The first frame that exceeds_drain_time has delayed since backlog_duration_ was set.
+  std::optional<FrameId> held_frame_id_;
+  Duration backlog_duration_{};  // Replaces a base duration that was too short for this backlog.
 };
 
 }  // namespace tfb

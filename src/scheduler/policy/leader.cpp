@@ -156,6 +156,7 @@ void Leader::handle_event(const LedgerEvent& event, TimePoint now) {
   };
   const auto handle_drop = [&](const FramesDropped& drop) {
     tracker_.remove_frames(drop.range);
+    assigner_.record_drop(drop.range);
     assigner_.remove_frames(drop.run_id, drop.range);
   };
   // After lost decisions, the state turns some drops into this.

@@ -244,5 +244,42 @@ TEST_F(CpuOverloadTest, SenderThatKeepsStallingDoesNotHideASilentReceiver) {
   EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, kFrameId}), Outcome::kSaved);
 }
 
+// The latency of each attempt rises from the first parameter to the second, both in ms. The farm's
+// capacity is unlimited.
+class LatencyIncreaseTest : public CpuOverloadTest,
+                            public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(LatencyIncreaseTest, BacklogUpToTheDropAgeDrains) {
+  Duration latency = GetParam().first * 1ms;
+  std::map<AttemptId, TimePoint> end_times;
+  edit_report_ = [&](ReceiverReport& report) {
+    for (SlotReport& slot : report.slots) {
+      if (slot.status != SlotStatus::kComplete) continue;
+      const TimePoint end_time = end_times.try_emplace(slot.attempt, now_ + latency).first->second;
+      if (end_time <= now_) continue;
+      const ProgressForecast forecast{false, 20ms, to_microseconds(end_time - now_)};
+      slot = {slot.key, slot.attempt, SlotStatus::kBuilding, 1, {SenderId{1}}, forecast};
+    }
+  };
+  run_farm(1s);
+  latency = GetParam().second * 1ms;
+  run_farm(1s);
+  run_farm(2 * latency, /*is_publishing=*/false);
+  now_ += timing_.get_drop_age();
+  publish_backlog(timing_.get_drop_age());
+  const FrameId first_frame_id = next_frame_id_;
+  run_farm(3s);
+  run_farm(timing_.get_drop_age(), /*is_publishing=*/false);
+  int unsaved_count = 0;
+  for (FrameId id = first_frame_id; id < next_frame_id_; ++id)
+    unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+  EXPECT_EQ(unsaved_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, LatencyIncreaseTest,
+                         testing::Values(std::pair{0, 20}, std::pair{20, 50}, std::pair{5, 150},
+                                         std::pair{100, 180}, std::pair{5, 350},
+                                         std::pair{300, 450}));
+
 }  // namespace
 }  // namespace tfb

@@ -49,15 +49,25 @@ Scenario make_sender_overload_scenario() {
   return scenario;
 }
 
-// An expected failure. See journal/bug-replica-stall-in-sender-overload.md.
-TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadLowersGoodputAndNamesReceivers) {
+Fault make_replica_stall() {
+  return {FaultKind::kPause, 2500ms, 800ms, {TargetRole::kReplicas, 0, 3}};
+}
+
+// A no_bandwidth drop without senders names a receiver.
+bool names_receiver(const SimulationResult& result) {
+  return result.violation.value_or("").find("no_bandwidth names the senders []") !=
+         std::string::npos;
+}
+
+// See journal/bug-replica-stall-in-sender-overload.md.
+TEST(ReplicaStallTest, StallInASenderOverloadKeepsGoodputAndNamesNoReceiver) {
   constexpr std::uint64_t kSeedCount = 4;
   // 95% of the capacity, for the 7.2 s of the measured 8 s in which the replicas run.
   constexpr double kMinGoodput = 0.95 * 7.2 / 8;
   Scenario scenario = make_sender_overload_scenario();
   ASSERT_EQ(run_simulation(scenario, 1, TraceLevel::kNone).violation, std::nullopt);
 
-  scenario.faults = {{FaultKind::kPause, 2500ms, 800ms, {TargetRole::kReplicas, 0, 3}}};
+  scenario.faults = {make_replica_stall()};
   double mean_goodput = 0;
   int misattributed_run_count = 0;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
@@ -66,11 +76,19 @@ TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadLowersGoodputAndNamesRece
         std::ranges::find(result.measurements, "goodput", &Measurements::value_type::first);
     ASSERT_NE(goodput, result.measurements.end()) << result.violation.value_or("");
     mean_goodput += goodput->second / kSeedCount;
-    // A no_bandwidth drop without senders names a receiver.
-    misattributed_run_count += result.violation.value_or("").find(
-                                   "no_bandwidth names the senders []") != std::string::npos;
+    misattributed_run_count += names_receiver(result);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mean_goodput, kMinGoodput), "mean_goodput");
+  EXPECT_GE(mean_goodput, kMinGoodput);
+  EXPECT_EQ(misattributed_run_count, 0);
+}
+
+// An expected failure, on the two of the first 20 seeds that show it.
+TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadNamesReceivers) {
+  Scenario scenario = make_sender_overload_scenario();
+  scenario.faults = {make_replica_stall()};
+  int misattributed_run_count = 0;
+  for (const std::uint64_t seed : {12U, 13U})
+    misattributed_run_count += names_receiver(run_simulation(scenario, seed, TraceLevel::kNone));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misattributed_run_count, 0), "misattributed_run_count");
 }
 
