@@ -1,4 +1,4 @@
-# After a forced recovery and `ledger archive`, `diagnose` names healthy receivers (open)
+# After a forced recovery and `ledger archive`, `diagnose` named healthy receivers
 
 **Found by:** an independent tester, a model. It is a regression of [bug-archive-hides-receiver-restart.md](bug-archive-hides-receiver-restart.md).
 Release 0.2.0 names a receiver only if one of its attempts is retried.
@@ -9,6 +9,7 @@ during the run, none was named. Once all replicas had archived the records befor
 **Cause:** `decisions_lost` precedes the restored start of the run, so it is archived. The repeated registrations stay, and
 `INDEX.names` has their predecessors, so `SymptomReader` counts them as restarts.
 
-**Fix:** Not attempted.
+**Fix:** The command that repeats a registration also records `registration_lost`, so no run's start separates the two. See
+[bug-recovery-names-healthy-receivers.md](bug-recovery-names-healthy-receivers.md).
 
-**Test:** `test_open_diagnosis_bugs.py`: `test_archive_after_a_recovery_names_no_healthy_receiver`, a strict expected failure.
+**Tests:** `test_archive_after_a_recovery_names_no_healthy_receiver`.

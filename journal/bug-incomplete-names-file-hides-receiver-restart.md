@@ -1,4 +1,4 @@
-# A leader's incomplete names file hides a receiver's restart from `diagnose` (open)
+# A leader's incomplete names file hid a receiver's restart from `diagnose`
 
 **Found by:** an independent tester, a model. The fix in [bug-archive-hides-receiver-restart.md](bug-archive-hides-receiver-restart.md)
 is incomplete. Release 0.2.0 omits this restart too.
@@ -10,6 +10,8 @@ while that replica led (2 of 2 runs).
 **Cause:** That replica's new `INDEX.names` has only the registrations between the two archives. `fetch_page` asks
 the next replica only if the page is empty.
 
-**Fix:** Not attempted.
+**Fix:** For the names of an archived range, `fetch_page` asks every replica that answers, and merges the records by index.
 
-**Test:** `test_open_diagnosis_bugs.py`: `test_incomplete_names_file_hides_no_receiver_restart`, a strict expected failure.
+**Cost:** After an archive, `diagnose` sends that query to each replica instead of one.
+
+**Tests:** `test_incomplete_names_file_hides_no_receiver_restart`.

@@ -1,4 +1,4 @@
-# `diagnose` omits a receiver that crashes in the outage before a forced recovery (open)
+# `diagnose` omitted a receiver that crashed in the outage before a forced recovery
 
 **Found by:** an independent tester, a model. It is a regression of [bug-recovery-names-healthy-receivers.md](bug-recovery-names-healthy-receivers.md).
 Release 0.2.0 names the receiver only if one of its attempts is retried.
@@ -9,6 +9,7 @@ had the run's start, but lacked a later `run restart` (1 run). With a disk that 
 
 **Cause:** `attribute_repeated_registrations` takes each receiver's first registration within 4 s for a repeated one.
 
-**Fix:** Not attempted.
+**Fix:** That function is removed. A registration is a repeat only if the process says so. See
+[bug-recovery-names-healthy-receivers.md](bug-recovery-names-healthy-receivers.md).
 
-**Test:** `test_open_diagnosis_bugs.py`: `test_receiver_restart_in_the_outage_before_a_recovery_is_diagnosed`, a strict expected failure.
+**Tests:** `ARestartDuringTheOutageIsFound`, `test_receiver_restart_in_the_outage_before_a_recovery_is_diagnosed`.

@@ -9,21 +9,24 @@ during the run, all were `receiver_down`, although they had run throughout it (2
 **Cause:** The recovered log had only their predecessors, so the running processes registered again. `SymptomReader` counted each such
 registration as a restart during the run.
 
-**Fix:** If the run's start follows a `decisions_lost` record, a receiver's first registration within the wait for reconnections
-counts for that loss, with its retries. It is still a restart if the log's incarnation has saved a new frame. A recorded
-absence or a closed connection names the receiver as before. If the recovered log has the run's start, a lost registration
-followed it, so the finding is right and stays.
+**Fix:** A process knows whether it has had a registration. The flag `is_restart` of `RegisterSender` and `RegisterReceiver` became
+`RegistrationKind`, with the same encoding for its two values and a third, `kRepeat`. Such a command records the condition `registration_lost`
+before its other records. `diagnose` counts that registration as no restart, and its retries for `decisions_lost`. This also fixes
+`sender_down` for a sender that registers again, which 0.2.0 has too.
+
+**Failed attempt:** Commit c251b13 changed no format. It took a receiver's first registration within 4 s of `decisions_lost` for a repeat, if
+the run's start was restored. A tester broke that both ways: it [hid a real restart](bug-recovery-hides-receiver-restart.md), and named healthy receivers
+[after an archive](bug-archive-after-recovery-names-healthy-receivers.md) or [with late senders](bug-recovery-with-late-senders-names-healthy-receivers.md).
+It had also inverted the expectation of `KnownIssueRegistrationAfterARecoveryCountsAsAReceiverRestart`.
 
 **Rejected:**
 
 - Forgetting all registrations at `decisions_lost` hides each receiver's next restart, however late.
-- A flag in `RegisterReceiver` and `ReceiverRegistered` would be exact, but changes the protocol, the log and the ledger.
+- `ReceiverRegistered` and `SenderRegistered` have no unused field, and a new one would make the stored files of version 3 unreadable.
 
-**Cost and limits:** One more query per such recovery in the period. A receiver that restarts during the outage before it has the same
-records, and gets no finding.
+**Cost and limits:** One new enum value in protocol 4 and the log, and one in ledger format 3. Stored data opens as before, but a repeat
+that an earlier build has recorded counts as a restart. A restart whose own registration is among the lost decisions
+has only the finding `decisions_lost`: no record shows whether a run was active then. Release 0.2.0 names such a sender.
 
-**Open:** A sender that registers again is `sender_down`, by the same code as in 0.2.0. The receivers' rule would hide a sender's
-restart during the outage, which 0.2.0 names, so it needs the flag. `test_sender_that_registers_again_is_not_down` is a strict expected failure.
-
-**Tests:** `RecoveryDiagnosisTest`, `test_only_a_receiver_that_restarts_during_the_run_is_down`. The former expected failure had the run's start
-before the loss, unlike the tester's ledger. Its records are now the case `ARestartIsFoundIfTheRecoveredLogHasTheStartOfTheRun`.
+**Tests:** `RecoveryDiagnosisTest`, `test_recovery_diagnosis.py`. `ARepeatIsNoRestartIfTheRecoveredLogHasTheStartOfTheRun` has the records
+and the expectation of the former expected failure, with the new record.

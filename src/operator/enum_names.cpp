@@ -49,7 +49,7 @@ std::string get_name(NodeCondition condition) {
   return select_name(condition,
                      {"recovered", "silent", "disconnected", "full", "broken_path", "leader_path",
                       "readout_late", "worker_lost", "connections_reset", "decisions_lost",
-                      "worker_absent", "worker_hung", "workers_failing"});
+                      "worker_absent", "worker_hung", "workers_failing", "registration_lost"});
 }
 
 std::string get_type_name(const LedgerEvent& event) {

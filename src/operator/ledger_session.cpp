@@ -34,6 +34,17 @@ std::vector<ReplicaIndex> rank_replicas(const ClusterView& view) {
   return indexes;
 }
 
+// Both pages answer the same query. `page` then ends where the shorter one does.
+void merge_page_records(LedgerPage& page, const LedgerPage& other_page) {
+  std::vector<IndexedRecord> records;
+  std::ranges::set_union(page.records, other_page.records, std::back_inserter(records), {},
+                         &IndexedRecord::index, &IndexedRecord::index);
+  page.next_index = std::min(page.next_index, other_page.next_index);
+  std::erase_if(records,
+                [&](const IndexedRecord& entry) { return entry.index >= page.next_index; });
+  page.records = std::move(records);
+}
+
 // Records are the same on every replica, so a query may continue on any other.
 LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas,
                       const LedgerRequest& request) {
@@ -41,20 +52,20 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
   const auto get_complete_end = [](const LedgerPage& page) {
     return page.missing.empty() ? UINT64_MAX : page.missing.front().first;
   };
-  // A replica that took its start index from a peer has no archived names.
-  const auto lacks_names = [&query = request.query](const LedgerPage& page) {
-    return query.includes_archived_names && query.range.end <= page.start_index &&
-           page.records.empty();
-  };
-  const auto get_rank = [&](const LedgerPage& page) {
-    return std::pair(get_complete_end(page), !lacks_names(page));
+  // A replica that took a start index from a peer lacks the names below it, so each is asked.
+  const auto is_archived = [&query = request.query](const LedgerPage& page) {
+    return query.includes_archived_names && query.range.end <= page.start_index;
   };
   std::string cause = "no replica answered the ledger query";
   for (const ReplicaIndex index : std::vector(replicas)) {
     auto reply = client.exchange_request(index, request, get_current_time() + kPageTimeout);
     if (auto* page = reply ? std::get_if<LedgerPage>(&*reply) : nullptr) {
-      if (!best || get_rank(*page) > get_rank(*best)) best = std::move(*page);
-      if (best->missing.empty() && !lacks_names(*best)) break;
+      if (best && is_archived(*best)) {
+        merge_page_records(*best, *page);
+      } else if (!best || get_complete_end(*page) > get_complete_end(*best)) {
+        best = std::move(*page);
+      }
+      if (best->missing.empty() && !is_archived(*best)) break;
       continue;
     }
     if (const auto* refusal = reply ? std::get_if<LedgerRefusal>(&*reply) : nullptr) {

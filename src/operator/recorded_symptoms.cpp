@@ -1,4 +1,5 @@
 #include <set>
+#include <span>
 
 #include "consensus/membership.h"
 #include "operator/symptom.h"
@@ -45,6 +46,7 @@ class SymptomReader {
   // Forgets the symptoms so far, except the conditions that last.
   void begin_period(microseconds start_time) {
     const std::vector<Symptom> earlier_symptoms = std::exchange(symptoms, {});
+    term_start_index_ = 0;
     for (auto& [node, index] : open_conditions_) {
       symptoms.push_back(earlier_symptoms[std::exchange(index, symptoms.size())]);
       symptoms.back().start_time = std::max(symptoms.back().start_time, start_time);
@@ -52,6 +54,7 @@ class SymptomReader {
   }
 
   void operator()(const LeaderElected& event) {
+    term_start_index_ = symptoms.size();
     // Each leader observes the replicas anew.
     for (std::uint32_t index = 0; index < kMaxReplicaCount; ++index) {
       end_condition({NodeRole::kScheduler, index});
@@ -61,12 +64,7 @@ class SymptomReader {
     }
   }
 
-  void operator()(const RunChanged& event) {
-    const bool is_start =
-        event.run.state == RunState::kRunning && context_.active_run_id != event.run.run_id;
-    if (is_start && loss_time_) run_start_times.try_emplace(*loss_time_, time_);
-    context_.record_run(event.run);
-  }
+  void operator()(const RunChanged& event) { context_.record_run(event.run); }
 
   void operator()(const RunContinued& event) {
     if (event.is_automatic)
@@ -85,7 +83,8 @@ class SymptomReader {
   // A quick restart leaves no other trace.
   void operator()(const SenderRegistered& event) {
     const NodeId sender = get_node_id(event.sender_id);
-    if (!end_condition(sender) && context_.active_run_id) {
+    const bool is_repeat = lost_registrations_.erase(sender) > 0;
+    if (!end_condition(sender) && !is_repeat && context_.active_run_id) {
       add_symptom(FaultCause::kSenderDown, {sender});
     }
   }
@@ -104,6 +103,10 @@ class SymptomReader {
     const auto entry = open_conditions_.find(receiver);
     const bool is_absent =
         entry != open_conditions_.end() && is_outage(symptoms[entry->second].cause);
+    if (lost_registrations_.erase(receiver) > 0) {
+      if (!is_absent) attribute_silence_to_recovery(receiver);
+      return;
+    }
     if (!is_new && !was_retired && !is_absent && context_.active_run_id) {
       add_symptom(FaultCause::kReceiverDown, {receiver});
     }
@@ -112,6 +115,10 @@ class SymptomReader {
 
   void operator()(const ConditionObserved& event) {
     const NodeId node{event.role, event.node_index};
+    if (event.condition == NodeCondition::kRegistrationLost) {
+      lost_registrations_.insert(node);
+      return;
+    }
     if (retired_receivers_.contains(node)) return;
     // The connections of a silent node time out later, which is no new fault.
     if (event.condition == NodeCondition::kDisconnected && is_silent(node)) return;
@@ -121,7 +128,6 @@ class SymptomReader {
     if (!cause) return;
     if (cause == FaultCause::kDecisionsLost) {
       add_symptom(*cause, {});  // No record ends it.
-      loss_time_ = time_;
       return;
     }
     open_conditions_[node] = symptoms.size();
@@ -165,7 +171,11 @@ class SymptomReader {
         break;
       case RevocationCause::kReceiverRestarted:
       case RevocationCause::kReceiverRetired:
-        add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;
+        if (lost_registrations_.contains(receiver)) {
+          add_symptom(FaultCause::kDecisionsLost, {}).cost.retry_count = 1;
+        } else {
+          add_symptom(FaultCause::kReceiverDown, {receiver}).cost.retry_count = 1;
+        }
     }
   }
 
@@ -197,8 +207,6 @@ class SymptomReader {
 
   std::vector<Symptom> symptoms;
   std::multimap<microseconds, NodeId> registration_times;  // Of the receivers' incarnations.
-  // Of the first run whose start follows each loss of decisions, by the time of its restoration.
-  std::map<microseconds, microseconds> run_start_times;
 
  private:
   Symptom& add_symptom(FaultCause cause, std::vector<NodeId> nodes,
@@ -240,6 +248,17 @@ class SymptomReader {
     }
   }
 
+  // Until a receiver repeats a lost registration, the leader ignores its reports.
+  void attribute_silence_to_recovery(NodeId receiver) {
+    for (Symptom& symptom : std::span(symptoms).subspan(term_start_index_)) {
+      if (symptom.cause == FaultCause::kReceiverSilent && symptom.nodes.front() == receiver &&
+          symptom.cost.retry_count > 0) {
+        symptom.cause = FaultCause::kDecisionsLost;
+        symptom.nodes.clear();
+      }
+    }
+  }
+
   bool is_silent(NodeId node) const {
     const auto entry = open_conditions_.find(node);
     return entry != open_conditions_.end() &&
@@ -265,9 +284,10 @@ class SymptomReader {
   LedgerContext context_;
   microseconds now_;
   microseconds time_{};
-  std::optional<microseconds> loss_time_;          // Of the latest restoration of lost decisions.
   std::map<NodeId, std::size_t> open_conditions_;  // Indexes into `symptoms`.
   std::map<NodeId, microseconds> silence_times_;   // The latest evidence that a node was silent.
+  std::size_t term_start_index_ = 0;     // Of the current term's first entry in `symptoms`.
+  std::set<NodeId> lost_registrations_;  // The nodes whose next registration is a repeat.
   std::set<NodeId> registered_receivers_;
   std::set<NodeId> retired_receivers_;
 };
@@ -329,51 +349,6 @@ std::map<NodeId, microseconds> find_first_saves(LedgerSession& ledger, microseco
     }
   }
   return save_times;
-}
-
-// A running receiver registers again if a recovery has lost its registration. If the recovered log
-// has the start of the run, the lost registration was a restart during that run. Otherwise the
-// first registration within the wait for reconnections shows no restart, unless the log's
-// incarnation has saved a new frame.
-void attribute_repeated_registrations(LedgerSession& ledger, microseconds loss_time,
-                                      microseconds run_start_time, microseconds period_start_time,
-                                      std::multimap<microseconds, NodeId>& registration_times,
-                                      std::vector<Symptom>& symptoms) {
-  std::map<NodeId, microseconds> repeat_times;
-  auto max_time = loss_time + std::chrono::duration_cast<microseconds>(kSilenceTimeout);
-  for (auto entry = registration_times.upper_bound(loss_time);
-       entry != registration_times.end() && entry->first <= max_time; ++entry) {
-    if (!repeat_times.try_emplace(entry->second, entry->first).second) continue;
-    max_time =
-        std::max(max_time,
-                 std::chrono::duration_cast<microseconds>(entry->first + kReceiverHeartbeatPeriod));
-  }
-  std::erase_if(repeat_times, [&](const auto& entry) { return entry.second < run_start_time; });
-  if (repeat_times.empty() || max_time < period_start_time) return;
-  // The restored records have `loss_time`.
-  for (const auto& [receiver, save_time] : find_first_saves(ledger, loss_time + 1us, max_time)) {
-    const auto repeat = repeat_times.find(receiver);
-    if (repeat != repeat_times.end() && save_time < repeat->second) repeat_times.erase(repeat);
-  }
-  const auto is_repeat = [&](NodeId receiver, microseconds time) {
-    return repeat_times.contains(receiver) && repeat_times.at(receiver) == time;
-  };
-  std::erase_if(registration_times,
-                [&](const auto& entry) { return is_repeat(entry.second, entry.first); });
-  for (Symptom& symptom : symptoms) {
-    if (!is_outage(symptom.cause) || !repeat_times.contains(symptom.nodes.front())) continue;
-    const NodeId receiver = symptom.nodes.front();
-    // Until the registration, the leader ignores the receiver's reports, and takes it as silent.
-    const bool is_effect = symptom.cause == FaultCause::kReceiverDown
-                               ? is_repeat(receiver, symptom.start_time)
-                               : symptom.cost.retry_count > 0 && symptom.start_time > loss_time &&
-                                     symptom.start_time <= repeat_times.at(receiver);
-    if (!is_effect) continue;
-    symptom = {.cause = FaultCause::kDecisionsLost,
-               .start_time = loss_time,
-               .end_time = loss_time,
-               .cost = symptom.cost};
-  }
 }
 
 // Schedulers that were cut off have a majority again before the receivers have reconnected, so the
@@ -515,6 +490,7 @@ std::optional<FaultCause> get_fault_cause(NodeRole role, NodeCondition condition
     case NodeCondition::kConnectionsReset:
       return FaultCause::kConnectionsReset;
     case NodeCondition::kDecisionsLost:
+    case NodeCondition::kRegistrationLost:
       return FaultCause::kDecisionsLost;
     case NodeCondition::kRecovered:
     case NodeCondition::kCount:
@@ -537,10 +513,6 @@ std::vector<Symptom> find_recorded_symptoms(LedgerSession& ledger,
   for (const IndexedRecord& entry : earlier_records) reader.read_record(entry.record);
   reader.begin_period(start_time);
   for (const IndexedRecord& entry : records) reader.read_record(entry.record);
-  for (const auto& [loss_time, run_start_time] : reader.run_start_times) {
-    attribute_repeated_registrations(ledger, loss_time, run_start_time, start_time,
-                                     reader.registration_times, reader.symptoms);
-  }
   Outages outages;
   for (const Symptom& symptom : reader.symptoms) {
     if (is_outage(symptom.cause)) outages.emplace(symptom.nodes.front(), symptom);

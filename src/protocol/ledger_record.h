@@ -142,6 +142,7 @@ enum class NodeCondition : std::uint8_t {
   kWorkerAbsent,      // A receiver offers a frame, but no client has its buffer open.
   kWorkerHung,        // A worker holds a frame, or takes none, for far longer than declared.
   kWorkersFailing,    // A receiver's workers exit on frames that other receivers reconstruct.
+  kRegistrationLost,  // The node's next registration repeats one that a recovery has lost.
   kCount
 };
 

@@ -18,6 +18,22 @@ namespace tfb {
 // What a sender process has had from its readout so far.
 enum class SenderActivity : std::uint8_t { kNoPieces, kRecoveredPieces, kPublishing, kCount };
 
+// How a registering process relates to the registration's `previous_incarnation`.
+enum class RegistrationKind : std::uint8_t {
+  kTakeover,  // It has another data directory.
+  kRestart,   // Its data directory is that of `previous_incarnation`, or a copy.
+  kRepeat,    // As kRestart, but the process has had a registration, which a recovery has lost.
+  kCount
+};
+
+// `journal_position` is the latest log position that the node's data directory has recorded.
+constexpr RegistrationKind get_registration_kind(LogPosition journal_position,
+                                                 Incarnation previous_incarnation,
+                                                 bool has_been_registered) {
+  if (journal_position < to_integer(previous_incarnation)) return RegistrationKind::kTakeover;
+  return has_been_registered ? RegistrationKind::kRepeat : RegistrationKind::kRestart;
+}
+
 // A registration applies only if `previous_incarnation` is still the current one, so a delayed
 // request cannot supersede a newer process.
 struct RegisterSender {
@@ -28,7 +44,7 @@ struct RegisterSender {
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
   SenderActivity activity{};
-  bool is_restart = false;  // The data directory is that of `previous_incarnation`, or a copy.
+  RegistrationKind kind{};
 };
 
 struct RegisterReceiver {
@@ -37,8 +53,8 @@ struct RegisterReceiver {
   ReceiverProfile profile;
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
-  std::string copy_address;      // HOST:PORT, where other receivers fetch saved frames.
-  bool is_restart = false;       // As in RegisterSender.
+  std::string copy_address;  // HOST:PORT, where other receivers fetch saved frames.
+  RegistrationKind kind{};
   std::string host;              // Its entry in the cluster file's `hosts`.
   std::uint64_t copy_token = 0;  // Of an earlier view, or 0. Applies if the name has none yet.
 };

@@ -59,6 +59,7 @@ class Receiver::Implementation {
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
     if (!is_superseded_ && !is_registered()) return;
+    has_been_registered_ = true;
     auto orphaned_frames = mark_orphaned_frames();
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
@@ -186,9 +187,10 @@ class Receiver::Implementation {
     if (is_registered()) return send_report(now);
     report_time_ = now + kRegistrationRetryPeriod;
     if (view_.position != 0) {
-      const bool is_restart = journal_.get_knowledge().position >= to_integer(view_.incarnation);
+      const RegistrationKind kind = get_registration_kind(journal_.get_knowledge().position,
+                                                          view_.incarnation, has_been_registered_);
       send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_, is_restart, options_.host, copy_token_});
+                                        copy_address_, kind, options_.host, copy_token_});
     }
   }
 
@@ -297,6 +299,7 @@ class Receiver::Implementation {
   std::uint64_t copy_token_ = 0;  // It outlasts a recovery that loses the name's registration.
   ReceiverView view_;
   ViewJournal journal_{options_.journal_memory};
+  bool has_been_registered_ = false;
   bool is_superseded_ = false;
 };
 

@@ -64,6 +64,7 @@ class Sender::Implementation {
     latest_incarnation_ = snapshot.incarnation;
     if (snapshot.process_token == options_.process_token) {
       incarnation_ = snapshot.incarnation;
+      has_been_registered_ = true;
       is_full_status_due_ = true;
       journal_.record_snapshot(snapshot);
       table_.apply_snapshot(snapshot, now);
@@ -188,13 +189,14 @@ class Sender::Implementation {
   // replica.
   void request_registration(ReplicaIndex current_replica, TimePoint now) {
     first_request_time_ = std::min(first_request_time_, now);
-    const bool is_restart = journal_.get_knowledge().position >= to_integer(latest_incarnation_);
+    const RegistrationKind kind = get_registration_kind(journal_.get_knowledge().position,
+                                                        latest_incarnation_, has_been_registered_);
     const bool is_delayed = now - first_request_time_ >= options_.timing.frame_deadline;
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
       if (replica != current_replica && !is_delayed) continue;
       send_report(replica,
                   RegisterSender{options_.sender_id, options_.profile, options_.process_token,
-                                 latest_incarnation_, activity_, is_restart});
+                                 latest_incarnation_, activity_, kind});
     }
   }
 
@@ -248,6 +250,7 @@ class Sender::Implementation {
   ReplicaSelector selector_;
   DecisionJournal journal_{options_.journal_memory, options_.sender_names};
   Incarnation incarnation_{};
+  bool has_been_registered_ = false;
   SenderActivity activity_{};
   bool is_superseded_ = false;
   std::uint64_t replica_change_count_ = 0;

@@ -54,6 +54,10 @@ bool Transition::operator()(const RegisterSender& command) {
   state_.senders.resize(std::max(state_.senders.size(), index + 1));
   state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};
   state_.senders[index].excluded_run_ids = previous.excluded_run_ids;
+  if (command.kind == RegistrationKind::kRepeat) {
+    emit_event(ConditionObserved{NodeRole::kSender, to_integer(command.sender_id),
+                                 NodeCondition::kRegistrationLost});
+  }
   return emit_event(SenderRegistered{command.sender_id, Incarnation{position_}, command.profile});
 }
 
@@ -71,6 +75,11 @@ bool Transition::operator()(const RegisterReceiver& command) {
     return false;
   }
   const ReceiverId receiver_id = state_.receiver_ids.at(profile.name);
+  // No record has a receiver's id before its first registration.
+  if (command.kind == RegistrationKind::kRepeat && command.previous_incarnation != Incarnation{}) {
+    emit_event(ConditionObserved{NodeRole::kReceiver, to_integer(receiver_id),
+                                 NodeCondition::kRegistrationLost});
+  }
   end_attempts(receiver_id, RevocationCause::kReceiverRestarted);
   discard_backups(receiver_id, BackupDiscardCause::kHolderRestarted);
   ReceiverRecord& receiver = change_receiver(receiver_id);

@@ -30,7 +30,7 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterSender& r
   Duration silence_timeout = do_both_run ? kSilenceTimeout : 0s;
   // A process without pieces can save no frame, while a paused incumbent still can.
   if (registration.activity == SenderActivity::kNoPieces) silence_timeout = timing_.frame_deadline;
-  if (!registration.is_restart &&
+  if (registration.kind == RegistrationKind::kTakeover &&
       may_be_reconnecting(health.status_time, std::max(silence_timeout, kSilenceTimeout), now)) {
     return Verdict::kWait;
   }
@@ -60,7 +60,8 @@ TakeoverGuard::Verdict TakeoverGuard::check_registration(const RegisterReceiver&
   // Receivers report to followers too, so only a replica that has restarted has never heard one.
   const Duration reconnect_timeout =
       health.report_time == kLongAgo ? timing_.frame_deadline : kSilenceTimeout;
-  if (!registration.is_restart && may_be_reconnecting(health.report_time, reconnect_timeout, now)) {
+  if (registration.kind == RegistrationKind::kTakeover &&
+      may_be_reconnecting(health.report_time, reconnect_timeout, now)) {
     return Verdict::kWait;
   }
   const Duration silence_timeout = do_both_run ? kRefusalDelay : kSilenceTimeout;

@@ -142,6 +142,11 @@ class RecoveryDiagnosisTest : public DiagnosisTest {
               ReceiverRegistered{ReceiverId{index}, Incarnation{2}, {"r" + std::to_string(index)}});
   }
 
+  void add_repeated_registration(std::chrono::microseconds time, std::uint32_t index) {
+    add_condition(time, NodeRole::kReceiver, index, NodeCondition::kRegistrationLost);
+    add_registration(time, index);
+  }
+
   void add_saved_frame(std::chrono::microseconds time, std::uint32_t index) {
     add_event(time, FrameAssigned{{1, 100 + index}, AttemptId{index}, ReceiverId{index}});
     add_event(time, FrameSaved{{1, 100 + index}, AttemptId{index}, ReceiverId{index}});
@@ -161,13 +166,14 @@ TEST_F(RecoveryDiagnosisTest, ARepeatedRegistrationIsNoRestart) {
   add_recovery_with_lost_start();
   add_saved_frame(10s, 3);
   for (std::uint32_t index = 0; index < 8; ++index)
-    add_registration(10100ms + index * 900ms, index);
+    add_repeated_registration(10100ms + index * 900ms, index);
   EXPECT_THAT(list_faulty_receivers(), testing::IsEmpty());
 }
 
 TEST_F(RecoveryDiagnosisTest, RetriesBeforeARepeatedRegistrationCountForTheRecovery) {
   add_recovery_with_lost_start();
   add_event(10050ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverSilent});
+  add_condition(10100ms, NodeRole::kReceiver, 3, NodeCondition::kRegistrationLost);
   add_event(10100ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverRestarted});
   add_registration(10100ms, 3);
   EXPECT_THAT(list_faulty_receivers(), testing::IsEmpty());
@@ -176,7 +182,7 @@ TEST_F(RecoveryDiagnosisTest, RetriesBeforeARepeatedRegistrationCountForTheRecov
 
 TEST_F(RecoveryDiagnosisTest, RestartsAfterTheRecoveryAreFound) {
   add_recovery_with_lost_start();
-  add_registration(10100ms, 0);
+  add_repeated_registration(10100ms, 0);
   add_saved_frame(10200ms, 1);
   add_condition(10300ms, NodeRole::kReceiver, 2, NodeCondition::kDisconnected);
   add_event(10400ms, AttemptRevoked{{}, {}, ReceiverId{3}, RevocationCause::kReceiverDisconnected});
@@ -185,7 +191,20 @@ TEST_F(RecoveryDiagnosisTest, RestartsAfterTheRecoveryAreFound) {
   EXPECT_THAT(list_faulty_receivers(), testing::ElementsAre("r0", "r1", "r2", "r3", "r4"));
 }
 
-// Any registration that such a log lacks has followed the start of the run.
+TEST_F(RecoveryDiagnosisTest, ARepeatIsNoRestartIfTheRecoveredLogHasTheStartOfTheRun) {
+  add_event(10s, LeaderElected{2, 0});
+  add_condition(10s, NodeRole::kScheduler, 0, NodeCondition::kDecisionsLost);
+  add_repeated_registration(10100ms, 3);
+  EXPECT_THAT(list_faulty_receivers(), testing::IsEmpty());
+}
+
+TEST_F(RecoveryDiagnosisTest, ARestartDuringTheOutageIsFound) {
+  add_recovery_with_lost_start();
+  add_repeated_registration(10100ms, 2);
+  add_registration(10100ms, 3);
+  EXPECT_THAT(list_faulty_receivers(), testing::ElementsAre("r3"));
+}
+
 TEST_F(RecoveryDiagnosisTest, ARestartIsFoundIfTheRecoveredLogHasTheStartOfTheRun) {
   add_recovery();
   add_registration(10100ms, 3);

@@ -185,9 +185,9 @@ TEST_F(SupervisionTest, RestartedReplicaAdmitsOnlyRestartsBeforeTheNodesCanRecon
   const auto check_verdicts = [&](auto registration) {
     registration.process_token = 2;
     EXPECT_EQ(guard.check_registration(registration, now_ + 1s), Verdict::kWait);
-    registration.is_restart = true;
+    registration.kind = RegistrationKind::kRestart;
     EXPECT_EQ(guard.check_registration(registration, now_ + 1s), Verdict::kAdmit);
-    registration.is_restart = false;
+    registration.kind = RegistrationKind::kTakeover;
     EXPECT_EQ(guard.check_registration(registration, now_ + 2s), Verdict::kAdmit);
   };
   check_verdicts(make_registration(0));
