@@ -2,8 +2,10 @@
 
 import time
 
+import pytest
 from cluster_harness import wait_until
 from test_backups import RECEIVERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_one_receiver_host import OneHostCluster
 
 import tfb
@@ -54,3 +56,36 @@ def test_shared_segments_do_not_fill_a_ring(run_with_saved_frame):
     trailer_segment = (1_000_000, 200_000)
     segment_lists = [[(128 + index * 64, 64), trailer_segment] for index in range(9)]
     assert not is_delayed_frame_released(cluster, segment_lists)
+
+
+@mark_known_issue("a shared segment counts as filled space if its index changes")
+def test_shared_segment_with_a_varying_index_does_not_fill_a_ring(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    trailer_segment = (1_000_000, 200_000)
+    segment_lists = [
+        [(128 * index + 64 * part, 64) for part in range(1 + index % 2)] + [trailer_segment]
+        for index in range(1, 10)
+    ]
+    is_released = is_delayed_frame_released(cluster, segment_lists)
+    check_known_issue(is_released, expected=False, defective=True)
+
+
+@mark_known_issue("a piece that consists only of a constant header counts as a wrap")
+def test_nearly_full_ring_with_header_only_pieces_releases_a_delayed_frame(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    segment_lists = [[HEADER_SEGMENT]] * 2
+    segment_lists += [[HEADER_SEGMENT, (128 + index * 200_000, 200_000)] for index in range(9)]
+    is_released = is_delayed_frame_released(cluster, segment_lists)
+    check_known_issue(is_released, expected=True, defective=False)
+
+
+@mark_known_issue("a pool with a FIFO free list publishes the offsets of a ring")
+@pytest.mark.parametrize("has_header", [False, True])
+def test_pool_with_a_fifo_free_list_releases_no_delayed_frame(run_with_saved_frame, has_header):
+    """A fix needs a declaration by the readout: a ring publishes the same segments."""
+    cluster = run_with_saved_frame(SegmentCluster)
+    header_segments = [HEADER_SEGMENT] if has_header else []
+    free_segments = [(128 + index * 200_000, 200_000) for index in range(9)]
+    segment_lists = [[*header_segments, segment] for segment in free_segments]
+    is_released = is_delayed_frame_released(cluster, segment_lists)
+    check_known_issue(is_released, expected=False, defective=True)

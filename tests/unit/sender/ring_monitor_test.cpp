@@ -121,6 +121,91 @@ TEST(RingMonitor, KnownIssueEquidistantPoolsAreTakenForSlots) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 0), "piece_count");
 }
 
+// An expected failure: there is no warning within a lap of `lap_piece_count` pieces.
+template <typename GetOffset>
+void expect_missing_warning(std::uint64_t lap_piece_count, std::uint64_t size_bytes,
+                            GetOffset get_offset) {
+  const std::uint64_t piece_count = count_pieces_until_warning(
+      size_bytes, [&](std::uint64_t index) { return get_offset(index % lap_piece_count); });
+  const bool has_warning = piece_count > 0 && piece_count <= lap_piece_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_warning), "has_warning");
+}
+
+TEST(RingMonitor, KnownIssueRoundRobinRingsInAnotherOrderAreNeverFull) {
+  expect_missing_warning(
+      99, 10, [](std::uint64_t index) { return (2 - index % 3) * 330 + index / 3 * 10; });
+}
+
+// The lower ring takes two of every three pieces.
+TEST(RingMonitor, KnownIssueRingsWithDifferentRatesAreNeverFull) {
+  expect_missing_warning(99, 10, [](std::uint64_t index) {
+    return index % 3 == 2 ? 660 + index / 3 * 10 : (index - index / 3) * 10;
+  });
+}
+
+TEST(RingMonitor, KnownIssueSmallRoundRobinRingsAreNeverFull) {
+  expect_missing_warning(60, 10,
+                         [](std::uint64_t index) { return index % 2 * 300 + index / 2 * 10; });
+}
+
+// The first piece has the offset of the constant header, which is not yet known to be shared.
+TEST(RingMonitor, KnownIssueUnalignedHeaderHidesTheSlotSize) {
+  expect_missing_warning(99, 5,
+                         [](std::uint64_t index) { return index == 0 ? 0 : 3 + index * 10; });
+}
+
+TEST(RingMonitor, KnownIssueRingWithIrregularGapsIsNeverFull) {
+  expect_missing_warning(100, 7, [](std::uint64_t index) { return index * 10 + index % 3; });
+}
+
+TEST(RingMonitor, KnownIssueOneUnalignedPieceHidesTheSlotSize) {
+  expect_missing_warning(100, 5, [](std::uint64_t index) { return index == 3 ? 31 : index * 10; });
+}
+
+// Each piece has 20 bytes, in 3 or 5 partly filled pages of 10 bytes.
+TEST(RingMonitor, KnownIssuePartlyFilledPagesOfAPieceDoNotCount) {
+  expect_missing_warning(24, 20,
+                         [](std::uint64_t index) { return index / 2 * 80 + index % 2 * 30; });
+}
+
+// Equal pieces of 9 bytes in slots of 10. The monitor reads frames 0 and 40 to 99.
+TEST(RingMonitor, KnownIssueUnseenPaddedPiecesDoNotCountAfterASenderRestart) {
+  RingMonitor ring(1000);
+  for (std::uint64_t index = 0; index < 100; index += index == 0 ? 40 : 1) {
+    ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
+                    .size_bytes = 9,
+                    .offset_bytes = 10 * index});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ring.is_nearly_full()), "is_nearly_full");
+}
+
+// Equal pieces of 9 bytes in slots of 10. No producer publishes frames 10 to 39.
+TEST(RingMonitor, KnownIssueSkippedSlotsDoNotCountAfterAReadoutRestart) {
+  RingMonitor ring(1000);
+  for (std::uint64_t index = 0; index < 100; index += index == 9 ? 31 : 1) {
+    ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
+                    .size_bytes = 9,
+                    .offset_bytes = 10 * index,
+                    .is_first_of_producer = index == 40});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ring.is_nearly_full()), "is_nearly_full");
+}
+
+// The piece of frame 10 is empty, so the upper ring takes two consecutive pieces.
+TEST(RingMonitor, KnownIssueEmptyPieceHidesRoundRobinRings) {
+  RingMonitor ring(1000);
+  for (std::uint64_t index = 0; index < 100; ++index) {
+    const std::uint64_t slot_index = index / 2 - (index > 10 && index % 2 == 0 ? 1 : 0);
+    ring.add_piece({.handle = PieceHandle{index},
+                    .key = {1, index},
+                    .size_bytes = index == 10 ? 0U : 10U,
+                    .offset_bytes = index % 2 * 500 + slot_index * 10});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ring.is_nearly_full()), "is_nearly_full");
+}
+
 // Pieces of 10 bytes in a region of 100,000. Each but the one at `held_index` is released when
 // `hold_count` more are published. Returns how many pieces from that one on cause a warning, or 0.
 template <typename GetOffset>
