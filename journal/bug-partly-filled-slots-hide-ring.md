@@ -9,6 +9,9 @@ average, 4 to 6 frames were dropped as `sender_overflow` at 50 Hz. So were 5 wit
 **Cause:** `RingMonitor` pads the piece as a whole instead of each segment. One unaligned offset lowers the divisor of
 `BlockSizeEstimator` until the producer or the sender restarts.
 
-**Fix:** Not attempted.
+**Rejected on paper:** Padding each segment also pads those of a [FIFO pool](bug-fifo-pool-counts-as-ring.md) of pages. On real
+processes, such a pool with pages that are 25% full keeps its saved frame, and it would count as full. A divisor that ignores
+outliers also ignores the offsets that distinguish equidistant pools from slots. A lost frame is worse than a drop, so the readout
+would have to declare its ring.
 
 **Tests:** `KnownIssuePartlyFilledPagesOfAPieceDoNotCount`, `KnownIssueOneUnalignedPieceHidesTheSlotSize` (expected failures).

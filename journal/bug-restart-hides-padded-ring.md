@@ -9,7 +9,10 @@
 **Cause:** `count_previous_pieces` judges the jump at once, while the new `BlockSizeEstimator` still returns 1. The distance is then
 no multiple of the padded size, and counts as one piece.
 
-**Fix:** Not attempted. The jump could be judged once the block size is known.
+**Tried and rejected:** `RingMonitor` stored the latest jump, and counted it once its distance per frame equalled the padded size.
+Neither of the tester's cases dropped a frame then. But a [FIFO pool](bug-fifo-pool-counts-as-ring.md) of 500 such slots, half of
+the region, had its saved frame released 751 pieces later despite a restart of the sender. The present code keeps that frame, and
+a lost frame is worse than a drop. The protection is accidental: without the restart, the present code releases it too.
 
 **Tests:** `KnownIssueUnseenPaddedPiecesDoNotCountAfterASenderRestart`, `KnownIssueSkippedSlotsDoNotCountAfterAReadoutRestart`
 (expected failures).

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <deque>
+#include <vector>
 
 #include "base/check.h"
 #include "shm/machine_clock.h"
@@ -324,7 +325,8 @@ class PieceStore::Implementation {
     return published;
   }
 
-  // Sets `offset_bytes` and `shared_bytes` of `published`.
+  // Sets `offset_bytes` and `shared_bytes` of `published`. A segment that has moved to another
+  // index can still give the offset: an allocator may have reused it, which must count as a wrap.
   void locate_payload(const Piece::Segments& segments, PublishedPiece& published) {
     std::uint64_t unshared_bytes = 0;
     for (std::size_t index = 0; index < segments.size(); ++index) {
@@ -332,12 +334,21 @@ class PieceStore::Implementation {
       if (index < previous_segments_.size() && segment.data() == previous_segments_[index].data()) {
         continue;
       }
-      if (unshared_bytes == 0) payload_offset_bytes_ = segment.data() - layout_.region.data();
+      if (unshared_bytes == 0) {
+        payload_offset_bytes_ = segment.data() - layout_.region.data();
+      } else if (std::ranges::binary_search(previous_addresses_, segment.data())) {
+        continue;
+      }
       unshared_bytes += segment.size();
     }
     published.offset_bytes = payload_offset_bytes_;
     published.shared_bytes = unshared_bytes == 0 ? 0 : published.size_bytes - unshared_bytes;
     previous_segments_ = segments;
+    previous_addresses_.clear();
+    for (const ByteView segment : segments) {
+      if (!segment.empty()) previous_addresses_.push_back(segment.data());
+    }
+    std::ranges::sort(previous_addresses_);
   }
 
   // The run id is 0 if neither the record nor the descriptor has an intact id.
@@ -426,6 +437,7 @@ class PieceStore::Implementation {
   std::uint64_t held_segment_count_ = 0;
   // Of the latest piece with a payload.
   Piece::Segments previous_segments_;
+  std::vector<ByteView::pointer> previous_addresses_;  // Of its non-empty segments, sorted.
   std::uint64_t payload_offset_bytes_ = 0;
   bool has_unsignalled_events_ = false;
 };

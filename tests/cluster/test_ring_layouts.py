@@ -58,13 +58,22 @@ def test_shared_segments_do_not_fill_a_ring(run_with_saved_frame):
     assert not is_delayed_frame_released(cluster, segment_lists)
 
 
-@mark_known_issue("a shared segment counts as filled space if its index changes")
 def test_shared_segment_with_a_varying_index_does_not_fill_a_ring(run_with_saved_frame):
     cluster = run_with_saved_frame(SegmentCluster)
     trailer_segment = (1_000_000, 200_000)
     segment_lists = [
         [(128 * index + 64 * part, 64) for part in range(1 + index % 2)] + [trailer_segment]
         for index in range(1, 10)
+    ]
+    assert not is_delayed_frame_released(cluster, segment_lists)
+
+
+@mark_known_issue("a shared segment counts as filled space if the previous piece lacks it")
+def test_segment_of_every_second_piece_does_not_fill_a_ring(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    trailer_segment = (1_000_000, 200_000)
+    segment_lists = [
+        [(128 * index, 64)] + [trailer_segment] * (index % 2) for index in range(1, 18)
     ]
     is_released = is_delayed_frame_released(cluster, segment_lists)
     check_known_issue(is_released, expected=False, defective=True)
