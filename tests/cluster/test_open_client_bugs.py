@@ -115,6 +115,30 @@ os._exit(0)
     assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
 
+@mark_known_issue("a poll without a result keeps the GIL")
+@pytest.mark.parametrize("statement", ["producer.poll_events()", "consumer.acquire_frame(0)"])
+def test_polling_loop_lets_another_thread_run(operator_cluster, start_process, statement):
+    script = f"""
+import os, sys, threading, time, tfb
+producer, consumer = tfb.PieceProducer(sys.argv[1]), tfb.FrameConsumer(sys.argv[2])
+is_polling = False
+def exit_during_loop():
+    while not is_polling:
+        time.sleep(0.001)
+    os._exit(0)
+sys.setswitchinterval(1000)  # By default, each wake-up of the other thread takes 5 ms.
+threading.Thread(target=exit_during_loop).start()
+is_polling = True
+deadline_s = time.monotonic() + 1
+while time.monotonic() < deadline_s:
+    {statement}
+os._exit(2)
+"""
+    directories = map(operator_cluster.get_data_directory, (SENDERS[0], RECEIVERS[0]))
+    exit_status = start_process(sys.executable, "-c", script, *directories).wait(60)
+    check_known_issue(exit_status, expected=0, defective=2)
+
+
 def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
     operator_cluster, start_process, tmp_path
 ):

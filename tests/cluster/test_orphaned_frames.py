@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_lost_decisions import TIMEOUT_S, LossCluster
 
 import tfb
@@ -60,6 +61,30 @@ def test_drain_waits_for_an_orphaned_frame(cluster, action):
     if action == "terminate":
         assert cluster.nodes[owner].wait(10) == 0
     cluster.run_operator("drain", owner, "--wait")
+
+
+@mark_known_issue("a retirement counts although a recovery may have lost the receiver's return")
+def test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost(cluster):
+    owner = RECEIVERS[1]
+    cluster.kill_node(owner)
+    cluster.wait_for_status(lambda status: status["receivers"]["up"] == 2)
+    cluster.run_operator("retire", owner, "--timeout", "30")
+    cluster.stop_survivor()
+    cluster.start_node(owner)
+    cluster.wait_for_nodes()
+    cluster.run_operator("drain", RECEIVERS[0], RECEIVERS[2])
+    cluster.start_run_at_zero()
+    assert cluster.save_frame() == owner
+    with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
+        consumer.acquire_frame(TIMEOUT_S).abandon_frame()  # The owner knows of the save.
+    for name in RECEIVERS[:-1] + SENDERS:
+        cluster.kill_node(name, wipes_disk=name != owner)
+    cluster.force_recovery()
+
+    exit_status = cluster.run_command("drain", owner, "--wait", "--timeout", 5).returncode
+    cluster.start_node(owner)
+    cluster.deliver_frame(owner)
+    check_known_issue(exit_status, expected=3, defective=0)
 
 
 def test_drain_of_a_dead_receiver_completes_without_lost_decisions(cluster):
