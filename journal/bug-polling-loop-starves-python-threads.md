@@ -1,4 +1,4 @@
-# A polling loop starves the other threads of a Python client (open)
+# A polling loop starves the other threads of a Python client
 
 **Found by:** an independent tester, a model. It is a regression of [keeping the GIL](bug-garbage-collector-races-with-producer.md).
 
@@ -10,8 +10,10 @@ A build shared the CPUs in these runs.
 **Cause:** `tfb_poll_event` and `tfb_acquire_frame` now keep the GIL, so such a loop never releases it. After each blocking call, another
 thread waits for the interpreter's switch interval of 5 ms, which is longer than a frame.
 
-**Fix:** Not attempted. `poll_events` and `acquire_frame(0)` could release the GIL outside the native call when they have no result.
+**Fix:** `check_status` releases the GIL once after each empty or refused call, by calling a native function that has no effect and uses
+no client's state. The eight functions still keep the GIL while they run.
 
-**Test:** `test_polling_loop_lets_another_thread_run`, a strict expected failure. Two cases of
-`test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer` require the opposite of the same Python calls; a fix must narrow
-that test to the native functions.
+**Cost:** One more `ctypes` call for each such result. A loop whose calls all succeed still yields only at the switch interval.
+
+**Test:** `test_polling_loop_lets_another_thread_run`. `test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer` now
+disables that one release, so it still fails at any other.

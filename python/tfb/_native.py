@@ -142,10 +142,14 @@ def _load_library() -> ctypes.CDLL:
 
 
 library = _load_library()
+# ctypes releases the GIL during this call, which has no effect. time.sleep(0) can take 50 us.
+_release_gil = library.tfb_get_last_error
 
 
 def check_status(status: int) -> bool:
     """Returns True for TFB_OK and False for a positive status; raises for a negative one."""
+    if status > 0:
+        _release_gil()  # A loop that retries a GIL-holding function must not starve other threads.
     if status >= 0:
         return status == 0
     message = os.fsdecode(library.tfb_get_last_error())

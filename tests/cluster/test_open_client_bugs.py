@@ -95,6 +95,7 @@ def test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer(
     script = f"""
 import os, sys, threading, time, tfb
 producer, consumer = tfb.PieceProducer(sys.argv[1]), tfb.FrameConsumer(sys.argv[2])
+tfb._native._release_gil = lambda: None  # It runs only after the native call has returned.
 is_calling = False
 def exit_during_call():
     while not is_calling:
@@ -115,13 +116,20 @@ os._exit(0)
     assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
 
-@mark_known_issue("a poll without a result keeps the GIL")
-@pytest.mark.parametrize("statement", ["producer.poll_events()", "consumer.acquire_frame(0)"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "producer.poll_events()",
+        "consumer.acquire_frame(0)",
+        "loans.append(producer.loan_buffer(producer.get_region().nbytes // 2))",
+        "producer.publish_piece(0, 0, [(0, 64)])",
+    ],
+)
 def test_polling_loop_lets_another_thread_run(operator_cluster, start_process, statement):
     script = f"""
 import os, sys, threading, time, tfb
 producer, consumer = tfb.PieceProducer(sys.argv[1]), tfb.FrameConsumer(sys.argv[2])
-is_polling = False
+is_polling, loans = False, []
 def exit_during_loop():
     while not is_polling:
         time.sleep(0.001)
@@ -135,8 +143,7 @@ while time.monotonic() < deadline_s:
 os._exit(2)
 """
     directories = map(operator_cluster.get_data_directory, (SENDERS[0], RECEIVERS[0]))
-    exit_status = start_process(sys.executable, "-c", script, *directories).wait(60)
-    check_known_issue(exit_status, expected=0, defective=2)
+    assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
 
 def test_worker_that_is_paused_inside_acquire_frame_is_reported_as_hung(
