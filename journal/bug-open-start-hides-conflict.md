@@ -20,6 +20,6 @@ change of the run's range, and in each round while the start is open, because a 
 **Limit:** A worker that acquires the old frame while the start is open keeps it, and may finish after the new run's frame with that key.
 That also holds for one that acquired it before the recovery. Withholding the frames until the start is settled would close the first
 case, but they would wait for as long as no readout publishes, and `test_late_receiver_delivers_no_frame_as_that_of_another_run` requires
-their delivery. Frames that a receiver of release 0.2.0 has recorded as orphaned have no lost position.
+their delivery. Frames that a receiver of release 0.2.0 has recorded as orphaned have [no lost position](bug-upgraded-orphan-hides-conflict.md).
 
 **Test:** `view_publisher_test.cpp`.

@@ -1,4 +1,4 @@
-# An orphaned frame of release 0.2.0 is delivered as a later run's frame (open)
+# An orphaned frame of release 0.2.0 is delivered as a later run's frame
 
 **Found by:** an independent tester, a model. [An earlier fix](bug-open-start-hides-conflict.md) names the cause as a limit.
 
@@ -10,7 +10,11 @@ had been down from the recovery until after the upgrade.
 **Cause:** The journal of 0.2.0 has no lost position, so `NodeKnowledge::get_lost_position` returns 0, and `ViewJournal::find_lost_position`
 then stores a position of the recovered log. Neither is in a gap, which `is_conflicting` requires. The log of 0.2.0 has not reserved the run id either.
 
-**Fix:** Not attempted. A run that started after the journal's `position` is later than its orphaned frames too, which needs no gap.
-Until then, start all receivers before the first run after such an upgrade, or choose a new run id.
+**Fix:** The replica requires no gap for a frame that the receiver presents as orphaned, and uses the journal's `position` if the frame has
+no lost position. The receiver had the frame at that position, so a run that started after it is another run.
 
-**Test:** `view_publisher_test.cpp`: `KnownIssueOrphanedFrameOfTheEarlierReleaseIsNoConflict`, a strict expected failure.
+**Cost:** None.
+
+**Limit:** If the receiver, still on 0.2.0, recorded a view after the start of the later run, no stored position orders the frame and the run.
+
+**Test:** `view_publisher_test.cpp`: `OrphanedFrameOfTheEarlierReleaseConflictsWithALaterRun`.

@@ -49,8 +49,10 @@ void describe_moves(const ClusterState& state, ReceiverView& view) {
 }
 
 // For a frame that a receiver had at `position`. A run whose start is open has no known ids yet.
-bool is_conflicting(const ClusterState& state, FrameKey key, LogPosition position) {
-  return state.decision_loss.find_original_gap(position) != nullptr &&
+// The `position` of a frame that release 0.2.0 recorded as orphaned follows its gap.
+bool is_conflicting(const ClusterState& state, FrameKey key, LogPosition position,
+                    bool is_orphaned) {
+  return (is_orphaned || state.decision_loss.find_original_gap(position) != nullptr) &&
          state.decision_loss.has_started_after(key.run_id, position) &&
          (state.is_run_start_open ? state.history.find_outcome(key).has_value()
                                   : state.is_frame_key_used(key));
@@ -66,11 +68,13 @@ void ViewPublisher::add_subscriber(ConnectionId connection, const SubscribeRecei
   const NodeKnowledge& knowledge = subscription.knowledge;
   Subscriber& subscriber = subscribers_[connection] = {subscription.name, knowledge.position};
   for (const KnownFrame& frame : knowledge.frames) {
-    subscriber.frame_positions.emplace_back(frame.key, knowledge.position);
+    subscriber.frame_positions.push_back({frame.key, knowledge.position});
   }
   for (std::size_t index = 0; index < knowledge.orphaned_frames.size(); ++index) {
-    subscriber.frame_positions.emplace_back(knowledge.orphaned_frames[index],
-                                            knowledge.get_lost_position(index));
+    const LogPosition position = knowledge.get_lost_position(index);
+    subscriber.frame_positions.push_back({knowledge.orphaned_frames[index],
+                                          position != 0 ? position : knowledge.position,
+                                          /*is_orphaned=*/true});
   }
   index_subscriber(connection);
 }
@@ -138,8 +142,8 @@ void ViewPublisher::mark_changed_conflicts() {
 
 std::vector<FrameKey> ViewPublisher::list_conflicts(const Subscriber& subscriber) const {
   std::vector<FrameKey> keys;
-  for (const auto& [key, position] : subscriber.frame_positions) {
-    if (is_conflicting(state_, key, position)) keys.push_back(key);
+  for (const auto& [key, position, is_orphaned] : subscriber.frame_positions) {
+    if (is_conflicting(state_, key, position, is_orphaned)) keys.push_back(key);
   }
   return keys;
 }

@@ -27,11 +27,16 @@ class ViewPublisher {
   bool has_views_to_send() const { return !outdated_.empty(); }
 
  private:
+  struct FramePosition {
+    FrameKey key;
+    LogPosition position = 0;
+    bool is_orphaned = false;
+  };
   struct Subscriber {
     std::string name;
     LogPosition known_position = 0;
     // The subscription's frames, each with the position of the last view that listed it.
-    std::vector<std::pair<FrameKey, LogPosition>> frame_positions;
+    std::vector<FramePosition> frame_positions;
     std::vector<FrameKey> sent_conflicts;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;

@@ -1,7 +1,6 @@
 #include "scheduler/distribution/view_publisher.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster_fixture.h"
 #include "receiver/view_journal.h"
@@ -170,15 +169,25 @@ TEST_F(ViewPublisherTest, RecordWithoutLostPositionsKeepsItsSinglePosition) {
   EXPECT_THAT(get_conflicts(), ElementsAre(kLowKey));
 }
 
-// An expected failure: release 0.2.0 recorded no lost position for its orphaned frames.
-TEST_F(ViewPublisherTest, KnownIssueOrphanedFrameOfTheEarlierReleaseIsNoConflict) {
+// Release 0.2.0 recorded no lost position for its orphaned frames.
+TEST_F(ViewPublisherTest, OrphanedFrameOfTheEarlierReleaseConflictsWithALaterRun) {
   RecordJournal(journal_memory_)
       .begin_segment(
           encode(NodeKnowledge{.position = state_.position, .orphaned_frames = {kLowKey}}));
   start_run(0, /*is_start_open=*/false);
   restart_receiver();
   ASSERT_THAT(journal_->get_knowledge().orphaned_frames, ElementsAre(kLowKey));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_conflicts(), ElementsAre(kLowKey)), "get_conflicts");
+  EXPECT_THAT(get_conflicts(), ElementsAre(kLowKey));
+}
+
+TEST_F(ViewPublisherTest, OrphanedFrameOfTheEarlierReleaseDoesNotConflictWithItsOwnRun) {
+  start_run(0, /*is_start_open=*/false);
+  RecordJournal(journal_memory_)
+      .begin_segment(
+          encode(NodeKnowledge{.position = state_.position, .orphaned_frames = {kLowKey}}));
+  restart_receiver();
+  ASSERT_THAT(journal_->get_knowledge().orphaned_frames, ElementsAre(kLowKey));
+  EXPECT_THAT(get_conflicts(), ElementsAre());
 }
 
 }  // namespace
