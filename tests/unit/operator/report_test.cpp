@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "history_fixture.h"
 #include "operator/errors.h"
 #include "operator/event_report.h"
@@ -36,6 +38,15 @@ TEST_F(ReportTest, EveryFrameOfARunHasOneState) {
   EXPECT_EQ(format_frame_ranges_as_csv(describe_frame_ranges(make_account())),
             "first_frame_id,last_frame_id,state\n100,104,reconstructed\n105,105,failed\n"
             "106,106,lost\n107,107,without_outcome\n108,109,pending\n110,119,no_credit\n");
+}
+
+// An expected failure: a run without an end is taken to reach its highest saved frame id.
+TEST_F(ReportTest, KnownIssueActiveRunCountsTheIdsBelowASavedStrayAsPending) {
+  save_frames({100, 104}, ReleaseResult::kReconstructed);
+  save_frames({1'000'000, 1'000'000}, ReleaseResult::kReconstructed);
+  save_frames({105, 139}, ReleaseResult::kReconstructed);
+  const std::uint64_t pending_count = describe_run_account(make_account(), {})["pending"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 0), "pending_count");
 }
 
 TEST_F(ReportTest, ARunIsFinalOnlyWhenStoppedWithNothingPending) {

@@ -1,0 +1,13 @@
+# The report of an active run counts unpublished ids as pending (open)
+
+**Found by:** an independent tester, a model.
+
+**How it showed:** All readouts published the stray id 1,000,000 once. Until the stop, `tfb run report` had a `total` of 1,000,001 for
+302 frames, 999,702 `pending` and a `live_fraction` of 0.0003 (2 of 2 runs). The manual leaves a stray id out of `total`. While a run's
+start is open, the report likewise counts every id from 0. The final report is right in both cases.
+
+**Cause:** `make_run_account` takes the highest saved id for the end of a run that has none, and an open start's 0 for its first id.
+
+**Fix:** Not attempted.
+
+**Test:** `report_test.cpp`: `KnownIssueActiveRunCountsTheIdsBelowASavedStrayAsPending`, a strict expected failure.
