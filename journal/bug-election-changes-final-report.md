@@ -27,3 +27,6 @@ those frames, as in 0.2.0.
 
 **Tests:** `LostSubscriptionTest` in `orphaned_backups_test.cpp`. `ElectionKeepsTheEndOfAStoppedRun` and
 `ElectionRaisesNoEndToAForgottenStray` were the expected failures.
+The open case and the cost are strict expected failures: `KnownIssueReplicaThatHasNotServedChangesTheEndOfAStoppedRun` and
+`KnownIssueSuccessorOmitsAnEndThatTheLeaderHasNotCommitted`. That fixture marks the subscriptions itself, so
+`test_elections_keep_the_final_report_of_a_run_with_a_late_receiver` covers the call in `Replica::serve_nodes`.

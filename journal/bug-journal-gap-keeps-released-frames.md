@@ -19,3 +19,4 @@ frames, or one whose 1,024 outcome ranges lack the frame. The owner's journal is
 
 **Test:** In `RestorationPlan`: `ACheckpointReleasesTheReplayedFramesThatItHasAsReleased`, and
 `ACheckpointWithoutTheSaveReleasesNoReplayedFrame` for the opposite error.
+The limit's three cases are strict expected failures in `JournalGapTest`: `KnownIssue*ReleasesNoReplayedFrame`.

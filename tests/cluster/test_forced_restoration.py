@@ -1,12 +1,13 @@
 """The restoration that follows a forced recovery."""
 
 import shutil
+import signal
 import time
 
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_known_issues import check_known_issue, mark_known_issue
+from test_known_issues import KnownIssueError, check_known_issue, mark_known_issue
 from test_lost_decisions import NEW_RECEIVER, SURVIVOR, TIMEOUT_S
 from test_restored_replicas import RestoredCluster
 from test_sender_buffers import wait_for_outcomes
@@ -109,6 +110,40 @@ def test_restored_run_keeps_its_sender_ids_after_a_later_sender_restart(cluster,
     assert names == cluster.senders
 
 
+# Not strict: which journals the leader reads depends on timing.
+@pytest.mark.xfail(
+    strict=False,
+    raises=KnownIssueError,
+    reason="the journal of a sender that missed a run's start lacks the run's sender list",
+)
+def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
+    def start_sender(name):
+        """Returns once the sender has written a checkpoint."""
+        path = cluster.get_data_directory(name) / "decisions.journal"
+        content = path.read_bytes()
+        cluster.start_node(name)
+        wait_until(lambda: path.read_bytes() != content)
+
+    cluster.copy_replicas("before")
+    cluster.senders = SENDERS[::-1]
+    cluster.change_senders(cluster.senders)
+    included, excluded = cluster.senders
+    cluster.kill_node(excluded)
+    options = ["--first-frame-id", "0", "--allow-unready-receivers", "--wait"]
+    cluster.run_operator("run", "start", "--exclude-senders", excluded, *options)
+    cluster.run_operator("run", "stop", "--wait")
+    # The leader reads the journal whose latest checkpoint has the lowest position.
+    start_sender(excluded)
+    cluster.kill_node(included)
+    start_sender(included)
+    time.sleep(0.5)  # Both senders must reach the last position, which no interface shows.
+    cluster.install_copies("before")
+    cluster.force_recovery()
+
+    names = cluster.run_json("run", "report")["senders"]
+    check_known_issue(names, expected=[included], defective=[excluded])
+
+
 def test_receivers_are_up_after_a_second_recovery_from_a_newer_copy(cluster):
     cluster.copy_replicas("older")
     for name in RECEIVERS[:-1]:
@@ -186,3 +221,32 @@ def test_restored_frame_has_its_aligned_size_after_a_lost_increase_of_slot_bytes
     refetch = wait_until(lambda: cluster.select_records("frame_assigned", is_saved=True))[0]
     # Each of the two pieces is aligned to 64 bytes.
     assert refetch["frame_bytes"] >= 128
+
+
+def test_elections_keep_the_final_report_of_a_run_with_a_late_receiver(cluster):
+    cluster.start_run_at_zero()
+    cluster.copy_replicas("before")
+    owner = cluster.save_journaled_frame()
+    # The other receivers get lost positions, so that the recovery records the loss at once.
+    for name in set(RECEIVERS) - {owner, NEW_RECEIVER}:
+        cluster.restart_node(name)
+    cluster.wait_for_nodes()
+    cluster.install_copies("before")
+    cluster.kill_node(owner)
+    for name in SENDERS:
+        cluster.kill_node(name, wipes_disk=True)
+        cluster.start_node(name)
+    cluster.force_recovery()
+    cluster.start_node(owner)
+    cluster.wait_for_nodes()
+    cluster.deliver_frame(owner)
+    cluster.run_operator("run", "stop", "--wait")
+    final_report = cluster.wait_for_output(["run", "report"], lambda report: report["is_final"])
+
+    for _ in SCHEDULERS:
+        leader = cluster.nodes[wait_until(lambda: cluster.get_status()["leader"])]
+        leader.send_signal(signal.SIGSTOP)
+        cluster.run_operator("undrain", owner, "--timeout", "30")  # It commits in the next term.
+        leader.send_signal(signal.SIGCONT)
+        cluster.wait_for_replicas()
+        assert cluster.run_json("run", "report")["total"] == final_report["total"]

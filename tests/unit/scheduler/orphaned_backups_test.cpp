@@ -246,6 +246,26 @@ TEST_F(LostSubscriptionTest, ElectionKeepsTheEndOfAStoppedRun) {
   EXPECT_EQ(state_.run.end_frame_id, final_end_frame_id);
 }
 
+// An expected failure: this replica does not serve between the subscription and its election.
+TEST_F(LostSubscriptionTest, KnownIssueReplicaThatHasNotServedChangesTheEndOfAStoppedRun) {
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  subscribe_receiver({kRunId, 8});
+  stop_run(0);
+  const auto final_end_frame_id = state_.run.end_frame_id;
+  begin_term();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, final_end_frame_id), "end_frame_id");
+}
+
+// An expected failure: this replica serves as a follower, and its leader fails before the commit.
+TEST_F(LostSubscriptionTest, KnownIssueSuccessorOmitsAnEndThatTheLeaderHasNotCommitted) {
+  apply_to_state(RecordLoss{.presumed_ends = {{kRunId, 0}}});
+  stop_run(0);
+  subscribe_receiver({kRunId, 8});
+  restorer_.mark_subscriptions_handled();
+  begin_term();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.run.end_frame_id, 9), "end_frame_id");
+}
+
 // Only the bounded outcome history shows that the stray is recorded.
 TEST_F(LostSubscriptionTest, ElectionRaisesNoEndToAForgottenStray) {
   constexpr FrameKey kStrayKey{kRunId, 1'000'000};

@@ -272,6 +272,72 @@ TEST(RestorationPlan, ACheckpointWithoutTheSaveReleasesNoReplayedFrame) {
   EXPECT_TRUE(log.kept.frames.contains({kRunId, 0}));
 }
 
+// The journal has the saves that fill receiver 0, a checkpoint instead of their releases, and the
+// save of kLaterKey, which that receiver reports.
+class JournalGapTest : public testing::Test {
+ protected:
+  static constexpr FrameKey kLaterKey{kRunId, kSlotCount};
+
+  JournalGapTest() {
+    for (FrameId frame_id = 0; frame_id < kSlotCount; ++frame_id) {
+      log_.assign_frame(frame_id, 0);
+      log_.save_frame(frame_id);
+    }
+    const JournalSegment first_segment = log_.journal;
+    log_.add_receiver(1);
+    for (FrameId frame_id = 0; frame_id < kSlotCount; ++frame_id) log_.release_frame(frame_id, 0);
+    log_.begin_journal_segment();
+    log_.assign_frame(kLaterKey.frame_id, 0);
+    log_.save_frame(kLaterKey.frame_id);
+    log_.add_running_sender();
+    log_.add_receiver(0);
+    log_.evidence.journals[0].segments = {first_segment, log_.journal};
+  }
+
+  JournalSegment& get_last_segment() { return log_.evidence.journals[0].segments.back(); }
+
+  // Without a record of kLaterKey, the senders free its pieces before its delivery.
+  bool is_later_frame_restored() {
+    log_.force_recovery();
+    return log_.kept.frames.contains(kLaterKey);
+  }
+
+  DivergedLog log_;
+};
+
+TEST_F(JournalGapTest, TheLaterFrameIsRestored) { EXPECT_TRUE(is_later_frame_restored()); }
+
+// An expected failure: a reported backup prevents the release, although it precedes the checkpoint.
+TEST_F(JournalGapTest, KnownIssueStaleBackupsKeepReleasedFramesInTheirSlots) {
+  NodeKnowledge& holder = log_.evidence.receivers.at(log_.lost.receivers[1].profile.name);
+  for (FrameId frame_id = 0; frame_id < kSlotCount; ++frame_id) {
+    holder.backups.push_back({{kRunId, frame_id}, /*is_saved=*/true, 128});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+}
+
+// An expected failure: a checkpoint of release 0.2.0 has no unreleased_frames.
+TEST_F(JournalGapTest, KnownIssueVersion2CheckpointReleasesNoReplayedFrame) {
+  get_last_segment().checkpoint.format_version = 2;
+  get_last_segment().decisions.clear();  // They are encoded in version 3.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+}
+
+// An expected failure: a list of kMaxFrameCount frames may be truncated.
+TEST_F(JournalGapTest, KnownIssueFullCheckpointReleasesNoReplayedFrame) {
+  for (std::size_t index = 1; index <= JournalCheckpoint::kMaxFrameCount; ++index) {
+    const FrameKey key{kRunId, kLaterKey.frame_id + index};
+    get_last_segment().checkpoint.unreleased_frames[key] = {kUnknownReceiverId, 100};
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+}
+
+// An expected failure: later outcome ranges have displaced the saves from the checkpoint.
+TEST_F(JournalGapTest, KnownIssueCheckpointWithoutTheOutcomeReleasesNoReplayedFrame) {
+  get_last_segment().checkpoint.outcomes = {};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+}
+
 TEST(RestorationPlan, TheFrameOfAnUnknownOwnerWaitsForASlot) {
   DivergedLog log;
   log.commit_command(make_registration(kReceiverCount));

@@ -1,0 +1,18 @@
+# A restored run gets the previous sender list if a sender was down at its start (open)
+
+**Found by:** an independent tester, a model. It is a remaining case of
+[bug-restored-run-gets-old-sender-list.md](bug-restored-run-gets-old-sender-list.md), and needs no journal of an earlier version.
+
+**How it showed:** The senders were reordered, and the next run excluded one that was down. After the stop, that sender started, and the
+others restarted. After a forced recovery from a copy before the reordering, the run had the previous list. Two refetched frames reached
+the worker with their pieces under swapped sender ids (4 of 4 runs). If the excluded sender was running, all was correct.
+Release 0.2.0 also restores the wrong list, but did not deliver those two frames at all.
+
+**Cause:** `ListedRuns` has only the runs whose start the sender received as a decision, not those of a snapshot.
+`DecisionRestorer::request_next_journal` prefers the journal with the earliest checkpoint, and reads no other once that one reaches the
+last position. The other senders' records are never read, and `idle_position_` decides as before.
+
+**Fix:** Not attempted.
+
+**Test:** `test_forced_restoration.py`: `test_restored_run_keeps_its_senders_if_one_was_down_at_its_start`, an expected failure. It is not strict,
+because the choice of journals is a race: it passed in 1 of 48 runs.
