@@ -12,7 +12,15 @@ Release 0.2.0 also restores the wrong list, but did not deliver those two frames
 `DecisionRestorer::request_next_journal` prefers the journal with the earliest checkpoint, and reads no other once that one reaches the
 last position. The other senders' records are never read, and `idle_position_` decides as before.
 
-**Fix:** Not attempted.
+**Fix:** Not attempted in code. Three designs were rejected after reading the source; none was built or run.
+
+- The sender adds a snapshot's runs to `ListedRuns`. A stopped run in a snapshot may precede the reordering, and would then get the new list.
+- The leader reads more journals until one lists each lost run. None lists a run of release 0.2.0, so it would read them all, and wait
+  `kJournalTimeout` for each sender that has stopped responding.
+- The same, but only journals at the last position, and only until the first timeout. That still waits once for a sender that may be gone.
+  The additional checkpoints also raise `idle_position_`, which can give the previous list to an unlisted run that now gets the right one.
+
+A safe fix probably needs each run's sender list in the snapshot, which changes a format.
 
 **Test:** `test_forced_restoration.py`: `test_restored_run_keeps_its_senders_if_one_was_down_at_its_start`, an expected failure. It is not strict,
 because the choice of journals is a race: it passed in 1 of 48 runs.

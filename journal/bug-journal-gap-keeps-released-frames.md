@@ -11,7 +11,8 @@ unreleased ones. Two saved frames of a receiver that had lost its buffer were ne
 saved since a recovery, but it also covered the saves that the plan had just replayed.
 
 **Fix:** A checkpoint releases a frame whose first save the plan has replayed, if the checkpoint has the outcome `saved` for it and its
-complete list of unreleased frames lacks it. As before, no node may report the frame or a backup. The outcome is required because a
+complete list of unreleased frames lacks it. As before, no node may report the frame or a backup, except a
+[stale one](bug-stale-backup-keeps-released-frame.md). The outcome is required because a
 checkpoint of another history may not know the save. The result is `unknown`, since no journal has the release.
 
 **Limit:** The frame still stays in its slot if the checkpoint proves no release: one of release 0.2.0, one with 4,096 unreleased

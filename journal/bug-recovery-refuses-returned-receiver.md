@@ -12,5 +12,8 @@ records. It should get another owner, as the frame of an unknown receiver does i
 **Fix:** Whatever rule refuses the save, a frame that the journals have as unreleased, and that no receiver has complete, gets another owner or waits
 for one. That includes a frame that its present receiver is still fetching. The receiver's released frames still end as `unknown`.
 
+**Cost:** A receiver that the log has as retired delivers its frames a second time, marked, if it returns with its buffer after the recovery.
+An independent tester, a model, saw this.
+
 **Test:** `test_forced_restoration.py`: `test_frame_of_a_receiver_that_returned_from_retirement_is_restored`;
 `restoration_plan_test.cpp`: `TheSendersKeepAFrameThatItsRetiredOwnerLacks`.

@@ -154,7 +154,9 @@ class RestorationPlanner {
       free_slot_counts_[receiver_id] =
           state_.get_receiver(receiver_id).profile.slot_count - std::ssize(knowledge.frames);
       for (const KnownFrame& backup : knowledge.backups) {
-        if (!is_of_lost_run(backup.key, knowledge)) backup_sizes_[backup.key] = backup.frame_bytes;
+        if (is_of_lost_run(backup.key, knowledge)) continue;
+        backup_sizes_[backup.key] = backup.frame_bytes;
+        holder_positions_[backup.key] = std::max(holder_positions_[backup.key], knowledge.position);
       }
       for (const KnownFrame& frame : knowledge.frames) {
         const LogPosition position = frame.has_open_attempt ? 0 : knowledge.position;
@@ -400,7 +402,7 @@ class RestorationPlanner {
   void replay_save(const FrameSaved& save) {
     const FrameKey key = save.key;
     if (is_original_receiver(save.receiver_id)) {
-      if (!state_.history.find_outcome(key)) replayed_saves_.insert(key);
+      if (!state_.history.find_outcome(key)) replayed_saves_.emplace(key, replayed_position_);
       save_on_owner(save, estimate_saved_bytes(save));
       restore_owner(key, save.receiver_id, replayed_position_);
     } else {
@@ -611,10 +613,20 @@ class RestorationPlanner {
     }
   }
 
+  // True if the frame's holders precede the checkpoint, and no restoration lies between the
+  // replayed save and the checkpoint: one may have settled the frame without a release.
+  bool is_backup_stale(FrameKey key, const JournalCheckpoint& checkpoint) const {
+    const auto holder = holder_positions_.find(key);
+    const auto save = replayed_saves_.find(key);
+    return holder != holder_positions_.end() && holder->second < checkpoint.position &&
+           save != replayed_saves_.end() &&
+           save->second >> kTermPositionShift == checkpoint.position >> kTermPositionShift;
+  }
+
   // For a saved frame that no receiver reports.
   bool is_released(FrameKey key, const FrameRecord& frame,
                    const JournalCheckpoint& checkpoint) const {
-    if (backup_sizes_.contains(key)) return false;
+    if (backup_sizes_.contains(key) && !is_backup_stale(key, checkpoint)) return false;
     const bool is_list_complete =
         has_version_3_fields(checkpoint) &&
         checkpoint.unreleased_frames.size() < JournalCheckpoint::kMaxFrameCount;
@@ -828,7 +840,8 @@ class RestorationPlanner {
   std::map<FrameKey, LogPosition> owner_positions_;  // Of the evidence for each frame's owner.
   LogPosition replayed_position_;
   std::set<FrameKey> replayed_frames_;
-  std::set<FrameKey> replayed_saves_;  // The frames whose first save this plan has replayed.
+  std::map<FrameKey, LogPosition> replayed_saves_;    // The first saves that this plan replayed.
+  std::map<FrameKey, LogPosition> holder_positions_;  // The highest of each backup's holders.
   std::set<RunId> journal_run_ids_;
   std::set<std::pair<RunId, LogPosition>> journal_run_starts_;
   std::set<RunId> used_run_ids_;                  // Also of the decisions that do not apply.

@@ -296,6 +296,15 @@ class JournalGapTest : public testing::Test {
 
   JournalSegment& get_last_segment() { return log_.evidence.journals[0].segments.back(); }
 
+  // Returns the holder, which reports a backup of each released frame.
+  NodeKnowledge& add_backups() {
+    NodeKnowledge& holder = log_.evidence.receivers.at(log_.lost.receivers[1].profile.name);
+    for (FrameId frame_id = 0; frame_id < kSlotCount; ++frame_id) {
+      holder.backups.push_back({{kRunId, frame_id}, /*is_saved=*/true, 128});
+    }
+    return holder;
+  }
+
   // Without a record of kLaterKey, the senders free its pieces before its delivery.
   bool is_later_frame_restored() {
     log_.force_recovery();
@@ -307,13 +316,23 @@ class JournalGapTest : public testing::Test {
 
 TEST_F(JournalGapTest, TheLaterFrameIsRestored) { EXPECT_TRUE(is_later_frame_restored()); }
 
-// An expected failure: a reported backup prevents the release, although it precedes the checkpoint.
-TEST_F(JournalGapTest, KnownIssueStaleBackupsKeepReleasedFramesInTheirSlots) {
-  NodeKnowledge& holder = log_.evidence.receivers.at(log_.lost.receivers[1].profile.name);
-  for (FrameId frame_id = 0; frame_id < kSlotCount; ++frame_id) {
-    holder.backups.push_back({{kRunId, frame_id}, /*is_saved=*/true, 128});
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+TEST_F(JournalGapTest, StaleBackupsKeepNoReleasedFrameInItsSlot) {
+  add_backups();
+  EXPECT_TRUE(is_later_frame_restored());
+}
+
+TEST_F(JournalGapTest, ABackupAtThePositionOfTheCheckpointPreventsTheRelease) {
+  add_backups().position = get_last_segment().checkpoint.position;
+  log_.force_recovery();
+  EXPECT_TRUE(log_.kept.frames.contains({kRunId, 0}));
+}
+
+TEST_F(JournalGapTest, ACheckpointAfterAnotherRestorationReleasesNoFrameWithABackup) {
+  add_backups();
+  get_last_segment().checkpoint.position += LogPosition{1} << kTermPositionShift;
+  get_last_segment().decisions.clear();
+  log_.force_recovery();
+  EXPECT_TRUE(log_.kept.frames.contains({kRunId, 0}));
 }
 
 // An expected failure: a checkpoint of release 0.2.0 has no unreleased_frames.
