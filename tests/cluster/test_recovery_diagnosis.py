@@ -3,6 +3,7 @@
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_ledger_archive import archive_replica, start_idle_run, wait_for_voters
 from test_lost_decisions import LossCluster
 
@@ -139,3 +140,21 @@ def test_recovery_with_late_senders_names_no_healthy_receiver(cluster):
     wait_until(lambda: cluster.select_records("run_changed", state="stopped"))
     cluster.wait_for_nodes()
     assert list_diagnosed_nodes(cluster, "receiver_down") == []
+
+
+@mark_known_issue("a repeated registration hides the restart that the lost one had recorded")
+def test_restart_during_a_run_is_diagnosed_after_its_registration_is_lost(cluster):
+    def list_down_nodes():
+        causes = ["sender_down", "receiver_down"]
+        return [name for cause in causes for name in list_diagnosed_nodes(cluster, cause)]
+
+    names = [SENDERS[1], RECEIVERS[3]]
+    cluster.start_run_at_zero()
+    cluster.stop_survivor()
+    for name in names:
+        cluster.restart_node(name)
+    cluster.wait_for_nodes()
+    assert list_down_nodes() == names
+    cluster.force_recovery()
+    wait_for_registrations(cluster, len(RECEIVERS) + 1)
+    check_known_issue(list_down_nodes(), expected=names, defective=[])
