@@ -281,5 +281,49 @@ INSTANTIATE_TEST_SUITE_P(Latencies, LatencyIncreaseTest,
                                          std::pair{100, 180}, std::pair{5, 350},
                                          std::pair{300, 450}));
 
+// The receivers report an attempt only when it is complete. That latency rises from 0 to 250 ms.
+class SenderOutageBacklogTest : public CpuOverloadTest {
+ protected:
+  // Of the frames that are published in the 3 s after an outage of all senders.
+  int count_unsaved_frames(bool do_attempts_stall) {
+    Duration latency{};
+    std::map<AttemptId, TimePoint> end_times;
+    edit_report_ = [&](ReceiverReport& report) {
+      std::erase_if(report.slots, [&](const SlotReport& slot) {
+        return slot.status == SlotStatus::kComplete &&
+               end_times.try_emplace(slot.attempt, now_ + latency).first->second > now_;
+      });
+    };
+    run_farm(1s);
+    latency = 250ms;
+    run_farm(1s);
+    for (std::uint32_t index = 0; do_attempts_stall && index < kReceiverCount; ++index)
+      receivers_missing_a_piece_.insert(ReceiverId{index});
+    silence_senders(2500ms);
+    receivers_missing_a_piece_.clear();
+    up_sender_count_ = kSenderCount;
+    publish_backlog(timing_.get_drop_age());
+    const FrameId first_frame_id = next_frame_id_;
+    run_farm(3s);
+    run_farm(timing_.get_drop_age(), /*is_publishing=*/false);
+    edit_report_ = nullptr;
+    int unsaved_count = 0;
+    for (FrameId id = first_frame_id; id < next_frame_id_; ++id)
+      unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+    return unsaved_count;
+  }
+};
+
+TEST_F(SenderOutageBacklogTest, BacklogDrainsIfNoAttemptHasStalled) {
+  EXPECT_EQ(count_unsaved_frames(/*do_attempts_stall=*/false), 0);
+}
+
+// An expected failure. See journal/bug-cut-sender-pins-backlog.md.
+TEST_F(SenderOutageBacklogTest, KnownIssueBacklogStaysAtItsDeadlineAfterAStalledAttempt) {
+  const int unsaved_count = count_unsaved_frames(/*do_attempts_stall=*/true);
+  RecordProperty("unsaved_count", unsaved_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved_count, 0), "unsaved_count");
+}
+
 }  // namespace
 }  // namespace tfb
