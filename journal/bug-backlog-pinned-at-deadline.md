@@ -13,7 +13,7 @@ the window carries less than the offered rate, so the backlog never gets younger
 **Fix:** `FrameAssigner` uses the mean duration from before the backlog. During a backlog the mean includes the backlog's own queue,
 and following it would pass over ever more frames. So it is taken again only when a frame that has waited for the window, or a later
 one, is dropped. Expiries raise the mean, so this also corrects a duration that changed during the outage. The base duration still
-applies while the leader sheds frames or a sender is cut.
+applies while the leader sheds frames. It also applied while a sender was cut, which was [a bug](bug-cut-sender-pins-backlog.md).
 
 **Failed attempts:**
 

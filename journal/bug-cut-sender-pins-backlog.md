@@ -1,7 +1,7 @@
-# After a sender's outage, the backlog stays at its deadline and every frame is dropped
+# After a sender's outage, the backlog stayed at its deadline and every frame was dropped
 
-**Open.** It is a regression: release 0.2.0 resumes. The fix in
-[bug-backlog-pinned-at-deadline.md](bug-backlog-pinned-at-deadline.md) is incomplete; the build before it fails too.
+It was a regression: release 0.2.0 resumes. The fix in
+[bug-backlog-pinned-at-deadline.md](bug-backlog-pinned-at-deadline.md) was incomplete; the build before it failed too.
 
 **Found by:** an independent tester, a model.
 
@@ -21,7 +21,15 @@ Nothing was dropped without the outage, or with a pause of 1 s. With a delay of 
 sets `backlog_duration_` to 0, and frames are assigned with only the base duration and its margins left. They expire before their
 receivers report. Only a save or a progress report ends the cut, so the state lasts.
 
-**Fix:** Not attempted.
+**Fix:** `FrameAssigner` keeps the duration from before the cut. That duration may be too short, and attempts give no samples during a cut.
+So if a sender is cut, no frame has been saved for the drop age and no attempt has stalled for the allowance,
+young frames go first, as they already did in an overload.
+Their attempts have the time for a report or a save, which ends the cut.
 
-**Test:** `SenderOutageBacklogTest.KnownIssueBacklogStaysAtItsDeadlineAfterAStalledAttempt` is a deterministic expected failure: all 600
-later frames are dropped. `BacklogDrainsIfNoAttemptHasStalled` has the same outage without a stalled attempt, and drops none of them.
+**Failed attempts:** Passing over the old frames even if no young one waits failed `SenderWithoutDataPathsIsExcludedIfFramesComeInBursts`.
+Passing over them while stalls still confirm the cut shed 4 frames in `FramesAfterTheRepairOfADataLinkAreSaved`.
+
+**Cost:** After a cut that outlasts the drop age, frames with less than the allowance left wait until the cut ends, and may expire.
+
+**Tests:** `SenderOutageBacklogTest.BacklogDrainsAfterAStalledAttempt` dropped all 600 later frames before the fix.
+`BacklogDrainsIfTheLatencyRisesDuringTheCut` covers an outdated duration.

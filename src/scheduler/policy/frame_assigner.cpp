@@ -153,19 +153,36 @@ void FrameAssigner::assign_frames(TimePoint now) {
   }
   admit_frames(now);
   // Shedding moves a backlog away from its deadline by itself. While a sender is cut, attempts fail
-  // however much time they have.
-  const bool uses_mean =
-      !is_shedding(now) && parts_.attempts.get_senders().list_cut_senders(now).empty();
-  if (new_frames_.empty() || !uses_mean) {
-    held_frame_id_.reset();
-    backlog_duration_ = uses_mean ? parts_.admission.predict_duration() : 0ns;
+  // however much time they have, so the duration from before the cut is kept.
+  const bool is_any_cut = !parts_.attempts.get_senders().list_cut_senders(now).empty();
+  if (new_frames_.empty() || is_shedding(now) || is_any_cut) held_frame_id_.reset();
+  if (is_shedding(now)) {
+    backlog_duration_ = 0ns;
+  } else if (new_frames_.empty() && !is_any_cut) {
+    backlog_duration_ = parts_.admission.predict_duration();
   }
   extender_.end_turn();
+}
+
+// Only an attempt with enough time ends an overload or a cut in which every attempt expires.
+bool FrameAssigner::must_prefer_young_frames(TimePoint now) const {
+  if (!parts_.attempts.is_stalled(now)) return false;
+  if (parts_.admission.is_overloaded()) return true;
+  // Attempts that stall have had enough time to confirm the cut.
+  if (now - parts_.attempts.get_senders().get_stall_report_time() <=
+      parts_.admission.get_allowance())
+    return false;
+  // A shorter cut may lose no frame. Without a young frame, the old ones test the sender's paths.
+  return parts_.attempts.get_time_since_save(now) > context_.timing.get_drop_age() &&
+         now + parts_.admission.get_allowance() <=
+             context_.get_drop_time(new_frames_.rbegin()->first) &&
+         !parts_.attempts.get_senders().list_cut_senders(now).empty();
 }
 
 void FrameAssigner::admit_frames(TimePoint now) {
   if (new_frames_.empty()) return;
   Duration max_drain_time = get_max_drain_time(parts_.attempts.find_least_available_time());
+  const bool prefers_young_frames = must_prefer_young_frames(now);
   for (auto next = new_frames_.begin(); next != new_frames_.end();) {
     const auto [key, wait] = *next++;
     const FrameRecord* record = state_.find_frame(key);
@@ -183,7 +200,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
     }
     const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
     // If every attempt expires, a young frame goes first. The old ones stay: the path may heal.
-    if (parts_.attempts.is_stalled(now) && parts_.admission.is_overloaded() &&
+    if (prefers_young_frames &&
         end_time + parts_.admission.get_allowance() > context_.get_drop_time(key))
       continue;
     // The youngest frame is always tried, because only an attempt corrects the mean.

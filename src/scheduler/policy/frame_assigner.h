@@ -64,6 +64,8 @@ class FrameAssigner {
   Duration get_max_drain_time(Duration available_time) const;
   bool exceeds_drain_time(std::size_t open_count, Duration max_drain_time) const;
   bool is_too_late_for_backlog(FrameKey key, TimePoint now) const;
+  // Requires a frame in new_frames_.
+  bool must_prefer_young_frames(TimePoint now) const;
   bool has_room(std::size_t open_count, TimePoint now) const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
   bool awaits_credit(FrameKey key, const Wait& wait, TimePoint now) const;

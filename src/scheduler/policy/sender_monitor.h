@@ -51,6 +51,8 @@ class SenderMonitor {
   // Those that have stalled an attempt, and have not delivered a byte to any receiver for longer
   // than attempts may queue. An overloaded link always serves some attempt.
   std::vector<SenderId> list_cut_senders(TimePoint now) const;
+  // When a report last showed a stalled attempt.
+  TimePoint get_stall_report_time() const { return stall_report_time_; }
   // Those that are down, or else cut, or else the slowest. All senders stand for a limit that they
   // share.
   std::vector<SenderId> list_bottleneck_senders(TimePoint now) const;
@@ -66,6 +68,7 @@ class SenderMonitor {
   std::vector<SenderId> held_senders_;
   // When each first stalled an attempt, of those that have shown no delivery since.
   std::map<SenderId, TimePoint> stall_times_;
+  TimePoint stall_report_time_ = kLongAgo;
   TimePoint outage_time_ = kLongAgo;
   double queue_share_ = 0;
   Duration longest_silence_{};  // At the latest update.

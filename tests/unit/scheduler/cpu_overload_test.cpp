@@ -285,7 +285,7 @@ INSTANTIATE_TEST_SUITE_P(Latencies, LatencyIncreaseTest,
 class SenderOutageBacklogTest : public CpuOverloadTest {
  protected:
   // Of the frames that are published in the 3 s after an outage of all senders.
-  int count_unsaved_frames(bool do_attempts_stall) {
+  int count_unsaved_frames(bool do_attempts_stall, Duration latency_before_outage = 250ms) {
     Duration latency{};
     std::map<AttemptId, TimePoint> end_times;
     edit_report_ = [&](ReceiverReport& report) {
@@ -295,11 +295,12 @@ class SenderOutageBacklogTest : public CpuOverloadTest {
       });
     };
     run_farm(1s);
-    latency = 250ms;
+    latency = latency_before_outage;
     run_farm(1s);
     for (std::uint32_t index = 0; do_attempts_stall && index < kReceiverCount; ++index)
       receivers_missing_a_piece_.insert(ReceiverId{index});
     silence_senders(2500ms);
+    latency = 250ms;
     receivers_missing_a_piece_.clear();
     up_sender_count_ = kSenderCount;
     publish_backlog(timing_.get_drop_age());
@@ -318,11 +319,12 @@ TEST_F(SenderOutageBacklogTest, BacklogDrainsIfNoAttemptHasStalled) {
   EXPECT_EQ(count_unsaved_frames(/*do_attempts_stall=*/false), 0);
 }
 
-// An expected failure. See journal/bug-cut-sender-pins-backlog.md.
-TEST_F(SenderOutageBacklogTest, KnownIssueBacklogStaysAtItsDeadlineAfterAStalledAttempt) {
-  const int unsaved_count = count_unsaved_frames(/*do_attempts_stall=*/true);
-  RecordProperty("unsaved_count", unsaved_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved_count, 0), "unsaved_count");
+TEST_F(SenderOutageBacklogTest, BacklogDrainsAfterAStalledAttempt) {
+  EXPECT_EQ(count_unsaved_frames(/*do_attempts_stall=*/true), 0);
+}
+
+TEST_F(SenderOutageBacklogTest, BacklogDrainsIfTheLatencyRisesDuringTheCut) {
+  EXPECT_EQ(count_unsaved_frames(/*do_attempts_stall=*/true, /*latency_before_outage=*/0ms), 0);
 }
 
 }  // namespace
