@@ -98,3 +98,27 @@ def test_pool_with_a_fifo_free_list_releases_no_delayed_frame(run_with_saved_fra
     segment_lists = [[*header_segments, segment] for segment in free_segments]
     is_released = is_delayed_frame_released(cluster, segment_lists)
     check_known_issue(is_released, expected=False, defective=True)
+
+
+def create_two_link_pieces(overlap_bytes):
+    """For each link's ring, a piece has its own block and `overlap_bytes` of the next block."""
+    return [
+        [
+            (ring_offset + block_index * 100_000, size_bytes)
+            for ring_offset in (128, 1_000_000)
+            for block_index, size_bytes in ((index, 100_000), (index + 1, overlap_bytes))
+        ]
+        for index in range(9)
+    ]
+
+
+def test_nearly_full_rings_of_two_links_release_a_delayed_frame(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    assert is_delayed_frame_released(cluster, create_two_link_pieces(overlap_bytes=0))
+
+
+@mark_known_issue("a segment does not count if the previous piece has a shorter one at its offset")
+def test_nearly_full_rings_with_overlap_segments_release_a_delayed_frame(run_with_saved_frame):
+    cluster = run_with_saved_frame(SegmentCluster)
+    is_released = is_delayed_frame_released(cluster, create_two_link_pieces(overlap_bytes=128))
+    check_known_issue(is_released, expected=True, defective=False)
