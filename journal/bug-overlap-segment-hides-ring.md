@@ -12,7 +12,8 @@ release 0.2.0.
 **Cause:** `locate_payload` compares only addresses. The second link's block has the address of the previous piece's overlap segment, so all
 of it counts as shared, although only 128 bytes are. Full rings then count as 62.5% of `buffer_bytes`.
 
-**Fix:** Not attempted. Only as many bytes as the previous piece's segment has could count as shared.
+**Fix:** Not attempted. Only as many bytes as the previous piece's segment has could count as shared, but a shared segment of varying size
+would then fill the ring again. That loses a saved frame, which is worse than these drops.
 
 **Tests:** `test_nearly_full_rings_with_overlap_segments_release_a_delayed_frame`, a strict expected failure. Its control is
 `test_nearly_full_rings_of_two_links_release_a_delayed_frame`.
