@@ -327,5 +327,77 @@ TEST_F(SenderOutageBacklogTest, BacklogDrainsIfTheLatencyRisesDuringTheCut) {
   EXPECT_EQ(count_unsaved_frames(/*do_attempts_stall=*/true, /*latency_before_outage=*/0ms), 0);
 }
 
+// The last sender's pieces are late. One sender's data links are cut for 2.5 s.
+class LateReadoutTest : public CpuOverloadTest {
+ protected:
+  // Of the frames that are published in the third second after the cut.
+  int count_unsaved_frames(Duration readout_delay) {
+    const auto late_frame_count = static_cast<FrameId>(readout_delay / kFramePeriod);
+    const auto publish_frames = [&](Duration duration) {
+      for (; duration > 0ns; duration -= kFramePeriod, ++next_frame_id_) {
+        for (std::size_t index = 0; index + 1 < kSenderCount; ++index)
+          send_status(index, {{next_frame_id_, 100}});
+        if (next_frame_id_ >= late_frame_count)
+          send_status(kSenderCount - 1, {{next_frame_id_ - late_frame_count, 100}});
+        advance_by(kFramePeriod);
+      }
+    };
+    edit_report_ = nullptr;
+    publish_frames(2s);
+    EXPECT_THAT(list_commands<DropFrames>(), testing::IsEmpty());
+    for (std::uint32_t index = 0; index < kReceiverCount; ++index)
+      receivers_missing_a_piece_.insert(ReceiverId{index});
+    publish_frames(2500ms);
+    receivers_missing_a_piece_.clear();
+    publish_frames(2s);
+    const FrameId first_frame_id = next_frame_id_;
+    publish_frames(1s);
+    const FrameId end_frame_id = next_frame_id_;
+    publish_frames(timing_.frame_deadline);
+    int unsaved_count = 0;
+    for (FrameId id = first_frame_id; id < end_frame_id; ++id)
+      unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+    return unsaved_count;
+  }
+};
+
+TEST_F(LateReadoutTest, BuildingResumesAfterACutIfFramesHaveTheAllowanceLeft) {
+  EXPECT_EQ(count_unsaved_frames(/*readout_delay=*/1100ms), 0);
+}
+
+// An expected failure. See journal/bug-late-readout-stops-building.md.
+TEST_F(LateReadoutTest, KnownIssueBuildingStopsAfterACutIfNoFrameHasTheAllowanceLeft) {
+  const int unsaved_count = count_unsaved_frames(/*readout_delay=*/1350ms);
+  RecordProperty("unsaved_count", unsaved_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved_count, 0), "unsaved_count");
+}
+
+// An expected failure. See journal/bug-late-retry-hides-cut-sender.md.
+TEST_F(CpuOverloadTest, KnownIssueDropAfterALateRetryOmitsTheCutSender) {
+  edit_report_ = nullptr;
+  run_farm(100ms);
+  const FrameId frame_id = next_frame_id_;
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index)
+    receivers_missing_a_piece_.insert(ReceiverId{index});
+  publish_frame(frame_id);
+  advance_by(timing_.get_drop_age() - 15ms);
+  // The other paths to sender 1 heal. The retry expires before its receiver reports it.
+  const AttemptId stalled_attempt = leader_->get_state().frames.at({kRunId, frame_id}).attempt;
+  receivers_missing_a_piece_ = {list_commands<AssignFrame>().back().receiver_id};
+  edit_report_ = [=](ReceiverReport& report) {
+    std::erase_if(report.slots, [&](const SlotReport& slot) {
+      return slot.key.frame_id == frame_id && slot.attempt != stalled_attempt;
+    });
+  };
+  publish_frame(frame_id + 1);
+  advance_by(100ms);
+  const auto drops = list_commands<DropFrames>();
+  ASSERT_EQ(drops.size(), 1);
+  ASSERT_EQ(list_commands<AssignFrame>().back().key.frame_id, frame_id);
+  const std::vector<SenderId> named_senders = drops.front().senders;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(named_senders, testing::ElementsAre(SenderId{1})),
+                          "named_senders");
+}
+
 }  // namespace
 }  // namespace tfb
