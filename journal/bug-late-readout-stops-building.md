@@ -1,6 +1,6 @@
 # With a late readout, building never resumes after a short outage
 
-**Open.** Release 0.2.0 has it too.
+Release 0.2.0 has it too.
 
 **Found by:** an independent tester, a model.
 
@@ -14,7 +14,9 @@ Delays of 1.29 and 1.45 s had the same result. Building resumed with a delay of 
 passes over every frame with less than the allowance left. Unlike its branch for a cut sender, it does not check that a young frame exists.
 No frame is complete that early, and only an attempt would end the state.
 
-**Fix:** Not attempted.
+**Fix:** If no attempt is open, the youngest frame is not passed over for its age. Exempting it from that rule alone sufficed at 100 Hz.
+At 357 Hz, `is_too_late_for_backlog` then passed over every frame, so it has the same exemption. Building resumed in 6 of 6 runs at 100 to
+357 Hz. The checker still fails those runs, which drop frames around the outage. The same 7 of 150 `overloaded` seeds fail before and after.
 
-**Test:** `LateReadoutTest.KnownIssueBuildingStopsAfterACutIfNoFrameHasTheAllowanceLeft` is a deterministic expected failure: all 200
-frames are dropped. `BuildingResumesAfterACutIfFramesHaveTheAllowanceLeft` has a delay of 1.1 s, and drops none of them.
+**Tests:** `LateReadoutTest.BuildingResumesAfterACutIfNoFrameHasTheAllowanceLeft`, and `test_building_resumes_if_every_frame_is_complete_late`
+at 357 Hz.

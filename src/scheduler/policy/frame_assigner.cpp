@@ -200,7 +200,9 @@ void FrameAssigner::admit_frames(TimePoint now) {
     }
     const TimePoint end_time = now + parts_.admission.predict_drain_time(open_count);
     // If every attempt expires, a young frame goes first. The old ones stay: the path may heal.
-    if (prefers_young_frames &&
+    // Without an open attempt, the youngest is tried at any age, or nothing would end that state.
+    const bool is_last_candidate = open_count == 0 && next == new_frames_.end();
+    if (prefers_young_frames && !is_last_candidate &&
         end_time + parts_.admission.get_allowance() > context_.get_drop_time(key))
       continue;
     // The youngest frame is always tried, because only an attempt corrects the mean.
@@ -218,7 +220,7 @@ void FrameAssigner::admit_frames(TimePoint now) {
       extender_.end_turn();
       const FrameTracker::Frame& frame = context_.tracker.get_frames().at(key.frame_id);
       propose_command_(CompleteFrame{key, frame.frame_bytes, frame.payload_bytes}, now);
-    } else if (is_too_late_for_backlog(key, now)) {
+    } else if (!is_last_candidate && is_too_late_for_backlog(key, now)) {
       continue;
     } else if (!extender_.is_turn_open() && exceeds_drain_time(open_count, max_drain_time)) {
       if (!held_frame_id_) held_frame_id_ = key.frame_id;

@@ -365,11 +365,8 @@ TEST_F(LateReadoutTest, BuildingResumesAfterACutIfFramesHaveTheAllowanceLeft) {
   EXPECT_EQ(count_unsaved_frames(/*readout_delay=*/1100ms), 0);
 }
 
-// An expected failure. See journal/bug-late-readout-stops-building.md.
-TEST_F(LateReadoutTest, KnownIssueBuildingStopsAfterACutIfNoFrameHasTheAllowanceLeft) {
-  const int unsaved_count = count_unsaved_frames(/*readout_delay=*/1350ms);
-  RecordProperty("unsaved_count", unsaved_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsaved_count, 0), "unsaved_count");
+TEST_F(LateReadoutTest, BuildingResumesAfterACutIfNoFrameHasTheAllowanceLeft) {
+  EXPECT_EQ(count_unsaved_frames(/*readout_delay=*/1350ms), 0);
 }
 
 // An expected failure. See journal/bug-late-retry-hides-cut-sender.md.
