@@ -12,3 +12,6 @@ then occupy the link.
 
 **Tests:** `test_deeply_overloaded_link_keeps_its_goodput` is an expected failure. Its simulations have a goodput of 80%
 behind a sender's link at 10% of the load, and of 85% behind a shared uplink at 15%.
+
+**At 4% of the load:** With 3 senders on links of 1 Mb/s and pieces of 30 kB at 100 Hz, nothing was saved from the first second until
+17 to 19 s (3 runs). Release 0.2.0 resumed at 11 to 16 s (3 runs).
