@@ -1,6 +1,6 @@
 # With a late readout, an overloaded link saves about 60% of its capacity
 
-**Open.** Release 0.2.0 saves nothing in this case, and so does the parent of "Try the youngest frame if no attempt is open".
+**Open.** Release 0.2.0 saves nothing in this case, and so does the parent of 71be198.
 
 **Found by:** an independent tester, a model.
 
