@@ -17,7 +17,8 @@ is assigned.
 **A holder that has restarted.** The token of its files was fixed at its first registration, so it was lost with that. The
 log now has one token from its first term on, and every receiver gets that. Storing the token on the receiver was rejected: a
 reboot loses it, and a new cluster on the same directories would serve or delete the files. A recovered log without any term
-of this release cannot be told from a new cluster's, and gets a new token.
+of this release cannot be told from a new cluster's, and got a new token until
+[a later fix](bug-recovery-changes-backup-token.md).
 
 **Test.** `restoration_plan_test.cpp`: `TheBackupOfAnUnknownHolderIsTakenBackAndPreventsTheResultLost` and
 `TheFrameOfAnUnknownOwnerWaitsForASlot`; `restored_frame_test.cpp`;

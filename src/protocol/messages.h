@@ -57,6 +57,7 @@ struct RegisterReceiver {
   RegistrationKind kind{};
   std::string host;              // Its entry in the cluster file's `hosts`.
   std::uint64_t copy_token = 0;  // Of an earlier view, or 0. Applies if the name has none yet.
+  std::uint64_t stored_copy_token = 0;  // Of the journal, which may be an earlier cluster's, or 0.
 };
 
 struct PieceReport {

@@ -40,6 +40,7 @@ struct NodeKnowledge {
   std::vector<FrameKey> conflicting_frames;  // Those of orphaned_frames that it must not deliver.
   // For each of orphaned_frames, the position of the last view that listed it.
   std::vector<LogPosition> lost_positions;
+  std::uint64_t copy_token = 0;  // Of a receiver's view at `position`.
 };
 
 // A saved frame that is not released.

@@ -190,7 +190,8 @@ class Receiver::Implementation {
       const RegistrationKind kind = get_registration_kind(journal_.get_knowledge().position,
                                                           view_.incarnation, has_been_registered_);
       send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_, kind, options_.host, copy_token_});
+                                        copy_address_, kind, options_.host, copy_token_,
+                                        journal_.get_knowledge().copy_token});
     }
   }
 

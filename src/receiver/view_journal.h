@@ -15,9 +15,10 @@ class ViewJournal {
     for (const RecordJournal::Segment& records : records_.read_segments()) {
       auto knowledge = decode<NodeKnowledge>(records.front());
       if (!knowledge) knowledge = decode<NodeKnowledge>(records.front(), 2);
-      if (!knowledge) {
-        Bytes record(records.front().begin(), records.front().end());
-        record.push_back(0);  // The size of lost_positions, for a record that ends before it.
+      // A record may end before lost_positions or copy_token.
+      Bytes record(records.front().begin(), records.front().end());
+      for (int added_field_count = 0; !knowledge && added_field_count < 2; ++added_field_count) {
+        record.push_back(0);
         knowledge = decode<NodeKnowledge>(record);
       }
       knowledge_ = knowledge.value_or(knowledge_);
@@ -50,7 +51,8 @@ class ViewJournal {
                   .journal_position = min_position,
                   .orphaned_frames = std::move(orphaned_frames),
                   .conflicting_frames = std::move(conflicting_frames),
-                  .lost_positions = std::move(lost_positions)};
+                  .lost_positions = std::move(lost_positions),
+                  .copy_token = view.copy_token};
     for (const ListedFrame& frame : view.frames) {
       knowledge_.frames.push_back(
           {frame.key, frame.is_saved, frame.frame_bytes, frame.attempt != AttemptId{}});

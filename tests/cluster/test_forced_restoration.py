@@ -7,7 +7,7 @@ import time
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_known_issues import KnownIssueError, check_known_issue, mark_known_issue
+from test_known_issues import KnownIssueError, check_known_issue
 from test_lost_decisions import NEW_RECEIVER, SURVIVOR, TIMEOUT_S
 from test_restored_replicas import RestoredCluster
 from test_sender_buffers import wait_for_outcomes
@@ -179,7 +179,6 @@ def test_frame_of_an_earlier_lost_run_on_a_running_receiver_enters_no_restored_r
     assert [save["frame_id"] for save in saves] == [0]
 
 
-@mark_known_issue("a log without a backup token creates a new one, which restarted holders adopt")
 def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
     cluster.start_run_at_zero()
     owner = cluster.save_journaled_frame()
@@ -198,7 +197,7 @@ def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(c
     for name in RECEIVERS[:-1]:
         with tfb.FrameConsumer(cluster.get_data_directory(name)) as consumer:
             frame_count += consumer.acquire_frame(2) is not None
-    check_known_issue(frame_count > 0, expected=True, defective=False)
+    assert frame_count > 0
 
 
 def test_restored_frame_has_its_aligned_size_after_a_lost_increase_of_slot_bytes(cluster):

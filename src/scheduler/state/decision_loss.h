@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <vector>
 
 #include "protocol/outcome_ranges.h"
@@ -87,6 +88,9 @@ struct DecisionLoss {
   // Of the latest frame that was saved, and not restored. They are like unrecorded_frames.
   RunId latest_save_run_id = 0;
   LogPosition latest_save_position = 0;
+  // Set if a recovery was forced while copy_token was 0, so the lost decisions may have had one.
+  // The value is as in RecordLoss.
+  std::optional<std::uint64_t> recovered_copy_token;
 };
 
 // Precedes and follows the commands that restore lost decisions.
@@ -103,6 +107,8 @@ struct RecordLoss {
   std::map<RunId, FrameId> presumed_ends;
   LogPosition recovery_position = 0;  // The log's decisions since its latest recovery are above it.
   LogPosition position_offset = 0;    // As in BeginTerm. It is added to min_position.
+  // Only for a forced recovery: the token in the receivers' journals, or 0 unless it is unique.
+  std::optional<std::uint64_t> recovered_copy_token;
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.

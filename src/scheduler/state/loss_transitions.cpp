@@ -65,6 +65,9 @@ bool Transition::operator()(const RecordLoss& command) {
   DecisionLoss& loss = state_.decision_loss;
   ++loss.command_count;
   loss.command_position = state_.position + 1;
+  if (loss.copy_token == 0 && command.recovered_copy_token) {
+    loss.recovered_copy_token = command.recovered_copy_token;
+  }
   for (PositionGap& gap : loss.gaps) {
     if (gap.recovery_position == 0 && gap.kept_position >= command.recovery_position) {
       gap.recovery_position = command.recovery_position;

@@ -21,6 +21,18 @@ bool is_successor(const Registration& registration, const Record& record) {
          registration.process_token != record.process_token;
 }
 
+// For a name without a token. A new cluster ignores stored_copy_token: it applies only if the log
+// had no token at a forced recovery, or has the name from a release without tokens.
+std::uint64_t select_copy_token(const RegisterReceiver& registration, const DecisionLoss& loss) {
+  if (registration.copy_token != 0) return registration.copy_token;
+  const bool may_have_lost_token =
+      loss.recovered_copy_token || registration.previous_incarnation != Incarnation{};
+  if (may_have_lost_token && registration.stored_copy_token != 0) {
+    return registration.stored_copy_token;
+  }
+  return loss.copy_token;
+}
+
 }  // namespace
 
 bool Transition::operator()(const BeginTerm& command) {
@@ -35,7 +47,8 @@ bool Transition::operator()(const BeginTerm& command) {
   }
   skip_positions(base_position, command.position_offset);
   if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
-    state_.decision_loss.copy_token = command.copy_token;
+    const std::uint64_t recovered_token = state_.decision_loss.recovered_copy_token.value_or(0);
+    state_.decision_loss.copy_token = recovered_token != 0 ? recovered_token : command.copy_token;
     // A snapshot of version 2 lacks them, so each replica has counted from another entry on.
     state_.total_release_counts = {};
   }
@@ -91,8 +104,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.copy_address = command.copy_address;
   receiver.host = command.host;
   if (receiver.copy_token == 0) {
-    receiver.copy_token =
-        command.copy_token != 0 ? command.copy_token : state_.decision_loss.copy_token;
+    receiver.copy_token = select_copy_token(command, state_.decision_loss);
   }
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
   receiver.is_shutting_down = receiver.is_retired = false;

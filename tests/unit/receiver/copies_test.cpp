@@ -361,7 +361,7 @@ TEST_F(ReceiverCopiesTest, KnownIssueConflictingFrameIsOfferedUntilAViewArrives)
 
 TEST(ViewJournalTest, RecordOfVersion2IsRead) {
   Bytes record = encode(NodeKnowledge{.position = 7, .orphaned_frames = {kKey}});
-  record.resize(record.size() - 2);  // The sizes of conflicting_frames and lost_positions.
+  record.resize(record.size() - 3);  // Without conflicting_frames, lost_positions and copy_token.
   Bytes memory(kReceiverJournalBytes);
   RecordJournal(memory).begin_segment(record);
   const ViewJournal journal(memory);

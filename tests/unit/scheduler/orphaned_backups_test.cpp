@@ -308,5 +308,72 @@ TEST(CopyToken, ReceiverWhoseRegistrationIsLostGetsItsTokenAgain) {
   EXPECT_EQ(kept.receivers.at(0).copy_token, 7);
 }
 
+class StoredCopyTokenTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kNewToken = 9;
+
+  void commit_command(const Command& command) {
+    Effects effects;
+    ASSERT_TRUE(apply_command(state_, command, effects));
+  }
+
+  void begin_term() { commit_command(BeginTerm{.term = ++term_, .copy_token = kNewToken}); }
+
+  // Each of `stored_tokens` is that of one subscribed receiver.
+  void force_recovery(const std::vector<std::uint64_t>& stored_tokens) {
+    LossEvidence evidence;
+    evidence.forced_recovery_term = ++term_;
+    for (const std::uint64_t token : stored_tokens) {
+      evidence.receivers[std::to_string(token)].copy_token = token;
+    }
+    for (const Command& command : plan_restoration(state_, evidence, 0)) commit_command(command);
+    begin_term();
+  }
+
+  // Returns the token that the receiver gets.
+  std::uint64_t register_receiver(std::size_t index, std::uint64_t stored_token) {
+    RegisterReceiver registration = make_registration(index);
+    registration.stored_copy_token = stored_token;
+    if (index < state_.receivers.size()) {
+      registration.previous_incarnation = state_.receivers[index].incarnation;
+      registration.process_token = state_.receivers[index].process_token + 1;
+    }
+    commit_command(registration);
+    return state_.receivers.at(index).copy_token;
+  }
+
+  ClusterState state_;
+  std::uint64_t term_ = 0;
+};
+
+TEST_F(StoredCopyTokenTest, NewClusterIgnoresItAlsoAfterAForcedRecovery) {
+  begin_term();
+  EXPECT_EQ(register_receiver(0, 7), kNewToken);
+  EXPECT_EQ(register_receiver(0, 7), kNewToken);
+  force_recovery({7});
+  EXPECT_EQ(register_receiver(1, 7), kNewToken);
+}
+
+TEST_F(StoredCopyTokenTest, ReceiverThatMissedARecoveryFromEmptyLogsKeepsIt) {
+  force_recovery({});
+  EXPECT_EQ(register_receiver(0, 7), 7);
+}
+
+TEST_F(StoredCopyTokenTest, ReceiverWithoutAJournalGetsThatOfTheOthers) {
+  force_recovery({0, 7});
+  EXPECT_EQ(register_receiver(0, 0), 7);
+}
+
+TEST_F(StoredCopyTokenTest, LogAdoptsNoneOfSeveral) {
+  force_recovery({7, 8});
+  EXPECT_EQ(register_receiver(0, 0), kNewToken);
+}
+
+TEST_F(StoredCopyTokenTest, ReceiverOfARestoredVersion2LogKeepsIt) {
+  ASSERT_EQ(register_receiver(0, 0), 0);
+  begin_term();
+  EXPECT_EQ(register_receiver(0, 7), 7);
+}
+
 }  // namespace
 }  // namespace tfb

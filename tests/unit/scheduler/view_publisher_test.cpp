@@ -161,7 +161,7 @@ TEST_F(ViewPublisherTest, RecordWithoutLostPositionsKeepsItsSinglePosition) {
   Bytes record = encode(NodeKnowledge{.position = state_.position,
                                       .journal_position = kLostPosition,
                                       .orphaned_frames = {kLowKey}});
-  record.pop_back();  // The size of lost_positions.
+  record.resize(record.size() - 2);  // Without lost_positions and copy_token.
   RecordJournal(journal_memory_).begin_segment(record);
   restart_receiver();
   start_run(0, /*is_start_open=*/false);
