@@ -1,4 +1,4 @@
-# `drain --wait` calls a receiver empty if a recovery has lost its return from retirement (open)
+# `drain --wait` calls a receiver empty if a recovery has lost its return from retirement
 
 **Found by:** an independent tester, a model. Release 0.2.0 has it too.
 
@@ -6,11 +6,15 @@
 and the senders lost their data directories. `drain --wait` answered "drained and empty" at once, against OP10 (2 of 2 runs). After its next
 start, the receiver delivered the frame, of which it had the only copy. Without the earlier retirement, or while the receiver ran, the command waited.
 
-**Cause:** `summarize_receiver` omits `add_orphaned_copies` for a retired receiver, so `may_have_unreported_frames` of
-[the earlier fix](bug-drain-ignores-orphaned-frames.md) stays false, although the retirement precedes the loss.
+**Cause:** `summarize_receiver` omitted `add_orphaned_copies` for a retired receiver, so `may_have_unreported_frames` of
+[the earlier fix](bug-drain-ignores-orphaned-frames.md) stayed false, although the retirement preceded the loss.
 
-**Fix:** Not attempted, because no small change is safe. Counting every retired receiver would block its drain for good after any loss,
-and retirement is the operator's only way to end that wait. Counting only those retired before the latest loss needs the position of each
-retirement in the replicated state, which changes the snapshot format, and `tfb retire` would have to record a repeated one.
+**Fix:** `RecordLoss` sets `is_retirement_uncertain` for each retired receiver, and `drain --wait` waits for such a receiver. Its next
+registration clears the flag, and so does `tfb retire`, which now records a repeated retirement in that case. A drain or a capacity change does not.
 
-**Test:** `test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost`, a strict expected failure.
+**Cost:** One field per receiver in the snapshot. After each loss, the operator must repeat a retirement before a drain that selects that receiver can complete.
+
+**Limit:** A snapshot of release 0.2.0 does not show whether a retirement preceded a loss, so its retirements count until the next loss.
+
+**Test:** `test_orphaned_frames.py`: `test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost` and
+`test_repeated_retirement_ends_the_wait_of_a_drain_after_a_recovery`.

@@ -57,6 +57,7 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   }
   summary.backup_count = record.backups.size();
   summary.liveness = farm.get_receiver_liveness(state, receiver_id, now);
+  summary.may_have_unreported_frames = record.is_retirement_uncertain;
   // A retired receiver's copies count as destroyed, and no report replaces its last one.
   if (!record.is_retired)
     add_orphaned_copies(state, farm.get_receiver(receiver_id).report, summary);

@@ -92,6 +92,7 @@ class RequestPlanner : public RequestPlan {
       return "no other receiver can rebuild the frames whose saves a recovery has lost; stop the "
              "hung worker, and let another worker release the frames of";
     }
+    repeat_uncertain_retirements(request.receivers);
     return change_receivers(request.receivers,
                             [](ReceiverChanged& change) { change.is_retired = true; });
   }
@@ -144,6 +145,17 @@ class RequestPlanner : public RequestPlan {
       if (receiver.worker_fault == WorkerFault::kFailing &&
           matches_selector(selector, name, receiver.profile.labels)) {
         commands.emplace_back(SetWorkerFault{id, receiver.incarnation, WorkerFault::kNone});
+      }
+    }
+  }
+
+  void repeat_uncertain_retirements(const NodeSelector& selector) {
+    for (const auto& [name, id] : state_.receiver_ids) {
+      const ReceiverRecord& receiver = state_.get_receiver(id);
+      if (receiver.is_retirement_uncertain &&
+          matches_selector(selector, name, receiver.profile.labels)) {
+        commands.emplace_back(
+            ReceiverChanged{id, receiver.is_draining, /*is_retired=*/true, receiver.capacity_hz});
       }
     }
   }

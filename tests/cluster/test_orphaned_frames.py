@@ -4,7 +4,6 @@ import subprocess
 
 import pytest
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_known_issues import check_known_issue, mark_known_issue
 from test_lost_decisions import TIMEOUT_S, LossCluster
 
 import tfb
@@ -63,7 +62,6 @@ def test_drain_waits_for_an_orphaned_frame(cluster, action):
     cluster.run_operator("drain", owner, "--wait")
 
 
-@mark_known_issue("a retirement counts although a recovery may have lost the receiver's return")
 def test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost(cluster):
     owner = RECEIVERS[1]
     cluster.kill_node(owner)
@@ -84,7 +82,20 @@ def test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost(cluster
     exit_status = cluster.run_command("drain", owner, "--wait", "--timeout", 5).returncode
     cluster.start_node(owner)
     cluster.deliver_frame(owner)
-    check_known_issue(exit_status, expected=3, defective=0)
+    assert exit_status == 3
+
+
+def test_repeated_retirement_ends_the_wait_of_a_drain_after_a_recovery(cluster):
+    name = RECEIVERS[1]
+    cluster.kill_node(name)
+    cluster.wait_for_status(lambda status: status["receivers"]["up"] == 2)
+    cluster.run_operator("retire", name, "--timeout", "30")
+    cluster.stop_survivor()
+    cluster.force_recovery()
+
+    assert cluster.run_command("drain", name, "--wait", "--timeout", 2).returncode == 3
+    cluster.run_operator("retire", name, "--timeout", "30")
+    cluster.run_operator("drain", name, "--wait")
 
 
 def test_drain_of_a_dead_receiver_completes_without_lost_decisions(cluster):

@@ -54,6 +54,9 @@ struct ReceiverRecord {
   std::uint32_t failed_healthy_count = 0;
   std::string host;              // As in RegisterReceiver.
   std::uint64_t copy_token = 0;  // See CopySource.
+  // Lost decisions may have returned it to service. A snapshot of version 2 lacks this, so no rule
+  // may depend on it.
+  bool is_retirement_uncertain = false;
 };
 
 // A frame from its first assignment to its release or drop.

@@ -75,6 +75,9 @@ bool Transition::operator()(const RecordLoss& command) {
     gap.is_loss_recorded |= gap.before < command.known_position;
     gap.before = std::clamp(command.restored_position, gap.before, gap.last);
   }
+  for (ReceiverRecord& receiver : state_.receivers) {
+    receiver.is_retirement_uncertain = receiver.is_retired;
+  }
   for (const RunId run_id : command.used_run_ids) (*this)(RecordLostRun{run_id});
   for (const auto& [run_id, position] : command.run_start_positions) {
     loss.run_start_positions.try_emplace(run_id, position);

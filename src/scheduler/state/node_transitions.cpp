@@ -107,7 +107,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
     receiver.copy_token = select_copy_token(command, state_.decision_loss);
   }
   receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
-  receiver.is_shutting_down = receiver.is_retired = false;
+  receiver.is_shutting_down = receiver.is_retired = receiver.is_retirement_uncertain = false;
   receiver.assignment_count = receiver.failed_healthy_count = 0;
   set_worker_fault(receiver_id, WorkerFault::kNone);
   return emit_event(ReceiverRegistered{receiver_id, receiver.incarnation, profile});
@@ -139,6 +139,11 @@ bool Transition::operator()(const TestPaths& command) {
 bool Transition::operator()(const ReceiverChanged& command) {
   if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz)) return false;
   ReceiverRecord& receiver = change_receiver(command.receiver_id);
+  // A repeated retirement changes no other field. A drain or a capacity change copies is_retired.
+  if (command.is_retired && command.is_draining == receiver.is_draining &&
+      command.capacity_hz == receiver.capacity_hz) {
+    receiver.is_retirement_uncertain = false;
+  }
   receiver.is_draining = command.is_draining;
   set_capacity(receiver, command.capacity_hz);
   if (command.is_retired) {
