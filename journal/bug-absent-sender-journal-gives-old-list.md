@@ -1,4 +1,4 @@
-# A restored run gets the previous sender list if a sender was down at its start (open)
+# A restored run gets the previous sender list if a sender was down at its start
 
 **Found by:** an independent tester, a model. It is a remaining case of
 [bug-restored-run-gets-old-sender-list.md](bug-restored-run-gets-old-sender-list.md), and needs no journal of an earlier version.
@@ -8,19 +8,25 @@ others restarted. After a forced recovery from a copy before the reordering, the
 the worker with their pieces under swapped sender ids (4 of 4 runs). If the excluded sender was running, all was correct.
 Release 0.2.0 also restores the wrong list, but did not deliver those two frames at all.
 
-**Cause:** `ListedRuns` has only the runs whose start the sender received as a decision, not those of a snapshot.
+**Cause:** `ListedRuns` had only the runs whose start the sender received as a decision, not those of a snapshot.
 `DecisionRestorer::request_next_journal` prefers the journal with the earliest checkpoint, and reads no other once that one reaches the
 last position. The other senders' records are never read, and `idle_position_` decides as before.
 
-**Fix:** Not attempted in code. Three designs were rejected after reading the source; none was built or run.
+**Fix:** The replicated state lists the runs that have started since the sender list last changed (`listed_run_ids`). A sender's snapshot has
+them, with a checksum of that list. If it is the list of its cluster file, the sender adds them to `ListedRuns`.
 
-- The sender adds a snapshot's runs to `ListedRuns`. A stopped run in a snapshot may precede the reordering, and would then get the new list.
+**Rejected,** after reading the source:
+
+- The sender adds all of a snapshot's runs to `ListedRuns`. A stopped run in a snapshot may precede the reordering, and would then get the new list.
 - The leader reads more journals until one lists each lost run. None lists a run of release 0.2.0, so it would read them all, and wait
   `kJournalTimeout` for each sender that has stopped responding.
 - The same, but only journals at the last position, and only until the first timeout. That still waits once for a sender that may be gone.
   The additional checkpoints also raise `idle_position_`, which can give the previous list to an unlisted run that now gets the right one.
 
-A safe fix probably needs each run's sender list in the snapshot, which changes a format.
+**Cost:** Up to about 1,024 run ids in the scheduler's snapshot and in each snapshot for a sender. The journal's format is unchanged.
 
-**Test:** `test_forced_restoration.py`: `test_restored_run_keeps_its_senders_if_one_was_down_at_its_start`, an expected failure. It is not strict,
-because the choice of journals is a race: it passed in 1 of 48 runs.
+**Limit:** The previous rule still decides for a run that is known only from data of release 0.2.0, and if the journal that the leader reads
+is of a sender with an outdated cluster file.
+
+**Test:** `test_forced_restoration.py`: `test_restored_run_keeps_its_senders_if_one_was_down_at_its_start`, which passed in 1 of 48 runs without the fix;
+`decision_journal_test.cpp`: `ListsTheRunsOfASnapshotOnlyIfTheSenderListsAreEqual`.

@@ -2,14 +2,24 @@
 
 #include <set>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "protocol/messages.h"
 
 namespace tfb {
 
-// The sender list of a sender's cluster file, and the runs that it has seen start with that list.
+inline std::uint64_t compute_sender_list_checksum(const std::vector<std::string>& sender_names) {
+  return compute_checksum(encode(sender_names));
+}
+
+// The sender list of a sender's cluster file, and the runs that have started with that list.
 // A journal segment stores them as Decisions at position 0, which are never replayed.
 struct ListedRuns {
+  void follow_snapshot(const SenderSnapshot& snapshot) {
+    if (snapshot.sender_list_checksum != compute_sender_list_checksum(sender_names)) return;
+    run_ids.insert(snapshot.listed_run_ids.begin(), snapshot.listed_run_ids.end());
+  }
+
   void follow_decisions(const Decisions& decisions) {
     for (const LedgerEvent& event : decisions.events) {
       if (const auto* list = std::get_if<SendersListed>(&event)) {

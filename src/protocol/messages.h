@@ -270,6 +270,9 @@ struct SenderSnapshot {
   RunId open_run_id = 0;    // As in Decisions. It is for the journal, like the next two.
   OwnedFrames owned_frames;
   bool is_end_provisional = false;  // Of `run`.
+  // The runs that started with the log's sender list, and that list's checksum. See ListedRuns.
+  std::vector<RunId> listed_run_ids;
+  std::uint64_t sender_list_checksum = 0;
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.

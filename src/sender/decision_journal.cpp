@@ -67,6 +67,7 @@ void DecisionJournal::record_snapshot(const SenderSnapshot& snapshot) {
   });
   for (const RunInfo& run : snapshot.run_catalog.stopping_runs) follow_run(run);
   follow_run(snapshot.run);
+  listed_runs_.follow_snapshot(snapshot);
   write_checkpoint(snapshot.run, snapshot.history, snapshot.run_catalog);
 }
 

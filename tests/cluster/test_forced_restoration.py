@@ -7,7 +7,6 @@ import time
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_known_issues import KnownIssueError, check_known_issue
 from test_lost_decisions import NEW_RECEIVER, SURVIVOR, TIMEOUT_S
 from test_restored_replicas import RestoredCluster
 from test_sender_buffers import wait_for_outcomes
@@ -110,12 +109,6 @@ def test_restored_run_keeps_its_sender_ids_after_a_later_sender_restart(cluster,
     assert names == cluster.senders
 
 
-# Not strict: which journals the leader reads depends on timing.
-@pytest.mark.xfail(
-    strict=False,
-    raises=KnownIssueError,
-    reason="the journal of a sender that missed a run's start lacks the run's sender list",
-)
 def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
     def start_sender(name):
         """Returns once the sender has written a checkpoint."""
@@ -141,7 +134,7 @@ def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
     cluster.force_recovery()
 
     names = cluster.run_json("run", "report")["senders"]
-    check_known_issue(names, expected=[included], defective=[excluded])
+    assert names == [included]
 
 
 def test_receivers_are_up_after_a_second_recovery_from_a_newer_copy(cluster):

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "protocol/listed_runs.h"
 
 namespace tfb {
 
@@ -27,6 +28,14 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const auto&) { return true; },
                     },
                     event);
+}
+
+std::vector<std::string> list_sender_names(const ClusterState& state) {
+  std::vector<std::string> names(state.listed_sender_count);
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    names[index] = state.senders[index].profile.name;
+  }
+  return names;
 }
 
 const FrameMove* find_move_from_senders(const ClusterState& state, FrameKey key) {
@@ -202,6 +211,8 @@ Bytes DecisionStream::encode_snapshot(SenderId sender_id) const {
   snapshot.run_catalog = state_.run_catalog;
   snapshot.open_run_id = get_open_run_id(state_);
   snapshot.is_end_provisional = !state_.provisional_runs.empty();
+  snapshot.listed_run_ids = state_.listed_run_ids;
+  snapshot.sender_list_checksum = compute_sender_list_checksum(list_sender_names(state_));
   if (to_integer(sender_id) < state_.listed_sender_count) {
     snapshot.sender_name = state_.senders[to_integer(sender_id)].profile.name;
   }

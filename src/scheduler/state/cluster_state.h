@@ -158,6 +158,9 @@ struct ClusterState {
   ReleaseCounts total_release_counts{};  // Of all runs: a frame can be lost after its run.
   std::vector<ProvisionalRun> provisional_runs;  // Of the latest series, oldest first.
   PathTest path_test;
+  // The catalog's runs that have started since the latest change of the sender list. A snapshot of
+  // version 2 has none, so no rule may depend on them.
+  std::vector<RunId> listed_run_ids;
 };
 
 struct Effects {

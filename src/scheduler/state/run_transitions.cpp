@@ -173,6 +173,7 @@ bool Transition::start_run(const RunInfo& run) {
   std::erase_if(state_.run_senders, has_no_frames);
   std::erase_if(state_.run_piece_ids, has_no_frames);
   state_.run_senders[run.run_id] = run.senders;
+  state_.run_catalog.add_to_list(run.run_id, state_.listed_run_ids);
   DecisionLoss& loss = state_.decision_loss;
   if (!loss.is_restoring()) {
     const auto is_forgotten = [&](const auto& entry) {

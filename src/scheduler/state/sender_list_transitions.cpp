@@ -96,6 +96,7 @@ bool Transition::operator()(const ListSenders& command) {
   }
   state_.senders = std::move(renumbering.senders);
   state_.listed_sender_count = names.size();
+  state_.listed_run_ids.clear();
   return emit_sender_list();
 }
 

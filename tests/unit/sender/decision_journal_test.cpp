@@ -33,6 +33,19 @@ TEST(DecisionJournal, HasEveryDecisionAfterItsJournalPositionAlsoAfterARestart) 
 }
 
 // The sample is the used part of the second half of a journal that release 0.2.0 has written.
+TEST(DecisionJournal, ListsTheRunsOfASnapshotOnlyIfTheSenderListsAreEqual) {
+  for (const bool is_equal : {false, true}) {
+    Bytes memory(kSenderJournalBytes);
+    DecisionJournal journal(memory, {"a", "b", "c"});
+    SenderSnapshot snapshot{.position = 1, .listed_run_ids = {2}};
+    snapshot.sender_list_checksum = compute_sender_list_checksum({"a", "b", is_equal ? "c" : "d"});
+    snapshot.run_catalog.entries = {{1, {}}, {2, {}}};
+    journal.record_snapshot(snapshot);
+    EXPECT_EQ(read_listed_runs(journal.create_report().segments.back()).run_ids,
+              is_equal ? std::set<RunId>{2} : std::set<RunId>{});
+  }
+}
+
 TEST(DecisionJournal, ReadsASegmentOfRelease020Whole) {
   const Bytes segment = read_file_content(TFB_SAMPLE_DIRECTORY "/sender-journal-v2.segment").bytes;
   Bytes memory(kSenderJournalBytes);
