@@ -15,9 +15,14 @@ complete list of unreleased frames lacks it. As before, no node may report the f
 [stale one](bug-stale-backup-keeps-released-frame.md). The outcome is required because a
 checkpoint of another history may not know the save. The result is `unknown`, since no journal has the release.
 
-**Limit:** The frame still stays in its slot if the checkpoint proves no release: one of release 0.2.0, one with 4,096 unreleased
+**Without a proof.** Some checkpoints prove no release: one of release 0.2.0, one with 4,096 unreleased
 frames, or one whose 1,024 outcome ranges lack the frame. The owner's journal is no proof, because the frame may have moved.
+It does prove that the slot is free. So if an unreleased frame needs that slot, the plan gives the earlier frame to another receiver with a
+free slot. That one fetches it or finds no copy, as its owner would have. The cost is a `records_lost` move in the ledger that never took place.
+
+**Limit:** If no other present receiver has a free slot, the later save is still refused. Its owner delivers the frame, but the senders free its pieces.
 
 **Test:** In `RestorationPlan`: `ACheckpointReleasesTheReplayedFramesThatItHasAsReleased`, and
 `ACheckpointWithoutTheSaveReleasesNoReplayedFrame` for the opposite error.
-The limit's three cases are strict expected failures in `JournalGapTest`: `KnownIssue*ReleasesNoReplayedFrame`.
+In `JournalGapTest`: `TheLaterFrameIsRestoredAfter*` and `ARelocatedFrameIsNotReleased`; no cluster test covers the relocation. The limit is the strict
+expected failure `KnownIssueTheLaterFrameIsNotRestoredWithoutAnotherFreeSlot`.

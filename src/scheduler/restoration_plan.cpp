@@ -713,8 +713,50 @@ class RestorationPlanner {
                               revocation.missing_senders});
   }
 
+  // True if the owner reports its slots without the saved frame, of which no release is known.
+  bool has_left_owner(FrameKey key, ReceiverId owner_id) const {
+    const NodeKnowledge* owner = find_knowledge(owner_id);
+    const auto claim = owner_positions_.find(key);
+    return owner != nullptr && claim != owner_positions_.end() && replayed_saves_.contains(key) &&
+           (owner->position > claim->second || relocated_frames_.contains(key)) &&
+           !saved_frames_.contains(key) &&
+           std::ranges::count(owner->frames, key, &KnownFrame::key) == 0;
+  }
+
+  // Such a frame may have moved, so it is not released. Any receiver can fetch it, like its owner.
+  void relocate_absent_frame(ReceiverId owner_id) {
+    for (const FrameKey key : std::vector(state_.get_receiver(owner_id).frames)) {
+      if (!has_left_owner(key, owner_id)) continue;
+      const FrameRecord& frame = state_.frames.at(key);
+      for (auto& [target_id, free_slot_count] : free_slot_counts_) {
+        const ReceiverRecord& target = state_.get_receiver(target_id);
+        if (target_id == owner_id || free_slot_count <= 0 || !target.accepts_frames() ||
+            frame.frame_bytes > target.profile.slot_bytes ||
+            std::ranges::count(find_knowledge(target_id)->frames, key, &KnownFrame::key) > 0) {
+          continue;
+        }
+        add_command(RestoreOwner{key, target_id});
+        if (frame.receiver_id != target_id) continue;
+        --free_slot_count;
+        if (!relocated_frames_.insert(key).second) ++free_slot_counts_.at(owner_id);
+        return;
+      }
+    }
+  }
+
+  // True if the frame is unreleased, and other frames fill its owner's slots in the plan.
+  bool needs_free_slot(const FrameSaved& save) const {
+    const ReceiverRecord& owner = state_.get_receiver(save.receiver_id);
+    const auto saved = saved_frames_.find(save.key);
+    return saved != saved_frames_.end() && !saved->second.result &&
+           !state_.history.find_outcome(save.key) &&
+           owner.frames.size() >= owner.profile.slot_count &&
+           std::ranges::count(owner.frames, save.key) == 0;
+  }
+
   // The log may lack an increase of the owner's slot_bytes, without which AssignFrame is refused.
   void save_on_owner(const FrameSaved& save, std::uint64_t frame_bytes) {
+    if (needs_free_slot(save)) relocate_absent_frame(save.receiver_id);
     save_frame(save, frame_bytes);
     const ReceiverRecord& owner = state_.get_receiver(save.receiver_id);
     if (state_.history.find_outcome(save.key) || owner.is_retired ||
@@ -841,6 +883,7 @@ class RestorationPlanner {
   // Of the latest checkpoint between runs. A change of the sender list, which restarts the
   // senders, leaves one.
   LogPosition idle_position_ = 0;
+  std::set<FrameKey> relocated_frames_;
   std::set<RunId> present_list_run_ids_;  // They started with evidence_.sender_list.
   std::map<FrameKey, SavedFrame> saved_frames_;
   std::map<FrameKey, std::uint64_t> backup_sizes_;   // Also of the frames of unknown receivers.

@@ -335,25 +335,40 @@ TEST_F(JournalGapTest, ACheckpointAfterAnotherRestorationReleasesNoFrameWithABac
   EXPECT_TRUE(log_.kept.frames.contains({kRunId, 0}));
 }
 
-// An expected failure: a checkpoint of release 0.2.0 has no unreleased_frames.
-TEST_F(JournalGapTest, KnownIssueVersion2CheckpointReleasesNoReplayedFrame) {
+// A checkpoint of release 0.2.0 has no unreleased_frames.
+TEST_F(JournalGapTest, TheLaterFrameIsRestoredAfterAVersion2Checkpoint) {
   get_last_segment().checkpoint.format_version = 2;
   get_last_segment().decisions.clear();  // They are encoded in version 3.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+  EXPECT_TRUE(is_later_frame_restored());
 }
 
-// An expected failure: a list of kMaxFrameCount frames may be truncated.
-TEST_F(JournalGapTest, KnownIssueFullCheckpointReleasesNoReplayedFrame) {
+// A list of kMaxFrameCount frames may be truncated.
+TEST_F(JournalGapTest, TheLaterFrameIsRestoredAfterAFullCheckpoint) {
   for (std::size_t index = 1; index <= JournalCheckpoint::kMaxFrameCount; ++index) {
     const FrameKey key{kRunId, kLaterKey.frame_id + index};
     get_last_segment().checkpoint.unreleased_frames[key] = {kUnknownReceiverId, 100};
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
+  EXPECT_TRUE(is_later_frame_restored());
 }
 
-// An expected failure: later outcome ranges have displaced the saves from the checkpoint.
-TEST_F(JournalGapTest, KnownIssueCheckpointWithoutTheOutcomeReleasesNoReplayedFrame) {
+// Later outcome ranges have displaced the saves from the checkpoint.
+TEST_F(JournalGapTest, TheLaterFrameIsRestoredAfterACheckpointWithoutTheOutcomes) {
   get_last_segment().checkpoint.outcomes = {};
+  EXPECT_TRUE(is_later_frame_restored());
+}
+
+TEST_F(JournalGapTest, ARelocatedFrameIsNotReleased) {
+  get_last_segment().checkpoint.outcomes = {};
+  log_.force_recovery();
+  EXPECT_EQ(log_.kept.frames.size(), kSlotCount + 1);
+  EXPECT_EQ(log_.kept.frames.at(kLaterKey).receiver_id, ReceiverId{0});
+  EXPECT_EQ(log_.kept.receivers[1].frames.size(), 1);
+}
+
+// An expected failure: no receiver can take a frame whose release no checkpoint proves.
+TEST_F(JournalGapTest, KnownIssueTheLaterFrameIsNotRestoredWithoutAnotherFreeSlot) {
+  get_last_segment().checkpoint.outcomes = {};
+  log_.evidence.receivers.erase(log_.lost.receivers[1].profile.name);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_later_frame_restored()), "is_later_frame_restored");
 }
 
