@@ -27,4 +27,5 @@ the schedulers' copies and empty data directories.
 If no receiver has a journal, nothing tells the cluster from such a test stand. The files remain in the backup directories.
 
 **Test:** `test_forced_restoration.py`: `test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs`;
-`orphaned_backups_test.cpp`: `StoredCopyTokenTest`.
+`orphaned_backups_test.cpp`: `StoredCopyTokenTest`. The limit is the strict expected failure
+`test_holder_without_a_journal_delivers_its_backup_after_a_recovery_from_empty_logs`.

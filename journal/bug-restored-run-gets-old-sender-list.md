@@ -18,6 +18,6 @@ Every restart of a sender between runs writes one, whether or not the list has c
 **Cost:** The names take space in each 320 KiB segment, about 1% with 250 senders.
 
 **Limit:** The previous rule still decides for a run without such a record, as in a journal of an earlier version. A list that is neither the log's
-nor the present one is not restored.
+nor the present one is not restored (`test_restored_run_keeps_its_senders_if_the_list_has_changed_twice`, a strict expected failure).
 
 **Test:** `test_forced_restoration.py`: `test_restored_run_keeps_its_sender_ids_after_a_later_sender_restart`.

@@ -7,6 +7,7 @@ import time
 import pytest
 from cluster_harness import wait_until
 from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from test_known_issues import check_known_issue, mark_known_issue
 from test_lost_decisions import NEW_RECEIVER, SURVIVOR, TIMEOUT_S
 from test_restored_replicas import RestoredCluster
 from test_sender_buffers import wait_for_outcomes
@@ -137,6 +138,22 @@ def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
     assert names == [included]
 
 
+@mark_known_issue("a restoration knows only the log's sender list and the present one")
+def test_restored_run_keeps_its_senders_if_the_list_has_changed_twice(cluster):
+    cluster.copy_replicas("before")
+    included, excluded = SENDERS[::-1]
+    cluster.change_senders([included, excluded])
+    options = ["--first-frame-id", "0", "--allow-unready-receivers", "--wait"]
+    cluster.run_operator("run", "start", "--exclude-senders", excluded, *options)
+    cluster.run_operator("run", "stop", "--wait")
+    cluster.change_senders(SENDERS)
+    cluster.install_copies("before")
+    cluster.force_recovery()
+
+    names = cluster.run_json("run", "report")["senders"]
+    check_known_issue(names, expected=[included], defective=[excluded])
+
+
 def test_receivers_are_up_after_a_second_recovery_from_a_newer_copy(cluster):
     cluster.copy_replicas("older")
     for name in RECEIVERS[:-1]:
@@ -172,14 +189,14 @@ def test_frame_of_an_earlier_lost_run_on_a_running_receiver_enters_no_restored_r
     assert [save["frame_id"] for save in saves] == [0]
 
 
-def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
+def count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders):
     cluster.start_run_at_zero()
     owner = cluster.save_journaled_frame()
     cluster.kill_node(owner, wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
     holders = sorted(set(RECEIVERS) - {owner, NEW_RECEIVER})
     for name in SCHEDULERS + holders:
-        cluster.kill_node(name, wipes_disk=name in SCHEDULERS)
+        cluster.kill_node(name, wipes_disk=wipes_holders or name in SCHEDULERS)
     cluster.run_operator("bootstrap", "--name", SURVIVOR)
     cluster.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
     for name in RECEIVERS[:-1] + SCHEDULERS:
@@ -190,7 +207,18 @@ def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(c
     for name in RECEIVERS[:-1]:
         with tfb.FrameConsumer(cluster.get_data_directory(name)) as consumer:
             frame_count += consumer.acquire_frame(2) is not None
-    assert frame_count > 0
+    return frame_count
+
+
+def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
+    assert count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders=False) > 0
+
+
+@mark_known_issue("neither the log nor a receiver's journal has the backup token")
+def test_holder_without_a_journal_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
+    frame_count = count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders=True)
+    assert frame_count > 0 or any((cluster.directory / "state").rglob("*.tfb"))
+    check_known_issue(frame_count > 0, expected=True, defective=False)
 
 
 def test_restored_frame_has_its_aligned_size_after_a_lost_increase_of_slot_bytes(cluster):
