@@ -62,13 +62,22 @@ void BackupPlanner::handle_report(const ReceiverReport& report, TimePoint now) {
                        now);
       if (may_be_backup_of_frame(state_.find_frame(backup.key),
                                  state_.decision_loss.get_ordered_position(position))) {
-        propose_command_(RestoreBackup{backup.key, backup.attempt, report.receiver_id}, now);
+        restore_backup({backup.key, backup.attempt, report.receiver_id}, now);
       }
     } else if (backup.status == SlotStatus::kFailed || backup.status == SlotStatus::kMissing) {
       const auto cause = backup.status == SlotStatus::kFailed ? BackupDiscardCause::kWriteFailed
                                                               : BackupDiscardCause::kFileLost;
       discard_failed_backup({backup.key, backup.attempt, cause}, report.receiver_id, now);
     }
+  }
+}
+
+// An attempt that began without a known backup requests released pieces, so it cannot complete.
+void BackupPlanner::restore_backup(const RestoreBackup& restoration, TimePoint now) {
+  if (!propose_command_(restoration, now)) return;
+  const FrameRecord& frame = state_.frames.at(restoration.key);
+  if (frame.attempt != AttemptId{} && frame.copies.are_pieces_released && !frame.copies.source_id) {
+    propose_command_(ChangeSource{restoration.key, frame.attempt, restoration.holder_id}, now);
   }
 }
 

@@ -58,6 +58,7 @@ class BackupPlanner {
   };
   using Source = std::optional<ReceiverId>;  // Empty: the senders.
 
+  void restore_backup(const RestoreBackup& restoration, TimePoint now);
   void update_plans(TimePoint now);
   bool is_stalled(FrameKey key, AttemptId attempt, ReceiverId target_id, TimePoint now);
   void discard_failed_backup(const DiscardBackup& discard, ReceiverId holder_id, TimePoint now);
