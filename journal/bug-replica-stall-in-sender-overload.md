@@ -44,5 +44,21 @@ window. No independent test of such a change was possible any more.
 **Later:** Since the rules for an old backlog [use the mean duration](bug-backlog-pinned-at-deadline.md), the simulated goodput is 86 to
 91% on 20 seeds, and 2 of them name a receiver. The cluster runs were not repeated.
 
+**A second cause, fixed:** New fields in unrelated messages moved the bug to seed 3, which CI runs. Keeping `has_met_limit` while the
+backlog rules bound the window, in three variants, changed no result in 200 simulations each. A trace showed that the limit was never lost.
+Instead, the first reports that were due during the stall counted as late, which `check_link_saturation` takes for a queue on the receivers'
+links. `AttemptMonitor::record_progress` now omits those samples. Of 100 seeds, these name a receiver:
+
+| Stall | Before | After |
+|---|---|---|
+| 0.8 s at second 2.5 | 8 | 1 |
+| 0.8 s at second 2 | 13 | 9 |
+| 0.7 s at second 3 | Not run | 5 |
+| 0.8 s at second 6 | Not run | 2 |
+| 1 ms at second 2.5 | Not run | 2 |
+
+All remaining ones begin in `exceeds_link_rates`, and were not traced further.
+
 **Tests:** `ReplicaStallTest.StallInASenderOverloadKeepsGoodputAndNamesNoReceiver` has the four seeds that showed both symptoms.
-`KnownIssueStallInASenderOverloadNamesReceivers` is a deterministic expected failure on the other two. The senders share one uplink.
+`ReportsThatWaitForAStalledLeaderShowNoQueueOnTheReceiverLinks` has the next nine, among them the two of the former expected failure.
+`KnownIssueStallInASenderOverloadNamesReceivers` is a deterministic expected failure with the stall at second 2. The senders share one uplink.

@@ -77,7 +77,9 @@ void AttemptMonitor::record_progress(const SlotReport& report, TimePoint report_
     attempt.start_lag = get_lag(attempt, report_time);
     const Duration delay =
         std::clamp(report_time - attempt.report_due_time, 0ns, admission_.get_allowance());
-    first_report_delay_ += (delay - first_report_delay_) / kAverageSampleCount;
+    // A report that was due during the leader's stall has waited for the leader, not on a link.
+    if (attempt.report_due_time >= context_.farm.get_restart_time())
+      first_report_delay_ += (delay - first_report_delay_) / kAverageSampleCount;
   }
   const TimePoint met_due_time =
       attempt.report_due_time == kNever ? kLongAgo : std::min(attempt.report_due_time, report_time);

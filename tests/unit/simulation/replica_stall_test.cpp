@@ -49,8 +49,8 @@ Scenario make_sender_overload_scenario() {
   return scenario;
 }
 
-Fault make_replica_stall() {
-  return {FaultKind::kPause, 2500ms, 800ms, {TargetRole::kReplicas, 0, 3}};
+Fault make_replica_stall(Duration start_time = 2500ms) {
+  return {FaultKind::kPause, start_time, 800ms, {TargetRole::kReplicas, 0, 3}};
 }
 
 // A no_bandwidth drop without senders names a receiver.
@@ -82,14 +82,21 @@ TEST(ReplicaStallTest, StallInASenderOverloadKeepsGoodputAndNamesNoReceiver) {
   EXPECT_EQ(misattributed_run_count, 0);
 }
 
-// An expected failure, on the two of the first 20 seeds that show it.
-TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadNamesReceivers) {
+TEST(ReplicaStallTest, ReportsThatWaitForAStalledLeaderShowNoQueueOnTheReceiverLinks) {
   Scenario scenario = make_sender_overload_scenario();
   scenario.faults = {make_replica_stall()};
-  int misattributed_run_count = 0;
-  for (const std::uint64_t seed : {12U, 13U})
-    misattributed_run_count += names_receiver(run_simulation(scenario, seed, TraceLevel::kNone));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misattributed_run_count, 0), "misattributed_run_count");
+  for (std::uint64_t seed = 5; seed <= 13; ++seed)
+    EXPECT_FALSE(names_receiver(run_simulation(scenario, seed, TraceLevel::kNone))) << seed;
+}
+
+// About one seed in ten shows it.
+TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadNamesReceivers) {
+  Scenario scenario = make_sender_overload_scenario();
+  scenario.faults = {make_replica_stall(2s)};
+  bool is_misattributed = false;
+  for (std::uint64_t seed = 1; seed <= 40 && !is_misattributed; ++seed)
+    is_misattributed = names_receiver(run_simulation(scenario, seed, TraceLevel::kNone));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misattributed), "is_misattributed");
 }
 
 }  // namespace
