@@ -1,4 +1,4 @@
-# A repeated piece of a dropped frame is no duplicate (open)
+# A repeated piece of a dropped frame is no duplicate
 
 **Found by:** an independent tester, a model.
 
@@ -9,8 +9,13 @@ and was counted. The reported outcome is true of the frame. Release 0.2.0 does t
 **Cause:** `PieceTable::add_piece` takes the outcome from the history, and `report_outcome` turns only `saved` into
 `duplicate_piece`. Nothing tells a repeat from a first piece that is later than the drop.
 
-**Fix:** Not attempted. The sender would have to remember the dropped frames that had a piece or a skip. Across a
-restart that takes a new field of `sender.state`. `outcome.h` and the runbook say what `duplicate_piece` implies, and not that
-every repeat gets it. No data is lost.
+**Fix:** The sender remembers the frames for which it has reported a drop, as ranges, and reports each further piece or skip of such a frame as
+`duplicate_piece`. A first piece that is later than the drop still gets the drop reason.
 
-**Test:** `test_repeated_piece_of_a_dropped_frame_is_a_duplicate` (expected failure).
+**Cost:** Up to 16,384 ranges in memory, about 1 MB. Beyond that the lowest are forgotten, and their repeats get the drop reason.
+
+**Still open:** A restart of the sender forgets the ranges. Storing them was not attempted. It takes a write of `sender.state` for each
+drop, which is not atomic with the outcome in the buffer: after a crash between the two, a first piece could get `duplicate_piece`.
+
+**Tests:** `test_repeated_piece_of_a_dropped_frame_is_a_duplicate`, `OnlyTheFirstPieceOfADroppedFrameGetsTheDropReason`, and
+`test_repeated_piece_of_a_dropped_frame_is_a_duplicate_after_a_restart` (expected failure).

@@ -507,6 +507,14 @@ void PieceTable::store_state() {
   output_.store_state(unavailable_.encode_state(kMaxSenderStateBytes));
 }
 
+bool PieceTable::record_dropped_piece(FrameKey key) {
+  if (dropped_pieces_.find_outcome(key)) return false;
+  dropped_pieces_.fill_range(key.run_id, {key.frame_id, key.frame_id}, Outcome::kDuplicatePiece);
+  if (dropped_pieces_.spans.size() > OutcomeHistory::kMaxSpanCount)
+    dropped_pieces_.spans.erase(dropped_pieces_.spans.begin());
+  return true;
+}
+
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   // The first copy of a duplicate may still be used, if the sender is being included.
   if (outcome != Outcome::kDuplicatePiece && !is_run_sender(piece.published.key)) {
@@ -517,6 +525,8 @@ void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
       (!piece.may_have_been_sent() || (piece.is_unsent_repeat && !piece.is_sent))) {
     outcome = Outcome::kDuplicatePiece;
   }
+  if (is_drop(outcome) && !record_dropped_piece(piece.published.key))
+    outcome = Outcome::kDuplicatePiece;
   ++counters_.outcome_counts.at(to_integer(outcome));
   discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);

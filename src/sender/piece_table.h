@@ -99,6 +99,8 @@ class PieceTable {
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   std::optional<FrameRange> find_readout_range(RunId run_id, TimePoint time) const;
   void store_state();
+  // Returns false if this process has already reported a drop for a piece or a skip of `key`.
+  bool record_dropped_piece(FrameKey key);
   void report_outcome(const Piece& piece, Outcome outcome);
   void finish_piece(const Piece& piece, Outcome outcome);
   // Reports `outcome` unless the piece is saved, and releases it.
@@ -120,6 +122,7 @@ class PieceTable {
   TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
+  OutcomeRanges dropped_pieces_;  // See record_dropped_piece. The lowest are forgotten first.
   UnavailableFrames unavailable_;
   ReadoutHistory readout_history_;
   // The readout's last ids by an earlier process, until this one saves a new piece.

@@ -11,7 +11,13 @@ from cluster_harness import PROJECT_DIRECTORY, wait_until
 from operator_cluster import PROGRAM, RECEIVERS, SENDERS
 from test_buffer_replacement import SAMPLE
 from test_known_issues import check_known_issue, mark_known_issue
-from test_sender_buffers import publish_frames, publish_pieces, start_run, wait_for_outcomes
+from test_sender_buffers import (
+    publish_frames,
+    publish_pieces,
+    restart_nodes,
+    start_run,
+    wait_for_outcomes,
+)
 
 import tfb
 
@@ -199,11 +205,21 @@ def test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due(tmp_path,
         assert (frame and frame.frame_id) == 100
 
 
-@mark_known_issue("a sender does not remember which dropped frames had a piece of its own")
 def test_repeated_piece_of_a_dropped_frame_is_a_duplicate(operator_cluster):
     producer, other_producer = start_run(operator_cluster)
     assert other_producer.skip_frame(1, 0)
     publish_frames([producer], [0], expected_outcome="missing_piece")
+
+    publish_pieces([producer], [0])
+    assert wait_for_outcomes(producer, 1) == {0: "duplicate_piece"}
+
+
+@mark_known_issue("a sender does not store which dropped frames had a piece of its own")
+def test_repeated_piece_of_a_dropped_frame_is_a_duplicate_after_a_restart(operator_cluster):
+    producer, other_producer = start_run(operator_cluster)
+    assert other_producer.skip_frame(1, 0)
+    publish_frames([producer], [0], expected_outcome="missing_piece")
+    restart_nodes(operator_cluster, SENDERS[:1])
 
     publish_pieces([producer], [0])
     outcome = wait_for_outcomes(producer, 1)[0]

@@ -483,6 +483,16 @@ TEST_F(SenderTest, RepeatedPieceOfAnInheritedFrameIsADuplicate) {
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
 }
 
+TEST_F(SenderTest, OnlyTheFirstPieceOfADroppedFrameGetsTheDropReason) {
+  publish_piece();
+  receive_events({FramesDropped{1, {4, 6}, Outcome::kNoCredit}});
+  for (const FrameId frame_id : {5, 6, 6, 4})
+    sender_->add_piece({kHandle, {1, frame_id}, PieceKind::kData, 100, now_}, now_);
+  EXPECT_THAT(output_.outcomes,
+              ElementsAre(Outcome::kNoCredit, Outcome::kDuplicatePiece, Outcome::kNoCredit,
+                          Outcome::kDuplicatePiece, Outcome::kNoCredit));
+}
+
 TEST_F(SenderTest, RestartKeepsThePieceOfAFrameThatALaterRunHasInherited) {
   sender_.emplace(SenderOptions{.process_token = kToken}, output_);
   PublishedPiece recovered{kHandle, {1, 30}, PieceKind::kData, 100, now_ - 1ms};
