@@ -20,4 +20,6 @@ A queue for the client's next call would delay the abandonment of an idle worker
 the write of an acquisition or release. An interpreter without a GIL still has the race.
 
 **Tests:** `test_no_other_thread_runs_during_a_call_that_shares_state_with_a_finalizer`, and the race itself in
-`test_garbage_collection_in_another_thread_does_not_crash_a_producer`.
+`test_garbage_collection_in_another_thread_does_not_crash_a_producer`. The first disables the release of the GIL after a refused call, and
+cannot repeat an abandonment fast enough. `test_explicit_and_collected_abandonments_keep_the_gil` and `test_collected_loan_is_cancelled_with_the_gil`
+disable nothing and need no second thread: at each native call, also from a finalizer, they call `PyGILState_Check` through that function's `ctypes` type.

@@ -1,5 +1,7 @@
 """Defects of clients, recordings and replays. The open ones are expected failures."""
 
+import ctypes
+import gc
 import json
 import resource
 import subprocess
@@ -119,6 +121,51 @@ os._exit(0)
         PROGRAM, "replay", SAMPLE, "--frame-count", 10**6, "--data-directory", directories[1]
     )
     assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
+
+
+@pytest.fixture
+def record_gil_states(monkeypatch):
+    def record_calls(function_name):
+        """Returns a list that gets, for each call of tfb_FUNCTION_NAME, whether it has the GIL."""
+        function = getattr(tfb._native.library, f"tfb_{function_name}")
+        # The type of a ctypes function decides whether its calls release the GIL.
+        check_gil = ctypes.cast(ctypes.pythonapi.PyGILState_Check, type(function))
+        gil_states = []
+
+        def call_function(*arguments):
+            gil_states.append(bool(check_gil()))
+            return function(*arguments)
+
+        monkeypatch.setattr(tfb._native.library, f"tfb_{function_name}", call_function)
+        return gil_states
+
+    return record_calls
+
+
+def collect_in_cycle(create_object):
+    cycle = [create_object()]
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+
+
+def test_explicit_and_collected_abandonments_keep_the_gil(
+    record_gil_states, start_process, tmp_path
+):
+    abandonments, prefaults = map(record_gil_states, ["abandon_frame", "prefault_consumer_region"])
+    start_process(PROGRAM, "replay", SAMPLE, "--data-directory", tmp_path / "replay")
+    with tfb.FrameConsumer(tmp_path / "replay") as consumer:
+        consumer.prefault_region()
+        consumer.acquire_frame(60).abandon_frame()
+        collect_in_cycle(lambda: consumer.acquire_frame(60))
+    assert (abandonments, prefaults) == ([True, True], [False])
+
+
+def test_collected_loan_is_cancelled_with_the_gil(record_gil_states, operator_cluster):
+    cancellations = record_gil_states("cancel_loan")
+    with tfb.PieceProducer(operator_cluster.get_data_directory(SENDERS[0])) as producer:
+        collect_in_cycle(lambda: producer.loan_buffer(64))
+    assert cancellations == [True]
 
 
 @pytest.mark.parametrize(
