@@ -23,5 +23,10 @@ runs, share the fate of the deleted ones. That stays open (`test_piece_published
 only a system call can show the deletion at once, and the producer cannot report those pieces as dropped, because the file
 may have been moved, and its pieces still be saved.
 
+**Tried for that window.** A separate prototype submitted `IOCB_CMD_POLL` for an inotify watch of the file, and read the AIO completion
+ring in user space, which needs no system call. The completion is asynchronous: on a loaded machine, 15 of 50,000 deletions were not visible
+when `unlink` returned, one for 7.7 ms. Closing the context and the watch took 105 ms. So it only narrows the window, and was left out.
+An `fstat` costs 0.5 µs, but breaks CL3. A readout that accepts system calls can call `is_sender_running` before it publishes.
+
 **Tests.** `tests/unit/client/buffer_replacement_test.cpp`, and
 `tests/cluster/test_buffer_replacement.py`.
