@@ -99,6 +99,13 @@ void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) 
   const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
   const ReceiverReport* owner = farm_.find_report(state_, owner_id);
   const ReceiverReport* target = farm_.find_report(state_, move.receiver_id);
+  // A worker that had acquired the frame before the owner saw the move has exhausted it. Only a
+  // move with kExhausted attributes these exits to the owner, and lets the target deliver it.
+  if (move.cause == ReturnCause::kQueued && owner != nullptr &&
+      contains_element(owner->workers.exhausted_frames, key)) {
+    propose_command_(CancelMove{key, move.attempt}, now);
+    return;
+  }
   Progress& progress = progress_.try_emplace(key, Progress{0, now}).first->second;
   if (owner != nullptr && target != nullptr) {
     const auto slot = std::ranges::find(target->slots, move.attempt, &SlotReport::attempt);

@@ -120,6 +120,27 @@ TEST_F(SupervisionTest, FrameFailsOnASecondReceiverWhoseWorkersWork) {
   EXPECT_TRUE(is_quarantine_allowed());
 }
 
+TEST_F(SupervisionTest, FrameThatIsExhaustedDuringItsMoveIsDeliveredOnTheTarget) {
+  ASSERT_TRUE(
+      try_apply(SetWorkerFault{ReceiverId{0}, reports_[0].incarnation, WorkerFault::kFailing}));
+  WorkerReport& workers = reports_[0].workers;
+  workers.queued_frames = {kKey};
+  advance_time(1ms);
+  ASSERT_EQ(state_.moves.at(kKey).cause, ReturnCause::kQueued);
+  workers.queued_frames.clear();
+  workers.exhausted_frames = {kKey};
+  workers.deliveries = {{kKey, {.lost_worker_count = 3}}};
+  for (int index = 0; index < 2 && state_.moves.contains(kKey); ++index) {
+    const FrameMove move = state_.moves.at(kKey);
+    reports_[to_integer(move.receiver_id)].slots = {{kKey, move.attempt, SlotStatus::kComplete}};
+    workers.confirmed_fences = {move.attempt};
+    advance_time(1ms);
+  }
+  EXPECT_NE(state_.frames.at(kKey).receiver_id, ReceiverId{0});
+  EXPECT_EQ(state_.failures.at(kKey).counts, DeliveryCounts{});
+  EXPECT_THAT(state_.failures.at(kKey).receivers, testing::ElementsAre(ReceiverId{0}));
+}
+
 TEST_F(SupervisionTest, FrameWaitsForASecondReceiverUntilItsTimeout) {
   reports_[1].credit_limit = reports_[2].credit_limit = 0;
   reports_[0].workers.exhausted_frames = {kKey};
