@@ -14,7 +14,8 @@ so that those behind the cause are not counted. Counting per receiver was reject
 fresh one, so the frame would end one worker on every receiver.
 
 **Cost.** A new command, a new field in the state, and one log entry for each exit. Exits on different
-receivers now add up, so the simulator's checker adds them too.
+receivers now add up, so the simulator's checker added them too. That hid
+[a regression](bug-next-owner-inherits-worker-exits.md), whose fix restores the checker and resets the counts in more cases.
 
 **Test.** `delivery_counts_test.cpp`; `copies_test.cpp`: `ExitsOnEarlierReceiversCount` and the two
 tests after it.

@@ -29,8 +29,8 @@ struct HungWorker {
   std::chrono::milliseconds hold_duration{};
 };
 
-// What a saved frame's deliveries have cost since its save, or since it last left a receiver as
-// exhausted. The log keeps it, because a move or a lost buffer replaces the frame's slot.
+// What a saved frame's deliveries have cost on its owner, and on those that passed it on as
+// queued. The log keeps it, because such a move or a lost buffer replaces the frame's slot.
 struct DeliveryCounts {
   bool operator==(const DeliveryCounts&) const = default;
 

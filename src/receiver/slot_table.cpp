@@ -193,7 +193,8 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
             .key = frame.key,
             .is_listed = true,
             .is_possible_redelivery = frame.is_saved || frame.fence != AttemptId{},
-            .is_refetch_uncounted = frame.is_saved};
+            .is_refetch_uncounted = frame.is_saved,
+            .is_moved_without_loss = !frame.is_saved && frame.fence != AttemptId{}};
     is_changed_ = is_changed_ || !has_open_attempt;
   }
   // A retired receiver that returns can be assigned its own frame. An open attempt blocks its
@@ -210,8 +211,10 @@ void SlotTable::advance_frame(SlotIndex slot_index, const ListedFrame& frame) {
   // A move deletes the slot that counts these, so the log takes them with the fence's confirmation.
   if (frame.fence != AttemptId{})
     slot.refetch_count += std::exchange(slot.unobserved_exit_count, 0);
-  // The delivery before the first refetch counts too.
-  if (has_reached_total_limit(slot, slot.refetch_count + (slot.is_refetch_uncounted ? 1 : 0))) {
+  // The delivery before the first refetch counts too. The previous owner's limit may have been
+  // higher, so its count alone must not exhaust the frame here.
+  if (!slot.is_moved_without_loss &&
+      has_reached_total_limit(slot, slot.refetch_count + (slot.is_refetch_uncounted ? 1 : 0))) {
     slot.lost_worker_count = std::max(slot.lost_worker_count, options_.max_delivery_count);
   }
   is_changed_ |= std::exchange(slot.fence, frame.fence) != frame.fence;
@@ -474,6 +477,7 @@ void SlotTable::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss)
   Slot& slot = slots_.at(slot_index);
   if (slot.state != State::kDelivered) return;
   ++counters_.worker_lost_count;
+  slot.is_moved_without_loss = false;
   slot.evidence.record_loss(loss);
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     slots_[index].evidence.record_other_loss(slot_index,

@@ -96,6 +96,7 @@ class SlotTable {
     AttemptId fence{};
     bool is_possible_redelivery = false;
     bool is_refetch_uncounted = false;
+    bool is_moved_without_loss = false;   // A move filled the slot; no worker has lost it since.
     std::uint32_t lost_worker_count = 0;  // As in DeliveryCounts, like the next.
     std::uint32_t refetch_count = 0;
     std::uint32_t unobserved_exit_count = 0;  // Of workers, while no receiver process ran.

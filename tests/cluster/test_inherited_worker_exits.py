@@ -6,7 +6,6 @@ from contextlib import suppress
 import pytest
 from cluster_harness import wait_until
 from test_backups import RECEIVERS, TIMEOUT_S, BackupCluster
-from test_known_issues import check_known_issue, mark_known_issue
 
 import tfb
 
@@ -18,16 +17,7 @@ class WorkerError(Exception):
     pass
 
 
-@pytest.mark.parametrize(
-    "exit_count",
-    [
-        MAX_DELIVERY_COUNT - 1,
-        pytest.param(
-            MAX_DELIVERY_COUNT,
-            marks=mark_known_issue("the next owner inherits the exhausted count"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("exit_count", [MAX_DELIVERY_COUNT - 1, MAX_DELIVERY_COUNT])
 def test_frame_of_a_failing_receiver_is_offered_on_its_next_owner(run_with_saved_frame, exit_count):
     cluster = run_with_saved_frame(BackupCluster)
     successor, *other_receivers = [name for name in RECEIVERS if name != cluster.owner]
@@ -53,4 +43,4 @@ def test_frame_of_a_failing_receiver_is_offered_on_its_next_owner(run_with_saved
             return cluster.select_records("frame_released")
 
         (release,) = wait_until(poll_releases)
-    check_known_issue(release["result"], expected="reconstructed", defective="failed")
+    assert release["result"] == "reconstructed"

@@ -30,6 +30,10 @@ add_test(NAME simulation_slow_disk_after_slow_link COMMAND tfb-simulate --seed 5
 foreach(seed 1023447 1053160 1090211 1095156)
   add_test(NAME simulation_limited_link_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
+# A frame changes its owner after worker exits.
+foreach(seed 759 1339 2419 15019359)
+  add_test(NAME simulation_inherited_exits_${seed} COMMAND tfb-simulate --seed ${seed})
+endforeach()
 add_test(NAME simulation_continuation_before_first_frame COMMAND tfb-simulate --seed 89874)
 add_test(NAME simulation_continuation_before_planned_end COMMAND tfb-simulate --seed 200593)
 add_test(NAME simulation_inclusion_after_expiry COMMAND tfb-simulate --seed 1036133)

@@ -71,9 +71,6 @@ struct FrameHistory {
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
   std::map<std::size_t, DeliveryHistory> deliveries;  // By receiver index.
-  DeliveryHistory recent_deliveries;      // On any receiver, since it last left one as exhausted.
-  bool is_returned_as_exhausted = false;  // In its latest move.
-  std::size_t exhausted_move_count = 0;
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;
   bool is_quarantined = false;

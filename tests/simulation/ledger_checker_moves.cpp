@@ -29,16 +29,15 @@ void LedgerChecker::check_event(const FrameReturned& event) {
   FrameHistory& frame = history_.frames[event.key];
   require_property(frame.owner_index == index && !std::exchange(frame.is_moving, true),
                    "P2: {} is returned twice, or not by its owner", event.key);
-  frame.is_returned_as_exhausted = event.cause == ReturnCause::kExhausted;
   if (is_stalled) {
     return require_property(frame.is_copy_destroyed,
                             "P2: receiver-{} returns {} as missing, but has its copy", index,
                             event.key);
   }
-  require_property(
-      is_queued ? history_.receivers[index].has_had_worker_fault
-                : is_exhausted(frame.deliveries[index]) || is_exhausted(frame.recent_deliveries),
-      "P2: receiver-{} returns {} as {}, against the evidence", index, event.key, cause);
+  require_property(is_queued ? history_.receivers[index].has_had_worker_fault
+                             : is_exhausted(frame.deliveries[index]),
+                   "P2: receiver-{} returns {} as {}, against the evidence", index, event.key,
+                   cause);
 }
 
 void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool is_saved) {
@@ -47,10 +46,6 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
   set_slot_used(is_saved ? *frame.owner_index : target_index, key, false);
   if (!is_saved) return;
   ++history_.event_counts["moved"];
-  if (frame.is_returned_as_exhausted) {
-    ++frame.exhausted_move_count;
-    frame.recent_deliveries = {};
-  }
   require_property(frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed),
                    "P2: {} moves, but a worker holds it or has released it", key);
 }
@@ -65,19 +60,6 @@ void LedgerChecker::check_failure(FrameKey key) {
     wait.begin = deliveries.first_time;
     // A superseded process has no scheduler that could move its last copy.
     if (history_.receivers[index].has_had_duplicate) return;
-  }
-  // Exits also add up across the receivers that gave the frame back for other causes.
-  if (is_exhausted(frame.recent_deliveries) && frame.exhausted_move_count >= exhausted_count) {
-    // The wait for a second receiver cannot begin before the owner has had the frame.
-    const auto owner_deliveries = frame.deliveries.find(frame.owner_index.value());
-    const std::size_t failing_count = std::ranges::count_if(frame.deliveries, [&](auto& entry) {
-      return entry.second.crash_count > 0 || is_exhausted(entry.second);
-    });
-    exhausted_count = std::min(frame.exhausted_move_count + 1, failing_count);
-    wait.begin =
-        owner_deliveries != frame.deliveries.end()
-            ? std::max(owner_deliveries->second.first_time, frame.recent_deliveries.first_time)
-            : frame.recent_deliveries.first_time;
   }
   require_property(exhausted_count > 0, "P7: {} fails, but has exhausted no receiver", key);
   if (exhausted_count > 1 || wait.end - wait.begin >= kSecondReceiverWait) return;

@@ -169,10 +169,8 @@ void ReceiverHost::acquire_offered_slots() {
     }
     if (frame.delivery_count++ > 0) ++context_.history.event_counts["redelivery"];
     ++frame.holder_count;
-    for (DeliveryHistory* deliveries : {&frame.deliveries[index_], &frame.recent_deliveries}) {
-      if (deliveries->delivery_count++ == 0)
-        deliveries->first_time = context_.environment.get_time();
-    }
+    DeliveryHistory& deliveries = frame.deliveries[index_];
+    if (deliveries.delivery_count++ == 0) deliveries.first_time = context_.environment.get_time();
     ++slot.delivery_count;
     ++busy_worker_count_;
     slot.state = SlotState::kHeld;
@@ -212,10 +210,7 @@ void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lo
                                    is_worker_lost ? "exits holding" : "releases", slot.key);
   --busy_worker_count_;
   --frame.holder_count;
-  if (is_worker_lost && get_process() != nullptr) {
-    ++frame.deliveries[index_].crash_count;
-    ++frame.recent_deliveries.crash_count;
-  }
+  frame.deliveries[index_].crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
   frame.is_reconstructed |= !is_worker_lost;
   slot.state = is_worker_lost ? SlotState::kSealed : SlotState::kReleased;
   if (ReceiverProcess* process = get_receiver_process()) {

@@ -6,8 +6,3 @@ from test_open_flow_control_bugs import mark_open_bug, run_simulator
 @mark_open_bug("the next run decides a dropped id beyond the boundary again")
 def test_frame_beyond_a_boundary_has_one_outcome():
     run_simulator("bin/tfb-simulate", ["--seed=111194"], ["has two outcomes"])
-
-
-@mark_open_bug("the target of a queued frame's move inherits the exhausted count")
-def test_frame_does_not_fail_by_the_worker_exits_of_one_receiver():
-    run_simulator("bin/tfb-simulate", ["--seed=15019359"], ["fails on one receiver"])

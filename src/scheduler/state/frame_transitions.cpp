@@ -37,6 +37,7 @@ bool Transition::operator()(const AssignFrame& command) {
   frame.payload_bytes = command.payload_bytes;
   frame.assignment_age = command.age;
   frame.copies.source_id = choose_source(frame);
+  if (frame.is_saved) reset_delivery_counts(command.key);
   return emit_event(FrameAssigned{
       command.key, frame.attempt, command.receiver_id, command.incarnation, command.number,
       command.credit_limit, frame.frame_bytes, frame.payload_bytes, frame.is_saved, command.age});

@@ -37,8 +37,8 @@ bool Transition::operator()(const FinishMove& command) {
   const FrameMove move = state_.moves.extract(entry).mapped();
   if (move.cause == ReturnCause::kExhausted) {
     state_.failures[command.key].receivers.push_back(*frame.receiver_id);
-    state_.failures[command.key].counts = {};
   }
+  if (move.cause != ReturnCause::kQueued) reset_delivery_counts(command.key);
   std::erase(change_receiver(*frame.receiver_id).frames, command.key);
   change_receiver(move.receiver_id).frames.push_back(command.key);
   frame.receiver_id = move.receiver_id;
@@ -129,6 +129,12 @@ void Transition::cancel_moves(ReceiverId receiver_id) {
       cancel_move(key);
     }
   }
+}
+
+// The counts may be at their limit, and the next owner would then never offer the frame.
+void Transition::reset_delivery_counts(FrameKey key) {
+  const auto failures = state_.failures.find(key);
+  if (failures != state_.failures.end()) failures->second.counts = {};
 }
 
 // A reconstruction proves that the frame was not the cause of its earlier failures.

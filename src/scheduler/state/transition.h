@@ -109,6 +109,7 @@ class Transition {
   void cancel_move(FrameKey key);
   // Those from and to the receiver.
   void cancel_moves(ReceiverId receiver_id);
+  void reset_delivery_counts(FrameKey key);
   void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
   void skip_positions(LogPosition base_position, LogPosition position_offset);
   bool may_have_lost_outcomes(RunFrames frames) const;

@@ -436,6 +436,19 @@ TEST_F(ReceiverCopiesTest, FrameThatIsLostWithEveryBufferIsExhaustedAfterTheDeli
   EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
 }
 
+TEST_F(ReceiverCopiesTest, MovedFrameAboveTheTotalLimitIsOfferedOnce) {
+  constexpr DeliveryCounts kCounts{2, 15};  // Below the previous owner's raised limit.
+  start_receiver();
+  receive_view({{.key = kKey, .attempt = kAttempt, .fence = kAttempt}});
+  receiver_->complete_assembly(kAttempt);
+  receive_view({{.key = kKey, .is_saved = true, .delivery_counts = kCounts}});
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
+  receiver_->record_worker_loss(0);
+  receiver_->advance_time(now_);
+  EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
+}
+
 TEST_F(ReceiverCopiesTest, RefetchCountsOnlyOnceAWorkerIsPresent) {
   start_receiver();
   receiver_->set_worker_status({.is_absent = true});

@@ -34,5 +34,41 @@ TEST(DeliveryCountsTest, CountsFollowAFrameUntilItLeavesAReceiverAsExhausted) {
   EXPECT_EQ(state.failures.at(kKey).counts, DeliveryCounts{});
 }
 
+// The frame has ended three workers of receiver 0, which fetches it again.
+class ExhaustedCountsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(try_apply(AssignFrame{kKey, ReceiverId{0}, get_incarnation(0), 1, 1}));
+    ASSERT_TRUE(try_apply(SaveFrame{kKey, state_.frames.at(kKey).attempt}));
+    ASSERT_TRUE(try_apply(RecordDeliveries{kKey, get_incarnation(0), {3, 1}}));
+    ASSERT_TRUE(try_apply(RefetchFrame{kKey, get_incarnation(0), state_.position}));
+    ASSERT_EQ(state_.failures.at(kKey).counts, (DeliveryCounts{3, 1}));
+  }
+
+  bool try_apply(const Command& command) {
+    Effects effects;
+    return apply_command(state_, command, effects);
+  }
+
+  Incarnation get_incarnation(std::size_t index) const {
+    return state_.receivers[index].incarnation;
+  }
+
+  ClusterState state_ = make_running_cluster(1, {1, 1});
+};
+
+TEST_F(ExhaustedCountsTest, RetirementResetsTheCounts) {
+  ASSERT_TRUE(try_apply(ReceiverChanged{ReceiverId{0}, false, /*is_retired=*/true, 1}));
+  ASSERT_TRUE(try_apply(AssignFrame{kKey, ReceiverId{1}, get_incarnation(1), 1, 1}));
+  EXPECT_EQ(state_.failures.at(kKey).counts, DeliveryCounts{});
+}
+
+TEST_F(ExhaustedCountsTest, MoveOfAStalledFetchResetsTheCounts) {
+  ASSERT_TRUE(
+      try_apply(BeginMove{kKey, ReceiverId{1}, get_incarnation(1), 1, ReturnCause::kFetchStalled}));
+  ASSERT_TRUE(try_apply(FinishMove{kKey, state_.moves.at(kKey).attempt}));
+  EXPECT_EQ(state_.failures.at(kKey).counts, DeliveryCounts{});
+}
+
 }  // namespace
 }  // namespace tfb
