@@ -1,0 +1,59 @@
+"""Open defects of the installed library. A set-up error is a real failure."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from test_installation import BUILD_DIRECTORY, PROJECT_DIRECTORY, run_program
+
+
+class KnownIssueError(Exception):
+    pass
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
+
+
+def check_command(*arguments, known_error, **options):
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False, **options)
+    output = result.stdout + result.stderr
+    if known_error in output:
+        raise KnownIssueError(output)
+    assert result.returncode == 0, output
+
+
+def write_project(directory, languages):
+    """Returns the command that configures the project."""
+    (directory / "CMakeLists.txt").write_text(f"""
+cmake_minimum_required(VERSION 3.25)
+project(user {languages})
+include(FetchContent)
+FetchContent_Declare(tfb SOURCE_DIR "{PROJECT_DIRECTORY}")
+FetchContent_MakeAvailable(tfb)
+add_executable(worker "{PROJECT_DIRECTORY}/examples/reconstruction.c")
+target_link_libraries(worker PRIVATE tfb::client)
+""")
+    return "cmake", "-S", directory, "-B", directory / "build", "-GNinja"
+
+
+@mark_known_issue("the Python package does not search its prefix for the library")
+def test_installed_python_client_needs_only_pythonpath(tmp_path):
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
+    environment = os.environ | {"PYTHONPATH": str(tmp_path / "lib/python3/dist-packages")}
+    environment.pop("LD_LIBRARY_PATH", None)
+    known_error = "libtfb.so.0: cannot open shared object file"
+    check_command(sys.executable, "-c", "import tfb", known_error=known_error, env=environment)
+
+
+@mark_known_issue("tfb::client requires cxx_std_20 of a project that has not enabled C++")
+def test_fetch_content_configures_in_a_c_project(tmp_path):
+    check_command(*write_project(tmp_path, "C"), known_error="No known features for CXX compiler")
+
+
+@mark_known_issue("the library inherits the parent project's visibility, and marks no export")
+def test_fetch_content_links_in_a_project_with_hidden_visibility(tmp_path):
+    run_program(*write_project(tmp_path, "C CXX"), "-DCMAKE_CXX_VISIBILITY_PRESET=hidden")
+    known_error = "undefined reference to `tfb_open_consumer'"
+    check_command("cmake", "--build", tmp_path / "build", known_error=known_error)
