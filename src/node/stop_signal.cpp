@@ -11,10 +11,12 @@ namespace {
 
 std::atomic<int> event_descriptor = -1;
 std::atomic<unsigned> exit_timeout_s = 0;  // 0 once the alarm is set.
+std::atomic<bool> has_received_signal = false;
 
 void handle_stop_signal(int) {
   const int saved_errno = errno;
   if (const unsigned timeout_s = exit_timeout_s.exchange(0)) alarm(timeout_s);
+  has_received_signal = true;
   eventfd_write(event_descriptor, 1);
   errno = saved_errno;
 }
@@ -30,6 +32,7 @@ StopSignal::StopSignal(EventLoop& loop, std::chrono::seconds exit_timeout)
       }) {
   event_descriptor = event_.get();
   exit_timeout_s = exit_timeout.count();
+  if (has_received_signal) eventfd_write(event_.get(), 1);  // It went to an earlier instance.
   std::signal(SIGTERM, handle_stop_signal);
   std::signal(SIGINT, handle_stop_signal);
   std::signal(SIGALRM, [](int) { std::_Exit(EXIT_FAILURE); });

@@ -1,4 +1,4 @@
-"""Open defects that clients and replays meet after the exit of a node or a readout."""
+"""Clients and replays after the exit of a node or a readout."""
 
 import select
 import signal
@@ -34,7 +34,6 @@ def acquire_any_frame(consumers):
     return next(filter(None, (consumer.acquire_frame(0) for consumer in consumers)), None)
 
 
-@mark_known_race("a sender does not check for deleted files when it exits")
 def test_sender_restores_a_buffer_that_was_deleted_just_before_sigterm(operator_cluster):
     cluster = operator_cluster
     publish_frames(start_run(cluster), range(4))
@@ -44,7 +43,23 @@ def test_sender_restores_a_buffer_that_was_deleted_just_before_sigterm(operator_
     cluster.start_node(SENDERS[0])
 
     held_piece_count = len(open_producer(cluster, SENDERS[0]).get_held_pieces())
-    check_known_issue(held_piece_count, expected=4, defective=0)
+    assert held_piece_count == 4
+
+
+def test_sender_obeys_a_sigterm_during_the_restoration_of_its_buffer(operator_cluster):
+    cluster = operator_cluster
+    publish_frames(start_run(cluster), range(4))
+    sender = cluster.nodes[SENDERS[0]]
+    options = ("-o", "sender.trace", "-e", "trace=fdatasync", "-p", sender.pid)
+    tracer = cluster.start_program(
+        "strace", *options, "-e", "inject=fdatasync:signal=SIGTERM:when=1", stderr=subprocess.PIPE
+    )
+    assert b"attached" in tracer.stderr.readline()
+    (cluster.get_data_directory(SENDERS[0]) / "pieces.buffer").unlink()
+    assert sender.wait(30) == 0
+    cluster.start_node(SENDERS[0])
+
+    assert len(open_producer(cluster, SENDERS[0]).get_held_pieces()) == 4
 
 
 @mark_known_race("a sender does not signal the events of its last iteration")

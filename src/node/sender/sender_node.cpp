@@ -1,5 +1,7 @@
 #include "node/sender/sender_node.h"
 
+#include <thread>
+
 #include "base/log.h"
 #include "node/replica_links.h"
 #include "node/sender/sender_metrics.h"
@@ -33,19 +35,22 @@ class SenderNode final : SenderOutput {
     loop_.update_time();  // Opening a large buffer takes seconds.
     while (context_.stop_signal.get_signal_count() == 0) {
       if (has_deleted_files()) {
-        log_error("files_deleted", {{"data_directory", context_.node.data_directory.string()}});
-        store_.restore_deleted_files();
+        restore_deleted_files();
         return std::nullopt;
       }
       add_published_pieces();
       discard_corrupt_pieces();
       sender_.advance_time(loop_.get_time());
-      if (sender_.is_superseded()) return StopCause::kSuperseded;
+      if (sender_.is_superseded()) break;
       transport_.flush_transfers();
       store_.notify_producer();
       loop_.run_once(sender_.get_next_deadline());
     }
-    return StopCause::kSignal;
+    if (store_.has_deleted_files()) {
+      std::this_thread::sleep_for(kFileCheckPeriod);  // A recursive deletion can finish first.
+      restore_deleted_files();
+    }
+    return sender_.is_superseded() ? StopCause::kSuperseded : StopCause::kSignal;
   }
 
  private:
@@ -91,6 +96,11 @@ class SenderNode final : SenderOutput {
     if (loop_.get_time() - file_check_time_ < kFileCheckPeriod) return false;
     file_check_time_ = loop_.get_time();
     return std::exchange(had_deleted_files_, store_.has_deleted_files()) && had_deleted_files_;
+  }
+
+  void restore_deleted_files() {
+    log_error("files_deleted", {{"data_directory", context_.node.data_directory.string()}});
+    store_.restore_deleted_files();
   }
 
   void discard_corrupt_pieces() {
