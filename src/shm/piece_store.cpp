@@ -105,7 +105,10 @@ class PieceStore::Implementation {
     notifier_.send_signal();
   }
 
-  ~Implementation() { layout_.sender->file_id.store(0); }
+  ~Implementation() {
+    layout_.sender->file_id.store(0);
+    notify_producer();
+  }
 
   std::optional<PublishedPiece> poll_piece(TimePoint now) {
     const std::uint64_t publish_count = layout_.producer->publish_count.load();

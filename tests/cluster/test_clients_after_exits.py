@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
 from operator_cluster import RECEIVERS, SENDERS
-from test_known_issues import KnownIssueError, check_known_issue, mark_known_issue
+from test_known_issues import check_known_issue, mark_known_issue
 from test_sender_buffers import consume_until_final, open_producer, publish_frames, start_run
 
 import tfb
@@ -20,10 +20,6 @@ import tfb
 def set_environment(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     monkeypatch.setenv("PYTHONPATH", str(PROJECT_DIRECTORY / "python"))
-
-
-def mark_known_race(reason):
-    return pytest.mark.xfail(strict=False, raises=KnownIssueError, reason=reason)
 
 
 def open_consumers(cluster):
@@ -62,7 +58,6 @@ def test_sender_obeys_a_sigterm_during_the_restoration_of_its_buffer(operator_cl
     assert len(open_producer(cluster, SENDERS[0]).get_held_pieces()) == 4
 
 
-@mark_known_race("a sender does not signal the events of its last iteration")
 def test_event_just_before_sigterm_wakes_the_producer(operator_cluster):
     cluster = operator_cluster
     producers, consumers = start_run(cluster), open_consumers(cluster)
@@ -82,7 +77,7 @@ def test_event_just_before_sigterm_wakes_the_producer(operator_cluster):
 
         is_readable = bool(select.select([producers[0].get_event_descriptor()], [], [], 0.3)[0])
         has_unsignalled_event = not is_readable and bool(producers[0].poll_events())
-        check_known_issue(has_unsignalled_event, expected=False, defective=True)
+        assert not has_unsignalled_event
         cluster.start_node(SENDERS[0])
 
 
