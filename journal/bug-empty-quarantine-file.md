@@ -8,7 +8,10 @@ then exits with 1 and replays nothing. No frame is lost.
 
 **Cause.** `FrameStore::quarantine_slot` reserves the name with an empty file, which the next attempt takes
 for another frame.
+Release 0.2.0 leaves one valid file after the same fault.
 
-**Status.** Open. Release 0.2.0 leaves one valid file after the same fault.
+**Fix.** A hard link to the complete, synced file reserves the name. Unlike `RENAME_NOREPLACE`, NFS supports that.
+
+**Cost.** None. Where the link fails, as on a file system without hard links, an empty file still reserves the name.
 
 **Test.** `test_crash_during_a_quarantine_leaves_only_valid_recordings`.

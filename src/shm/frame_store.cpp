@@ -37,6 +37,13 @@ bool try_create_file(const std::filesystem::path& path) {
   return true;
 }
 
+// Returns false if `path` exists. It is left empty only on a file system without hard links.
+bool try_reserve_path(const std::filesystem::path& path,
+                      const std::filesystem::path& content_path) {
+  return link(content_path.c_str(), path.c_str()) == 0 ||
+         (errno != EEXIST && try_create_file(path));
+}
+
 // A file that cannot be read differs.
 bool have_equal_content(const std::filesystem::path& first, const std::filesystem::path& second) {
   std::ifstream first_stream(first, std::ios::binary);
@@ -162,11 +169,13 @@ class FrameStore::Implementation {
     writer.write_frame({header.run_id, header.frame_id, *pieces});
     writer.sync_file();
     // The directory can outlive a cluster, whose successor uses the same run ids.
-    for (int number = 2; !try_create_file(path) && !have_equal_content(path, temporary_path);
+    for (int number = 2;
+         !try_reserve_path(path, temporary_path) && !have_equal_content(path, temporary_path);
          ++number) {
       path = directory / fmt::format("{}-{}.tfb", stem, number);
     }
     rename(temporary_path, path);
+    remove(temporary_path);  // The rename has no effect on two links to one file.
     sync_directory(directory);
     return path;
   }

@@ -81,7 +81,6 @@ def test_event_just_before_sigterm_wakes_the_producer(operator_cluster):
         cluster.start_node(SENDERS[0])
 
 
-@mark_known_issue("the empty file that reserves a failed frame's name outlives a crash")
 def test_crash_during_a_quarantine_leaves_only_valid_recordings(operator_cluster, tmp_path):
     cluster = operator_cluster
     publish_frames(start_run(cluster), [0])
@@ -105,7 +104,7 @@ def test_crash_during_a_quarantine_leaves_only_valid_recordings(operator_cluster
     paths = list(tmp_path.glob("state/**/quarantine/*.tfb"))
     assert paths
     empty_names = [path.name for path in paths if path.stat().st_size == 0]
-    check_known_issue(empty_names, expected=[], defective=["run-1-frame-0.tfb"])
+    assert empty_names == []
 
 
 @mark_known_issue("the examples poll no inherited event while they wait for a run")
