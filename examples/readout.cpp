@@ -13,7 +13,10 @@ int main(int argument_count, char** arguments) try {
   const std::uint64_t frame_count = std::stoull(arguments[2]);
   tfb::PieceProducer producer(arguments[1]);
   tfb::RunAnnouncement run;
-  while (!(run = producer.get_run()).is_active) producer.wait_for_events(1s);
+  while (!(run = producer.get_run()).is_active) {
+    // An inherited event would end every wait at once.
+    if (!producer.poll_event()) producer.wait_for_events(1s);
+  }
 
   // The tag tells this program's pieces from those that it inherits from an earlier one.
   const std::uint64_t tag = std::mt19937_64(std::random_device()())();

@@ -17,6 +17,7 @@ tag = random.getrandbits(64)
 with tfb.PieceProducer(sys.argv[1]) as producer:
     while not (run := producer.get_run()).is_active:
         producer.wait_for_events()
+        producer.poll_events()  # An inherited event would end every wait at once.
 
     def poll_outcomes() -> list[str]:
         events = producer.poll_events()

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
 from operator_cluster import RECEIVERS, SENDERS
-from test_known_issues import check_known_issue, mark_known_issue
 from test_sender_buffers import consume_until_final, open_producer, publish_frames, start_run
 
 import tfb
@@ -107,7 +106,6 @@ def test_crash_during_a_quarantine_leaves_only_valid_recordings(operator_cluster
     assert empty_names == []
 
 
-@mark_known_issue("the examples poll no inherited event while they wait for a run")
 def test_restarted_example_readout_sleeps_until_the_next_run(operator_cluster):
     cluster = operator_cluster
     publish_frames(start_run(cluster), [0])
@@ -122,4 +120,4 @@ def test_restarted_example_readout_sleeps_until_the_next_run(operator_cluster):
         time.sleep(0.02)
         states.append((process_directory / "stat").read_text().rpartition(")")[2].split()[0])
     assert readout.poll() is None
-    check_known_issue(max(states, key=states.count), expected="S", defective="R")
+    assert max(states, key=states.count) == "S"
