@@ -126,10 +126,12 @@ _GIL_HOLDING_FUNCTIONS = (
 
 
 def _load_library() -> ctypes.CDLL:
-    """Loads the copy that pip installed, that of this source tree's build, or the system's."""
+    """Loads pip's copy, that of this source tree or installation prefix, or the system's."""
     name = "libtfb.so.0"
     directory = Path(__file__).resolve().parent
-    paths = (directory / name, directory.parent.parent / "build" / "lib" / name)
+    paths = [directory / name, directory.parent.parent / "build" / "lib" / name]
+    if directory.match("lib/python3/dist-packages/tfb"):
+        paths.append(directory.parents[2] / name)
     loaded = ctypes.CDLL(next((str(path) for path in paths if path.exists()), name))
     gil_holding_library = ctypes.PyDLL(loaded._name)
     for function_name in _GIL_HOLDING_FUNCTIONS:

@@ -38,13 +38,11 @@ target_link_libraries(worker PRIVATE tfb::client)
     return "cmake", "-S", directory, "-B", directory / "build", "-GNinja"
 
 
-@mark_known_issue("the Python package does not search its prefix for the library")
 def test_installed_python_client_needs_only_pythonpath(tmp_path):
     run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
     environment = os.environ | {"PYTHONPATH": str(tmp_path / "lib/python3/dist-packages")}
     environment.pop("LD_LIBRARY_PATH", None)
-    known_error = "libtfb.so.0: cannot open shared object file"
-    check_command(sys.executable, "-c", "import tfb", known_error=known_error, env=environment)
+    run_program(sys.executable, "-c", "import tfb", env=environment)
 
 
 @mark_known_issue("tfb::client requires cxx_std_20 of a project that has not enabled C++")
