@@ -5,6 +5,8 @@ include(cmake/Modules.cmake)
 
 option(TFB_CLIENT_ONLY "Build only the client library, which does not need Raft" OFF)
 if(TFB_CLIENT_ONLY OR NOT PROJECT_IS_TOP_LEVEL)
+  # The headers mark no exports, so a parent project must not hide the symbols.
+  set(CMAKE_CXX_VISIBILITY_PRESET default)
   foreach(module base recording shm client)
     add_subdirectory(src/${module})
   endforeach()

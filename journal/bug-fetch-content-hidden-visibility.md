@@ -6,7 +6,8 @@
 with undefined references.
 
 **Cause.** The targets inherit the preset, and the headers mark no function as exported.
+Release 0.2.0 has it too.
 
-**Status.** Open. Release 0.2.0 has it too.
+**Fix.** The build of the client library sets the preset to `default` in its own directory. It has no cost.
 
 **Test.** `test_fetch_content_links_in_a_project_with_hidden_visibility`.

@@ -50,8 +50,6 @@ def test_fetch_content_configures_in_a_c_project(tmp_path):
     check_command(*write_project(tmp_path, "C"), known_error="No known features for CXX compiler")
 
 
-@mark_known_issue("the library inherits the parent project's visibility, and marks no export")
 def test_fetch_content_links_in_a_project_with_hidden_visibility(tmp_path):
     run_program(*write_project(tmp_path, "C CXX"), "-DCMAKE_CXX_VISIBILITY_PRESET=hidden")
-    known_error = "undefined reference to `tfb_open_consumer'"
-    check_command("cmake", "--build", tmp_path / "build", known_error=known_error)
+    run_program("cmake", "--build", tmp_path / "build")
