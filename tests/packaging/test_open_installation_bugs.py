@@ -1,27 +1,9 @@
-"""Open defects of the installed library. A set-up error is a real failure."""
+"""The client library in an installation prefix, and in parent projects with other settings."""
 
 import os
-import subprocess
 import sys
 
-import pytest
 from test_installation import BUILD_DIRECTORY, PROJECT_DIRECTORY, run_program
-
-
-class KnownIssueError(Exception):
-    pass
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
-
-
-def check_command(*arguments, known_error, **options):
-    result = subprocess.run(arguments, capture_output=True, text=True, check=False, **options)
-    output = result.stdout + result.stderr
-    if known_error in output:
-        raise KnownIssueError(output)
-    assert result.returncode == 0, output
 
 
 def write_project(directory, languages):
@@ -45,9 +27,9 @@ def test_installed_python_client_needs_only_pythonpath(tmp_path):
     run_program(sys.executable, "-c", "import tfb", env=environment)
 
 
-@mark_known_issue("tfb::client requires cxx_std_20 of a project that has not enabled C++")
 def test_fetch_content_configures_in_a_c_project(tmp_path):
-    check_command(*write_project(tmp_path, "C"), known_error="No known features for CXX compiler")
+    run_program(*write_project(tmp_path, "C"))
+    run_program("cmake", "--build", tmp_path / "build")
 
 
 def test_fetch_content_links_in_a_project_with_hidden_visibility(tmp_path):
