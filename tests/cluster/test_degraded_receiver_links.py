@@ -1,0 +1,48 @@
+"""Some receivers' links become slow, while the other receivers could take the whole load."""
+
+import pytest
+from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
+from test_known_issues import KnownIssueError, mark_known_issue
+
+
+def run_to_completion(directory, *events, **keys):
+    scenario_file = write_scenario(directory, *events, **keys)
+    result = run_launcher("run", scenario_file, "--output-directory", directory / "out")
+    assert result.returncode in (0, 1), result.stdout + result.stderr
+    return load_run_output(directory / "out")
+
+
+# See journal/bug-slow-uplink-sheds-frames.md.
+@mark_known_issue("the limit of one uplink is taken for that of the whole farm")
+def test_other_receivers_take_the_frames_of_a_slow_uplink(tmp_path):
+    output = run_to_completion(
+        tmp_path,
+        make_event(1, "limit_link", "receivers:0-29", link_mbit_s=10, shared=True),
+        senders=[{"count": 4, "piece_bytes": 10_000}],
+        receivers=[
+            {"count": 60, "processing_time_s": 0.15, "link_mbit_s": 4, "link_queue_kib": 60}
+        ],
+        duration_s=20,
+    )
+    saved_count, offered_count = output.report["frames_saved"], output.report["frames_offered"]
+    if saved_count < 0.95 * offered_count:
+        raise KnownIssueError(f"saved_count={saved_count}, offered_count={offered_count}")
+
+
+# See journal/bug-slow-holder-blocks-ring.md. Packet loss can stall the backup, which ends the wait.
+@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a slow backup is never replaced")
+def test_holder_with_a_slow_link_does_not_block_the_ring(tmp_path):
+    output = run_to_completion(
+        tmp_path,
+        make_event(0, "limit_link", "receivers:0", link_mbit_s=2, peer="senders"),
+        make_event(0.5, "pause", "reconstruction:3"),
+        make_event(4, "kill", "receivers:3", 16),
+        # docs/sizing.md requires a ring of 13.7 s.
+        senders=[{"count": 1, "piece_bytes": 4_000_000, "ring_duration_s": 15}],
+        receivers=[{"count": 4, "processing_time_s": 0.05}],
+        frame_period_ms=200,
+        duration_s=20,
+    )
+    assert output.select_records("backup_saved")
+    if frame_ids := output.list_dropped_frame_ids(reason="sender_overflow"):
+        raise KnownIssueError(f"the ring overflowed: frame_ids={frame_ids}")
