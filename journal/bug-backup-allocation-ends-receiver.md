@@ -1,6 +1,6 @@
 # A holder exits if it cannot allocate a backup
 
-**Open.** Release 0.2.0 has it too.
+Release 0.2.0 has it too.
 
 **Found by:** an independent tester, a model.
 
@@ -12,6 +12,7 @@ that the senders keep the frame while none can. Strict overcommit should have th
 **Cause:** `BackupStore::allocate_memory` throws if `mmap` fails, and nothing reports the backup as failed instead. The leader
 assigns the backup to the next receiver, and the frames of each receiver that has exited need backups too.
 
-**Fix:** Not attempted.
+**Fix:** The holder logs `backup_not_written`, counts a write error, and reports the backup as failed, so the leader chooses another
+holder or retries with its backoff. It has no cost. A receiver that cannot start a thread or grow its heap still exits.
 
-**Test:** `test_holder_survives_a_backup_that_it_cannot_allocate` is a strict expected failure. It passes without the limit.
+**Test:** `test_holder_survives_a_backup_that_it_cannot_allocate` and `BackupStoreTest.FailedAllocationFailsOnlyItsBackup`.

@@ -10,7 +10,6 @@ from test_sender_buffers import restart_nodes, start_run, wait_for_outcomes
 
 
 # See journal/bug-backup-allocation-ends-receiver.md.
-@mark_known_issue("the exception of the failed allocation ends the event loop")
 def test_holder_survives_a_backup_that_it_cannot_allocate(run_with_saved_frame):
     cluster = run_with_saved_frame(LargeFrameCluster)
     holder = cluster.nodes["receiver-1"]
@@ -22,7 +21,7 @@ def test_holder_survives_a_backup_that_it_cannot_allocate(run_with_saved_frame):
     wait_until(
         lambda: cluster.select_records("backup_discarded") or cluster.select_records("backup_saved")
     )
-    check_known_issue(holder.poll(), expected=None, defective=1)
+    assert holder.poll() is None
 
 
 # See journal/bug-retired-slot-hides-large-frame.md.

@@ -46,15 +46,23 @@ void BackupStore::find_backup(const AttemptKey& backup) {
 }
 
 // The allocator would keep a freed block, so the memory is mapped.
-std::span<std::uint8_t> BackupStore::allocate_memory(const Assembly& assembly) {
+std::optional<std::span<std::uint8_t>> BackupStore::allocate_memory(const Assembly& assembly) {
   const std::size_t size_bytes = std::max<std::size_t>(assembly.frame_bytes, 1);
   void* const address =
       mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot allocate the memory of a backup");
+  if (address == MAP_FAILED) {
+    const std::system_error error(errno, std::generic_category(), "mmap");
+    log_error("backup_not_written", {{"cause", error.what()}, {"size_bytes", size_bytes}});
+    ++counters_.write_error_count;
+    // BackupOutput::begin_backup must not call back.
+    loop_.get_task_queue()->post_task(
+        std::bind_front(callbacks_.on_status, assembly.attempt, SlotStatus::kFailed));
+    return std::nullopt;
+  }
   auto* const memory = static_cast<std::uint8_t*>(address);
   buffers_[assembly.attempt].reset(memory,
                                    [size_bytes](void* block) { munmap(block, size_bytes); });
-  return {memory, assembly.frame_bytes};
+  return std::span(memory, assembly.frame_bytes);
 }
 
 // It would block the loop for 0.1 s per GB.

@@ -45,7 +45,8 @@ class BackupStore {
   std::uint64_t get_copy_token() const { return copy_token_; }
 
   // Returns the memory in which the frame is built, valid until write_backup or delete_backup.
-  std::span<std::uint8_t> allocate_memory(const Assembly& assembly);
+  // If the allocation fails, it returns nullopt, and the backup becomes kFailed.
+  std::optional<std::span<std::uint8_t>> allocate_memory(const Assembly& assembly);
   void write_backup(const AttemptKey& backup, const std::vector<PieceLocation>& locations);
   void delete_backup(const AttemptKey& backup);
 

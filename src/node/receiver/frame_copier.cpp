@@ -52,7 +52,7 @@ void FrameCopier::cancel_assembly(AttemptId attempt) {
 }
 
 void FrameCopier::begin_backup(const Assembly& assembly) {
-  begin_transfer(assembly, backups_.allocate_memory(assembly));
+  if (const auto memory = backups_.allocate_memory(assembly)) begin_transfer(assembly, *memory);
 }
 
 void FrameCopier::delete_backup(const AttemptKey& backup) {

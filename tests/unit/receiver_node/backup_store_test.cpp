@@ -50,7 +50,7 @@ class BackupStoreTest : public testing::Test {
 
   std::span<std::uint8_t> begin_write(const AttemptKey& backup) {
     const auto memory =
-        store_->allocate_memory({.attempt = backup.attempt, .frame_bytes = kFrameBytes});
+        store_->allocate_memory({.attempt = backup.attempt, .frame_bytes = kFrameBytes}).value();
     std::ranges::fill(memory, 0xAB);
     store_->write_backup(backup, {{SenderId{0}, 0, kFrameBytes, compute_checksum(memory)}});
     return memory;
@@ -94,6 +94,14 @@ TEST_F(BackupStoreTest, FileOnAFailedDiskDoesNotCountUntilTheDiskWorksAgain) {
   EXPECT_EQ(store_->get_counters().unreadable_count, 1);
   disk_faults.clear_faults();
   wait_for_status(SlotStatus::kComplete);
+}
+
+TEST_F(BackupStoreTest, FailedAllocationFailsOnlyItsBackup) {
+  EXPECT_FALSE(store_->allocate_memory({.attempt = AttemptId{10}, .frame_bytes = 1ULL << 62}));
+  EXPECT_THAT(statuses_, IsEmpty());
+  write_backup();
+  EXPECT_EQ(statuses_.at(AttemptId{10}), SlotStatus::kFailed);
+  EXPECT_EQ(store_->get_counters().write_error_count, 1);
 }
 
 TEST_F(BackupStoreTest, FileWithoutATokenIsNotCountedAsAnotherClusters) {
