@@ -9,6 +9,8 @@ All receivers were killed for 1 s. About 49 frames were dropped as `no_bandwidth
 the other, healthy senders (P1, DG2, DG5).
 
 **Cause:** Not established. The failed attempts probably make the farm look overloaded, so `FrameAssigner::must_shed` drops the late frames.
+In one run, 48 `no_bandwidth` drops named senders. About 0.9 s after the last save, the drops became `transfer_timeout` and named only a receiver.
+That fits `AttemptMonitor::find_silent_receiver`, which answers only once `is_stalled` holds: late frames are dropped before then.
 
 **Fix:** Not attempted.
 
