@@ -398,6 +398,13 @@ void AttemptMonitor::record_timeout(const Attempt& attempt, RevocationCause caus
   history.has_exceeded_budget |= retry_budget_ < 1;
   if (cause == RevocationCause::kSlowTransfer && attempt.end_time != kNever)
     history.min_duration = std::min(history.min_duration, attempt.end_time - attempt.start_time);
+  if (cause == RevocationCause::kMissingSenders && attempt.start_time != kLongAgo) {
+    const TimePoint end_time = now + (now - attempt.start_time);
+    if (end_time > history.attribution_end_time) {
+      history.stalled_senders = attempt.missing_senders;
+      history.attribution_end_time = end_time;
+    }
+  }
   retry_budget_ = std::max(retry_budget_ - 1, 0.0);
   latest_start_time_ = now;
   const Timing& timing = context_.timing;
@@ -571,6 +578,13 @@ std::vector<SenderId> AttemptMonitor::list_bottleneck_senders(TimePoint now) con
     return senders_.list_slow_majority();
   return find_silent_receiver(now) ? senders_.list_down_senders(now)
                                    : senders_.list_bottleneck_senders(now);
+}
+
+std::vector<SenderId> AttemptMonitor::list_stalled_senders(FrameId frame_id) const {
+  const auto entry = retry_histories_.find(frame_id);
+  if (entry == retry_histories_.end() || check_time_ >= entry->second.attribution_end_time)
+    return {};
+  return entry->second.stalled_senders;
 }
 
 std::vector<SenderId> AttemptMonitor::list_responsible_senders(AttemptId id) const {

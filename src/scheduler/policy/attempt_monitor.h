@@ -60,6 +60,8 @@ class AttemptMonitor {
   Duration get_recent_lag(TimePoint now) const;
   // Those that the attempt lacks, or those that hold up the farm if no report was due yet.
   std::vector<SenderId> list_responsible_senders(AttemptId id) const;
+  // Those for which a revoked attempt of the frame stalled, if it lasted longer than the retries.
+  std::vector<SenderId> list_stalled_senders(FrameId frame_id) const;
   // True if no node holds up the farm, and later attempts have overtaken this one.
   bool is_path_at_fault(AttemptId id, TimePoint now) const;
   // Those that hold up the farm. Silent receivers are no evidence against a sender that is up.
@@ -115,6 +117,9 @@ class AttemptMonitor {
   struct RetryHistory {
     bool has_exceeded_budget = false;
     Duration min_duration = Duration::max();  // The shortest forecast of one that advanced.
+    // Those that a stalled one lacked. They are responsible for a drop until attribution_end_time.
+    std::vector<SenderId> stalled_senders;
+    TimePoint attribution_end_time = kLongAgo;
   };
 
   RetryHistory get_history(const Attempt& attempt) const;

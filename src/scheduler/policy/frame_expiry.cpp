@@ -117,11 +117,15 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
   } else if (record == nullptr ||
              (was_overloaded && !attempts_.is_path_at_fault(record->attempt, now)) ||
              !list_cut_excluded_senders(frame_id).empty()) {
-    return create_bandwidth_drop({run.run_id, frame_id}, now);
+    drop = create_bandwidth_drop({run.run_id, frame_id}, now);
   } else {
     drop.reason = Outcome::kTransferTimeout;
     drop.senders = awaited_senders;
     drop.receiver_id = attempts_.find_silent_receiver(now);
+  }
+  if (drop.reason == Outcome::kTransferTimeout) {
+    if (auto senders = attempts_.list_stalled_senders(frame_id); !senders.empty())
+      drop.senders = std::move(senders);
   }
   return drop;
 }

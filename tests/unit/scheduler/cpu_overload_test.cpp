@@ -369,8 +369,7 @@ TEST_F(LateReadoutTest, BuildingResumesAfterACutIfNoFrameHasTheAllowanceLeft) {
   EXPECT_EQ(count_unsaved_frames(/*readout_delay=*/1350ms), 0);
 }
 
-// An expected failure. See journal/bug-late-retry-hides-cut-sender.md.
-TEST_F(CpuOverloadTest, KnownIssueDropAfterALateRetryOmitsTheCutSender) {
+TEST_F(CpuOverloadTest, DropAfterALateRetryNamesTheCutSender) {
   edit_report_ = nullptr;
   run_farm(100ms);
   const FrameId frame_id = next_frame_id_;
@@ -391,9 +390,7 @@ TEST_F(CpuOverloadTest, KnownIssueDropAfterALateRetryOmitsTheCutSender) {
   const auto drops = list_commands<DropFrames>();
   ASSERT_EQ(drops.size(), 1);
   ASSERT_EQ(list_commands<AssignFrame>().back().key.frame_id, frame_id);
-  const std::vector<SenderId> named_senders = drops.front().senders;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(named_senders, testing::ElementsAre(SenderId{1})),
-                          "named_senders");
+  EXPECT_THAT(drops.front().senders, testing::ElementsAre(SenderId{1}));
 }
 
 }  // namespace
