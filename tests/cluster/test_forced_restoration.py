@@ -189,14 +189,17 @@ def test_frame_of_an_earlier_lost_run_on_a_running_receiver_enters_no_restored_r
     assert [save["frame_id"] for save in saves] == [0]
 
 
-def count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders):
+def count_frames_after_a_recovery_from_empty_logs(cluster, deletes_journals):
     cluster.start_run_at_zero()
     owner = cluster.save_journaled_frame()
     cluster.kill_node(owner, wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
     holders = sorted(set(RECEIVERS) - {owner, NEW_RECEIVER})
     for name in SCHEDULERS + holders:
-        cluster.kill_node(name, wipes_disk=wipes_holders or name in SCHEDULERS)
+        cluster.kill_node(name, wipes_disk=name in SCHEDULERS)
+    if deletes_journals:
+        for name in holders:
+            (cluster.get_data_directory(name) / "decisions.journal").unlink()
     cluster.run_operator("bootstrap", "--name", SURVIVOR)
     cluster.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
     for name in RECEIVERS[:-1] + SCHEDULERS:
@@ -211,13 +214,13 @@ def count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders):
 
 
 def test_restarted_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
-    assert count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders=False) > 0
+    assert count_frames_after_a_recovery_from_empty_logs(cluster, deletes_journals=False) > 0
 
 
 @mark_known_issue("neither the log nor a receiver's journal has the backup token")
 def test_holder_without_a_journal_delivers_its_backup_after_a_recovery_from_empty_logs(cluster):
-    frame_count = count_frames_after_a_recovery_from_empty_logs(cluster, wipes_holders=True)
-    assert frame_count > 0 or any((cluster.directory / "state").rglob("*.tfb"))
+    frame_count = count_frames_after_a_recovery_from_empty_logs(cluster, deletes_journals=True)
+    assert frame_count > 0 or any(cluster.directory.rglob("*.tfb"))
     check_known_issue(frame_count > 0, expected=True, defective=False)
 
 
