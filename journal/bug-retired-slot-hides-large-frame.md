@@ -1,6 +1,6 @@
 # A frame that fits only a retired receiver is dropped as `no_credit`
 
-**Open.** Release 0.2.0 has it too.
+**Fixed.** Release 0.2.0 has it.
 
 **Found by:** an independent tester, a model.
 
@@ -9,7 +9,10 @@
 
 **Cause:** `FrameAssigner::fits_any_receiver` counts every selected receiver, retired ones included.
 
-**Fix:** Not attempted.
+**Fix:** Retired receivers do not count. Drained and silent ones do, because they can return. If no selected receiver remains, the
+reason is `no_credit`.
 
-**Test:** `test_frame_that_fits_only_retired_receivers_is_too_large` is a strict expected failure. It passes if the retired receivers
-have the same `slot_bytes` as the others.
+**Test:** `RetiredSlotTest` and `test_frame_that_fits_only_retired_receivers_is_too_large`.
+
+**Cost:** None: only the reason of a drop changes. `cap_restored_size` also counts retired receivers. It is unchanged, and untested
+for a forced recovery with unequal `slot_bytes` whose largest receiver is retired.

@@ -25,7 +25,6 @@ def test_holder_survives_a_backup_that_it_cannot_allocate(run_with_saved_frame):
 
 
 # See journal/bug-retired-slot-hides-large-frame.md.
-@mark_known_issue("the slots of retired receivers count")
 def test_frame_that_fits_only_retired_receivers_is_too_large(operator_cluster):
     cluster = operator_cluster
     names = ["receiver-0", "receiver-1"]
@@ -40,4 +39,4 @@ def test_frame_that_fits_only_retired_receivers_is_too_large(operator_cluster):
     for producer in producers:
         assert producer.publish_loan(1, 0, producer.loan_buffer(4096))
     outcome = wait_for_outcomes(producers[0], 1)[0]
-    check_known_issue(outcome, expected="frame_too_large", defective="no_credit")
+    assert outcome == "frame_too_large"

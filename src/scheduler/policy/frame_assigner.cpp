@@ -437,12 +437,15 @@ bool FrameAssigner::awaits_credit(FrameKey key, const Wait& wait, TimePoint now)
   });
 }
 
+// Without a receiver that can return to service, the frame's size is not the cause of its refusal.
 bool FrameAssigner::fits_any_receiver(std::uint64_t frame_bytes) const {
-  return state_.receivers.empty() ||
-         std::any_of(state_.receivers.begin(), state_.receivers.end(),
-                     [&](const ReceiverRecord& receiver) {
-                       return receiver.is_selected && receiver.profile.slot_bytes >= frame_bytes;
-                     });
+  bool has_receiver = false;
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (!receiver.is_selected || receiver.is_retired) continue;
+    if (receiver.profile.slot_bytes >= frame_bytes) return true;
+    has_receiver = true;
+  }
+  return !has_receiver;
 }
 
 }  // namespace tfb
