@@ -1,6 +1,6 @@
 # A holder with a slow link blocks the readouts' rings
 
-**Open.** Release 0.2.0 has it too.
+**Partly fixed.** A slow second backup no longer holds the pieces. It is open if both holders are slow. Release 0.2.0 has both.
 
 **Found by:** an independent tester, a model.
 
@@ -16,7 +16,15 @@ healthy receivers could have taken it.
 `BackupPlanner::is_stalled` takes any byte within 2.5 s for progress, so the attempt counts as protection and is not replaced.
 `release_pieces` waits for it without a limit (`is_sending`).
 
-**Fix:** Not attempted.
+**Fix:** Once a backup on another host has existed for 3 s, the senders do not wait for a transfer that has run for 3 s and, at its
+mean rate, needs over 4 s more, the rest of `kBackupCopyTime`. The release ends that attempt, and its holder counts as failed, so
+another receiver copies the frame from the first holder.
 
-**Test:** `test_holder_with_a_slow_link_does_not_block_the_ring` is an expected failure. It is not strict, because packet loss can
-stall the backup, which is then replaced. It passes if the link is cut instead of slow.
+**Cost:** As with a slow write, the frame has one backup and its owner's slot until the replacement is saved. Without another
+receiver, the slow holder starts again from the first byte.
+
+**Still open:** If both holders are slow, nothing replaces them. This was not attempted: without a quick backup of the same frame,
+the leader cannot tell a slow holder from a slow sender, whose link further attempts would overload.
+
+**Test:** `SlowSecondBackupIsReplacedAndDelaysNoRelease`, `SendersWaitForASlowFirstBackupAndANearlyCompleteSecond` and
+`test_holder_with_a_slow_link_does_not_block_the_ring`. `KnownIssueTwoSlowHoldersDelayTheFirstBackup` is an expected failure.

@@ -1,6 +1,5 @@
 """Some receivers' links become slow, while the other receivers could take the whole load."""
 
-import pytest
 from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
 from test_known_issues import KnownIssueError, mark_known_issue
 
@@ -29,8 +28,7 @@ def test_other_receivers_take_the_frames_of_a_slow_uplink(tmp_path):
         raise KnownIssueError(f"saved_count={saved_count}, offered_count={offered_count}")
 
 
-# See journal/bug-slow-holder-blocks-ring.md. Packet loss can stall the backup, which ends the wait.
-@pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="a slow backup is never replaced")
+# See journal/bug-slow-holder-blocks-ring.md.
 def test_holder_with_a_slow_link_does_not_block_the_ring(tmp_path):
     output = run_to_completion(
         tmp_path,
@@ -44,5 +42,4 @@ def test_holder_with_a_slow_link_does_not_block_the_ring(tmp_path):
         duration_s=20,
     )
     assert output.select_records("backup_saved")
-    if frame_ids := output.list_dropped_frame_ids(reason="sender_overflow"):
-        raise KnownIssueError(f"the ring overflowed: frame_ids={frame_ids}")
+    assert not output.list_dropped_frame_ids(reason="sender_overflow")

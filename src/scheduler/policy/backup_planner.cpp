@@ -160,7 +160,8 @@ bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId targe
                          : 1 + std::min(stall_count / 2, kMaxBackoffExponent);
   Progress& progress = progress_[attempt] =
       previous_progress_
-          .try_emplace(attempt, Progress{.change_time = now, .timeout_factor = factor})
+          .try_emplace(attempt,
+                       Progress{.change_time = now, .timeout_factor = factor, .start_time = now})
           .first->second;
   const ReceiverReport& report = farm_.get_receiver(target_id).report;
   const FrameRecord& frame = state_.frames.at(key);
@@ -168,7 +169,10 @@ bool BackupPlanner::is_stalled(FrameKey key, AttemptId attempt, ReceiverId targe
     const bool is_writing = slot.status == SlotStatus::kWriting;
     if (slot.attempt == attempt &&
         (slot.received_bytes > progress.received_bytes || is_writing != progress.is_writing)) {
-      progress = {slot.received_bytes, is_writing, now, progress.timeout_factor};
+      progress.received_bytes = slot.received_bytes;
+      progress.is_writing = is_writing;
+      progress.change_time = now;
+      progress.is_write_overdue = false;
     }
   }
   // A holder writes its backups in turn.
@@ -262,8 +266,17 @@ void BackupPlanner::replace_stalled_source(FrameKey key, const CopyList& copies,
   }
 }
 
+bool BackupPlanner::Progress::is_transfer_slow(std::uint64_t frame_bytes, TimePoint now) const {
+  if (is_writing || received_bytes == 0 || now - start_time < kBackupDelay) return false;
+  const double remaining_ratio =
+      static_cast<double>(frame_bytes) / static_cast<double>(received_bytes) - 1;
+  return to_seconds(change_time - start_time) * remaining_ratio >
+         to_seconds(kBackupCopyTime - kBackupDelay);
+}
+
 // A held piece blocks a readout's ring, so the senders do not wait long for a second backup that
-// has not started. They also release a copy that is incomplete, once no attempt can use it.
+// is slow or has not started. They also release a copy that is incomplete, once no attempt can use
+// it.
 void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoint now) {
   const FrameRecord& frame = state_.frames.at(key);
   if (frame.copies.are_pieces_released) return;
@@ -283,9 +296,17 @@ void BackupPlanner::release_pieces(FrameKey key, const CopyList& copies, TimePoi
   }
   if (!has_remote_backup) plan.first_backup_time = kNever;
   plan.is_piece_missing = plan.is_piece_missing || copies.pieces == PieceState::kReleased;
+  const auto is_slow = [&](const BackupRecord& backup) {
+    return !backup.is_saved && !backup.source_id && plan.first_backup_time <= now - kBackupDelay &&
+           progress_.at(backup.attempt).is_transfer_slow(frame.frame_bytes, now);
+  };
+  // The release ends such an attempt. Its replacement must prefer another holder.
+  for (const BackupRecord& backup : frame.copies.backups) {
+    if (is_slow(backup)) selector_.record_failure(backup.holder_id, now);
+  }
   const bool is_sending =
       std::ranges::any_of(frame.copies.backups, [&](const BackupRecord& backup) {
-        return !backup.is_saved && !backup.source_id &&
+        return !backup.is_saved && !backup.source_id && !is_slow(backup) &&
                !(has_remote_backup && progress_.at(backup.attempt).is_write_overdue);
       });
   const bool is_owner_fetching = !copies.can_fetch_backup() && frame.attempt != AttemptId{} &&

@@ -50,6 +50,11 @@ class BackupPlanner {
     TimePoint change_time;
     int timeout_factor = 1;
     bool is_write_overdue = false;
+    TimePoint start_time;  // When this leader first checked the attempt.
+
+    // True if, at its mean rate over at least kBackupDelay, the transfer needs more than the rest
+    // of kBackupCopyTime.
+    bool is_transfer_slow(std::uint64_t frame_bytes, TimePoint now) const;
   };
   // The backups, saved or open, that need no replacement.
   struct Protection {

@@ -113,6 +113,9 @@ class CopyPolicyTest : public testing::Test {
   std::chrono::microseconds sender_queue_delay_{};
   bool is_ring_nearly_full_ = false;
   Duration transfer_duration_{};
+  // Of the holders whose transfers advance at a limited rate.
+  std::map<ReceiverId, std::uint64_t> bytes_per_report_;
+  std::map<AttemptId, std::uint64_t> received_bytes_;
   HandoverReport handover_;
 
  private:
@@ -125,6 +128,11 @@ class CopyPolicyTest : public testing::Test {
         if (backup.holder_id != id) continue;
         if (saved_statuses_.contains(backup.attempt)) {
           report.backups.push_back({key, backup.attempt, saved_statuses_.at(backup.attempt)});
+        } else if (!backup.is_saved && bytes_per_report_.contains(id) &&
+                   received_bytes_[backup.attempt] < get_frame(key).frame_bytes) {
+          report.backups.push_back(
+              {key, backup.attempt, SlotStatus::kBuilding, received_bytes_[backup.attempt]});
+          received_bytes_[backup.attempt] += bytes_per_report_.at(id);
         } else if (!backup.is_saved) {
           report.backups.push_back(
               {key, backup.attempt,
@@ -278,6 +286,42 @@ TEST_F(CopyPolicyTest, BlockedDiskGetsNoRetryAndDelaysNoRelease) {
   const LogPosition position = state_.position;
   advance_by(1min);
   EXPECT_EQ(state_.position, position);
+}
+
+TEST_F(CopyPolicyTest, SlowSecondBackupIsReplacedAndDelaysNoRelease) {
+  start_farm(4);
+  save_frames(1);
+  silent_ids_.insert(kOwner);
+  while (get_frame().copies.backups.empty()) advance_by(50ms);
+  bytes_per_report_[get_frame().copies.backups[0].holder_id] = 5;
+  advance_by(kBackupCopyTime);
+  EXPECT_TRUE(get_frame().copies.are_pieces_released);
+  EXPECT_THAT(list_holders(), SizeIs(2));
+}
+
+TEST_F(CopyPolicyTest, SendersWaitForASlowFirstBackupAndANearlyCompleteSecond) {
+  start_farm(3);
+  bytes_per_report_ = {{ReceiverId{1}, 10}, {ReceiverId{2}, 8}};  // 20 s and 25 s.
+  save_frames(1);
+  silent_ids_.insert(kOwner);
+  advance_by(kBackupDelay + 24s);
+  EXPECT_THAT(list_holders(), SizeIs(1));
+  EXPECT_FALSE(get_frame().copies.are_pieces_released);
+  advance_by(2s);
+  EXPECT_THAT(list_holders(), SizeIs(2));
+}
+
+// An expected failure. See journal/bug-slow-holder-blocks-ring.md.
+TEST_F(CopyPolicyTest, KnownIssueTwoSlowHoldersDelayTheFirstBackup) {
+  start_farm(5);
+  save_frames(1);
+  silent_ids_.insert(kOwner);
+  while (get_frame().copies.backups.empty()) advance_by(50ms);
+  for (const BackupRecord& backup : get_frame().copies.backups)
+    bytes_per_report_[backup.holder_id] = 5;
+  advance_by(kBackupCopyTime);
+  const std::size_t holder_count = list_holders().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(holder_count, 1), "holder_count");
 }
 
 TEST_F(CopyPolicyTest, FullDisksDoNotDelayTheAttemptOnAnUntriedOne) {
