@@ -19,7 +19,19 @@ paths to the receivers. In one run, 9 receivers got the whole backlog within 0.1
 give them a broken path. `TurnQueue::choose_by_turn` then falls back to the earliest trusted receiver, however far ahead its turn is.
 `FrameAssigner::must_await_receivers` paces a backlog only after an election.
 
-**Fix:** Not attempted.
+**Traced:** The window stays open during the cut, so about 50 attempts are stalled at its end. The first save has over 30 of them
+revoked within 20 ms. Their receivers get no frame for about 0.3 s, which matches `kReconnectTime`. Retries prefer the few receivers
+that have saved since, and their turns advance the virtual time.
+
+**Attempts, both left out:** Each applied for 1.2 s after a cut that outlasted the drop age, while under half of the receivers were trusted.
+
+| Attempt | Excess in the test, frames (limit 1.8) | Worst deviation in 60 s, one run each |
+|---|---|---|
+| Assign at twice the frame rate, as after an election | 2.4 in three runs | Not run |
+| That, and hold the virtual time | 2.4, 4.4 | 17.1% after 4 s, 14.0% after 2.5 s |
+
+Neither restores P5, and both delay frames near their deadline. The second ran on busy CPUs. The oldest frames cannot wait for
+0.3 s, so a fix probably has to involve fewer receivers in the cut.
 
 **Test:** `test_backlog_of_a_data_partition_is_spread_over_the_farm` is a strict expected failure. It passes if the sender is isolated
 from the schedulers too. It measures the excess within 11 s instead of a whole window: 4.4 to 6.4 frames in eight runs. Release 0.2.0
