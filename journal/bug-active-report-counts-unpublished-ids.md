@@ -1,4 +1,4 @@
-# The report of an active run counts unpublished ids as pending (open)
+# The report of an active run counts unpublished ids as pending (fixed in part)
 
 **Found by:** an independent tester, a model.
 
@@ -8,6 +8,12 @@ start is open, the report likewise counts every id from 0. The final report is r
 
 **Cause:** `make_run_account` takes the highest saved id for the end of a run that has none, and an open start's 0 for its first id.
 
-**Fix:** Not attempted.
+**Fix:** Above over 1,024 ids without an outcome, only adjacent saved ids extend a run that has no end. The others are in `saved_beyond_end`.
 
-**Test:** `report_test.cpp`: `KnownIssueActiveRunCountsTheIdsBelowASavedStrayAsPending`, a strict expected failure.
+**Cost:** Real ids that are over 1,024 apart are in `saved_beyond_end` too, until the ids below them are dropped.
+
+**Open:** The ids below a stray that is at most 1,024 ahead, or below two adjacent strays, are still `pending`. So are those below an
+open start: neither the ledger nor the status says that a start is open.
+
+**Test:** `report_test.cpp`: `ActiveRunCountsNoIdsBelowASavedStrayAsPending`, and the strict expected failure
+`KnownIssueActiveRunCountsTheIdsBelowAnOpenStartAsPending`.

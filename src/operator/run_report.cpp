@@ -6,6 +6,7 @@
 #include "operator/json_text.h"
 #include "operator/record_json.h"
 #include "protocol/outcome_ranges.h"
+#include "protocol/run_catalog.h"
 
 namespace tfb {
 namespace {
@@ -86,6 +87,22 @@ FrameSet intersect_frames(const FrameSet& left, const FrameSet& right) {
   return subtract_frames(left, subtract_frames(left, right));
 }
 
+// One past the `saved` ids that belong to a run without an end. Above over kMaxFrameIdStep ids in
+// `undecided`, only adjacent ids do: a single one may be a stray, until the ids below are dropped.
+FrameId find_saved_end(const FrameSet& saved, const FrameSet& undecided) {
+  FrameId end = 0;
+  for (const FrameRange range : saved) {
+    if (range.last > range.first) end = range.last + 1;
+  }
+  const auto jump = std::ranges::find_if(undecided, [&](FrameRange range) {
+    return range.first >= end && count_frames(range) > kMaxFrameIdStep;
+  });
+  for (const FrameRange range : saved) {
+    if (jump == undecided.end() || range.last < jump->first) end = range.last + 1;
+  }
+  return end;
+}
+
 // Adds the releases of the `saved` frames, which runs before `run_id` in its series have recorded.
 void add_inherited_releases(LedgerSession& ledger, RunId run_id,
                             std::map<RunId, RunId> previous_run_ids, FrameSet saved,
@@ -148,7 +165,7 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
   for (const auto& [outcome, totals] : account.progress.outcomes) {
     unknown = subtract_frames(unknown, totals.frames);
   }
-  const FrameId saved_end = account.unreleased.empty() ? 0 : account.unreleased.back().last + 1;
+  const FrameId saved_end = find_saved_end(account.unreleased, unknown);
   for (const auto& [result, totals] : account.progress.releases) {
     unknown = subtract_frames(unknown, totals.frames);
     account.unreleased = subtract_frames(account.unreleased, totals.frames);

@@ -40,11 +40,36 @@ TEST_F(ReportTest, EveryFrameOfARunHasOneState) {
             "106,106,lost\n107,107,without_outcome\n108,109,pending\n110,119,no_credit\n");
 }
 
-// An expected failure: a run without an end is taken to reach its highest saved frame id.
-TEST_F(ReportTest, KnownIssueActiveRunCountsTheIdsBelowASavedStrayAsPending) {
+TEST_F(ReportTest, ActiveRunCountsNoIdsBelowASavedStrayAsPending) {
   save_frames({100, 104}, ReleaseResult::kReconstructed);
   save_frames({1'000'000, 1'000'000}, ReleaseResult::kReconstructed);
   save_frames({105, 139}, ReleaseResult::kReconstructed);
+  const std::uint64_t pending_count = describe_run_account(make_account(), {})["pending"];
+  EXPECT_EQ(pending_count, 0);
+  expect_members(describe_run_account(make_account(), {}),
+                 R"({"total": 40, "saved_beyond_end": 1, "live_fraction": 1.0})");
+}
+
+TEST_F(ReportTest, ActiveRunFollowsAJumpWithTwoAdjacentFrames) {
+  save_frames({100, 104}, ReleaseResult::kReconstructed);
+  save_frames({5100, 5101}, ReleaseResult::kReconstructed);
+  save_frames({5103, 5103}, ReleaseResult::kReconstructed);
+  expect_members(describe_run_account(make_account(), {}),
+                 R"({"total": 5004, "saved": 8, "saved_beyond_end": 0})");
+}
+
+TEST_F(ReportTest, ActiveRunCountsASparseIdOnceTheIdsBelowAreDropped) {
+  save_frames({100, 100}, ReleaseResult::kReconstructed);
+  save_frames({5100, 5100}, ReleaseResult::kReconstructed);
+  add_event(4s, FramesDropped{1, {101, 5099}, Outcome::kMissingPiece});
+  expect_members(describe_run_account(make_account(), {}),
+                 R"({"total": 5001, "saved": 2, "saved_beyond_end": 0})");
+}
+
+// An expected failure: the ledger does not record that a start is open.
+TEST_F(ReportTest, KnownIssueActiveRunCountsTheIdsBelowAnOpenStartAsPending) {
+  run.first_frame_id = 0;
+  save_frames({5000, 5009}, ReleaseResult::kReconstructed);
   const std::uint64_t pending_count = describe_run_account(make_account(), {})["pending"];
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 0), "pending_count");
 }
