@@ -1,4 +1,4 @@
-# A healthy frame fails with a corrupt frame of another receiver
+# A healthy frame fails with a corrupt frame of another receiver (open)
 
 **Found by:** an independent tester, a model.
 
@@ -10,21 +10,16 @@ So it was in one run with four receivers, and in one with further frames, which 
 **Cause:** `LossObserver::record_loss` looks for the other frames of a process only in its own slots, so each receiver takes
 the loss for one without another cause.
 
-**Fix:** Only the worker's process sees both receivers, so the client library separates the deliveries. While the process holds a
-second or later delivery of one buffer, `RedeliveryLock` makes its consumers pass over such offers of other buffers. The two frames then share
-only their first loss. First deliveries, other processes, and processes with one receiver are not affected. A deferral ends after half the
-worker timeout, like the receiver's own isolation, because the worker may need a frame of each receiver, or hang.
+**A fix that was undone (dae4794):** While a process held a redelivery of one receiver, its consumers passed over those of the others, for up to
+half the worker timeout. With one to three corrupt frames, that cut the failed healthy frames from 25 to 2 in 21 runs. An independent tester,
+a model, then found it worse than the bug, because a failed frame is kept as a file and a dropped one is not:
 
-**Rejected, by reading:** A slot field that marks the loss as ambiguous. The receivers would still offer both frames at once, so both would
-fail after `4 × max_delivery_count` losses.
+- The deferrals of a batch added up. With eight corrupt frames in 400, 261 and 326 frames were dropped, against 46 and 27 without the fix.
+- Each new consumer restarted a deferral, so `diagnose` reported `worker_hung` in 6 of 10 runs, against none.
+- Several corrupt frames still failed a healthy one, through their first deliveries.
 
-**Cost:** After a crash, such a process works on the lost frames of one receiver at a time, and notices the end of a deferral up to 1 s late.
-The frame buffer has the timeout in four bytes that were padding, and keeps its version. Release 0.2.0 ignores them, so a rollback needs nothing.
-The worker needs the new library.
+**Rejected by reading:** A consumer could record that its process holds frames of another buffer. That needs a new field in the
+slot, and is not sufficient: the two receivers would also have to deliver their suspected frames at different times.
 
-**Limits, by reading:** Both frames can still fail with `max_delivery_count` 1, or if the process crashes only after it has held a frame for
-half the worker timeout, for example because it waits that long for a frame of each receiver. The lock ends at an abandonment, so a process
-that exits slowly can still acquire and lose the healthy frame.
-
-**Tests:** `test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver`, with two replays as the receivers, and
-`tests/unit/client/redelivery_lock_test.cpp`. In the tester's cluster, only the corrupt frame failed in three of three runs.
+**Test:** `test_healthy_frame_does_not_fail_with_a_frame_of_another_receiver` (expected failure), with two replays as the
+receivers.

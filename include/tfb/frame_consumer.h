@@ -63,8 +63,6 @@ class FrameConsumer {
   // Returns the frame that was offered first, or nullopt after `timeout`; zero never blocks. Throws
   // std::runtime_error if the buffer was deleted or replaced; create a new consumer then. A
   // consumer that holds no frame and has never called get_region follows a resize by itself.
-  // While the process holds a redelivery of another receiver, one of this receiver is deferred, for
-  // at most half the worker timeout.
   [[nodiscard]] std::optional<AcquiredFrame> acquire_frame(std::chrono::nanoseconds timeout);
   // Says that reconstruction is done with the frame. The system then discards both of its copies.
   void release_frame(AcquiredFrame frame);

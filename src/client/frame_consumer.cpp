@@ -9,7 +9,6 @@
 
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
-#include "client/redelivery_lock.h"
 #include "protocol/worker_loss.h"
 
 namespace tfb {
@@ -108,7 +107,6 @@ class SlotHolder {
     if (!owner_.is_current()) return;
     held_slot_mask_ &= ~(std::uint64_t{1} << index);
     if (deliveries_[index].token.word != 0) record_abandonment(index);
-    redelivery_lock_.end_delivery(index);
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
@@ -214,27 +212,10 @@ class SlotHolder {
            buffer_.get_file().is_locked_elsewhere(token) && slot.has_open_offer();
   }
 
-  // The receiver signals a deferred offer again at each of its polls.
-  bool try_lock_slot(SlotIndex index) {
-    const FrameLayout& layout = buffer_.get_layout();
-    const SlotHeader& slot = layout.slots[index];
-    const auto delivery = DeliveryToken::create(slot.table_checksum.load(), index,
-                                                slot.offered_delivery_count.load());
-    const std::chrono::milliseconds timeout(layout.isolation_timeout_ms->load());
-    if (!redelivery_lock_.try_begin_delivery(buffer_.get_file(), delivery, timeout)) return false;
-    try {
-      if (buffer_.get_file().try_lock(get_slot_lock_offset(index))) return true;
-    } catch (const std::system_error&) {
-      redelivery_lock_.end_delivery(index);
-      throw;
-    }
-    redelivery_lock_.end_delivery(index);
-    return false;
-  }
-
   std::optional<AcquiredFrame> try_acquire_slot(SlotIndex index) {
     const SlotHeader& slot = buffer_.get_layout().slots[index];
-    if (!has_live_offer(slot) || !try_lock_slot(index)) return std::nullopt;
+    if (!has_live_offer(slot) || !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
+      return std::nullopt;
     AcquiredFrame frame;
     deliveries_[index] = {};
     frame.holder_ = {this, {index}};
@@ -301,7 +282,6 @@ class SlotHolder {
   Notifier worker_notifier_;
   Notifier receiver_notifier_;
   std::optional<DeletionWatcher> watcher_;
-  RedeliveryLock redelivery_lock_;
   bool is_watcher_outdated_ = false;  // It is from before a resize.
   bool has_consumer_lock_ = false;
   bool is_replacement_ = false;

@@ -154,7 +154,6 @@ class Receiver::Implementation {
       report_time_ = kLongAgo;
     }
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
-    output_.set_isolation_timeout(watchdog_.get_isolation_timeout());
     if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
     table_.end_redelivery_delays(now);
     table_.advance_deliveries(watchdog_, now);

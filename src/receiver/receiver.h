@@ -42,9 +42,6 @@ class ReceiverOutput : public BackupOutput {
   // Lets one reconstruction worker acquire the sealed slot. Receiver::release_slot or
   // Receiver::record_worker_loss follows.
   virtual void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) = 0;
-  // A worker's process defers a redelivery for at most `timeout` while it holds one of another
-  // receiver.
-  virtual void set_isolation_timeout(Duration /*timeout*/) {}
   // Withdraws an offer. Returns false if a worker holds the slot.
   virtual bool withdraw_slot(SlotIndex slot_index) = 0;
   // Marks a slot, which is neither offered nor held, as empty.

@@ -374,7 +374,7 @@ bool SlotTable::check_overdue_deliveries(const WorkerWatchdog& watchdog, TimePoi
   }
   const bool is_isolating = find_isolated_slot() != nullptr;
   const bool is_full = get_counters().free_slot_count == 0;
-  const Duration max_timeout = watchdog.get_isolation_timeout();
+  const Duration max_timeout = watchdog.get_timeout() / 2;
   bool has_changed = false;
   for (Slot& slot : slots_) {
     if (!slot.offer_time) continue;

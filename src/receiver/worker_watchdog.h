@@ -31,8 +31,6 @@ class WorkerWatchdog {
                                              TimePoint now) const;
 
   Duration get_timeout() const;
-  // The longest wait of one delivery for another.
-  Duration get_isolation_timeout() const { return get_timeout() / 2; }
 
  private:
   double capacity_hz_;

@@ -12,8 +12,6 @@ namespace {
 
 static_assert(sizeof(SlotHeader) == 128);
 constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader) + 1, sizeof(SlotHeader));
-constexpr std::uint64_t kIsolationTimeoutOffset = sizeof(BufferHeader) + sizeof(std::uint32_t);
-static_assert(kIsolationTimeoutOffset + sizeof(std::uint32_t) <= kSlotsOffset);
 
 std::uint64_t get_tables_offset(FrameDimensions dimensions) {
   return kSlotsOffset + dimensions.slot_count * sizeof(SlotHeader);
@@ -78,7 +76,6 @@ FrameLayout::FrameLayout(const MappedFile& file) {
     throw std::runtime_error(file.get_path().string() + " has a corrupt header");
   }
   is_resized = file.get_array<Shared<std::uint8_t>>(sizeof(BufferHeader), 1).data();
-  isolation_timeout_ms = file.get_array<Shared<std::uint32_t>>(kIsolationTimeoutOffset, 1).data();
   slots = file.get_array<SlotHeader>(kSlotsOffset, dimensions.slot_count);
   tables = file.get_array<PieceEntry>(get_tables_offset(dimensions),
                                       dimensions.slot_count * dimensions.sender_count);

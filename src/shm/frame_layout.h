@@ -149,8 +149,6 @@ struct FrameLayout {
   FrameDimensions dimensions;
   // Set before the receiver replaces the file by one of other dimensions.
   Shared<std::uint8_t>* is_resized = nullptr;
-  // The timeout of RedeliveryLock. A receiver of release 0.2.0 does not write it.
-  Shared<std::uint32_t>* isolation_timeout_ms = nullptr;
   std::span<SlotHeader> slots;
   std::span<PieceEntry> tables;
   std::span<std::uint8_t> region;

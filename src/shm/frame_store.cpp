@@ -367,11 +367,6 @@ void FrameStore::sync_slot(SlotIndex slot_index) const { implementation_->sync_s
 void FrameStore::offer_slot(SlotIndex slot_index, bool is_possible_redelivery) {
   implementation_->offer_slot(slot_index, is_possible_redelivery);
 }
-void FrameStore::set_isolation_timeout(Duration timeout) {
-  Shared<std::uint32_t>& stored_ms = *implementation_->layout.isolation_timeout_ms;
-  const auto timeout_ms = static_cast<std::uint32_t>(timeout / 1ms);
-  if (stored_ms.load() != timeout_ms) stored_ms.store(timeout_ms);
-}
 bool FrameStore::withdraw_slot(SlotIndex slot_index) {
   return implementation_->withdraw_slot(slot_index);
 }

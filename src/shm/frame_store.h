@@ -84,8 +84,6 @@ class FrameStore {
   void sync_slot(SlotIndex slot_index) const;
 
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
-  // See ReceiverOutput::set_isolation_timeout.
-  void set_isolation_timeout(Duration timeout);
   // Returns false if a worker has acquired the slot; a SlotEvent then follows.
   [[nodiscard]] bool withdraw_slot(SlotIndex slot_index);
   void clear_slot(SlotIndex slot_index);

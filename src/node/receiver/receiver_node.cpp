@@ -274,7 +274,6 @@ class ReceiverNode final : ReceiverOutput {
         slot_index, [this, slot_index] { store_.offer_slot(slot_index, true); },
         std::bind_front(&ReceiverNode::discard_corrupt_slot, this, slot_index));
   }
-  void set_isolation_timeout(Duration timeout) override { store_.set_isolation_timeout(timeout); }
   bool withdraw_slot(SlotIndex slot_index) override {
     slot_writer_.cancel_verification(slot_index);
     return store_.withdraw_slot(slot_index);

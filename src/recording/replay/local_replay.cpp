@@ -131,7 +131,6 @@ class LocalReplay : public StandaloneReceiver {
   void offer_slot(SlotIndex index, bool /*is_possible_redelivery*/) override {
     store_.offer_slot(index, /*is_possible_redelivery=*/true);
   }
-  void set_isolation_timeout(Duration timeout) override { store_.set_isolation_timeout(timeout); }
   bool withdraw_slot(SlotIndex index) override { return store_.withdraw_slot(index); }
   void clear_slot(SlotIndex index) override { store_.clear_slot(index); }
   void finish_frame(std::uint64_t /*frame_index*/, bool is_released) override {
