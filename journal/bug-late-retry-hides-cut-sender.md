@@ -1,6 +1,6 @@
 # When a sender's partition heals, some drops name healthy nodes instead of that sender
 
-**Open.** It is a regression: release 0.2.0 named the sender in all 9 comparable runs.
+**Partly open.** It is a regression: release 0.2.0 named the sender in all 9 comparable runs.
 
 **Found by:** an independent tester, a model.
 
@@ -12,6 +12,12 @@ which then appeared in `status`, in the metrics, and under `broken_path` in `dia
 The retry expires at once. `AttemptMonitor::list_responsible_senders` considers only that last attempt, which has no report yet or lacks pieces
 that are on time. The sender for which the frame waited 1.7 s is forgotten.
 
-**Fix:** Not attempted.
+**Fix:** A frame's `RetryHistory` keeps the senders that a revoked, stalled attempt lacked. A `transfer_timeout` names them if that attempt
+lasted longer than the retries after it. No format or assignment changes. Two earlier versions passed the unit test and still failed in
+3 of 12 and 11 of 16 cluster runs: they required an attempt that was in the window, which it leaves just before its revocation.
 
-**Test:** `CpuOverloadTest.KnownIssueDropAfterALateRetryOmitsTheCutSender` is a deterministic expected failure.
+**What remains:** 1 of 12 cluster runs still had such drops, against 5 of 12 before. Its three frames had waited for the window, and got their
+first attempt 12 to 17 ms before the drop age.
+
+**Tests:** `CpuOverloadTest.DropAfterALateRetryNamesTheCutSender`. `test_every_drop_of_a_partition_names_the_cut_sender` is an expected failure
+for the rest. It is a race, so it is not strict, and it usually passes.
