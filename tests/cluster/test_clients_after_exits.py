@@ -100,7 +100,7 @@ def test_crash_during_a_quarantine_leaves_only_valid_recordings(operator_cluster
         return report["failed"] == 1
 
     cluster.wait_for_output(["run", "report"], abandon_until_failed)
-    paths = list(tmp_path.glob("state/**/quarantine/*.tfb"))
+    paths = list(tmp_path.glob("**/quarantine/*.tfb"))
     assert paths
     empty_names = [path.name for path in paths if path.stat().st_size == 0]
     assert empty_names == []
