@@ -1,4 +1,4 @@
-# A restart ignores `--first-frame-id` and reports success (open)
+# A restart ignores `--first-frame-id` and reports success
 
 **Found by:** an independent tester, a model. Release 0.2.0 has the bug too.
 
@@ -8,5 +8,8 @@ sender is still in the run, or with a new `--run-id`.
 
 **Cause, by reading:** `ClusterControl::restart_run` returns the message of its dry run. That `ContinueRunRequest` has no
 `first_frame_id`, so `RunPlanner` compares only the senders and the run id.
+
+**Fix:** The command is refused unless the run begins at that frame. Restarting instead was rejected: without a new run id, nothing tells
+the request from a late repeat of an earlier one, which must not stop a run.
 
 **Test:** `test_successful_restart_has_the_requested_first_frame_id`.

@@ -150,7 +150,13 @@ CommandResult ClusterControl::restart_run(const RunStartOptions& options) {
   }
   if (run.state == RunState::kRunning) {
     request.is_dry_run = true;
-    if (CommandResult result = submit_request(request, {}); !result.message.empty()) return result;
+    if (CommandResult result = submit_request(request, {}); !result.message.empty()) {
+      if (options.first_frame_id == run.first_frame_id) return result;
+      throw OperatorError(OperatorError::Kind::kRefused,
+                          "the active run is as requested, but begins at frame " +
+                              std::to_string(run.first_frame_id) +
+                              ": another --first-frame-id needs a new --run-id");
+    }
   }
   // A repeat after a stop must not begin to take data again.
   if (!run.is_active() && !options.first_frame_id && !options.run_id) {

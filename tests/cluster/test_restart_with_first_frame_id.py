@@ -3,20 +3,17 @@
 import pytest
 
 FIRST_FRAME_ID = 5000
-IGNORED_OPTION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restart-ignores-first-frame-id.md"
-)
 
 
-@pytest.mark.parametrize("is_already_excluded", [False, pytest.param(True, marks=IGNORED_OPTION)])
+@pytest.mark.parametrize("is_already_excluded", [False, True])
 def test_successful_restart_has_the_requested_first_frame_id(operator_cluster, is_already_excluded):
     selection = ["--exclude-senders", "sender-1"] if is_already_excluded else []
     operator_cluster.run_operator("run", "start", "--wait", "--first-frame-id", "0", *selection)
-    result = operator_cluster.run_command(
-        "run", "restart", "--exclude", "sender-1", "--first-frame-id", FIRST_FRAME_ID
-    )
+    command = ("run", "restart", "--exclude", "sender-1", "--first-frame-id", FIRST_FRAME_ID)
+    result = operator_cluster.run_command(*command)
     first_frame_id = operator_cluster.get_status()["run"]["first_frame_id"]
     assert (result.returncode, first_frame_id) in [(0, FIRST_FRAME_ID), (1, 0)], result.stdout
+    assert operator_cluster.run_command(*command).returncode == result.returncode
 
 
 STOPPED_RUN = pytest.mark.xfail(
