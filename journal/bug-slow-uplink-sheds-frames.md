@@ -24,4 +24,5 @@ then looks overloaded, and `FrameAssigner::must_shed` drops frames.
 
 **Fix:** Not attempted.
 
-**Test:** `test_other_receivers_take_the_frames_of_a_slow_uplink` is a strict expected failure. It passes with `isolate` in place of the limit.
+**Test:** `test_other_receivers_take_the_frames_of_a_slow_uplink` is an expected failure. It is a race, so it is not strict:
+2 of 10 runs saved over 95% of the frames. It passes with `isolate` in place of the limit.

@@ -1,7 +1,8 @@
 """Some receivers' links become slow, while the other receivers could take the whole load."""
 
+import pytest
 from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
-from test_known_issues import KnownIssueError, mark_known_issue
+from test_known_issues import KnownIssueError
 
 
 def run_to_completion(directory, *events, **keys):
@@ -12,7 +13,9 @@ def run_to_completion(directory, *events, **keys):
 
 
 # See journal/bug-slow-uplink-sheds-frames.md.
-@mark_known_issue("the limit of one uplink is taken for that of the whole farm")
+@pytest.mark.xfail(
+    raises=KnownIssueError, reason="a race: one uplink's limit is taken for the farm's"
+)
 def test_other_receivers_take_the_frames_of_a_slow_uplink(tmp_path):
     output = run_to_completion(
         tmp_path,
