@@ -17,8 +17,6 @@ but not from empty logs.
 - At a forced recovery, a log without a token adopts that of the subscribed receivers if they agree. That serves a holder whose
   data directory was on tmpfs and is lost in a reboot.
 
-[A tester's find](bug-stale-journal-token-serves-other-cluster.md) then narrowed both rules.
-
 **Rejected:** Deriving the token from the state of the 0.2.0 log needs no journal. But a test stand that rehearses the upgrade on a copy of that
 log would get the production cluster's token.
 

@@ -1,4 +1,4 @@
-# An earlier cluster's backups are delivered after a recovery from empty logs (partly open)
+# An earlier cluster's backups are delivered after a recovery from empty logs (open)
 
 **Found by:** an independent tester, a model. [Storing the token in the journal](bug-recovery-changes-backup-token.md) caused it.
 
@@ -13,10 +13,11 @@ Before the fix, paused holders delivered all four, restarted ones none, and no w
 agreed on another. `RestoreBackup` trusts every file that a holder reports. A run that is restored from a checkpoint has no start position
 that would exclude the file, as in `KnownIssueLateFrameEntersARestoredRunWithTheSameId`.
 
-**Fix, in part:** A forced recovery adopts the token of a majority of the present receivers' journals, and then ignores all other stored ones.
-Without a majority it ignores them all. A stored token still applies if no receiver with a token was present, which is the test's case.
-The senders' journals, from which the run is restored, could name its token; that was not tried. The earlier fix stays: its bug lost frames
-in the runbook's own procedure, and this one needs a data directory that the manual says to empty.
+**A fix that was undone (bf40320):** A forced recovery adopted the token of a majority of the present receivers' journals, and ignored all other
+stored ones. Another independent tester, a model, showed that this replaces valid tokens: after two recoveries from empty logs, or with a tie,
+a saved frame was not delivered, and a late holder could still serve the earlier cluster's bytes.
+
+The journaled token stays: the bug that it fixes lost frames in the runbook's own procedure, and this one needs a data directory that the manual
+says to empty. The senders' journals, from which the run is restored, could name its token; that was not tried.
 
 **Test:** `test_earlier_cluster_token.py`, a strict expected failure with a passing control.
-`StoredCopyTokenTest`: `ReceiverOfAnEarlierClusterGetsThatOfTheMajority` and `LogAdoptsNoneOfSeveral`.

@@ -88,7 +88,7 @@ class RestorationPlanner {
     }
     loss.run_start_positions = start_positions_;
     loss.presumed_ends = presumed_ends_;
-    if (evidence_.forced_recovery_term != 0) loss.recovered_copy_token = find_majority_copy_token();
+    if (evidence_.forced_recovery_term != 0) loss.recovered_copy_token = find_unique_copy_token();
     add_command(loss);
     for (const auto& [run_id, end] : list_known_ends()) {
       add_command(RecordLostRun{run_id, /*is_lost=*/true, end});
@@ -102,15 +102,12 @@ class RestorationPlanner {
     if (apply_command(state_, command, effects)) commands_.push_back(command);
   }
 
-  // Returns 0 if the receivers' journals have no token, and nullopt if none has a majority. A
-  // minority may be left from an earlier cluster.
-  std::optional<std::uint64_t> find_majority_copy_token() const {
-    std::multiset<std::uint64_t> tokens;
+  // Returns 0 if the receivers' journals have no token, or several.
+  std::uint64_t find_unique_copy_token() const {
+    std::set<std::uint64_t> tokens;
     for (const auto& [name, knowledge] : evidence_.receivers) tokens.insert(knowledge.copy_token);
     tokens.erase(0);
-    if (tokens.empty()) return 0;
-    const std::uint64_t median = *std::next(tokens.begin(), std::ssize(tokens) / 2);
-    return 2 * tokens.count(median) > tokens.size() ? std::optional(median) : std::nullopt;
+    return tokens.size() == 1 ? *tokens.begin() : 0;
   }
 
   // Returns 0 if a restoration has skipped that position. It may have done so before the recovery,

@@ -45,7 +45,7 @@ def create_backups(cluster, payload, holders):
 
 @pytest.mark.parametrize(
     "keeps_journal",
-    [False, pytest.param(True, marks=mark_known_issue("no receiver knew the token"))],
+    [False, pytest.param(True, marks=mark_known_issue("any token in a journal is accepted"))],
 )
 def test_backup_of_an_earlier_cluster_is_not_delivered_after_a_recovery(cluster, keeps_journal):
     create_backups(cluster, b"earlier", [HOLDER, EARLIER_HOLDER])

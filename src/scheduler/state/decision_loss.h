@@ -107,7 +107,7 @@ struct RecordLoss {
   std::map<RunId, FrameId> presumed_ends;
   LogPosition recovery_position = 0;  // The log's decisions since its latest recovery are above it.
   LogPosition position_offset = 0;    // As in BeginTerm. It is added to min_position.
-  // Only for a forced recovery: the token of most receivers' journals, or 0 if none has one.
+  // Only for a forced recovery: the token in the receivers' journals, or 0 unless it is unique.
   std::optional<std::uint64_t> recovered_copy_token;
 };
 

@@ -21,13 +21,12 @@ bool is_successor(const Registration& registration, const Record& record) {
          registration.process_token != record.process_token;
 }
 
-// For a name without a token. A new cluster ignores stored_copy_token: it applies only if neither
-// the log nor a receiver had a token at a forced recovery, or the log has the name from a release
-// without tokens.
+// For a name without a token. A new cluster ignores stored_copy_token: it applies only if the log
+// had no token at a forced recovery, or has the name from a release without tokens.
 std::uint64_t select_copy_token(const RegisterReceiver& registration, const DecisionLoss& loss) {
   if (registration.copy_token != 0) return registration.copy_token;
   const bool may_have_lost_token =
-      loss.recovered_copy_token == 0 || registration.previous_incarnation != Incarnation{};
+      loss.recovered_copy_token || registration.previous_incarnation != Incarnation{};
   if (may_have_lost_token && registration.stored_copy_token != 0) {
     return registration.stored_copy_token;
   }
