@@ -5,7 +5,6 @@ from pathlib import Path
 
 from cluster_harness import wait_until
 from test_backup_memory import FRAME_BYTES, LargeFrameCluster
-from test_known_issues import check_known_issue, mark_known_issue
 from test_sender_buffers import restart_nodes, start_run, wait_for_outcomes
 
 
