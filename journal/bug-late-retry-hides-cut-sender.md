@@ -17,7 +17,7 @@ lasted longer than the retries after it. No format or assignment changes. Two ea
 3 of 12 and 11 of 16 cluster runs: they required an attempt that was in the window, which it leaves just before its revocation.
 
 **What remains:** 1 of 12 cluster runs still had such drops, against 5 of 12 before. Its three frames had waited for the window, and got their
-first attempt 12 to 17 ms before the drop age.
+first attempt 12 to 17 ms before the drop age. After consecutive partitions of two senders, some drops name only the first.
 
 **Tests:** `CpuOverloadTest.DropAfterALateRetryNamesTheCutSender`. `test_every_drop_of_a_partition_names_the_cut_sender` is an expected failure
 for the rest. It is a race, so it is not strict, and it usually passes.
