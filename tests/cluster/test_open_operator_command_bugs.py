@@ -11,9 +11,9 @@ class CommandResultError(Exception):
     """The only failure that these tests expect."""
 
 
-def parametrize_trigger(name, slug):
+def parametrize_trigger(name, slug, is_race=False):
     mark = pytest.mark.xfail(
-        strict=True, raises=CommandResultError, reason=f"journal/bug-{slug}.md"
+        strict=not is_race, raises=CommandResultError, reason=f"journal/bug-{slug}.md"
     )
     return pytest.mark.parametrize(name, [False, pytest.param(True, marks=mark)])
 
@@ -23,7 +23,8 @@ def require_result(is_correct, detail):
         raise CommandResultError(detail)
 
 
-@parametrize_trigger("is_continued", "stop-wait-skips-continued-run")
+# A race: the readout must be killed before it reaches the boundary.
+@parametrize_trigger("is_continued", "stop-wait-skips-continued-run", is_race=True)
 def test_stop_waits_for_the_outcomes_of_a_continued_run(operator_cluster, is_continued):
     cluster = operator_cluster
     cluster.run_json("run", "start", "--wait", "--exclude-senders", SENDERS[1])
