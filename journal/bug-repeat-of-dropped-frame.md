@@ -17,5 +17,9 @@ and was counted. The reported outcome is true of the frame. Release 0.2.0 does t
 **Still open:** A restart of the sender forgets the ranges. Storing them was not attempted. It takes a write of `sender.state` for each
 drop, which is not atomic with the outcome in the buffer: after a crash between the two, a first piece could get `duplicate_piece`.
 
+**Caused by the fix, and open:** In 2 of 100,000 seeds, the repeat had its outcome first, so the first piece got `duplicate_piece`. In both,
+the two pieces had the ids of different runs of one series, and the schedulers had been down. No fix was attempted. The fix stays, because
+the count of duplicates is right even then, and was wrong at every such repeat before. `test_first_piece_of_a_dropped_frame_is_no_duplicate` shows it.
+
 **Tests:** `test_repeated_piece_of_a_dropped_frame_is_a_duplicate`, `OnlyTheFirstPieceOfADroppedFrameGetsTheDropReason`, and
 `test_repeated_piece_of_a_dropped_frame_is_a_duplicate_after_a_restart` (expected failure).
