@@ -1,18 +1,19 @@
 cmake_minimum_required(VERSION 3.25)
-project(tfb VERSION 0.3.0 LANGUAGES C CXX)
+project(tfb VERSION 0.4.0 LANGUAGES C CXX)
 
 include(cmake/Modules.cmake)
+include(cmake/Dependencies.cmake)
+tfb_find_client_dependencies()
 
 option(TFB_CLIENT_ONLY "Build only the client library, which does not need Raft" OFF)
 if(TFB_CLIENT_ONLY OR NOT PROJECT_IS_TOP_LEVEL)
-  # The headers mark no exports, so a parent project must not hide the symbols.
-  set(CMAKE_CXX_VISIBILITY_PRESET default)
-  foreach(module base recording shm client)
+  foreach(module base protocol recording shm client)
     add_subdirectory(src/${module})
   endforeach()
   return()
 endif()
 
+tfb_find_node_dependencies()
 file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt harness/CMakeLists.txt)
 if(TFB_BUILD_TESTS)
   enable_testing()

@@ -1,6 +1,8 @@
 add_executable(example-readout readout.cpp)
+add_executable(example-ring-readout ring_readout.cpp)
 add_executable(example-reconstruction reconstruction.cpp)
 add_executable(example-reconstruction-c reconstruction.c)
 target_link_libraries(example-readout PRIVATE tfb::client)
+target_link_libraries(example-ring-readout PRIVATE tfb::client)
 target_link_libraries(example-reconstruction PRIVATE tfb::client)
 target_link_libraries(example-reconstruction-c PRIVATE tfb::client)

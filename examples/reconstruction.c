@@ -1,4 +1,4 @@
-/* Prints the sum of each frame's bytes, until a signal ends it. */
+/* Prints the sum of each frame's bytes and the end of each run, until a signal ends it. */
 #include <inttypes.h>
 #include <stdio.h>
 #include <tfb/tfb.h>
@@ -22,8 +22,15 @@ int main(int argument_count, char** arguments) {
   }
   tfb_consumer* consumer = NULL;
   const tfb_frame* frame = NULL;
+  uint64_t ended_run_id = 0;
   tfb_status status = tfb_open_consumer(arguments[1], INT64_MAX, &consumer);
-  while (status == TFB_OK && tfb_acquire_frame(consumer, INT64_MAX, &frame) == TFB_OK) {
+  while (status == TFB_OK &&
+         tfb_acquire_event(consumer, INT64_MAX, &frame, &ended_run_id) == TFB_OK) {
+    if (frame == NULL) {
+      /* No further frame of the run can follow: close its output file here. */
+      fprintf(stderr, "run %" PRIu64 " has ended\n", ended_run_id);
+      continue;
+    }
     /* Store the result before the release, which lets the system discard the frame. */
     if (process_frame(frame) != 0) {
       perror("cannot write the result");

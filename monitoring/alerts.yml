@@ -1,4 +1,4 @@
-# Each alert has an entry of the same name in docs/runbook.md. Cluster-wide alerts aggregate over
+# Each alert has an entry of the same name in docs/operations/runbook.md. Cluster-wide alerts aggregate over
 # the replicas, so that a failover neither repeats nor resets them.
 groups:
   - name: tfb-before-drops
@@ -24,6 +24,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The frame rate is {{ $value | humanizePercentage }} of the ready capacity'
+      - alert: TfbUtilisationHigh
+        expr: max by (cluster) (avg_over_time((tfb_farm_utilisation_ratio >= 0)[30s:1s])) > 0.95
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: 'The frame rate is {{ $value | humanizePercentage }} of the measured capacity'
       - alert: TfbDeadlineMarginLow
         expr: max by (cluster) (max_over_time(tfb_max_frame_age_seconds[15s]) / tfb_drop_age_seconds) > 0.6
         labels: {severity: warning}
@@ -122,27 +128,42 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} senders of the run are down'
+      - alert: TfbSenderExcluded
+        expr: max by (cluster, sender) (tfb_run_excluded_sender{cause="automatic"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.sender }} is excluded automatically, so every frame lacks its piece'
+      # Drops lower every sender's fraction, and have their own alert, like a current exclusion.
+      - alert: TfbSenderLiveFractionLow
+        expr: |
+          min by (cluster, sender) (
+            tfb_run_sender_live_fraction < on (cluster, node) group_left 0.9 * tfb_run_live_fraction
+          ) unless on (cluster, sender) tfb_run_excluded_sender > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.sender }} has a live fraction of {{ $value | humanizePercentage }} in this run'
       # The latest leader's drop counts. The second term keeps them while no scheduler leads.
-      - record: cluster_outcome:tfb_frames_total:max
+      - record: cluster_outcome:tfb_all_runs_frames_total:max
         expr: |
           max by (cluster, outcome) (
-            tfb_frames_total{outcome!="saved"} and on (cluster, node) tfb_scheduler_leader == 1
-          ) or cluster_outcome:tfb_frames_total:max
+            tfb_all_runs_frames_total{outcome!="saved"} and on (cluster, node) tfb_scheduler_leader == 1
+          ) or cluster_outcome:tfb_all_runs_frames_total:max
       - alert: TfbFramesDropped
-        # A scheduler forgets its drops at a restart, so the second term uses their scraped times.
+        # A restart keeps only the latest drop of each reason, so the second term uses scraped times.
         # The third finds those that no scrape has seen in the counts, which survive a restart.
         expr: |
-          min by (cluster, outcome, responsible) (tfb_last_drop_age_seconds) < 60
-          or time() - max by (cluster, outcome, responsible) (
+          min by (cluster, outcome, responsible, attribution) (tfb_last_drop_age_seconds) < 60
+          or time() - max by (cluster, outcome, responsible, attribution) (
             max_over_time((timestamp(tfb_last_drop_age_seconds) - tfb_last_drop_age_seconds)[1m:1s])
           ) < 60
           or max_over_time((
-            cluster_outcome:tfb_frames_total:max > cluster_outcome:tfb_frames_total:max offset 1s
+            cluster_outcome:tfb_all_runs_frames_total:max > cluster_outcome:tfb_all_runs_frames_total:max offset 1s
             unless on (cluster, outcome) tfb_last_drop_age_seconds
           )[1m:1s])
         labels: {severity: critical}
         annotations:
-          summary: 'Frames are dropped as {{ $labels.outcome }}{{ with $labels.responsible }}, because of {{ . }}{{ end }}'
+          summary: 'Frames are dropped as {{ $labels.outcome }}{{ with $labels.responsible }}, because of {{ . }}{{ end }}{{ with $labels.attribution }} ({{ . }}){{ end }}'
       - alert: TfbPiecesDiscarded
         expr: increase(tfb_sender_discarded_pieces_total[1m]) > 0
         labels: {severity: critical}

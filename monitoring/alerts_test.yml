@@ -42,6 +42,17 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: c, severity: warning}
             exp_annotations: {summary: '100 receivers are down without a drain'}
+  - name: Reconstruction becomes slower than declared
+    interval: 1s
+    input_series:
+      - {series: 'tfb_farm_utilisation_ratio{cluster="c"}', values: NaN NaN 0.89x37 0.98x60}
+    alert_rule_test:
+      - {alertname: TfbUtilisationHigh, eval_time: 60s}
+      - alertname: TfbUtilisationHigh
+        eval_time: 75s
+        exp_alerts:
+          - exp_labels: {cluster: c, severity: warning}
+            exp_annotations: {summary: 'The frame rate is 98% of the measured capacity'}
   - name: Transfers slow down
     interval: 1s
     input_series:
@@ -266,8 +277,8 @@ tests:
     input_series:
       - {series: 'tfb_scheduler_leader{cluster="c",node="a"}', values: 1x9 stale _x599 0x70}
       - {series: 'tfb_scheduler_leader{cluster="c",node="b"}', values: 0x9 stale _x599 1x70}
-      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
-      - {series: 'tfb_frames_total{cluster="c",node="b",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
+      - {series: 'tfb_all_runs_frames_total{cluster="c",node="a",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
+      - {series: 'tfb_all_runs_frames_total{cluster="c",node="b",outcome="no_credit"}', values: 3x9 stale _x599 4x70}
     alert_rule_test:
       - {alertname: TfbFramesDropped, eval_time: 609s}
       - alertname: TfbFramesDropped
@@ -277,14 +288,14 @@ tests:
             exp_annotations: {summary: 'Frames are dropped as no_credit'}
       - {alertname: TfbFramesDropped, eval_time: 669s, exp_alerts: *unscraped_drop_alerts}
       - {alertname: TfbFramesDropped, eval_time: 671s}
-  - name: A scraped drop raises one alert; a late follower, a restart and a new run raise none
+  - name: A scraped drop raises one alert; a late follower, a restart and a rollback raise none
     interval: 1s
     input_series:
       - {series: 'tfb_scheduler_leader{cluster="c",node="a"}', values: 1x99 stale _x9 1x40}
       - {series: 'tfb_scheduler_leader{cluster="c",node="b"}', values: 0x150}
-      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="saved"}', values: 0+9x150}
-      - {series: 'tfb_frames_total{cluster="c",node="a",outcome="missing_piece"}', values: 0x9 4x89 stale _x9 4x9 0x30}
-      - {series: 'tfb_frames_total{cluster="c",node="b",outcome="missing_piece"}', values: 0x79 4x70}
+      - {series: 'tfb_all_runs_frames_total{cluster="c",node="a",outcome="saved"}', values: 0+9x150}
+      - {series: 'tfb_all_runs_frames_total{cluster="c",node="a",outcome="missing_piece"}', values: 0x9 4x89 stale _x9 4x9 0x30}
+      - {series: 'tfb_all_runs_frames_total{cluster="c",node="b",outcome="missing_piece"}', values: 0x79 4x70}
       - {series: 'tfb_last_drop_age_seconds{cluster="c",outcome="missing_piece",responsible="s"}', values: _x10 0+1x59 stale}
     alert_rule_test:
       - alertname: TfbFramesDropped
@@ -294,6 +305,34 @@ tests:
             exp_annotations: {summary: 'Frames are dropped as missing_piece, because of s'}
       - {alertname: TfbFramesDropped, eval_time: 70s}
       - {alertname: TfbFramesDropped, eval_time: 125s}
+  - name: One sender is excluded by an operator, and another automatically from 5 s to 10 s
+    interval: 1s
+    input_series:
+      - {series: 'tfb_run_excluded_sender{cluster="c",sender="r",cause="operator"}', values: 1x20}
+      - {series: 'tfb_run_excluded_sender{cluster="c",sender="s",cause="automatic"}', values: _x5 1x5 stale}
+    alert_rule_test:
+      - {alertname: TfbSenderExcluded, eval_time: 4s}
+      - alertname: TfbSenderExcluded
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: {cluster: c, sender: s, severity: critical}
+            exp_annotations: {summary: 's is excluded automatically, so every frame lacks its piece'}
+      - {alertname: TfbSenderExcluded, eval_time: 12s}
+  - name: Of three senders, one has returned from long exclusions and one is excluded
+    interval: 10s
+    input_series:
+      - {series: 'tfb_run_live_fraction{cluster="c",node="n"}', values: 0.8x12}
+      - {series: 'tfb_run_sender_live_fraction{cluster="c",node="n",sender="q"}', values: 0.8x12}
+      - {series: 'tfb_run_sender_live_fraction{cluster="c",node="n",sender="r"}', values: 0.5x12}
+      - {series: 'tfb_run_sender_live_fraction{cluster="c",node="n",sender="s"}', values: 0.5x8 0.75x3}
+      - {series: 'tfb_run_excluded_sender{cluster="c",node="n",sender="r",cause="operator"}', values: 1x12}
+    alert_rule_test:
+      - alertname: TfbSenderLiveFractionLow
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {cluster: c, sender: s, severity: warning}
+            exp_annotations: {summary: 's has a live fraction of 50% in this run'}
+      - {alertname: TfbSenderLiveFractionLow, eval_time: 100s}
   - name: A readout's frame counter wraps at 10 s
     interval: 1s
     input_series:

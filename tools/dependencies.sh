@@ -4,14 +4,15 @@
 readonly RAFT_PACKAGE='libraft-dev=0.22.1-1~bpo12+1' # Only the backports suite has raft_step().
 readonly RUFF_VERSION=0.16.9
 readonly BUILD_PACKAGES=(
-  g++ cmake ninja-build ccache git pkgconf python3 iproute2 nftables
+  g++ cmake ninja-build ccache git pkgconf python3 python3-numpy iproute2 nftables
   "$RAFT_PACKAGE" libxxhash-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libspdlog-dev
   libfmt-dev libsodium-dev libboost1.81-dev libzmq3-dev liburing-dev
   libgtest-dev libgmock-dev
 )
-readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy python3-numpy)
+readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy)
 readonly TEST_PACKAGES=(
   python3-pytest python3-pytest-xdist python3-pip python3-setuptools python3-wheel spin strace
+  rpm cpio chromium chromium-driver python3-selenium python3-jsonschema
 )
 readonly SWEEP_PACKAGES=(python3-matplotlib)
 readonly FUZZ_PACKAGES=(clang libclang-rt-dev)
@@ -81,4 +82,17 @@ install_prometheus() {
   mkdir -p "$prefix"
   run_as_root apt-get update -qq
   (cd "$prefix" && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
+}
+
+# install_toolchain GCC_VERSION [PACKAGE...]: installs that compiler with glibc 2.34 from conda-forge
+# into build/gcc-GCC_VERSION. Its subdirectory debian/ has links to the third-party headers, because
+# /usr/include also has those of Debian's glibc.
+install_toolchain() {
+  local prefix=$PWD/build/gcc-$1
+  [[ ! -d $prefix/debian ]] || return 0
+  micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "gxx_linux-64=$1" \
+    sysroot_linux-64=2.34 "${@:2}"
+  mkdir -p "$prefix/debian/include"
+  ln -s /usr/include/{boost,CLI,fmt,nlohmann,raft.h,sodium,sodium.h,toml++,xxhash.h} \
+    "$prefix/debian/include"
 }

@@ -28,9 +28,9 @@ print_matches() {
 lint_cpp() {
   local status=0
   clang-format --dry-run --Werror "$@" || status=1
-  configure_build build || return
+  configure_build build/lint || return # A build may be running in build/.
   print_matches '\.cpp$' "$@" |
-    xargs -r -d '\n' -n 1 -P "$JOB_COUNT" clang-tidy -p build --quiet 2>&1 |
+    xargs -r -d '\n' -n 1 -P "$JOB_COUNT" clang-tidy -p build/lint --quiet 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d' || status=1
   return $status
 }

@@ -1,4 +1,8 @@
 add_executable(tfb-client-bench-node stand_in_node.cpp)
 target_link_libraries(tfb-client-bench-node PRIVATE tfb_shm)
+add_executable(slot_cycle slot_cycle.cpp)
+target_link_libraries(slot_cycle PRIVATE tfb_client)
 add_executable(tfb-client-bench native_clients.cpp)
 target_link_libraries(tfb-client-bench PRIVATE tfb::client)
+add_executable(tfb-paced-readout paced_readout.cpp)
+target_link_libraries(tfb-paced-readout PRIVATE tfb::client)

@@ -1,4 +1,5 @@
-// Writes the ledger of one long run at the full shape, for timing queries: see docs/ledger.md.
+// Writes the ledger of one long run at the full shape, for timing queries: see
+// docs/reference/ledger.md.
 #include <fmt/format.h>
 
 #include <random>
@@ -59,9 +60,11 @@ class RunGenerator {
                             kFrameBytes,
                             false,
                             5ms});
-    add_event(FrameSaved{{1, id}, AttemptId{4 * id}, receiver, kFrameBytes, false, 190ms});
-    releases_.emplace(id + 900 + random_() % 700,
-                      FrameReleased{{1, id}, receiver, ReleaseResult::kReconstructed, kFrameBytes});
+    const FrameDigest digest{random_()};
+    add_event(FrameSaved{{1, id}, AttemptId{4 * id}, receiver, kFrameBytes, false, 190ms, digest});
+    releases_.emplace(
+        id + 900 + random_() % 700,
+        FrameReleased{{1, id}, receiver, ReleaseResult::kReconstructed, kFrameBytes, digest});
   }
 
   void write_block() {

@@ -1,1 +1,1 @@
-"""Compares tfb with its baselines. Run it with `./dev bench`; see docs/benchmarks.md."""
+"""Compares tfb with its baselines: `./dev bench`. See docs/development/benchmarks.md."""

@@ -5,13 +5,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Protocol
 
-from tfb_bench.workload import Measurement, Workload
+from tfb_bench.workload import BACKLOG_LIMIT_MS, Measurement, PacedLinks, Workload
 
 Figures = dict[str, float]
 Measure = Callable[[Workload], Measurement]
 
 REAL_PIECE_BYTES = 9_000_000
 REAL_RATE_HZ = 357
+ORBIT_RATE_HZ = 11_245  # One LHC orbit per frame.
 SWEEP_PIECE_BYTES = (256, 4096, 16384, 65536, 262144, 1048576, REAL_PIECE_BYTES)
 RATE_STEP = 2 ** (1 / 12)  # A highest rate is found to within this factor, 6%.
 
@@ -41,6 +42,7 @@ class RateSearch:
 
     workload: Workload
     rates_hz: Sequence[int]
+    max_p99_ms: float = BACKLOG_LIMIT_MS
 
     def get_title(self) -> str:
         return f"{str(self.workload).rpartition(',')[0]}, up to {self.rates_hz[-1]} Hz"
@@ -55,7 +57,8 @@ class RateSearch:
         while failed_index - held_index > 1:
             candidates = (*guesses, (held_index + failed_index) // 2)
             index = next(guess for guess in candidates if held_index < guess < failed_index)
-            if measure(replace(self.workload, rate_hz=self.rates_hz[index])).is_rate_held():
+            measurement = measure(replace(self.workload, rate_hz=self.rates_hz[index]))
+            if measurement.is_rate_held(self.max_p99_ms):
                 held_index = index
             else:
                 failed_index = index
@@ -76,15 +79,37 @@ def define_benchmarks(
     nominal = Workload(sender_count, receiver_count, 4096, REAL_RATE_HZ)
     real_sender = Workload(1, 64, REAL_PIECE_BYTES, REAL_RATE_HZ * 3 // 2, utilisation=0.67)
     real_farm = Workload(16, 40, REAL_PIECE_BYTES, 100)
+    real_receiver = Workload(240, 1, REAL_PIECE_BYTES, 1, utilisation=0.8, slot_count=3)
+    unpaced_sender = Workload(1, 128, REAL_PIECE_BYTES, REAL_RATE_HZ, utilisation=0.28)
+    # One sender's share of a 100 Gb/s link and of its 4 MiB queue, which gives chunks of 68 KB.
+    real_share = PacedLinks(100_000, 417, 264)
+    # 100 Gb/s with headers, in chunks of the same size.
+    full_sender = replace(
+        unpaced_sender, rate_hz=1300, utilisation=0.5, paced_links=PacedLinks(200_000, 1667, 264)
+    )
+    fast = Workload(256, 256, 256, ORBIT_RATE_HZ, utilisation=0.82, slot_count=64)
+    fast_rates_hz = _list_rates(ORBIT_RATE_HZ / 8, ORBIT_RATE_HZ * 4)
     return {
         "paced": [FixedLoad(replace(nominal, link_mbit_s=45))],
         "nominal": [FixedLoad(nominal)],
         "rate": [RateSearch(nominal, _list_rates(min_rate_hz, max_rate_hz))],
+        "fast": [FixedLoad(fast)],
+        # A static builder batches through its backlog, so only the 2 s deadline limits the latency.
+        "fast-rate": [RateSearch(fast, fast_rates_hz, max_p99_ms=math.inf)],
         "real-sender": [
             RateSearch(real_sender, _list_rates(real_sender.rate_hz / 4, real_sender.rate_hz * 8))
         ],
-        "real-farm": [FixedLoad(real_farm)],
+        "real-paced": [
+            FixedLoad(unpaced_sender),
+            FixedLoad(replace(unpaced_sender, paced_links=real_share)),
+        ],
+        "real-paced-sender": [FixedLoad(full_sender)],
+        "real-paced-receiver": [
+            FixedLoad(replace(real_receiver, paced_links=PacedLinks(100_000, mbit_s, 8192)))
+            for mbit_s in (200_000, 300_000)
+        ],
+        "real-farm": [FixedLoad(real_farm), FixedLoad(replace(real_farm, supplies_checksum=True))],
         "real-farm-rate": [RateSearch(real_farm, _list_rates(50, 400))],
-        "real-receiver": [FixedLoad(Workload(240, 1, REAL_PIECE_BYTES, 1, utilisation=0.8))],
+        "real-receiver": [FixedLoad(real_receiver)],
         "sweep": [FixedLoad(Workload(4, 16, size, 40)) for size in SWEEP_PIECE_BYTES],
     }

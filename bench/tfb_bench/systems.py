@@ -12,7 +12,7 @@ from tfb_bench.workload import Measurement, Workload
 # Takes the workload, the duration in seconds and the seed.
 SystemRunner = Callable[[Workload, int, int], Measurement]
 
-SYSTEM_NAMES = ("current", "baseline", "tcp", "zmq")
+SYSTEM_NAMES = ("current", "baseline", "tcp", "zmq", "sendfile")
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = PROJECT_DIRECTORY / "build"
 
@@ -20,6 +20,7 @@ _QUANTILES = ("p50", "p99", "p999", "max")
 _DEADLINE_MS = 2000
 _WARMUP_S = 2
 _CONNECTIONS_PER_S = 25_000  # Sets how long the static baselines get to connect.
+_SLOT_BYTES_PER_S = 500e6  # Likewise for `sendfile` to allocate its slots.
 # Like tfb-cluster, the static baselines run in a network namespace of their own.
 _NAMESPACE_PREFIX = [
     *("unshare", "--map-root-user", "--net", "sh", "-c"),
@@ -52,6 +53,12 @@ def _run_tfb(launcher: Path, workload: Workload, duration_s: int, seed: int) -> 
     for key in ("cpu_us_per_piece", "busiest_scheduler_cores", "startup_s"):
         figures[key] = report[key]
     figures["node_cores"] = report["cpu_cores"]["sender"] + report["cpu_cores"]["receiver"]
+    figures["node_us_per_piece"] = workload.convert_to_us_per_piece(figures["node_cores"])
+    figures["sender_cores"] = report["cpu_cores"]["sender"]
+    figures["scheduler_cores"] = report["cpu_cores"]["scheduler"]
+    figures["emulator_cores"] = report["cpu_cores"]["emulator"]
+    if wire_time_ms := workload.get_wire_time_ms():
+        figures["p50_over_wire_time"] = figures["p50_ms"] / wire_time_ms
     if workload.link_mbit_s:
         keys = {"link_drop_fraction", "tcp_segments_per_piece"} & report.keys()
         figures |= {key: report[key] for key in sorted(keys)}
@@ -67,6 +74,7 @@ def _run_static_baseline(
 ) -> Measurement:
     if workload.link_mbit_s:
         raise BenchmarkError(f"{transport} has no link emulation: use --systems current baseline")
+    connection_count = workload.sender_count * workload.receiver_count
     options = {
         "transport": transport,
         "senders": workload.sender_count,
@@ -75,16 +83,23 @@ def _run_static_baseline(
         "rate_hz": workload.rate_hz,
         "duration_s": duration_s,
         "warmup_s": _WARMUP_S,
-        "startup_s": 2 + workload.sender_count * workload.receiver_count // _CONNECTIONS_PER_S,
+        "startup_s": 2 + connection_count // _CONNECTIONS_PER_S,
     }
+    if transport == "sendfile":
+        options["congestion"] = "reno"
+        options["startup_s"] = 2 + int(
+            connection_count * (1 / _CONNECTIONS_PER_S + workload.piece_bytes / _SLOT_BYTES_PER_S)
+        )
     arguments = [f"{key}={value}" for key, value in options.items()]
     program = str(BUILD_DIRECTORY / "bin" / "static_baseline")
     report = json.loads(_run_program([*_NAMESPACE_PREFIX, program, *arguments]))
     # Without a built frame the program reports a latency of -1.
     keys = [f"{name}_ms" for name in _QUANTILES if report["frames_built"] > 0]
+    figures = {key: report[key] for key in [*keys, "cpu_us_per_piece", "node_cores"]}
+    figures["node_us_per_piece"] = workload.convert_to_us_per_piece(report["node_cores"])
     return Measurement(
         report["frames_built"] == report["frames_expected"] and report["max_ms"] <= _DEADLINE_MS,
-        {key: report[key] for key in [*keys, "cpu_us_per_piece"]},
+        figures,
     )
 
 

@@ -3,3 +3,6 @@ target_link_libraries(transfer_benchmark PRIVATE tfb_transfer)
 
 add_executable(transfer_roofline roofline.cpp)
 target_link_libraries(transfer_roofline PRIVATE tfb_transfer uring)
+
+add_executable(large_frame_benchmark large_frames.cpp)
+target_link_libraries(large_frame_benchmark PRIVATE tfb_copies tfb_replay)

@@ -34,6 +34,9 @@ void add_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--warmup-frame-count", options.warmup_frame_count);
   app.add_option("--burst-frame-count", options.burst_frame_count, "Frames that are due together")
       ->check(CLI::PositiveNumber);
+  app.add_option("--group-frame-count", options.group_frame_count,
+                 "Consecutive frames per receiver")
+      ->check(CLI::PositiveNumber);
   app.add_option("--paused-sender-count", options.paused_sender_count, "For 60 ms in each frame");
   app.add_option("--slot-count", options.slot_count)->check(CLI::PositiveNumber);
   app.add_option("--region-bytes", options.region_bytes, "Each sender's buffer; at least a piece");
@@ -71,6 +74,8 @@ Benchmark create_benchmark(BenchmarkOptions options) {
       frame_bytes += get_aligned_size(size);
     }
     benchmark.frame_sizes.push_back(frame_bytes);
+    const auto& sizes = benchmark.piece_sizes.back();
+    benchmark.payload_sizes.push_back(std::reduce(sizes.begin(), sizes.end()));
   }
   return benchmark;
 }
@@ -125,7 +130,7 @@ void print_report(const Benchmark& benchmark, Seconds startup_time, double sende
   const Seconds duration = end_time - benchmark.get_frame_time(options.warmup_frame_count);
   fmt::print(
       R"({{"p50_ms": {:.2f}, "p99_ms": {:.2f}, "max_ms": {:.2f}, "gb_per_s": {:.3f}, )"
-      R"("sender_us_per_piece": {:.1f}, "receiver_us_per_piece": {:.1f}, "startup_s": {:.1f}}})"
+      R"("sender_us_per_piece": {:.2f}, "receiver_us_per_piece": {:.2f}, "startup_s": {:.1f}}})"
       "\n",
       latencies_ms[count / 2], latencies_ms[count * 99 / 100], latencies_ms.back(),
       total_bytes / duration.count() / 1e9, sender_cpu_s * 1e6 / piece_count,

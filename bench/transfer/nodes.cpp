@@ -65,7 +65,7 @@ TimePoint Benchmark::get_frame_time(std::size_t frame_index) const {
 }
 
 std::size_t Benchmark::get_receiver_index(std::size_t frame_index) const {
-  return frame_index % options.receiver_count;
+  return frame_index / options.group_frame_count % options.receiver_count;
 }
 
 void run_sender(const Benchmark& benchmark, std::size_t sender_index) {
@@ -101,7 +101,8 @@ void run_sender(const Benchmark& benchmark, std::size_t sender_index) {
                              .receiver_id = ReceiverId(benchmark.get_receiver_index(index)),
                              .receiver_incarnation = kIncarnation,
                              .frame_bytes = benchmark.frame_sizes[index],
-                             .publish_time = benchmark.get_frame_time(index) + Duration(index)},
+                             .publish_time = benchmark.get_frame_time(index) + Duration(index),
+                             .payload_bytes = benchmark.payload_sizes[index]},
                             {&piece.second, 1});
     }
     open_pieces.remove_if([&](const auto& piece) {
@@ -147,18 +148,18 @@ void run_receiver(const Benchmark& benchmark, std::size_t receiver_index) {
   for (std::size_t index = 0; index < options.sender_count; ++index) {
     assembly.senders.push_back(SenderId(index));
   }
-  for (std::size_t index = receiver_index; index < options.frame_count;
-       index += options.receiver_count) {
+  for (std::size_t index = 0, count = 0; index < options.frame_count; ++index) {
+    if (benchmark.get_receiver_index(index) != receiver_index) continue;
     const TimePoint frame_time = benchmark.get_frame_time(index);
     while (loop.get_time() < frame_time) loop.run_once(frame_time);
     // The slots are used in turn.
-    assembly.slot_index =
-        static_cast<SlotIndex>(index / options.receiver_count % options.slot_count);
+    assembly.slot_index = static_cast<SlotIndex>(count++ % options.slot_count);
     while (is_slot_used[assembly.slot_index]) loop.run_once();
     is_slot_used[assembly.slot_index] = true;
     assembly.attempt = get_attempt(index);
     assembly.key = {1, index};
     assembly.frame_bytes = benchmark.frame_sizes[index];
+    assembly.payload_bytes = benchmark.payload_sizes[index];
     receiver.begin_assembly(
         assembly, slots.get_bytes().subspan(assembly.slot_index * slot_bytes, slot_bytes));
   }

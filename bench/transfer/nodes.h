@@ -19,6 +19,7 @@ struct BenchmarkOptions {
   std::size_t frame_count = 20;
   std::size_t warmup_frame_count = 2;
   std::size_t burst_frame_count = 1;
+  std::size_t group_frame_count = 1;
   std::size_t paused_sender_count = 0;
   std::size_t slot_count = 2;
   std::uint64_t region_bytes = 0;
@@ -47,6 +48,7 @@ struct Benchmark {
   BenchmarkOptions options;
   std::vector<std::vector<std::uint64_t>> piece_sizes;  // By frame, then by sender.
   std::vector<std::uint64_t> frame_sizes;
+  std::vector<std::uint64_t> payload_sizes{};  // Without the padding.
   SharedState* state = nullptr;
   std::span<std::atomic<std::uint16_t>> ports;    // By sender.
   std::span<std::atomic<TimePoint>> build_times;  // By frame; the epoch until it is built.

@@ -1,6 +1,5 @@
 #include "emulator/pattern.h"
 
-#include <array>
 #include <cstring>
 
 namespace tfb {
@@ -36,10 +35,19 @@ bool matches_pattern(std::uint64_t key, std::uint64_t word_index, ByteView bytes
       expected += 2 * kWordStep;
     }
   }
-  std::array<std::uint8_t, kBlockBytes> tail{};
-  write_pattern(expected[0], tail);
-  return (difference[0] | difference[1]) == 0 &&
-         std::equal(bytes.begin(), bytes.end(), tail.begin());
+  std::uint64_t expected_word = expected[0];
+  std::uint64_t word_difference = difference[0] | difference[1];
+  for (; bytes.size() >= kWordBytes; bytes = bytes.subspan(kWordBytes)) {
+    std::uint64_t actual = 0;
+    std::memcpy(&actual, bytes.data(), kWordBytes);
+    word_difference |= actual ^ expected_word;
+    expected_word += kWordStep;
+  }
+  for (const std::uint8_t byte : bytes) {  // Words are little-endian.
+    word_difference |= byte ^ (expected_word & 0xFF);
+    expected_word >>= 8;
+  }
+  return word_difference == 0;
 }
 
 }  // namespace tfb

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/index_allocator.h"
 #include "base/mapped_file.h"
 
 namespace tfb {
@@ -25,10 +26,8 @@ class SharedPatternWriter final : public PieceWriter {
   explicit SharedPatternWriter(std::span<std::uint8_t> region) : region_(region) {}
 
   std::optional<WrittenPiece> write_piece(const PieceContent& content) override {
-    if (free_cells_.empty() && used_cell_count_ == kCellCount) return std::nullopt;
-    if (free_cells_.empty()) free_cells_.push_back(used_cell_count_++);
-    const std::uint32_t cell_index = free_cells_.back();
-    free_cells_.pop_back();
+    if (cells_.get_free_count() == 0) return std::nullopt;
+    const std::uint32_t cell_index = cells_.allocate_index();
     write_cell(cell_index, content.unique_word);
     const std::uint64_t cell_bytes = std::min(content.size_bytes, kWordBytes);
     const Segment pattern{kPatternOffset + content.pattern_word_index * kWordBytes,
@@ -40,13 +39,13 @@ class SharedPatternWriter final : public PieceWriter {
     if (cell_index >= kCellCount) {
       throw std::runtime_error("the piece buffer holds pieces of a plan with ring_bytes");
     }
-    while (used_cell_count_ <= cell_index) free_cells_.push_back(used_cell_count_++);
-    std::erase(free_cells_, cell_index);
+    // In a copy of the buffer that was not atomic, two pieces can have one cell.
+    if (!cells_.is_used(cell_index)) cells_.reserve_index(cell_index);
   }
 
   void free_piece(std::uint32_t cell_index) override {
     write_cell(cell_index, 0);
-    free_cells_.push_back(cell_index);
+    if (cells_.is_used(cell_index)) cells_.free_index(cell_index);
   }
 
  private:
@@ -55,8 +54,7 @@ class SharedPatternWriter final : public PieceWriter {
   }
 
   std::span<std::uint8_t> region_;
-  std::vector<std::uint32_t> free_cells_;
-  std::uint32_t used_cell_count_ = 0;
+  IndexAllocator cells_{kCellCount};
 };
 
 // Writes every byte of each piece after the previous piece, wrapping at the end of the ring. It
@@ -103,8 +101,8 @@ class RingWriter final : public PieceWriter {
 
   void append_bytes(ByteView bytes) {
     const Segment first = get_next_segments(bytes.size())[0];
-    std::ranges::copy(bytes.first(first.size_bytes), &ring_[first.offset_bytes]);
-    std::ranges::copy(bytes.subspan(first.size_bytes), ring_.data());
+    std::copy_n(bytes.data(), first.size_bytes, &ring_[first.offset_bytes]);
+    std::copy_n(bytes.data() + first.size_bytes, bytes.size() - first.size_bytes, ring_.data());
     advance_write_offset(bytes.size());
   }
 

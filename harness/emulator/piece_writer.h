@@ -1,4 +1,4 @@
-// The two ways in which a readout uses its region; see docs/emulators.md.
+// The two ways in which a readout uses its region; see docs/development/emulators.md.
 #pragma once
 
 #include <array>

@@ -38,10 +38,8 @@ auto read_list(const json& object, const char* key, Parser parse_element) {
 PlannedRun parse_run(const json& run) {
   return {read_number<std::uint64_t>(run, "run_id"),
           read_number<std::uint64_t>(run, "first_frame_id", 0),
-          read_number<std::uint64_t>(run, "frame_count"),
-          read_number<double>(run, "start_s", 0),
-          run.value("excluded_senders", std::vector<std::uint32_t>()),
-          read_number<std::uint64_t>(run, "run_id_count", 1)};
+          read_number<std::uint64_t>(run, "frame_count"), read_number<double>(run, "start_s", 0),
+          run.value("excluded_senders", std::vector<std::uint32_t>())};
 }
 
 SenderGroup parse_sender_group(const json& group) {
@@ -51,7 +49,9 @@ SenderGroup parse_sender_group(const json& group) {
           read_number<double>(group, "empty_fraction", 0),
           read_number<double>(group, "delay_ms", 0),
           read_number<double>(group, "jitter_ms", 0),
-          read_number<std::uint64_t>(group, "ring_bytes", 0)};
+          read_number<std::uint64_t>(group, "ring_bytes", 0),
+          group.value("auto_exclude_after_s", json()).is_number(),
+          group.value("supplies_checksum", false)};
 }
 
 ReceiverGroup parse_receiver_group(const json& group) {
@@ -61,6 +61,7 @@ ReceiverGroup parse_receiver_group(const json& group) {
       read_number<double>(group, "processing_time_sigma", 0),
       read_number<double>(group, "tail_fraction", 0),
       read_number<double>(group, "tail_factor", 1),
+      read_number<std::uint32_t>(group, "worker_count", 1),
   };
 }
 

@@ -1,4 +1,4 @@
-// The plan file of docs/emulators.md.
+// The plan file of docs/development/emulators.md.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +16,6 @@ struct PlannedRun {
   std::uint64_t frame_count = 0;
   double start_s = 0;
   std::vector<std::uint32_t> excluded_senders;
-  std::uint64_t run_id_count = 1;  // The later ids are for the runs that continue this one.
 
   bool includes_sender(std::uint32_t sender_index) const;
 };
@@ -29,6 +28,8 @@ struct SenderGroup {
   double delay_ms = 0;
   double jitter_ms = 0;
   std::uint64_t ring_bytes = 0;  // 0: the region is not a ring.
+  bool may_be_excluded = false;  // It has auto_exclude_after_s.
+  bool supplies_checksum = false;
 };
 
 struct ReceiverGroup {
@@ -37,6 +38,7 @@ struct ReceiverGroup {
   double processing_time_sigma = 0;
   double tail_fraction = 0;
   double tail_factor = 1;
+  std::uint32_t worker_count = 1;
 };
 
 enum class PlannedAction : std::uint8_t {

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/scheduling.h"
 
 namespace tfb {
@@ -53,11 +54,26 @@ std::uint64_t count_frames(const Plan& plan) {
   return frame_count;
 }
 
+std::uint64_t compute_segments_checksum(ByteView region, std::span<const Segment> segments) {
+  Checksum checksum;
+  for (const auto& [offset_bytes, size_bytes] : segments) {
+    checksum.add_bytes(region.subspan(offset_bytes, size_bytes));
+  }
+  return checksum.get_value();
+}
+
+// Above 1 kHz, pieces are published in batches, as DMA hardware coalesces its interrupts.
+Duration get_batch_period(const Plan& plan) {
+  if (plan.frame_period_ms < 0.2) return 4ms;
+  return plan.frame_period_ms < 1 ? 2ms : 0ms;
+}
+
 }  // namespace
 
 Readout::Readout(const EmulatorOptions& options)
     : plan_(options.plan),
       index_(options.index),
+      supplies_checksum_(plan_.get_sender_group(index_).supplies_checksum),
       stray_events_(select_stray_events(plan_, index_)),
       producer_(options.data_directory, Duration::max()),
       writer_(make_piece_writer(plan_, index_, producer_)),
@@ -141,8 +157,6 @@ RecordedKind Readout::publish_row(std::uint32_t row, Duration now) {
     return result == PublishResult::kQueued ? RecordedKind::kSkipped : RecordedKind::kOverflow;
   }
   const PieceContent content = get_piece_content(plan_, frame, index_);
-  record_.sizes[row] =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(content.size_bytes, UINT32_MAX));
   if (!publish_copy(frame, content, {.row = row})) return RecordedKind::kOverflow;
   return is_selected(PlannedAction::kDuplicatePieces) &&
                  publish_copy(frame, content, {.row = row, .is_duplicate = 1})
@@ -157,7 +171,11 @@ bool Readout::publish_copy(const PlannedFrame& frame, const PieceContent& conten
     return false;
   }
   tag.allocation_id = piece->allocation_id;
-  const PublishResult result = producer_.publish_piece(tag.make_id(frame), piece->segments);
+  const PublishResult result = producer_.publish_piece(
+      tag.make_id(frame), piece->segments,
+      supplies_checksum_
+          ? std::optional(compute_segments_checksum(producer_.get_region(), piece->segments))
+          : std::nullopt);
   if (result != PublishResult::kQueued && tag.has_allocation()) {
     writer_->free_piece(tag.allocation_id);
   }
@@ -195,8 +213,7 @@ void Readout::record_release(Tag tag, Duration now) {
 }
 
 void run_readout(const EmulatorOptions& options) {
-  // Above 1 kHz, pieces are published in batches, as DMA hardware coalesces its interrupts.
-  const Duration batch_period = options.plan.frame_period_ms < 1 ? 2ms : 0ms;
+  const Duration batch_period = get_batch_period(options.plan);
   // Most readouts poll for events when they publish, unless that is later than this. The first few
   // always wait on the descriptor, so that the earliest arrival of each outcome is exact.
   constexpr std::uint32_t kWaitingReadoutCount = 3;
@@ -209,9 +226,9 @@ void run_readout(const EmulatorOptions& options) {
   const auto get_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   if (is_restart) readout.skip_to_time(get_time());
   while (true) {
+    readout.record_events(get_time);  // First, so that publishing reuses descriptors in the cache.
     const Duration now = get_time();
     readout.publish_due_pieces(now);
-    readout.record_events(get_time);
     const Duration wake_time =
         std::max(readout.get_next_due_time().value_or(now + 1h), now + batch_period);
     while (wake_time - get_time() > max_poll_period &&

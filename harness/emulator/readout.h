@@ -37,6 +37,7 @@ class Readout {
 
   const Plan& plan_;
   std::uint32_t index_;
+  bool supplies_checksum_;
   std::vector<PlannedEvent> stray_events_;
   PieceProducer producer_;
   std::unique_ptr<PieceWriter> writer_;

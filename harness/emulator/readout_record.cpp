@@ -10,7 +10,7 @@ namespace tfb {
 
 namespace {
 
-constexpr std::uint64_t kRowBytes = 5 * sizeof(std::uint32_t) + 3;
+constexpr std::uint64_t kRowBytes = 4 * sizeof(std::uint32_t) + 3;
 
 ReadoutRecord::Header make_header(std::uint32_t index, const std::vector<double>& due_times_s) {
   ReadoutRecord::Header header{.index = index, .row_count = due_times_s.size(), .tick_ns = 1000};
@@ -38,7 +38,7 @@ MappedFile open_or_create_record(const std::filesystem::path& path,
     append_bytes(get_object_bytes(header));
     append_bytes(get_array_bytes<std::uint32_t>(due_ticks));
     append_bytes(Bytes(3 * sizeof(std::uint32_t) * header.row_count, 0xFF));  // Other times.
-    append_bytes(Bytes((sizeof(std::uint32_t) + 1) * header.row_count, 0));   // Sizes and kinds.
+    append_bytes(Bytes(header.row_count, 0));                                 // Kinds.
     append_bytes(Bytes(2 * header.row_count, ReadoutRecord::kNoOutcome));
     rename(temporary_path, path);
   }
@@ -63,7 +63,7 @@ ReadoutRecord::ReadoutRecord(const std::filesystem::path& path, std::uint32_t in
     column = file_.get_array<Value>(offset_bytes, expected.row_count);
     offset_bytes += column.size_bytes();
   };
-  for (auto* column : {&due_times, &publish_times, &outcome_times, &release_times, &sizes}) {
+  for (auto* column : {&due_times, &publish_times, &outcome_times, &release_times}) {
     map_column(*column);
   }
   map_column(kinds);

@@ -1,4 +1,4 @@
-// The readout's record file; see docs/emulators.md. Writing to it needs no system call.
+// The readout's record file; see docs/development/emulators.md. Writing to it needs no system call.
 #pragma once
 
 #include <array>
@@ -24,7 +24,7 @@ class ReadoutRecord {
 
   struct Header {
     std::array<char, 8> magic{'T', 'F', 'B', 'R', 'D', 'O', 'U', 'T'};
-    std::uint32_t version = 1;
+    std::uint32_t version = 2;
     std::uint32_t index = 0;
     std::uint64_t row_count = 0;
     std::uint64_t tick_ns = 0;
@@ -44,7 +44,7 @@ class ReadoutRecord {
   }
 
   Header* header = nullptr;
-  std::span<std::uint32_t> due_times, publish_times, outcome_times, release_times, sizes;
+  std::span<std::uint32_t> due_times, publish_times, outcome_times, release_times;
   std::span<RecordedKind> kinds;
   std::span<std::uint8_t> outcomes, duplicate_outcomes;
 

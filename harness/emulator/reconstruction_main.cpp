@@ -1,8 +1,10 @@
-// Verifies each frame, holds it for its processing time, and records both; see docs/emulators.md.
+// Verifies each frame, holds it for its processing time, and records both; see
+// docs/development/emulators.md.
 #include <fcntl.h>
 
 #include <array>
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "base/mapped_file.h"
@@ -18,7 +20,7 @@ using Seconds = std::chrono::duration<double>;
 
 struct RecordHeader {
   std::array<char, 8> magic{'T', 'F', 'B', 'R', 'E', 'C', 'O', 'N'};
-  std::uint32_t version = 1;
+  std::uint32_t version = 2;
   std::uint32_t index = 0;
 };
 
@@ -35,8 +37,10 @@ struct RecordEntry {
   Kind kind = Kind::kStarted;
   bool is_possible_redelivery = false;
   std::uint16_t padding = 0;
+  std::uint64_t extent_offset = 0;
+  std::uint64_t extent_bytes = 0;
 };
-static_assert(sizeof(RecordEntry) == 48);
+static_assert(sizeof(RecordEntry) == 64);
 
 // The file is open for appending, which overrides the offset.
 template <typename T>
@@ -58,7 +62,19 @@ bool is_crash_planned(const EmulatorOptions& options, const FrameView& frame, do
   });
 }
 
-void process_frame(const EmulatorOptions& options, const FileDescriptor& record,
+void record_extent(const FrameView& view, ByteView region, RecordEntry& entry) {
+  std::uint64_t begin = region.size();
+  std::uint64_t end = 0;
+  for (const PieceView& piece : view.pieces) {
+    const auto offset = static_cast<std::uint64_t>(piece.payload.data() - region.data());
+    begin = std::min(begin, offset);
+    end = std::max(end, offset + piece.payload.size());
+  }
+  entry.extent_offset = begin;
+  entry.extent_bytes = end - std::min(begin, end);
+}
+
+void process_frame(const EmulatorOptions& options, const FileDescriptor& record, ByteView region,
                    const AcquiredFrame& frame, TimePoint start_time) {
   const auto get_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   const FrameView view = frame.get_view();
@@ -67,6 +83,7 @@ void process_frame(const EmulatorOptions& options, const FileDescriptor& record,
                     .piece_count = static_cast<std::uint32_t>(view.pieces.size()),
                     .is_possible_redelivery = frame.is_possible_redelivery()};
   for (const PieceView& piece : view.pieces) entry.frame_bytes += piece.payload.size();
+  record_extent(view, region, entry);
   const auto append_entry = [&](RecordEntry::Kind kind) {
     entry.kind = kind;
     entry.time_ns = Duration(get_time()).count();
@@ -85,18 +102,41 @@ void process_frame(const EmulatorOptions& options, const FileDescriptor& record,
   append_entry(RecordEntry::Kind::kProcessed);
 }
 
-void run_reconstruction(const EmulatorOptions& options) {
+FrameConsumer open_consumer(const EmulatorOptions& options) {
   constexpr std::uint64_t kMinPrefaultRegionBytes = 256 << 20;
-  options.plan.get_receiver_group(options.index);
   FrameConsumer consumer(options.data_directory, Duration::max());
   if (consumer.get_region().size() >= kMinPrefaultRegionBytes) consumer.prefault_region();
-  const FileDescriptor record = open_record(options);
+  return consumer;
+}
+
+void run_worker(const EmulatorOptions& options, const FileDescriptor& record,
+                FrameConsumer consumer) {
   std::optional<TimePoint> start_time;
   while (auto frame = consumer.acquire_frame(Duration::max())) {
     if (!start_time) start_time = wait_for_start_time(options.start_file);
-    process_frame(options, record, *frame, *start_time);
+    process_frame(options, record, consumer.get_region(), *frame, *start_time);
     consumer.release_frame(std::move(*frame));
   }
+}
+
+// An error in a further worker ends the process, as one in the first does.
+void run_further_worker(const EmulatorOptions& options) {
+  try {
+    run_worker(options, open_file(options.record_file, O_WRONLY | O_APPEND),
+               open_consumer(options));
+  } catch (const std::exception& error) {
+    std::cerr << error.what() << '\n';
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
+void run_reconstruction(const EmulatorOptions& options) {
+  const std::uint32_t worker_count = options.plan.get_receiver_group(options.index).worker_count;
+  FrameConsumer consumer = open_consumer(options);
+  const FileDescriptor record = open_record(options);
+  for (std::uint32_t index = 1; index < worker_count; ++index)
+    std::thread(run_further_worker, options).detach();
+  run_worker(options, record, std::move(consumer));
 }
 
 }  // namespace

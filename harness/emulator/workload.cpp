@@ -78,6 +78,21 @@ double get_luminosity(const Plan& plan, double time_s) {
   return luminosity;
 }
 
+// The most increases overlap when one of them begins.
+double get_max_luminosity(const Plan& plan) {
+  double max_luminosity = 1;
+  for (const PlannedEvent& latest : plan.events) {
+    double luminosity = 1;
+    for (const PlannedEvent& event : plan.events) {
+      if (event.action == PlannedAction::kSetLuminosity && event.is_active(latest.at_s)) {
+        luminosity *= std::max(event.factor, 1.0);
+      }
+    }
+    max_luminosity = std::max(max_luminosity, luminosity);
+  }
+  return max_luminosity;
+}
+
 // Pieces start anywhere in this many words, so that a sender reads from memory, as it does after
 // DMA, and not from its cache.
 std::uint64_t get_window_word_count(const Plan& plan, const SenderGroup& group) {
@@ -141,13 +156,9 @@ bool is_piece_selected(const Plan& plan, PlannedAction action, const PlannedFram
 
 std::uint64_t get_pattern_bytes(const Plan& plan, std::uint32_t sender_index) {
   const SenderGroup& group = plan.get_sender_group(sender_index);
-  double max_piece_bytes =
-      group.piece_bytes *
+  const double max_piece_bytes =
+      group.piece_bytes * get_max_luminosity(plan) *
       std::exp(kMaxDeviations * (group.piece_size_sigma + plan.frame_size_sigma));
-  for (const PlannedEvent& event : plan.events) {
-    if (event.action == PlannedAction::kSetLuminosity)
-      max_piece_bytes *= std::max(event.factor, 1.0);
-  }
   return static_cast<std::uint64_t>(std::min(max_piece_bytes, 0x1p60)) +
          get_window_word_count(plan, group) * sizeof(std::uint64_t);
 }
@@ -159,17 +170,20 @@ void fill_pattern(const Plan& plan, std::uint32_t sender_index, std::span<std::u
 std::uint32_t count_invalid_pieces(const Plan& plan, const FrameView& frame) {
   const std::uint32_t sender_count = plan.get_sender_count();
   auto unexpected_count = static_cast<std::uint32_t>(frame.pieces.size());
-  const auto run = std::ranges::find_if(plan.runs, [&](const PlannedRun& planned_run) {
-    return frame.run_id - planned_run.run_id < planned_run.run_id_count;
-  });
+  const auto run = std::ranges::find(plan.runs, frame.run_id, &PlannedRun::run_id);
   if (run == plan.runs.end()) return std::max(unexpected_count, 1U);
   const PlannedFrame planned = get_planned_frame(plan, *run, frame.frame_id);
   std::uint32_t invalid_count = 0;
+  // Pieces are sorted by sender. One that is out of order counts as missing and as unexpected.
+  auto next_piece = frame.pieces.begin();
   for (std::uint32_t sender_index = 0; sender_index < sender_count; ++sender_index) {
     if (!run->includes_sender(sender_index)) continue;
-    const PieceView* piece = frame.find_piece(sender_index);
-    // Only the ledger has the senders of a continuation, so the checker compares the piece count.
-    if (piece == nullptr && frame.run_id != run->run_id) continue;
+    while (next_piece != frame.pieces.end() && next_piece->sender_id < sender_index) ++next_piece;
+    const bool has_piece =
+        next_piece != frame.pieces.end() && next_piece->sender_id == sender_index;
+    const PieceView* piece = has_piece ? &*next_piece : nullptr;
+    // Only the ledger has the frame's set, so the checker compares the piece count.
+    if (piece == nullptr && plan.get_sender_group(sender_index).may_be_excluded) continue;
     if (piece != nullptr) --unexpected_count;
     if (piece == nullptr || !is_piece_valid(plan, planned, *piece)) ++invalid_count;
   }

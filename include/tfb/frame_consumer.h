@@ -7,10 +7,13 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
+#include <variant>
 #include <vector>
 
 #include "tfb/frame_view.h"
 
+#pragma GCC visibility push(default)
 namespace tfb {
 
 class SlotHolder;
@@ -24,6 +27,10 @@ class AcquiredFrame {
   FrameView get_view() const { return {run_id_, frame_id_, pieces_}; }
   // True if a worker may have processed this frame before, in part or in full.
   bool is_possible_redelivery() const { return is_possible_redelivery_; }
+  // The name that the sender of a piece had in the frame's run. It is null-terminated, and valid
+  // while the frame is held. It is empty if that is not known, as in a replay. Throws
+  // std::invalid_argument if the frame has no such piece.
+  std::string_view get_sender_name(std::uint32_t sender_id) const;
 
  private:
   friend class SlotHolder;
@@ -39,6 +46,13 @@ class AcquiredFrame {
   std::vector<PieceView> pieces_;
   bool is_possible_redelivery_ = false;
 };
+
+// The consumer has acquired a frame of this run, and will never acquire another.
+struct RunEnd {
+  std::uint64_t run_id = 0;
+};
+
+using ConsumerEvent = std::variant<AcquiredFrame, RunEnd>;
 
 // One reconstruction worker. Not thread-safe: each thread or process creates its own, after any
 // fork. A worker may hold several frames and release them in any order. It keeps them until it
@@ -64,11 +78,17 @@ class FrameConsumer {
   // std::runtime_error if the buffer was deleted or replaced; create a new consumer then. A
   // consumer that holds no frame and has never called get_region follows a resize by itself.
   [[nodiscard]] std::optional<AcquiredFrame> acquire_frame(std::chrono::nanoseconds timeout);
+  // The same, but also returns one RunEnd for each run of which this consumer has acquired a frame:
+  // once the run has stopped and every frame of it is released on every receiver, or once the
+  // receiver has left as a batch job. If a frame with that run_id is offered afterwards, as after a
+  // forced recovery, both methods throw std::runtime_error and leave it for a new consumer.
+  [[nodiscard]] std::optional<ConsumerEvent> acquire_event(std::chrono::nanoseconds timeout);
   // Says that reconstruction is done with the frame. The system then discards both of its copies.
   void release_frame(AcquiredFrame frame);
 
-  // For an event loop: after acquire_frame has returned nullopt, readable at the next offer, and
-  // when the buffer is deleted or replaced. The first call starts a thread that checks for that.
+  // For an event loop: after an acquisition has returned nullopt, readable at the next offer,
+  // within 0.1 s of a RunEnd, and when the buffer is deleted or replaced. The first call starts a
+  // thread.
   int get_event_descriptor() const;
 
  private:
@@ -76,3 +96,4 @@ class FrameConsumer {
 };
 
 }  // namespace tfb
+#pragma GCC visibility pop

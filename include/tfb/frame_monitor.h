@@ -8,6 +8,7 @@
 
 #include "tfb/frame_view.h"
 
+#pragma GCC visibility push(default)
 namespace tfb {
 
 // A monitor holds no slot and writes nothing, so it takes no credit and delays no release, however
@@ -33,3 +34,4 @@ class FrameMonitor {
 };
 
 }  // namespace tfb
+#pragma GCC visibility pop

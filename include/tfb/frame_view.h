@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#pragma GCC visibility push(default)
 namespace tfb {
 
 struct PieceView {
@@ -26,3 +27,4 @@ struct FrameView {
 };
 
 }  // namespace tfb
+#pragma GCC visibility pop

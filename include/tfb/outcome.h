@@ -19,7 +19,8 @@ enum class Outcome : std::uint8_t {
   // The piece is rejected, whatever becomes of its frame. The ledger may drop that as kOutsideRun.
   kDuplicatePiece,  // The sender already had a piece, or a skip, for this frame.
   kOutsideRun,      // The run, the frame id or the sender is not part of an active run.
-  // The part of the ledger that had the frame's outcome was archived or lost.
+  // The part of the ledger that had the frame's outcome was archived or lost. Or the frame is
+  // saved, and a restored buffer does not show whether it was built from this piece.
   kUnknown,
   kNoBandwidth,  // The frame is dropped: a link or a CPU cannot carry the load.
   kCount

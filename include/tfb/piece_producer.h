@@ -11,6 +11,7 @@
 
 #include "tfb/outcome.h"
 
+#pragma GCC visibility push(default)
 namespace tfb {
 
 struct PieceId {
@@ -56,6 +57,9 @@ struct RunAnnouncement {
   std::optional<std::uint64_t> end_frame_id;  // One past the last frame id; set by the stop.
   bool is_active = false;                     // The run is not stopped, and includes this sender.
 };
+
+// XXH3-64 with seed 0, which is also PieceView::checksum.
+std::uint64_t compute_piece_checksum(std::span<const std::uint8_t> payload);
 
 class LoanAllocator;
 
@@ -117,16 +121,27 @@ class PieceProducer {
   // until the release. Segments may overlap, also across pieces. Throws std::invalid_argument for a
   // segment outside the region, more than kMaxSegmentCount of them, or an invalid frame id.
   [[nodiscard]] PublishResult publish_piece(PieceId id, std::span<const Segment> segments);
+  // `checksum` is compute_piece_checksum of the whole piece. The sender then does not read the
+  // bytes to compute it. If it is wrong, the piece is corrupt: its frame is dropped as
+  // missing_piece.
+  [[nodiscard]] PublishResult publish_piece(PieceId id, std::span<const Segment> segments,
+                                            std::optional<std::uint64_t> checksum);
 
   // Returns 64-byte aligned memory, or nullopt if the region has no such free range. Loans return
   // to the region in poll_event.
   [[nodiscard]] std::optional<PieceLoan> loan_buffer(std::size_t size_bytes);
   [[nodiscard]] PublishResult publish_loan(PieceId id, PieceLoan loan);
+  [[nodiscard]] PublishResult publish_loan(PieceId id, PieceLoan loan,
+                                           std::optional<std::uint64_t> checksum);
 
   // Says that the frame will have no piece, which drops it at once as missing_piece.
   [[nodiscard]] PublishResult skip_frame(PieceId id);
   // Says that there was no memory for the piece, which drops the frame as sender_overflow.
   [[nodiscard]] PublishResult report_overflow(PieceId id);
+  // Optional. Says that this readout has published its last piece of the run, so that a planned end
+  // does not wait for later ids. It does not stop the run. A later piece with `run_id` and a higher
+  // frame id withdraws it. Throws std::invalid_argument if an id is out of range.
+  void finish_run(std::uint64_t run_id, std::uint64_t last_frame_id);
 
   // Returns the next event. Events of different pieces come in any order. Poll regularly: a piece
   // occupies its descriptor until its release is polled.
@@ -150,3 +165,4 @@ class PieceProducer {
 };
 
 }  // namespace tfb
+#pragma GCC visibility pop

@@ -1,4 +1,4 @@
-// Files of frames, in the format of docs/recordings.md.
+// Files of frames, in the format of docs/guide/recordings.md.
 #pragma once
 
 #include <filesystem>
@@ -7,6 +7,7 @@
 
 #include "tfb/frame_view.h"
 
+#pragma GCC visibility push(default)
 namespace tfb {
 
 // Not thread-safe. Every method throws std::runtime_error with the path and the cause.
@@ -45,3 +46,4 @@ class RecordingReader {
 };
 
 }  // namespace tfb
+#pragma GCC visibility pop

@@ -7,6 +7,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#pragma GCC visibility push(default)
 #ifdef __cplusplus
 extern "C" {
 #endif
@@ -82,9 +83,19 @@ tfb_status tfb_loan_buffer(tfb_producer* producer, size_t size_bytes, uint8_t** 
 /* Publishes the first size_bytes of the loan. The loan ends, also on an error. */
 tfb_status tfb_publish_loan(tfb_producer* producer, const tfb_piece_id* id, const uint8_t* payload,
                             size_t size_bytes);
+/* XXH3-64 with seed 0. */
+uint64_t tfb_compute_piece_checksum(const uint8_t* payload, size_t size_bytes);
+/* These two also take that checksum of the whole piece. A wrong one drops the frame. */
+tfb_status tfb_publish_piece_with_checksum(tfb_producer* producer, const tfb_piece_id* id,
+                                           const tfb_segment* segments, size_t segment_count,
+                                           uint64_t checksum);
+tfb_status tfb_publish_loan_with_checksum(tfb_producer* producer, const tfb_piece_id* id,
+                                          const uint8_t* payload, size_t size_bytes,
+                                          uint64_t checksum);
 tfb_status tfb_cancel_loan(tfb_producer* producer, const uint8_t* payload);
 tfb_status tfb_skip_frame(tfb_producer* producer, const tfb_piece_id* id);
 tfb_status tfb_report_overflow(tfb_producer* producer, const tfb_piece_id* id);
+tfb_status tfb_finish_run(tfb_producer* producer, uint64_t run_id, uint64_t last_frame_id);
 tfb_status tfb_poll_event(tfb_producer* producer, tfb_piece_event* event);
 /* These three return TFB_OK where the C++ method returns true, and TFB_UNAVAILABLE for false. */
 tfb_status tfb_wait_for_events(tfb_producer* producer, int64_t timeout_ns);
@@ -125,6 +136,12 @@ const uint8_t* tfb_get_consumer_region(const tfb_consumer* consumer, size_t* siz
 tfb_status tfb_prefault_consumer_region(tfb_consumer* consumer);
 /* *frame is valid until it is released or abandoned. */
 tfb_status tfb_acquire_frame(tfb_consumer* consumer, int64_t timeout_ns, const tfb_frame** frame);
+/* Sets *frame as above. For the end of a run, it sets *frame to NULL, and *ended_run_id. */
+tfb_status tfb_acquire_event(tfb_consumer* consumer, int64_t timeout_ns, const tfb_frame** frame,
+                             uint64_t* ended_run_id);
+/* *name is valid while the consumer holds the frame. */
+tfb_status tfb_get_sender_name(const tfb_consumer* consumer, const tfb_frame* frame,
+                               uint64_t sender_id, const char** name);
 tfb_status tfb_release_frame(tfb_consumer* consumer, const tfb_frame* frame);
 /* Counts as a failed delivery: the frame is delivered again. */
 tfb_status tfb_abandon_frame(tfb_consumer* consumer, const tfb_frame* frame);
@@ -148,5 +165,6 @@ tfb_status tfb_read_frame(tfb_recording* recording, const tfb_frame** frame);
 #ifdef __cplusplus
 }
 #endif
+#pragma GCC visibility pop
 
 #endif /* TFB_TFB_H */

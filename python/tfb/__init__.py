@@ -1,19 +1,32 @@
-"""Client library of the time-frame builder; see docs/clients.md."""
+"""Client library of the time-frame builder; see docs/guide/clients.md."""
 
 from tfb._native import TfbError
-from tfb.frames import AcquiredFrame, Frame, FrameConsumer, FrameMonitor, read_recording
-from tfb.producer import HeldPiece, PieceEvent, PieceLoan, PieceProducer, RunAnnouncement
+from tfb.frames import AcquiredFrame, Frame, FrameConsumer, FrameMonitor, RunEnd, read_recording
+from tfb.operator_client import EventStream, Operator, OperatorError
+from tfb.producer import (
+    HeldPiece,
+    PieceEvent,
+    PieceLoan,
+    PieceProducer,
+    RunAnnouncement,
+    compute_piece_checksum,
+)
 
 __all__ = [
     "AcquiredFrame",
+    "EventStream",
     "Frame",
     "FrameConsumer",
     "FrameMonitor",
     "HeldPiece",
+    "Operator",
+    "OperatorError",
     "PieceEvent",
     "PieceLoan",
     "PieceProducer",
     "RunAnnouncement",
+    "RunEnd",
     "TfbError",
+    "compute_piece_checksum",
     "read_recording",
 ]

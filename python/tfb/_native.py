@@ -4,6 +4,8 @@ A signal handler can raise at the start of any Python function, and after any ca
 a native object exists before the call that takes it, and that call writes straight into the owner.
 """
 
+from __future__ import annotations
+
 import ctypes
 import functools
 import itertools
@@ -24,13 +26,16 @@ from ctypes import (
     c_void_p,
 )
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, Union
 
 import numpy as np
 import numpy.typing as npt
 
-ByteArray = npt.NDArray[np.uint8]
-PathArgument = str | os.PathLike[str]
+if TYPE_CHECKING:
+    ByteArray = npt.NDArray[np.uint8]
+else:
+    ByteArray = np.ndarray  # NumPy 1.20 has no NDArray.
+PathArgument = Union[str, os.PathLike[str]]
 
 _STATUS_INVALID_ARGUMENT = -2
 # Python runs signal handlers only between native calls.
@@ -85,7 +90,11 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "publish_piece": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t]),
     "loan_buffer": (c_int, [c_void_p, c_size_t, c_void_p]),
     "publish_loan": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t]),
+    "publish_piece_with_checksum": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t, c_uint64]),
+    "publish_loan_with_checksum": (c_int, [c_void_p, c_void_p, c_void_p, c_size_t, c_uint64]),
+    "compute_piece_checksum": (c_uint64, [c_void_p, c_size_t]),
     "cancel_loan": (c_int, [c_void_p, c_void_p]),
+    "finish_run": (c_int, [c_void_p, c_uint64, c_uint64]),
     "skip_frame": (c_int, [c_void_p, c_void_p]),
     "report_overflow": (c_int, [c_void_p, c_void_p]),
     "poll_event": (c_int, [c_void_p, c_void_p]),
@@ -99,6 +108,8 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "map_consumer_region": (c_int, [c_void_p, c_void_p, c_void_p]),
     "prefault_consumer_region": (c_int, [c_void_p]),
     "acquire_frame": (c_int, [c_void_p, c_int64, c_void_p]),
+    "acquire_event": (c_int, [c_void_p, c_int64, c_void_p, c_void_p]),
+    "get_sender_name": (c_int, [c_void_p, c_void_p, c_uint64, c_void_p]),
     "release_frame": (c_int, [c_void_p, c_void_p]),
     "abandon_frame": (c_int, [c_void_p, c_void_p]),
     "get_consumer_descriptor": (c_int, [c_void_p]),
@@ -112,14 +123,18 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
 
 # The garbage collector can finalize a Lease in any thread. So the functions that use the state of
 # loans and held frames keep the GIL, which makes them mutually exclusive. None of them may wait:
-# acquire_frame is called only with timeout_ns=0.
+# acquire_frame and acquire_event are called only with timeout_ns=0.
 _GIL_HOLDING_FUNCTIONS = (
     "publish_piece",
     "loan_buffer",
     "publish_loan",
+    "publish_piece_with_checksum",
+    "publish_loan_with_checksum",
     "cancel_loan",
     "poll_event",
     "acquire_frame",
+    "acquire_event",
+    "get_sender_name",
     "release_frame",
     "abandon_frame",
 )
@@ -130,7 +145,7 @@ def _load_library() -> ctypes.CDLL:
     name = "libtfb.so.0"
     directory = Path(__file__).resolve().parent
     paths = [directory / name, directory.parent.parent / "build" / "lib" / name]
-    if directory.match("lib/python3/dist-packages/tfb"):
+    if directory.match("lib*/python3*/*-packages/tfb"):
         paths.append(directory.parents[2] / name)
     loaded = ctypes.CDLL(next((str(path) for path in paths if path.exists()), name))
     gil_holding_library = ctypes.PyDLL(loaded._name)

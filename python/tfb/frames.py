@@ -1,7 +1,10 @@
 """Reconstruction, monitoring and recordings. The contracts are those of the C++ headers."""
 
+from __future__ import annotations
+
 import contextlib
 import ctypes
+import dataclasses
 import functools
 import operator
 import os
@@ -10,7 +13,7 @@ import struct
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -73,7 +76,7 @@ class _ExitMethod:
     def __init__(self, function: Callable[..., None]) -> None:
         self._function = function
 
-    def __get__(self, frame: "AcquiredFrame | None", _owner: type) -> Callable[..., None]:
+    def __get__(self, frame: AcquiredFrame | None, _owner: type) -> Callable[..., None]:
         if frame is None:
             return self._function
         call = _ExitCall(self._function, frame)
@@ -85,15 +88,13 @@ class _ExitMethod:
 class _EnterMethod:
     """Only the bound method arms an _ExitCall: an ExitStack uses the class, and has none."""
 
-    def __get__(
-        self, frame: "AcquiredFrame | None", _owner: type
-    ) -> Callable[..., "AcquiredFrame"]:
+    def __get__(self, frame: AcquiredFrame | None, _owner: type) -> Callable[..., AcquiredFrame]:
         if frame is None:
             return self._enter_stack
         return frame._enter_block
 
     @staticmethod
-    def _enter_stack(frame: "AcquiredFrame") -> "AcquiredFrame":
+    def _enter_stack(frame: AcquiredFrame) -> AcquiredFrame:
         return frame
 
 
@@ -111,6 +112,21 @@ class AcquiredFrame(Frame):
         super().__init__(address, lease)
         is_marked = _native.Frame.from_address(address).is_possible_redelivery
         self.is_possible_redelivery = bool(is_marked)
+
+    def get_sender_names(self) -> dict[int, str]:
+        """Maps each sender id of pieces to its name. Raises ValueError unless the frame is held."""
+        if self._lease is None:
+            raise ValueError(f"frame_id={self.frame_id} is no longer held")
+        names = {}
+        name = ctypes.c_char_p()
+        for sender_id in self.pieces:
+            check_status(
+                library.tfb_get_sender_name(
+                    self._lease.handle, self._lease.pointer, sender_id, ctypes.byref(name)
+                )
+            )
+            names[sender_id] = os.fsdecode(name.value or b"")
+        return names
 
     def release_frame(self) -> None:
         """Says that reconstruction is done. It does nothing if the frame is no longer held."""
@@ -133,7 +149,7 @@ class AcquiredFrame(Frame):
             self._lease = lease = None
             self.pieces.clear()
 
-    def _enter_block(self) -> "AcquiredFrame":
+    def _enter_block(self) -> AcquiredFrame:
         if self._lease is not None and self._exit_call is not None:
             with contextlib.suppress(ReferenceError):  # The caller is not a with statement.
                 # A debugger also looks up __exit__, and drops it at any time.
@@ -151,6 +167,17 @@ class AcquiredFrame(Frame):
             self.abandon_frame()
 
 
+@dataclasses.dataclass(frozen=True)
+class RunEnd:
+    """The consumer has acquired a frame of this run, and will never acquire another."""
+
+    run_id: int
+
+
+_Event = TypeVar("_Event")
+_NO_RUN_ID = 0
+
+
 class FrameConsumer(_native.BufferClient):
     """One reconstruction worker. Iterating over it acquires frames without end."""
 
@@ -158,6 +185,7 @@ class FrameConsumer(_native.BufferClient):
         super().__init__("consumer", data_directory, timeout_s)
         # It keeps the frame of an interrupted acquire_frame for the next call.
         self._next_lease: _native.Lease | None = None
+        self._ended_run_id = ctypes.c_uint64(_NO_RUN_ID)  # The same for acquire_event.
 
     def close(self) -> None:
         self._next_lease = None
@@ -174,12 +202,38 @@ class FrameConsumer(_native.BufferClient):
 
     def acquire_frame(self, timeout_s: float | None = None) -> AcquiredFrame | None:
         """An exception from a signal handler loses no frame, and counts as no delivery."""
+        return self._acquire(
+            lambda output: int(library.tfb_acquire_frame(self._handle, 0, output)), timeout_s
+        )
+
+    def acquire_event(self, timeout_s: float | None = None) -> AcquiredFrame | RunEnd | None:
+        """Like acquire_frame, but also returns the end of each run of which it has had a frame."""
+        run_id = self._ended_run_id
+
+        def acquire(output: object) -> int:
+            return int(library.tfb_acquire_event(self._handle, 0, output, ctypes.byref(run_id)))
+
+        if run_id.value == _NO_RUN_ID and (frame := self._acquire(acquire, timeout_s)):
+            return frame
+        if run_id.value == _NO_RUN_ID:
+            return None
+        run_end = RunEnd(run_id.value)
+        run_id.value = _NO_RUN_ID
+        return run_end
+
+    def iterate_events(self) -> Iterator[AcquiredFrame | RunEnd]:
+        """Yields the results of acquire_event without end."""
+        return _EventIterator(self.acquire_event)
+
+    def _acquire(
+        self, call: Callable[[object], int], timeout_s: float | None
+    ) -> AcquiredFrame | None:
         if self._next_lease is None:
             self._next_lease = _native.Lease(self._handle, library.tfb_abandon_frame)
         pointer = self._next_lease.pointer
 
         def acquire_now() -> int:
-            return int(library.tfb_acquire_frame(self._handle, 0, ctypes.byref(pointer)))
+            return call(ctypes.byref(pointer))
 
         # Python runs signal handlers during this wait, before any frame is taken.
         def wait_and_acquire(timeout_ns: int) -> int:
@@ -188,11 +242,9 @@ class FrameConsumer(_native.BufferClient):
             poller.poll(timeout_ns / 1e6)
             return acquire_now()
 
-        if not (
-            pointer
-            or check_status(acquire_now())
-            or (timeout_s != 0 and _native.wait_for_success(wait_and_acquire, timeout_s))
-        ):
+        if not (pointer or check_status(acquire_now())) and timeout_s != 0:
+            _native.wait_for_success(wait_and_acquire, timeout_s)
+        if not pointer:
             return None
         frame = AcquiredFrame(self._next_lease)
         self._next_lease = None
@@ -204,25 +256,25 @@ class FrameConsumer(_native.BufferClient):
         return descriptor
 
     def __iter__(self) -> Iterator[AcquiredFrame]:
-        return _FrameIterator(self)
+        return _EventIterator(self.acquire_frame)
 
 
-class _FrameIterator(Iterator[AcquiredFrame]):
+class _EventIterator(Iterator[_Event]):
     """Unlike a generator, it outlasts a signal handler's exception, and refers to no frame."""
 
-    def __init__(self, consumer: FrameConsumer) -> None:
-        self._consumer: FrameConsumer | None = consumer
+    def __init__(self, acquire: Callable[[], _Event | None]) -> None:
+        self._acquire: Callable[[], _Event | None] | None = acquire
 
-    def __next__(self) -> AcquiredFrame:
+    def __next__(self) -> _Event:
         try:
-            frame = None if self._consumer is None else self._consumer.acquire_frame()
+            event = None if self._acquire is None else self._acquire()
         except _native.TfbError:
             # The consumer keeps a deleted buffer, whose space the next one may need.
-            self._consumer = None
+            self._acquire = None
             raise
-        if frame is None:
+        if event is None:
             raise StopIteration
-        return frame
+        return event
 
 
 class FrameMonitor(_native.BufferClient):

@@ -1,9 +1,13 @@
 """Readout. The contracts are those of include/tfb/piece_producer.h."""
 
+from __future__ import annotations
+
 import ctypes
 import weakref
 from collections.abc import Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from tfb import _native
 from tfb._native import ByteArray, PathArgument, check_status, check_unsigned, library
@@ -64,6 +68,12 @@ class PieceLoan:
         self._payload = payload
 
 
+def compute_piece_checksum(payload: ByteArray | bytes | bytearray | memoryview) -> int:
+    """Returns XXH3-64 with seed 0 of a contiguous buffer."""
+    array = np.frombuffer(payload, np.uint8)
+    return int(library.tfb_compute_piece_checksum(array.ctypes.data, array.size))
+
+
 def _make_id(run_id: int, frame_id: int, tag: int) -> object:
     return ctypes.byref(
         _native.PieceId(
@@ -112,14 +122,25 @@ class PieceProducer(_native.BufferClient):
         return [_convert_held_piece(pieces[index]) for index in range(count.value)]
 
     def publish_piece(
-        self, run_id: int, frame_id: int, segments: Sequence[Segment], tag: int = 0
+        self,
+        run_id: int,
+        frame_id: int,
+        segments: Sequence[Segment],
+        tag: int = 0,
+        checksum: int | None = None,
     ) -> bool:
+        """checksum is compute_piece_checksum of the whole piece. A wrong one drops the frame."""
         words = (ctypes.c_uint64 * (2 * len(segments)))()
         for index, (offset_bytes, size_bytes) in enumerate(segments):
             words[2 * index] = check_unsigned("offset_bytes", offset_bytes)
             words[2 * index + 1] = check_unsigned("size_bytes", size_bytes)
-        piece_id = _make_id(run_id, frame_id, tag)
-        return check_status(library.tfb_publish_piece(self._handle, piece_id, words, len(segments)))
+        arguments = _make_id(run_id, frame_id, tag), words, len(segments)
+        if checksum is None:
+            return check_status(library.tfb_publish_piece(self._handle, *arguments))
+        checksum = check_unsigned("checksum", checksum)
+        return check_status(
+            library.tfb_publish_piece_with_checksum(self._handle, *arguments, checksum)
+        )
 
     def loan_buffer(self, size_bytes: int) -> PieceLoan | None:
         """Returns None if the region has no free range of size_bytes."""
@@ -139,8 +160,9 @@ class PieceProducer(_native.BufferClient):
         loan: PieceLoan,
         tag: int = 0,
         size_bytes: int | None = None,
+        checksum: int | None = None,
     ) -> bool:
-        """Publishes the loan's payload, or its first size_bytes."""
+        """Publishes the payload, or its first size_bytes. See publish_piece for checksum."""
         # No local variable names the lease, since a traceback would then keep the buffer open.
         if loan._lease is None or loan._lease.handle is not self._handle:
             raise ValueError("the loan is published already, or is from another producer")
@@ -148,12 +170,19 @@ class PieceProducer(_native.BufferClient):
         size = (
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
+        if checksum is not None:
+            checksum = check_unsigned("checksum", checksum)
         loan.payload.flags.writeable = False
         # No signal handler can run between the loan's end and the native call that takes it.
         pointer, handle = loan._lease.pointer, loan._lease.handle
         try:
             address, pointer.value, loan._lease, loan._payload = pointer.value, None, None, None
-            status = library.tfb_publish_loan(handle, piece_id, address, size)
+            if checksum is None:
+                status = library.tfb_publish_loan(handle, piece_id, address, size)
+            else:
+                status = library.tfb_publish_loan_with_checksum(
+                    handle, piece_id, address, size, checksum
+                )
         finally:
             del handle
         return check_status(status)
@@ -165,6 +194,11 @@ class PieceProducer(_native.BufferClient):
     def report_overflow(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
         piece_id = _make_id(run_id, frame_id, tag)
         return check_status(library.tfb_report_overflow(self._handle, piece_id))
+
+    def finish_run(self, run_id: int, last_frame_id: int) -> None:
+        """Declares this readout's last frame, so that a planned end waits for no later one."""
+        ids = check_unsigned("run_id", run_id), check_unsigned("last_frame_id", last_frame_id)
+        check_status(library.tfb_finish_run(self._handle, *ids))
 
     def poll_events(self) -> list[PieceEvent]:
         """Returns all pending events. An exception from a signal handler loses none."""

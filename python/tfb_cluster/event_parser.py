@@ -66,6 +66,7 @@ SYNTAX_BY_ACTION = {
     Action.PARTITION: ActionSyntax(NODE_ROLES, ("peer",), ("duration_s", "one_way")),
     Action.DELAY: ActionSyntax(NODE_ROLES, ("delay_ms",), _PATH_KEYS),
     Action.LOSS: ActionSyntax(NODE_ROLES, ("loss_percent",), _PATH_KEYS),
+    Action.REORDER: ActionSyntax(NODE_ROLES, ("reorder_percent", "delay_ms"), _PATH_KEYS),
     Action.LIMIT_LINK: ActionSyntax(NODE_ROLES, ("link_mbit_s",), (*_PATH_KEYS, "shared")),
     Action.LIMIT_PACKET_RATE: ActionSyntax(
         NODE_ROLES, ("packets_per_s",), (*_PATH_KEYS, "capacity_hz")
@@ -82,6 +83,7 @@ SYNTAX_BY_ACTION = {
     ),
     Action.PUBLISH_STRAY_PIECE: ActionSyntax(_READOUT, ("frame_id",), ()),
     Action.RESTART_RUN: ActionSyntax(()),
+    Action.ASSIGN_RECEIVERS: ActionSyntax((Role.RECEIVER,), ("run_index",), ()),
 }
 
 _ACTION = Choice(list(SYNTAX_BY_ACTION))
@@ -92,6 +94,7 @@ _CONVERTERS: dict[str, Converter] = {
     "delay_ms": DELAY_MS,
     "jitter_ms": DELAY_MS,
     "loss_percent": Number(0, 100),
+    "reorder_percent": Number(0, 100),
     "link_mbit_s": LINK_MBIT_S,
     "shared": Choice([True, False]),
     "packets_per_s": Integer(1, 10**9),
@@ -149,12 +152,17 @@ def parse_event(location: str, table: Mapping[str, object], scenario: Scenario) 
         **_CONVERTERS,
         "at_s": Number(0, scenario.duration_s),
         "action": _ACTION,
+        "run_index": Integer(0, max(len(scenario.runs) - 1, 0)),
         "target": Targets(scenario, target_roles),
         "peer": Targets(scenario, NODE_ROLES),
     }
     required_keys = ["at_s", "action", *(["target"] if target_roles else []), *syntax.required_keys]
     allowed = {key: converters[key] for key in (*required_keys, *syntax.optional_keys)}
     event = Event(**convert_table(location, table, allowed, required_keys))
+    if event.action == Action.ASSIGN_RECEIVERS and not scenario.runs:
+        raise InputError(f"{location}: assign_receivers requires [[run]] tables")
+    if event.action == Action.RESTART_RUN and scenario.runs:
+        raise InputError(f"{location}: restart_run cannot be combined with [[run]] tables")
     if event.one_way and not event.peer:
         raise InputError(f"{location}: one_way = true requires the key peer")
     follower_count = (*event.target, *event.peer).count(ReplicaTarget.FOLLOWER)

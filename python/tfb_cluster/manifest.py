@@ -10,6 +10,8 @@
     summary.zip     replaces records/ at the end
     report.json, report.html   written by the checker
 
+Each [[run]] has its own summary_<run id>.zip and report_<run id>.html.
+
 A run on several hosts has one such directory per host, with that host's processes only. The
 ledger and the operator command output are then in at least one of them.
 
@@ -27,7 +29,6 @@ from tfb_cluster.scenario_parser import load_scenario
 
 MANIFEST_FORMAT = "tfb-cluster-manifest"
 MANIFEST_VERSION = 1
-_MAX_SERIES_LENGTH = 1000
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,6 @@ class RunPlan:
     first_frame_id: int
     frame_count: int
     start_s: float
-    run_id_count: int = 1  # From run_id on: for this run, and for those that continue it.
 
 
 @dataclass
@@ -114,24 +114,22 @@ class Manifest:
 
 
 def plan_runs(scenario: Scenario) -> list[RunPlan]:
-    """Returns the runs that the generator offers: one, and another after each restart_run."""
+    """Returns the runs that the generator offers: each [[run]], or else one, and another after
+    each restart_run.
+    """
+    if scenario.runs:
+        frame_count = scenario.count_frames(scenario.duration_s)
+        return [
+            RunPlan(run.run_id, scenario.first_frame_id, frame_count, 0) for run in scenario.runs
+        ]
     restarts = sorted(
         (event.at_s, event.end_s) for event in scenario.events if event.action == Action.RESTART_RUN
     )
     start_times = [0.0, *(end_s for _, end_s in restarts)]
     stop_times = [*(at_s for at_s, _ in restarts), scenario.duration_s]
-    step = (
-        _MAX_SERIES_LENGTH
-        if any(group.auto_exclude_after_s for group in scenario.sender_groups)
-        else 1
-    )
     return [
         RunPlan(
-            1 + index * step,
-            scenario.first_frame_id,
-            scenario.count_frames(stop_s - start_s),
-            start_s,
-            step,
+            1 + index, scenario.first_frame_id, scenario.count_frames(stop_s - start_s), start_s
         )
         for index, (start_s, stop_s) in enumerate(zip(start_times, stop_times, strict=True))
         if start_s < stop_s

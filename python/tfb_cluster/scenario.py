@@ -1,4 +1,4 @@
-"""The model of a scenario file: hardware, load and faults. See docs/scenarios.md."""
+"""The model of a scenario file: hardware, load and faults. See docs/development/scenarios.md."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -6,6 +6,9 @@ from dataclasses import KW_ONLY, dataclass
 from enum import StrEnum
 from functools import cached_property
 from typing import TypeVar
+
+PIECE_ALIGNMENT_BYTES = 64
+MIN_BUFFER_BYTES = 4096
 
 
 class Role(StrEnum):
@@ -55,6 +58,7 @@ class Action(StrEnum):
     PARTITION = "partition"
     DELAY = "delay"
     LOSS = "loss"
+    REORDER = "reorder"
     LIMIT_LINK = "limit_link"
     LIMIT_PACKET_RATE = "limit_packet_rate"
     LIMIT_CPU = "limit_cpu"
@@ -67,6 +71,7 @@ class Action(StrEnum):
     DELAY_PIECES = "delay_pieces"
     PUBLISH_STRAY_PIECE = "publish_stray_piece"
     RESTART_RUN = "restart_run"
+    ASSIGN_RECEIVERS = "assign_receivers"
     # See faults/audit_faults.py.
     BRIEF_DRAIN = "brief_drain"
     DUPLICATE = "duplicate"
@@ -80,6 +85,7 @@ NETWORK_ACTIONS = frozenset(
         Action.PARTITION,
         Action.DELAY,
         Action.LOSS,
+        Action.REORDER,
         Action.LIMIT_LINK,
         Action.LIMIT_PACKET_RATE,
         Action.RESET_CONNECTIONS,
@@ -139,6 +145,7 @@ class Event:
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
     loss_percent: float = 0.0
+    reorder_percent: float = 0.0
     link_mbit_s: float = 0.0
     shared: bool = False
     packets_per_s: int = 0
@@ -148,6 +155,7 @@ class Event:
     ramp_s: float = 0.0
     fraction: float = 1.0
     frame_id: int = 0
+    run_index: int = 0
     copy_age_s: float = 10.0  # Of the data directory with which a node restarts after a rollback.
 
     @property
@@ -181,7 +189,10 @@ class SenderGroup(NodeGroup):
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
     ring_duration_s: float | None = None
+    supplies_checksum: bool = False
     auto_exclude_after_s: float | None = None
+    auto_exclude_loss_fraction: float | None = None
+    auto_include_after_s: float | None = None
 
     @property
     def mean_piece_bytes(self) -> float:
@@ -197,10 +208,13 @@ class ReceiverGroup(NodeGroup):
     tail_fraction: float = 0.0
     tail_factor: float = 1.0
     link_queue_kib: int | None = None
+    worker_count: int = 1
+    nodes_per_uplink: int | None = None
+    buffer_mean_frames: float | None = None
 
     @property
     def capacity_hz(self) -> float:
-        return 1 / self.processing_time_s
+        return self.worker_count / self.processing_time_s
 
 
 _Group = TypeVar("_Group", bound=NodeGroup)
@@ -222,6 +236,15 @@ class Link:
 
 
 @dataclass(frozen=True)
+class ConcurrentRun:
+    """One `[[run]]`: the indexes of its nodes at time 0."""
+
+    run_id: int
+    senders: range
+    receivers: range
+
+
+@dataclass(frozen=True)
 class Scenario:
     seed: int
     duration_s: float
@@ -233,6 +256,7 @@ class Scenario:
     frame_size_sigma: float = 0.0
     storage: str = "memory"
     events: tuple[Event, ...] = ()  # In the order of the file.
+    runs: tuple[ConcurrentRun, ...] = ()  # Empty: one run at a time, with all nodes.
 
     @cached_property
     def senders(self) -> list[SenderGroup]:
@@ -247,6 +271,9 @@ class Scenario:
     @cached_property
     def luminosity_events(self) -> list[Event]:
         return [event for event in self.events if event.action == Action.SET_LUMINOSITY]
+
+    def find_run(self, sender_index: int) -> ConcurrentRun | None:
+        return next((run for run in self.runs if sender_index in run.senders), None)
 
     def count_processes(self, role: Role) -> int:
         if role == Role.SCHEDULER:
@@ -287,6 +314,23 @@ class Scenario:
             for index in target.indexes
         }
         return [ProcessId(role, i) for i in sorted(indexes) or range(self.count_processes(role))]
+
+    @property
+    def mean_frame_bytes(self) -> float:
+        """At luminosity 1, with the padding of pieces of the mean size."""
+        return (
+            sum(
+                group.count * math.ceil(group.mean_piece_bytes / PIECE_ALIGNMENT_BYTES)
+                for group in self.sender_groups
+            )
+            * PIECE_ALIGNMENT_BYTES
+        )
+
+    def compute_buffer_bytes(self, group: ReceiverGroup) -> int | None:
+        """Returns None for a group with slots of a fixed size."""
+        if group.buffer_mean_frames is None:
+            return None
+        return max(math.ceil(group.buffer_mean_frames * self.mean_frame_bytes), MIN_BUFFER_BYTES)
 
     def count_frames(self, interval_s: float) -> int:
         """Returns the number of frames due in the first `interval_s` of a run."""

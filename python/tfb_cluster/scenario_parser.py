@@ -15,6 +15,7 @@ from tfb_cluster.event_parser import (
     MAX_FRAME_ID,
     parse_event,
 )
+from tfb_cluster.run_parser import parse_runs
 from tfb_cluster.scenario import Action, ReceiverGroup, Scenario, SenderGroup
 from tfb_cluster.toml_table import (
     Choice,
@@ -43,6 +44,7 @@ _TOP_LEVEL_CONVERTERS: dict[str, Converter] = {
     "sender_group": convert_tables,
     "receiver_group": convert_tables,
     "event": convert_tables,
+    "run": convert_tables,
 }
 _LINK_CONVERTERS: dict[str, Converter] = {
     "link_mbit_s": LINK_MBIT_S,
@@ -57,17 +59,23 @@ _SENDER_CONVERTERS: dict[str, Converter] = {
     "delay_ms": DELAY_MS,
     "jitter_ms": DELAY_MS,
     "ring_duration_s": DURATION_S,
+    "supplies_checksum": Choice([False, True]),
     "auto_exclude_after_s": Number(1, 86_400),
+    "auto_exclude_loss_fraction": Number(0.001, 1),
+    "auto_include_after_s": Number(1, 86_400),
     **_LINK_CONVERTERS,
 }
 _RECEIVER_CONVERTERS: dict[str, Converter] = {
     "count": Integer(1, MAX_RECEIVER_COUNT),
-    "slot_count": Integer(1, 64),
+    "slot_count": Integer(1, 4096),
+    "buffer_mean_frames": Number(1, 1e6),
+    "worker_count": Integer(1, 4096),
     "processing_time_s": Number(1e-5, 3600),
     "processing_time_sigma": _SIGMA,
     "tail_fraction": FRACTION,
     "tail_factor": Number(0.001, 1000),
     **_LINK_CONVERTERS,
+    "nodes_per_uplink": Integer(1, MAX_RECEIVER_COUNT),
     "link_queue_kib": Integer(2, 2**21),
 }
 
@@ -82,12 +90,13 @@ def load_scenario(path: Path) -> Scenario:
         for table in _pop_tables(location, values, "sender_group")
     )
     receiver_groups = tuple(
-        ReceiverGroup(**_convert_group(*table, _RECEIVER_CONVERTERS))
-        for table in _pop_tables(location, values, "receiver_group")
+        _parse_receiver_group(*table) for table in _pop_tables(location, values, "receiver_group")
     )
     event_tables = list(_pop_tables(location, values, "event"))
+    run_tables = list(_pop_tables(location, values, "run"))
     scenario = Scenario(sender_groups=sender_groups, receiver_groups=receiver_groups, **values)
     _check_totals(location, scenario)
+    scenario = replace(scenario, runs=parse_runs(location, run_tables, scenario))
     scenario = replace(
         scenario, events=tuple(parse_event(*table, scenario) for table in event_tables)
     )
@@ -109,9 +118,22 @@ def _convert_group(
     converters: dict[str, Converter],
     *required_keys: str,
 ) -> dict[str, Any]:
-    if table.keys() & {"link_queue_kib", "nodes_per_link"}:
+    is_queue_without_link = "link_queue_kib" in table and not table.get("declared_link_mbit_s")
+    if is_queue_without_link or "nodes_per_link" in table:
         required_keys += ("link_mbit_s",)
+    if table.keys() & {"auto_exclude_loss_fraction", "auto_include_after_s"}:
+        required_keys += ("auto_exclude_after_s",)
     return convert_table(location, table, converters, ("count", *required_keys))
+
+
+def _parse_receiver_group(location: str, table: Mapping[str, object]) -> ReceiverGroup:
+    group = ReceiverGroup(**_convert_group(location, table, _RECEIVER_CONVERTERS))
+    if group.worker_count > group.slot_count:
+        raise InputError(
+            f"{location}: worker_count = {group.worker_count} is out of range: "
+            f"expected at most slot_count = {group.slot_count}"
+        )
+    return group
 
 
 def _check_totals(location: str, scenario: Scenario) -> None:

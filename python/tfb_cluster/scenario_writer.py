@@ -6,7 +6,15 @@ from typing import Any
 
 from tfb_cluster.event_parser import ROLE_BY_TARGET_NAME, SYNTAX_BY_ACTION
 from tfb_cluster.index_ranges import merge_indexes
-from tfb_cluster.scenario import Event, ProcessId, RangeTarget, Role, Scenario, Target
+from tfb_cluster.scenario import (
+    ConcurrentRun,
+    Event,
+    ProcessId,
+    RangeTarget,
+    Role,
+    Scenario,
+    Target,
+)
 from tfb_cluster.toml_table import format_table
 
 _TARGET_NAME_BY_ROLE = {role: name for name, role in ROLE_BY_TARGET_NAME.items()}
@@ -21,6 +29,7 @@ def format_scenario(scenario: Scenario, comment: str) -> str:
             format_table(f"# {comment}", top_level),
             *(format_table("[[sender_group]]", _get_values(g)) for g in scenario.sender_groups),
             *(format_table("[[receiver_group]]", _get_values(g)) for g in scenario.receiver_groups),
+            *map(_format_run, scenario.runs),
             *map(_format_event, scenario.events),
         ]
     )
@@ -38,6 +47,11 @@ def describe_processes(processes: list[ProcessId]) -> Iterable[str]:
     for role in Role:
         for indexes in merge_indexes(p.index for p in processes if p.role == role):
             yield format_target(RangeTarget(role, indexes))
+
+
+def _format_run(run: ConcurrentRun) -> str:
+    ranges = {"senders": run.senders, "receivers": run.receivers}
+    return format_table("[[run]]", {key: f"{ids[0]}-{ids[-1]}" for key, ids in ranges.items()})
 
 
 def _format_event(event: Event) -> str:

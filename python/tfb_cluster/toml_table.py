@@ -1,6 +1,7 @@
 """Reads TOML tables with checked keys, types and ranges."""
 
 import json
+import re
 import tomllib
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from tfb_cluster.errors import InputError
 
 # Converts a TOML value, or raises ValueError with a description of the expected value.
 Converter = Callable[[Any], Any]
+_MAX_QUOTE_LENGTH = 200
 
 
 @dataclass(frozen=True)
@@ -63,9 +65,19 @@ def format_value(value: object) -> str:
     return json.dumps(value, default=str, ensure_ascii=False)
 
 
+def _quote_line(text: str, error: tomllib.TOMLDecodeError) -> str:
+    """Returns the line of `error`, with the names of characters that look like TOML's own."""
+    match = re.search(r"at line (\d+)", str(error))
+    line = text.split("\n")[int(match[1]) - 1 if match else -1][:_MAX_QUOTE_LENGTH]
+    return "; the line is: " + line.encode("ascii", "namereplace").decode()
+
+
 def load_document(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        return tomllib.loads(text)
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{path}: invalid TOML: {error}{_quote_line(text, error)}") from error
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except ValueError as error:

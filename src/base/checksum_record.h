@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace tfb {
 
@@ -11,6 +12,9 @@ class ChecksumRecord {
   // result instead: it is the checksum of the first read, so a receiver rejects bytes that have
   // changed since. Thread-safe, and never blocks.
   virtual std::uint64_t record_checksum(std::uint64_t computed_checksum) = 0;
+  // The readout's checksum, which may stand in for the computed one. Only the first call returns
+  // it: a receiver rejects a wrong one, and the next read then finds the piece corrupt.
+  virtual std::optional<std::uint64_t> take_supplied_checksum() = 0;
 
  protected:
   ~ChecksumRecord() = default;

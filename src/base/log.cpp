@@ -10,6 +10,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/condition_wait.h"
 #include "base/line_format.h"
 #include "base/rate_limiter.h"
 
@@ -54,7 +55,7 @@ class LogWriter {
   [[noreturn]] void write_lines() {
     std::unique_lock lock(mutex_);
     while (true) {
-      changed_.wait(lock, [&] { return !queue_.empty(); });
+      wait_without_timeout(changed_, lock, [&] { return !queue_.empty(); });
       const std::string lines = std::exchange(queue_, {});
       is_writing_ = true;
       lock.unlock();

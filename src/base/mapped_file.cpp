@@ -240,8 +240,9 @@ void MappedFile::unlock(std::int64_t offset) const noexcept {
   check_invariant(fcntl(get_descriptor(), F_OFD_SETLK, &lock) == 0, "unlocking succeeds");
 }
 
-bool MappedFile::is_locked_elsewhere(std::int64_t offset) const {
+bool MappedFile::is_locked_elsewhere(std::int64_t offset, std::int64_t byte_count) const {
   auto lock = make_lock(F_WRLCK, offset);
+  lock.l_len = byte_count;
   check_system_call(fcntl(get_descriptor(), F_OFD_GETLK, &lock), "F_OFD_GETLK");
   return lock.l_type != F_UNLCK;
 }

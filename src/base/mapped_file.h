@@ -85,7 +85,7 @@ class MappedFile {
   // kernel drops them when the object is destroyed or its process exits. None blocks.
   [[nodiscard]] bool try_lock(std::int64_t offset, bool is_shared = false) const;
   void unlock(std::int64_t offset) const noexcept;
-  bool is_locked_elsewhere(std::int64_t offset) const;
+  bool is_locked_elsewhere(std::int64_t offset, std::int64_t byte_count = 1) const;
   // Takes or drops a lock of the process instead, if that is possible. It only serves
   // find_locking_process, because closing any descriptor of the file in this process drops it.
   void set_process_lock(std::int64_t offset, bool is_locked) const noexcept;

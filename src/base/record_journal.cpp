@@ -51,12 +51,13 @@ std::vector<RecordJournal::Segment> RecordJournal::read_segments() const {
   return segments;
 }
 
-void RecordJournal::begin_segment(ByteView first_record) {
+bool RecordJournal::begin_segment(ByteView first_record) {
   free_bytes_ = get_half(++segment_number_);
   checksum_ = 0;
-  if (append_record(first_record)) return;
+  if (append_record(first_record)) return true;
   --segment_number_;
   free_bytes_ = {};
+  return false;
 }
 
 bool RecordJournal::append_record(ByteView record) {
@@ -64,7 +65,7 @@ bool RecordJournal::append_record(ByteView record) {
   checksum_ = chain_checksum(checksum_, segment_number_, record);
   const RecordHeader header{segment_number_, record.size(), checksum_};
   std::memcpy(free_bytes_.data(), &header, sizeof header);
-  std::ranges::copy(record, free_bytes_.subspan(sizeof header).begin());
+  std::copy_n(record.data(), record.size(), free_bytes_.data() + sizeof header);
   free_bytes_ = free_bytes_.subspan(sizeof header + record.size());
   return true;
 }

@@ -16,8 +16,8 @@ class RecordJournal {
 
   // At most two, the older one first.
   std::vector<Segment> read_segments() const;
-  // Stores nothing if `first_record` exceeds half of the memory.
-  void begin_segment(ByteView first_record);
+  // Stores nothing, and returns false, if `first_record` exceeds half of the memory.
+  bool begin_segment(ByteView first_record);
   // Returns false if the record does not fit, or if this object has begun no segment.
   [[nodiscard]] bool append_record(ByteView record);
 

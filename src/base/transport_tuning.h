@@ -19,8 +19,8 @@ inline constexpr Duration kSynTimeout = 1s;
 
 // Pacing.
 
-// The most that pacing puts into one queue. A connection that has only seen an empty queue sends a
-// tail loss probe after two kernel ticks of 4 ms, so a longer queue causes retransmissions.
+// The most that pacing puts into one queue. A connection that has only seen an empty queue repeats
+// its last packet after two kernel ticks, 8 ms at 250 Hz. That duplicate does not count as a loss.
 inline constexpr Duration kQueueDelay = 8ms;
 // Each planned use of a switch queue is this many times less than its size. The rest absorbs the
 // errors of the senders' timers, and the differences between pieces.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "cli/operator_options.h"
+#include "operator/reports/metrics_targets.h"
 #include "preflight/config_check.h"
 #include "preflight/host_check.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 struct CheckOptions : OperatorOptions {
   std::string host;
+  std::vector<std::string> job_names;
 };
 
 std::string format_findings(const Json& report) {
@@ -41,7 +43,7 @@ ExitStatus run_config_check(const ClusterConfig& config, const CheckOptions& opt
 }
 
 ExitStatus run_host_check(const ClusterConfig& config, const CheckOptions& options) {
-  return report_findings(check_host(config, options.host), options);
+  return report_findings(check_host(config, options.host, options.job_names), options);
 }
 
 Json describe_node(const NodeConfig& node) {
@@ -80,19 +82,9 @@ ExitStatus run_config_nodes(const ClusterConfig& config, const CheckOptions& opt
   return ExitStatus::kSuccess;
 }
 
-// The format of Prometheus's file-based service discovery.
 ExitStatus run_config_targets(const ClusterConfig& config, const CheckOptions& options) {
-  Json entries = Json::array();
-  for (const NodeRole role : kNodeRoles) {
-    for (const NodeConfig& node : list_nodes(config, role)) {
-      if (node.metrics_endpoint.port == 0) continue;
-      entries.push_back(
-          {{"targets", {format_endpoint(node.metrics_endpoint)}},
-           {"labels",
-            {{"cluster", config.cluster_id}, {"role", get_role_name(role)}, {"node", node.name}}}});
-    }
-  }
-  options.print_report(entries, [](const Json& targets) { return targets.dump(2) + "\n"; });
+  options.print_report(describe_metrics_targets(config),
+                       [](const Json& targets) { return targets.dump(2) + "\n"; });
   return ExitStatus::kSuccess;
 }
 
@@ -116,11 +108,13 @@ void add_check_commands(CLI::App& app) {
   add_check(config, "nodes", "List every node with its host, address and directory",
             run_config_nodes);
   add_check(config, "targets", "Print the metrics addresses for Prometheus", run_config_targets);
-  add_check(get_command_group(app, "host", "Inspect this machine"), "check",
-            "Check limits, kernel, directories and reachability; exit 1 on an error",
-            run_host_check)
-      .add_option("--host", options->host, "This machine's name in the cluster file")
+  CLI::App& host_check = add_check(
+      get_command_group(app, "host", "Inspect this machine"), "check",
+      "Check limits, kernel, directories and reachability; exit 1 on an error", run_host_check);
+  host_check.add_option("--host", options->host, "This machine's name in the cluster file")
       ->capture_default_str();
+  host_check.add_option("--job", options->job_names,
+                        "Also check for receivers with these job names");
 }
 
 }  // namespace tfb

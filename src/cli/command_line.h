@@ -1,5 +1,5 @@
 // What the commands of `tfb` share. To add one, write a function that adds it to the CLI::App,
-// declare it here and call it in main.cpp.
+// declare it here and call it in main.cpp. Operator commands are defined in src/operator/api.
 #pragma once
 
 #include <CLI/App.hpp>
@@ -43,11 +43,9 @@ std::string get_host_name();
 void add_node_commands(CLI::App& app);
 void add_storage_commands(CLI::App& app);
 void add_check_commands(CLI::App& app);
-void add_status_commands(CLI::App& app);
-void add_control_commands(CLI::App& app);
-void add_diagnose_command(CLI::App& app);
-void add_ledger_commands(CLI::App& app);
+void add_operator_commands(CLI::App& app);
 void add_recording_commands(CLI::App& app);
 void add_key_command(CLI::App& app);
+void add_api_command(CLI::App& app);
 
 }  // namespace tfb

@@ -1,6 +1,6 @@
 #include "cli/operator_options.h"
 #include "net/identity.h"
-#include "operator/json_text.h"
+#include "operator/format/json_text.h"
 
 namespace tfb {
 

@@ -17,12 +17,10 @@ void add_commands(CLI::App& app) {
   add_node_commands(app);
   add_storage_commands(app);
   add_check_commands(app);
-  add_status_commands(app);
-  add_diagnose_command(app);
-  add_control_commands(app);
-  add_ledger_commands(app);
+  add_operator_commands(app);
   add_recording_commands(app);
   add_key_command(app);
+  add_api_command(app);
 }
 
 int report_error(const std::exception& error, ExitStatus status) {

@@ -4,6 +4,7 @@
 #include "node/receiver/receiver_node.h"
 #include "node/scheduler/scheduler_node.h"
 #include "node/sender/sender_node.h"
+#include "node/stop_signal.h"
 
 namespace tfb {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 using NodeFunction = std::function<StopCause(ClusterConfig config, const std::string& name)>;
 
 ExitStatus run_node(const NodeArguments& arguments, const NodeFunction& run) {
+  ignore_hangup_signal();
   ClusterConfig config = load_cluster_config(arguments.config_path);
   start_logging(arguments.name);
   const bool is_superseded = run(std::move(config), arguments.name) == StopCause::kSuperseded;

@@ -4,18 +4,14 @@
 
 #include <charconv>
 
+#include "base/file_descriptor.h"
 #include "cli/standard_streams.h"
 #include "config/cluster_config.h"
-#include "operator/errors.h"
-#include "operator/replica_channel.h"
-#include "operator/text.h"
+#include "operator/client/errors.h"
+#include "operator/format/text.h"
 
 namespace tfb {
 namespace {
-
-constexpr double kDefaultTimeoutSeconds = 5;
-constexpr double kDefaultWaitSeconds = 60;
-constexpr double kMaxTimeoutSeconds = 1e6;
 
 ExitStatus report_error(const OperatorOptions& options, const std::string& message,
                         const std::vector<std::string>& node_names, ExitStatus status) {
@@ -44,16 +40,6 @@ ExitStatus run_operator_command(const OperatorOptions& options,
 
 }  // namespace
 
-TimePoint OperatorOptions::make_deadline() const {
-  const double seconds = timeout_s.value_or(waits ? kDefaultWaitSeconds : kDefaultTimeoutSeconds);
-  if (!(seconds > 0 && seconds <= kMaxTimeoutSeconds)) {
-    throw std::invalid_argument(
-        fmt::format("--timeout {} is out of range: expected above 0, and at most {}", seconds,
-                    kMaxTimeoutSeconds));
-  }
-  return get_current_time() + convert_seconds(seconds);
-}
-
 void OperatorOptions::print_report(const Json& report,
                                    std::string (*format_text)(const Json&)) const {
   fmt::print("{}", prints_json ? format_json(report) + "\n" : format_text(report));
@@ -76,17 +62,6 @@ CLI::App& add_json_command(CLI::App& parent, const std::string& name,
   return command;
 }
 
-CLI::App& add_operator_command(CLI::App& parent, const std::string& name,
-                               const std::string& description, const std::string& example,
-                               OperatorOptions& options, std::function<ExitStatus()> run) {
-  CLI::App& command = add_json_command(parent, name, description, example, options, std::move(run));
-  add_config_option(command, options.config_path);
-  command.add_option("--timeout", options.timeout_s,
-                     fmt::format("Seconds to wait for the schedulers (default {}; {} with --wait)",
-                                 kDefaultTimeoutSeconds, kDefaultWaitSeconds));
-  return command;
-}
-
 CLI::Option* add_integer_option(CLI::App& command, const std::string& name,
                                 std::optional<std::uint64_t>& value, const std::string& description,
                                 std::uint64_t min, std::uint64_t max) {
@@ -101,8 +76,8 @@ CLI::Option* add_integer_option(CLI::App& command, const std::string& name,
   return command.add_option_function<std::string>(name, parse_integer, description)->type_name("N");
 }
 
-CLI::App& get_run_group(CLI::App& app) {
-  return get_command_group(app, "run", "Start, stop and account for runs");
+CLI::App& get_ledger_group(CLI::App& app) {
+  return get_command_group(app, "ledger", "Read or archive the ledger");
 }
 
 CLI::App& get_replica_group(CLI::App& app) {

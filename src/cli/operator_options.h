@@ -1,20 +1,15 @@
 // What the operator commands share: options, output and the mapping of errors to exit statuses.
 #pragma once
 
-#include "base/time.h"
 #include "cli/command_line.h"
-#include "operator/json.h"
+#include "operator/format/json.h"
 
 namespace tfb {
 
 struct OperatorOptions {
   std::string config_path;
   bool prints_json = false;
-  bool waits = false;  // --wait, for the commands that have it.
-  std::optional<double> timeout_s;
 
-  // The timeout starts with this call.
-  TimePoint make_deadline() const;
   void print_report(const Json& report, std::string (*format_text)(const Json&)) const;
 };
 
@@ -22,10 +17,6 @@ struct OperatorOptions {
 CLI::App& add_json_command(CLI::App& parent, const std::string& name,
                            const std::string& description, const std::string& example,
                            OperatorOptions& options, std::function<ExitStatus()> run);
-// The same, with --config and --timeout.
-CLI::App& add_operator_command(CLI::App& parent, const std::string& name,
-                               const std::string& description, const std::string& example,
-                               OperatorOptions& options, std::function<ExitStatus()> run);
 
 // Adds an option for a decimal integer from `min` to `max`. CLI11's own conversion would read
 // "010" as octal and accept "-1" for an unsigned type.
@@ -37,7 +28,7 @@ void print_json_error(const std::string& message, const std::vector<std::string>
 // Throws if the output could not be written, for example to a full disk.
 void flush_output();
 
-CLI::App& get_run_group(CLI::App& app);
 CLI::App& get_replica_group(CLI::App& app);
+CLI::App& get_ledger_group(CLI::App& app);
 
 }  // namespace tfb

@@ -5,8 +5,8 @@
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
 #include "net/socket.h"
-#include "operator/errors.h"
-#include "operator/selectors.h"
+#include "operator/client/errors.h"
+#include "operator/client/selectors.h"
 #include "recording/replay/replay.h"
 #include "tfb/frame_monitor.h"
 
@@ -67,7 +67,9 @@ ExitStatus record_frames(const RecordArguments& arguments) {
   const double duration_s = check_range("--duration-s", arguments.duration_s, 0, kMaxSeconds);
   const double timeout_s = check_range("--timeout", arguments.timeout_s, 0, kMaxSeconds);
   FrameMonitor monitor(arguments.data_directory, fraction, convert_seconds(timeout_s));
-  for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { is_interrupted = 1; });
+  const auto handle_signal = [](int) { is_interrupted = 1; };
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, handle_signal);
+  if (std::signal(SIGHUP, handle_signal) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // For nohup.
   RecordingWriter writer(arguments.file);
   const TimePoint end_time = std::chrono::steady_clock::now() + convert_seconds(duration_s);
   std::uint64_t frame_count = 0;

@@ -4,14 +4,16 @@
 
 #include <cstdio>
 
+#include "base/file_owner.h"
 #include "cli/operator_options.h"
 #include "consensus/disk_store.h"
 #include "consensus/log_file.h"
 #include "ledger/archive.h"
 #include "ledger/reader.h"
 #include "node/data_directory.h"
-#include "operator/json_text.h"
-#include "scheduler/committed_prefix.h"
+#include "operator/client/errors.h"
+#include "operator/format/json_text.h"
+#include "scheduler/recovery/committed_prefix.h"
 
 namespace tfb {
 namespace {
@@ -71,13 +73,29 @@ class OwnershipGuard {
   struct stat owner_ {};
 };
 
+// Creates nothing. A directory without an identity file has no scheduler that could change it.
+FileDescriptor lock_for_reading(const std::string& cluster_id, const NodeConfig& node) {
+  if (!exists(node.data_directory)) {
+    throw OperatorError(OperatorError::Kind::kRefused,
+                        fmt::format("{} has no log on this host: data_directory {} does not exist",
+                                    node.name, node.data_directory.string()));
+  }
+  if (read_small_file(node.data_directory / kIdentityFileName).find_first_not_of('\0') ==
+      std::string::npos)
+    return {};
+  return lock_data_directory(cluster_id, node);
+}
+
 // `update_store` returns what it did, as an identifier.
 template <typename Function>
-ExitStatus run_storage_command(const StorageArguments& arguments, Function update_store) {
+ExitStatus run_storage_command(const StorageArguments& arguments, bool is_read_only,
+                               Function update_store) {
   const ClusterConfig config = load_cluster_config(arguments.node.config_path);
   const NodeConfig node = find_node(config, NodeRole::kScheduler, arguments.node.name);
-  const OwnershipGuard ownership(node.data_directory);
-  const FileDescriptor lock = lock_data_directory(config.cluster_id, node);
+  std::optional<OwnershipGuard> ownership;
+  if (!is_read_only) ownership.emplace(node.data_directory);
+  const FileDescriptor lock = is_read_only ? lock_for_reading(config.cluster_id, node)
+                                           : lock_data_directory(config.cluster_id, node);
   const std::string_view result = update_store(node.data_directory);
   const EntryId last_entry = load_log_file(node.data_directory).state.get_last_entry();
   arguments.print_report({{"name", node.name},
@@ -146,20 +164,21 @@ void add_storage_commands(CLI::App& app) {
   CLI::App& bootstrap = add_json_command(
       app, "bootstrap", "Initialize a scheduler of a new cluster; never use it to replace a disk",
       "tfb bootstrap --config cluster.toml --name sched-1", *arguments,
-      [=] { return run_storage_command(*arguments, bootstrap_store); });
+      [=] { return run_storage_command(*arguments, /*is_read_only=*/false, bootstrap_store); });
   CLI::App& recover = add_json_command(
       get_replica_group(app), "recover",
       "After the permanent loss of a majority, make this stopped replica's log the cluster's",
       "tfb replica recover --config cluster.toml --name sched-1 --force", *arguments, [=] {
-        return run_storage_command(*arguments, [&](const std::filesystem::path& directory) {
-          return recover_store(directory, arguments->is_forced);
-        });
+        return run_storage_command(*arguments, !arguments->is_forced,
+                                   [&](const std::filesystem::path& directory) {
+                                     return recover_store(directory, arguments->is_forced);
+                                   });
       });
   recover.add_flag("--force", arguments->is_forced,
                    "Accept the loss of entries that only other replicas have. Without it, the "
                    "command only prints the log's end: select the highest term, then index");
   CLI::App& archive = add_json_command(
-      get_command_group(app, "ledger", "Read or archive the ledger"), "archive",
+      get_ledger_group(app), "archive",
       "Move the old runs of a stopped replica's ledger to another directory",
       "tfb ledger archive --name sched-1 --before-run 4711 --output-directory /archive/2027-01",
       *arguments, [=] { return archive_runs(*arguments); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -20,8 +21,10 @@ class DeletionWatcher {
     int descriptor = -1;  // It may be closed after the constructor.
   };
 
-  // Signals `notifier`, which outlives this object, at each check that finds a file deleted.
-  DeletionWatcher(const std::vector<OpenFile>& files, const Notifier& notifier);
+  // Signals `notifier`, which outlives this object, at each check that finds a file deleted, or at
+  // which the thread's call of `has_other_event` returns true.
+  DeletionWatcher(const std::vector<OpenFile>& files, const Notifier& notifier,
+                  std::function<bool()> has_other_event = {});
   ~DeletionWatcher();
 
   // The result of the latest check. It makes no system call.

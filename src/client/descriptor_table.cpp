@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tfb {
 
 namespace {
-
-std::uint32_t pop_index(std::vector<std::uint32_t>& stack) {
-  const std::uint32_t index = stack.back();
-  stack.pop_back();
-  return index;
-}
 
 template <typename T>
 T& extend_to_index(std::vector<T>& entries, std::uint32_t index) {
@@ -32,12 +28,13 @@ void DescriptorTable::visit_segments(std::uint32_t index, Visitor visit) const {
 DescriptorTable::DescriptorTable(const PieceLayout& layout)
     : layout_(layout),
       stages_(layout.descriptors.size(), Stage::kFree),
+      descriptor_allocator_(layout.descriptors.size()),
+      segment_allocator_(layout.segments.size()),
       publish_count_(layout.producer->publish_count.load()),
       read_event_count_(layout.sender->event_count.load()) {
   descriptors_.reserve(layout.descriptors.size());
   segments_.reserve(layout.segments.size());
   inherit_descriptors();
-  layout_.producer->first_sequence.store(publish_count_ + 1);
 }
 
 void DescriptorTable::inherit_descriptors() {
@@ -47,10 +44,8 @@ void DescriptorTable::inherit_descriptors() {
     const std::uint64_t sequence = descriptor.sequence.load();
     // A restored or damaged publish_count must not repeat a sequence number that has a result.
     publish_count_ = std::max(publish_count_, layout_.records[index].get_verified_sequence());
-    if (sequence == 0) {
-      free_descriptors_.push_back(index);
-      continue;
-    }
+    if (sequence == 0) continue;
+    descriptor_allocator_.reserve_index(index);
     if (!descriptor.has_intact_id()) {
       clear_segments(index);
       continue;
@@ -77,31 +72,26 @@ void DescriptorTable::inherit_segments(std::vector<std::uint32_t> held_indexes) 
   // In a copy that was not atomic, a released piece can have the segment of a later one.
   std::ranges::sort(held_indexes, std::greater(),
                     [&](std::uint32_t index) { return descriptors_[index].sequence; });
-  std::vector<bool> is_segment_used(layout_.segments.size());
   for (const std::uint32_t index : held_indexes) {
     const PieceDescriptor& descriptor = layout_.descriptors[index];
     PrivateDescriptor& copy = descriptors_[index];
     bool has_used_segment = false;
     std::vector<std::pair<std::uint32_t, Segment>> segments;
     const auto add_segment = [&](std::uint32_t segment_index, auto offset_bytes, auto size_bytes) {
-      has_used_segment = has_used_segment || is_segment_used[segment_index];
+      has_used_segment = has_used_segment || segment_allocator_.is_used(segment_index);
+      if (has_used_segment) return;
+      segment_allocator_.reserve_index(segment_index);
       segments.emplace_back(segment_index, Segment{offset_bytes, size_bytes});
     };
-    if (layout_.read_segments(descriptor, copy.kind, add_segment) !=
-            descriptor.segments_checksum.load() ||
-        has_used_segment) {
+    if (!layout_.verify_segments(descriptor, copy.kind, add_segment) || has_used_segment) {
+      for (const auto& segment : segments) segment_allocator_.free_index(segment.first);
       discard_payload(index);
       continue;
     }
     std::uint32_t* link = &copy.first_segment_index;
     for (const auto& [segment_index, range] : segments) {
-      is_segment_used[segment_index] = true;
       link = append_segment(copy, link, segment_index, range);
     }
-  }
-  free_segments_.reserve(is_segment_used.size());
-  for (auto index = static_cast<std::uint32_t>(is_segment_used.size()); index-- > 0;) {
-    if (!is_segment_used[index]) free_segments_.push_back(index);
   }
 }
 
@@ -115,19 +105,21 @@ std::uint32_t* DescriptorTable::append_segment(PrivateDescriptor& descriptor, st
 }
 
 PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kind,
-                                                  std::span<const Segment> segments) {
-  if (free_descriptors_.empty() || free_segments_.size() < segments.size()) {
+                                                  std::span<const Segment> segments,
+                                                  std::optional<std::uint64_t> checksum) {
+  if (descriptor_allocator_.get_free_count() == 0 ||
+      segment_allocator_.get_free_count() < segments.size()) {
     record_overflow(id);
     return PublishResult::kOverflow;
   }
-  const std::uint32_t index = pop_index(free_descriptors_);
+  const std::uint32_t index = descriptor_allocator_.allocate_index();
   PieceDescriptor& descriptor = layout_.descriptors[index];
   PrivateDescriptor& copy = extend_to_index(descriptors_, index);
   copy = {id, publish_count_ + 1, kind};
   std::uint32_t* private_link = &copy.first_segment_index;
   SharedIndex* link = &descriptor.first_segment_index;
   for (const Segment& segment : segments) {
-    const std::uint32_t segment_index = pop_index(free_segments_);
+    const std::uint32_t segment_index = segment_allocator_.allocate_index();
     SegmentEntry& entry = layout_.segments[segment_index];
     entry.offset_bytes.store(segment.offset_bytes);
     entry.size_bytes.store(segment.size_bytes);
@@ -143,6 +135,7 @@ PublishResult DescriptorTable::publish_descriptor(PieceId id, DescriptorKind kin
   descriptor.publish_time_ns.store(clock_.get_machine_time().time_since_epoch() / 1ns);
   descriptor.id_checksum.store(descriptor.get_expected_id_checksum(publish_count_ + 1));
   descriptor.segments_checksum.store(layout_.compute_segments_checksum(descriptor).value());
+  if (checksum) layout_.store_supplied_checksum(descriptor, *checksum);
   descriptor.sequence.store(publish_count_ + 1);
   // The ring cannot be full: an entry is read before its descriptor is released.
   layout_.publish_ring[publish_count_ % layout_.publish_ring.size()].store(index);
@@ -188,40 +181,69 @@ void DescriptorTable::record_overflow(PieceId id) const {
 }
 
 std::optional<DescriptorTable::Event> DescriptorTable::poll_event() {
-  if (!has_pending_event() || !candidate_index_) return std::nullopt;
-  const std::uint32_t index = *candidate_index_;
+  if (!has_pending_event() || !pending_) return std::nullopt;
+  const auto [index, outcome, is_released] = *pending_;
   const PrivateDescriptor& descriptor = descriptors_[index];
-  const Outcome outcome = find_new_result(index).value().outcome.value();
   Event event{{PieceEvent::Kind::kOutcome, descriptor.id, outcome}, descriptor.kind};
   if (stages_[index] == Stage::kAwaitingOutcome) {
     stages_[index] = Stage::kAwaitingRelease;
+    if (!is_released) pending_.reset();  // The release will have its own entry in the event ring.
     return event;
   }
+  pending_.reset();
   event.event.kind = PieceEvent::Kind::kReleased;
   visit_segments(index, [&](std::uint32_t segment_index, Segment range) {
-    free_segments_.push_back(segment_index);
+    segment_allocator_.free_index(segment_index);
     if (descriptor.needs_memory) event.freed_offset_bytes = range.offset_bytes;
   });
   layout_.descriptors[index].sequence.store(0);
   stages_[index] = Stage::kFree;
-  free_descriptors_.push_back(index);
+  descriptor_allocator_.free_index(index);
   return event;
 }
 
 bool DescriptorTable::has_pending_event() {
-  while (!candidate_index_ || !find_new_result(*candidate_index_)) {
-    candidate_index_ = pop_candidate_index();
-    if (!candidate_index_) return false;
+  while (!pending_) {
+    const std::optional<std::uint32_t> index = pop_candidate_index();
+    if (!index) return false;
+    read_new_result(*index);
   }
   return true;
 }
 
-std::optional<PieceResult> DescriptorTable::find_new_result(std::uint32_t index) const {
-  if (index >= stages_.size() || stages_[index] == Stage::kFree) return std::nullopt;
+void DescriptorTable::read_new_result(std::uint32_t index) {
+  if (index >= stages_.size() || stages_[index] == Stage::kFree) return;
   const auto result = layout_.read_result(index, descriptors_[index].sequence);
-  const bool is_new = result && result->outcome &&
-                      (stages_[index] == Stage::kAwaitingOutcome || result->is_released);
-  return is_new ? result : std::nullopt;
+  if (!result || !result->outcome) return;
+  if (stages_[index] == Stage::kAwaitingOutcome || result->is_released) {
+    pending_ = {index, *result->outcome, result->is_released};
+  }
+}
+
+// A piece's entries have left the cache since its publication. Its segments are prefetched later
+// than its descriptor, which has their index.
+void DescriptorTable::prefetch_events(std::uint64_t event_count) {
+  constexpr std::uint64_t kDescriptorDistance = 24;
+  constexpr std::uint64_t kSegmentDistance = 10;
+  const auto get_index = [&](std::uint64_t position) {
+    return layout_.event_ring[position % layout_.event_ring.size()].load();
+  };
+  const std::uint64_t end_position = std::min(event_count, read_event_count_ + kDescriptorDistance);
+  for (auto position = std::max(prefetched_event_count_, read_event_count_);
+       position < end_position; ++position) {
+    const std::uint32_t index = get_index(position);
+    if (index >= descriptors_.size() || index >= layout_.records.size()) continue;
+    prefetch_object(stages_[index]);
+    prefetch_object(descriptors_[index]);
+    prefetch_object(layout_.records[index].result);
+    prefetch_object(layout_.descriptors[index].sequence);
+  }
+  prefetched_event_count_ = end_position;
+  if (read_event_count_ + kSegmentDistance >= event_count) return;
+  const std::uint32_t index = get_index(read_event_count_ + kSegmentDistance);
+  if (index < descriptors_.size() && descriptors_[index].segment_count > 0) {
+    prefetch_object(segments_[descriptors_[index].first_segment_index]);
+  }
 }
 
 std::optional<std::uint32_t> DescriptorTable::pop_candidate_index() {
@@ -231,6 +253,7 @@ std::optional<std::uint32_t> DescriptorTable::pop_candidate_index() {
   const std::uint32_t index = layout_.event_ring[read_event_count_ % ring_size].load();
   const std::uint64_t event_count = layout_.sender->event_count.load();
   if (event_count - read_event_count_ < ring_size) {
+    prefetch_events(event_count);
     ++read_event_count_;
     return index;
   }

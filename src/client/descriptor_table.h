@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/index_allocator.h"
 #include "shm/machine_clock.h"
 #include "shm/piece_layout.h"
 #include "tfb/piece_producer.h"
@@ -29,7 +30,8 @@ class DescriptorTable {
   explicit DescriptorTable(const PieceLayout& layout);
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
-                                   std::span<const Segment> segments);
+                                   std::span<const Segment> segments,
+                                   std::optional<std::uint64_t> checksum);
   // Marks the held piece with this Entry::index as damaged. Its segments stay unused, since
   // another descriptor of a copy that was not atomic may have them too.
   void discard_payload(std::uint32_t index);
@@ -52,6 +54,11 @@ class DescriptorTable {
     Segment range;
     std::uint32_t next_index = 0;
   };
+  struct PendingResult {
+    std::uint32_t index = 0;
+    Outcome outcome{};
+    bool is_released = false;
+  };
 
   void inherit_descriptors();
   void inherit_segments(std::vector<std::uint32_t> held_indexes);
@@ -63,8 +70,9 @@ class DescriptorTable {
                                 std::uint32_t segment_index, Segment range);
   void clear_segments(std::uint32_t index) const;
   void record_overflow(PieceId id) const;
-  // Returns the descriptor's result if it has an event that was not polled.
-  std::optional<PieceResult> find_new_result(std::uint32_t index) const;
+  // Sets pending_ if the descriptor's result has an event that was not polled.
+  void read_new_result(std::uint32_t index);
+  void prefetch_events(std::uint64_t event_count);
   std::optional<std::uint32_t> pop_candidate_index();
 
   const PieceLayout& layout_;
@@ -73,13 +81,13 @@ class DescriptorTable {
   // By index, up to the highest one that was used. Their capacity is reserved.
   std::vector<PrivateDescriptor> descriptors_;
   std::vector<PrivateSegment> segments_;
-  // Stacks, so that only as many entries are touched as are in use at once.
-  std::vector<std::uint32_t> free_descriptors_;
-  std::vector<std::uint32_t> free_segments_;
+  IndexAllocator descriptor_allocator_;
+  IndexAllocator segment_allocator_;
   std::uint64_t publish_count_;
   std::uint64_t read_event_count_;
+  std::uint64_t prefetched_event_count_ = 0;
   std::uint32_t scan_index_ = 0;  // Below the descriptor count while all results are scanned.
-  std::optional<std::uint32_t> candidate_index_;
+  std::optional<PendingResult> pending_;
 };
 
 }  // namespace tfb

@@ -17,18 +17,26 @@ bool FrameBufferMapping::try_open(TimePoint deadline) {
   return file_.has_value();
 }
 
-bool FrameBufferMapping::close_if_resized(bool may_close) {
+bool FrameBufferMapping::close_if_resized(Use use) {
   if (!file_->is_deleted()) return false;
-  if (!may_close || layout_->is_resized->load() == 0) check_buffer_is_current(*file_);
+  try {
+    if (use != Use::kNone || layout_->is_resized->load() == 0) check_buffer_is_current(*file_);
+  } catch (const std::runtime_error&) {
+    if (use == Use::kContent) throw;
+    deletion_error_ = std::current_exception();
+  }
   file_->close_file();
   closed_files_.push_back(std::move(*file_));
   file_.reset();
+  if (deletion_error_) std::rethrow_exception(deletion_error_);
   return true;
 }
 
 void FrameBufferMapping::open_buffer(Duration timeout) {
   if (file_) return;
-  MappedFile file = wait_for_buffer(path_, kFrameBufferFormat, flags_, timeout);
+  if (deletion_error_) std::rethrow_exception(deletion_error_);
+  MappedFile file =
+      wait_for_buffer(path_, kFrameBufferFormat, flags_, timeout, nullptr, kFixedSlotsVersion);
   layout_.emplace(file);
   file_.emplace(std::move(file));
 }

@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <pthread.h>
 
-#include <atomic>
-#include <bit>
+#include <map>
 
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
-#include "protocol/worker_loss.h"
+#include "client/run_follower.h"
+#include "shm/machine_clock.h"
 
 namespace tfb {
 
@@ -20,16 +19,9 @@ class SlotHolder {
       : buffer_(data_directory, O_RDWR, timeout),
         worker_notifier_(Notifier::open_pipe(data_directory / kWorkerNotifierName, timeout)),
         receiver_notifier_(Notifier::open_pipe(data_directory / kReceiverNotifierName, timeout)),
+        runs_(data_directory),
         open_timeout_(timeout) {
-    // This worker may replace one that abandoned a frame, or exited with one.
-    const std::uint32_t unreported_count = std::exchange(unreported_abandonment_count, 0);
-    // A supervisor may have cancelled it: all consumers have closed, after several abandonments.
-    const bool may_be_cancelled = closing_epoch > latest_abandonment.consumer_epoch + 1;
-    if (unreported_count == 1 && !may_be_cancelled)
-      report_survival(latest_abandonment, /*batch_flag=*/0);
-    // A thread that creates a consumer for each task replaces none, also if it is the last thread.
-    is_replacement_ = !std::exchange(has_created_consumer, true) || unreported_count > 0;
-    take_consumer_lock();  // The signal causes a poll, which must not see a stopped process.
+    // A frame may be waiting for a worker.
     receiver_notifier_.send_signal();
   }
 
@@ -37,16 +29,13 @@ class SlotHolder {
   SlotHolder& operator=(const SlotHolder&) = delete;
   // A forked child would keep the lock.
   ~SlotHolder() {
-    if (is_counted_ && owner_.is_current() && --consumer_count == 0)
-      closing_epoch = abandonment_count.load();
-    if (!owner_.is_current() || !buffer_.is_open()) return;
-    buffer_.get_file().unlock(kClientLockOffset);
-    buffer_.get_file().unlock(get_consumer_lock_offset(owner_.get_random_id()));
+    if (owner_.is_current() && buffer_.is_open()) buffer_.get_file().unlock(kClientLockOffset);
   }
 
   // The caller of get_region relies on its address, so the mapping must then stay.
   ByteView open_region(bool is_address_kept) {
-    buffer_.open_buffer(open_timeout_);
+    // After a failure, a program may need the address to unpin the region.
+    if (!buffer_.has_failed()) buffer_.open_buffer(open_timeout_);
     is_region_address_kept_ |= is_address_kept;
     return buffer_.get_layout().region;
   }
@@ -54,7 +43,7 @@ class SlotHolder {
   // The pages of a replaced file may be freed already, and would take the new file's space.
   void prefault_region() {
     const ByteView region = open_region(false);
-    if (!buffer_.get_file().is_deleted()) MappedFile::prefault_range(region);
+    if (buffer_.is_open() && !buffer_.get_file().is_deleted()) MappedFile::prefault_range(region);
   }
 
   int get_event_descriptor() {
@@ -62,22 +51,24 @@ class SlotHolder {
     return worker_notifier_.get_descriptor();
   }
 
-  std::optional<AcquiredFrame> acquire_frame(Duration timeout) {
+  std::optional<ConsumerEvent> acquire_event(Duration timeout, bool includes_run_ends) {
     constexpr Duration kBufferCheckPeriod = 1s;
-    owner_.check_is_current("acquire_frame");
+    owner_.check_is_current(includes_run_ends ? "acquire_event" : "acquire_frame");
     const TimePoint deadline = get_deadline_after(timeout);
     while (true) {
       worker_notifier_.clear_signal();
       // While the new buffer is absent, the outdated watcher keeps waking an event loop.
       if (!buffer_.try_open(deadline)) break;
       if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
-      take_consumer_lock();
-      count_consumer();
-      report_survivals();
-      if (auto frame = try_acquire_oldest_frame()) return frame;
-      if (buffer_.close_if_resized(held_slot_mask_ == 0 && !is_region_address_kept_)) {
+      if (const auto run_id =
+              includes_run_ends ? runs_.take_ended_run(load_run_table_checksum()) : std::nullopt) {
+        worker_notifier_.send_signal();  // This worker has cleared it for the others too.
+        return RunEnd{*run_id};
+      }
+      if (auto frame = try_acquire_oldest_frame()) return std::move(*frame);
+      if (buffer_.close_if_resized(get_buffer_use())) {
         is_watcher_outdated_ = true;
-        has_consumer_lock_ = false;
+        offer_sequence_ = 0;
         continue;
       }
       if (worker_notifier_.is_deleted() || receiver_notifier_.is_deleted()) {
@@ -97,81 +88,60 @@ class SlotHolder {
     if (frame.holder_.get() != this) {
       throw std::invalid_argument("release_frame: this consumer does not hold the frame");
     }
-    write_other_frame_count(frame.holder_.get_deleter().slot_index);
-    write_field(frame.holder_.get_deleter().slot_index, SlotField::kIsReleased, 1);
-    deliveries_[frame.holder_.get_deleter().slot_index] = {};
+    const SlotIndex index = frame.holder_.get_deleter().slot_index;
+    write_processing_time(index);
+    write_field(index, SlotField::kIsReleased, 1);
     frame.holder_.reset();
   }
 
   void unlock_slot(SlotIndex index) noexcept {
     if (!owner_.is_current()) return;
-    held_slot_mask_ &= ~(std::uint64_t{1} << index);
-    if (deliveries_[index].token.word != 0) record_abandonment(index);
+    mark_if_abandoned(buffer_.get_layout().slots[index]);
+    held_frames_.erase(index);
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
 
+  std::string_view get_sender_name(SlotIndex index, std::uint32_t sender_id) const {
+    const RunFollower::SenderNames& names = held_frames_.at(index).sender_names;
+    return names && sender_id < names->size() ? std::string_view((*names)[sender_id]) : "";
+  }
+
  private:
-  struct Delivery {
-    DeliveryToken token;
-    std::uint32_t acquisition_epoch = 0;
-    std::uint32_t consumer_epoch = 0;
+  struct HeldFrame {
+    std::uint64_t table_checksum = 0;
+    RunFollower::SenderNames sender_names;
+    TimePoint acquisition_time;
   };
 
-  void take_consumer_lock() {
-    const std::int64_t offset = get_consumer_lock_offset(owner_.get_random_id());
-    has_consumer_lock_ =
-        has_consumer_lock_ || buffer_.get_file().try_lock(offset, /*is_shared=*/true);
-  }
-
-  // A consumer that never asks for a frame is no worker, nor is one of a forked child's parent.
-  void count_consumer() {
-    [[maybe_unused]] static const int error_number =
-        pthread_atfork(nullptr, nullptr, [] { consumer_count = 0; });
-    if (std::exchange(is_counted_, true)) return;
-    if (consumer_count++ == 0 && is_replacement_)
-      generation_epoch = std::max(generation_epoch.load(), consumer_epoch_);
-  }
-
-  void write_other_frame_count(SlotIndex index) const {
-    const SlotMask mask = (held_slot_mask_ | abandoned_slot_mask_) & ~get_slot_bit(index);
-    const std::uint8_t count = std::popcount(mask);
-    if (count > 0) write_integer(buffer_.get_layout().slots[index].other_frame_count, count);
-  }
-
-  void record_abandonment(SlotIndex index) noexcept {
-    abandoned_slot_mask_ |= get_slot_bit(index);
-    latest_abandonment = deliveries_[index];
-    ++unreported_abandonment_count;
+  void mark_if_abandoned(const SlotHeader& slot) const noexcept {
+    if (slot.is_released() || slot.load_delivery_count() < slot.offered_delivery_count.load())
+      return;
     try {
-      write_other_frame_count(index);
-      write_integer(buffer_.get_layout().slots[index].abandonment_epoch, ++abandonment_count);
-    } catch (const std::system_error&) {
-      return;  // The receiver then assumes that the process's later frames overlap with this one.
+      write_integer(slot.is_abandoned, std::uint32_t{1});
+    } catch (const std::exception&) {
+      // The receiver then counts the loss as an exit.
     }
   }
 
-  // A worker that asks for a frame has handled its error: no exit made it abandon that delivery.
-  void report_survival(const Delivery& delivery, std::uint64_t batch_flag) const {
-    const DeliveryToken token = delivery.token;
-    const auto slots = buffer_.get_layout().slots;
-    const SlotIndex index = token.get_slot_index();
-    if (index >= slots.size() || !token.is_of_frame(slots[index].table_checksum.load())) return;
-    const bool is_only_abandonment = abandonment_count == delivery.acquisition_epoch + 1;
-    write_integer(
-        slots[index].survived_delivery,
-        token.word | batch_flag | (is_only_abandonment ? DeliveryToken::kOwnErrorFlag : 0));
-    receiver_notifier_.send_signal();
+  void write_processing_time(SlotIndex index) const {
+    const SlotHeader& slot = buffer_.get_layout().slots[index];
+    const TimePoint now = clock_.get_machine_time();
+    const std::int64_t duration_us = (now - held_frames_.at(index).acquisition_time) / 1us;
+    if (!std::in_range<std::uint32_t>(duration_us)) return;
+    write_integer(slot.release_time, std::int64_t{now.time_since_epoch() / 1ns});
+    write_integer(slot.processing_time_us, static_cast<std::uint32_t>(duration_us));
   }
 
-  void report_survivals() {
-    const std::uint64_t batch_flag =
-        std::popcount(abandoned_slot_mask_) > 1 ? DeliveryToken::kBatchFlag : 0;
-    for (; abandoned_slot_mask_ != 0; abandoned_slot_mask_ &= abandoned_slot_mask_ - 1) {
-      report_survival(deliveries_[std::countr_zero(abandoned_slot_mask_)], batch_flag);
-      if (unreported_abandonment_count > 0) --unreported_abandonment_count;
-    }
+  std::uint64_t load_run_table_checksum() const {
+    return buffer_.get_layout().run_table_checksum->load();
+  }
+
+  FrameBufferMapping::Use get_buffer_use() const {
+    using Use = FrameBufferMapping::Use;
+    if (!held_frames_.empty()) return Use::kContent;
+    return is_region_address_kept_ ? Use::kAddress : Use::kNone;
   }
 
   // An event loop does not return to acquire_frame by itself, as a blocked call does.
@@ -180,17 +150,43 @@ class SlotHolder {
     for (const Notifier* notifier : {&worker_notifier_, &receiver_notifier_}) {
       files.push_back({notifier->get_path(), notifier->get_descriptor()});
     }
+    // The workers share one pipe, so another may clear the signal of a run's end.
+    std::function<bool()> has_new_run_table;
     if (buffer_.is_open()) {
       files.push_back({buffer_.get_file().get_path(), buffer_.get_file().get_descriptor()});
+      has_new_run_table = [this, checksum = buffer_.get_layout().run_table_checksum] {
+        return runs_.is_outdated(checksum->load());
+      };
     }
-    watcher_.emplace(files, worker_notifier_);
+    watcher_.emplace(files, worker_notifier_, std::move(has_new_run_table));
   }
 
   std::optional<AcquiredFrame> try_acquire_oldest_frame() {
+    const FrameLayout& layout = buffer_.get_layout();
+    if (!layout.offers) return try_acquire_by_scan();
+    const OfferQueue& queue = *layout.offers;
+    const std::uint64_t tail = queue.bounds->tail.load();
+    offer_sequence_ = std::max({offer_sequence_, queue.bounds->head.load(),
+                                tail - std::min<std::uint64_t>(tail, queue.entries.size())});
+    for (std::uint64_t sequence = offer_sequence_; sequence < tail; ++sequence) {
+      const SlotIndex index = queue.get_entry(sequence).load();
+      if (index >= layout.slots.size() || layout.slots[index].offer_sequence.load() != sequence ||
+          !layout.slots[index].has_open_offer()) {
+        if (sequence == offer_sequence_) ++offer_sequence_;
+      } else if (auto frame = try_acquire_slot(index)) {
+        // This worker cleared the signal for the other offers too.
+        if (sequence + 1 < tail) worker_notifier_.send_signal();
+        return frame;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // A file of version 2 has few slots, and no offer queue.
+  std::optional<AcquiredFrame> try_acquire_by_scan() {
     std::vector<std::pair<std::uint64_t, SlotIndex>> offers;
     for (SlotIndex index = 0; index < buffer_.get_layout().slots.size(); ++index) {
-      if ((held_slot_mask_ >> index & 1) == 0 &&
-          buffer_.get_layout().slots[index].has_open_offer()) {
+      if (buffer_.get_layout().slots[index].has_open_offer()) {
         offers.emplace_back(buffer_.get_layout().slots[index].offer_sequence.load(), index);
       }
     }
@@ -208,35 +204,29 @@ class SlotHolder {
   // A copy of the file, or one whose receiver has exited, has offers but no lock at their token.
   bool has_live_offer(const SlotHeader& slot) const {
     const std::int64_t token = slot.offer_token.load();
+    const Duration deadline(buffer_.get_layout().offer_deadline->load());
     return token >= kMinProcessToken && token <= kMaxProcessToken &&
+           (deadline == 0s || clock_.get_machine_time() < TimePoint(deadline)) &&
            buffer_.get_file().is_locked_elsewhere(token) && slot.has_open_offer();
   }
 
   std::optional<AcquiredFrame> try_acquire_slot(SlotIndex index) {
     const SlotHeader& slot = buffer_.get_layout().slots[index];
-    if (!has_live_offer(slot) || !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
+    if (held_frames_.contains(index) || !has_live_offer(slot) ||
+        !buffer_.get_file().try_lock(get_slot_lock_offset(index)))
       return std::nullopt;
     AcquiredFrame frame;
-    deliveries_[index] = {};
     frame.holder_ = {this, {index}};
-    held_slot_mask_ |= std::uint64_t{1} << index;
+    HeldFrame& held = held_frames_[index];
     // From here on, the receiver cannot withdraw the offer without seeing the lock.
     if (!has_live_offer(slot)) return std::nullopt;
     const FrameHeader header = slot.load_frame_header();
-    table_checksums_[index] = header.checksum;
+    held.sender_names = runs_.add_run(header.run_id, load_run_table_checksum());
+    held.table_checksum = header.checksum;
+    held.acquisition_time = clock_.get_machine_time();
     buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
-    write_integer(slot.worker_process_id, owner_.get_random_id());
     write_integer(slot.worker_identity, process_identity_);
-    const std::uint32_t epoch = abandonment_count;
-    if (epoch != 0) write_integer(slot.acquisition_epoch, epoch);
-    if (const std::uint16_t count = std::min<std::uint32_t>(epoch - generation_epoch, UINT16_MAX)) {
-      write_integer(slot.generation_abandonment_count, count);
-    }
-    if (consumer_epoch_ != 0) write_integer(slot.consumer_epoch, consumer_epoch_);
-    const std::uint8_t delivery_count = slot.offered_delivery_count.load();
-    write_field(index, SlotField::kDeliveryCount, delivery_count);
-    deliveries_[index] = {DeliveryToken::create(header.checksum, index, delivery_count), epoch,
-                          consumer_epoch_};
+    write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
 
     auto pieces = buffer_.get_layout().read_pieces(index, header);
     if (!pieces) {
@@ -260,44 +250,33 @@ class SlotHolder {
   // The field is valid only for the frame that this worker has acquired in the slot.
   void write_field(SlotIndex index, SlotField field, std::uint8_t value) const {
     write_integer(buffer_.get_layout().slots[index].fields[to_integer(field)],
-                  SlotHeader::encode_field(table_checksums_[index], field, value));
+                  SlotHeader::encode_field(held_frames_.at(index).table_checksum, field, value));
   }
 
-  // Of all consumers of this process.
-  static inline std::atomic<std::uint32_t> abandonment_count = 0;
-  static inline std::atomic<std::uint32_t> consumer_count = 0;
-  // The abandonment_count when the process last replaced all its consumers.
-  static inline std::atomic<std::uint32_t> generation_epoch = 0;
-  static inline std::atomic<std::uint32_t> closing_epoch = 0;  // When consumer_count last became 0.
-  // For a thread that replaces its consumer. A cancelled thread creates none, and one that runs
-  // several tasks may have cancelled all but the first that abandoned a frame.
-  static thread_local Delivery latest_abandonment;
-  static inline thread_local std::uint32_t unreported_abandonment_count = 0;
-  static inline thread_local bool has_created_consumer = false;
-
-  const std::uint32_t consumer_epoch_ = abandonment_count;
   const std::uint64_t process_identity_ = read_process_identity();
   OwnerProcess owner_;
   FrameBufferMapping buffer_;
   Notifier worker_notifier_;
   Notifier receiver_notifier_;
+  const MachineClock clock_;
+  RunFollower runs_;
   std::optional<DeletionWatcher> watcher_;
   bool is_watcher_outdated_ = false;  // It is from before a resize.
-  bool has_consumer_lock_ = false;
-  bool is_replacement_ = false;
-  bool is_counted_ = false;  // In consumer_count.
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
-  std::uint64_t held_slot_mask_ = 0;
-  SlotMask abandoned_slot_mask_ = 0;                  // Since the last call of acquire_frame.
-  std::array<Delivery, kMaxSlotCount> deliveries_{};  // Of held and abandoned frames.
-  std::array<std::uint64_t, kMaxSlotCount> table_checksums_{};  // Of the held frames.
+  std::map<SlotIndex, HeldFrame> held_frames_;
+  std::uint64_t offer_sequence_ = 0;  // No earlier offer is open.
 };
-
-thread_local SlotHolder::Delivery SlotHolder::latest_abandonment;
 
 void AcquiredFrame::Deleter::operator()(SlotHolder* holder) const {
   holder->unlock_slot(slot_index);
+}
+
+std::string_view AcquiredFrame::get_sender_name(std::uint32_t sender_id) const {
+  if (!holder_ || get_view().find_piece(sender_id) == nullptr) {
+    throw std::invalid_argument(fmt::format("the frame has no piece with sender_id={}", sender_id));
+  }
+  return holder_->get_sender_name(holder_.get_deleter().slot_index, sender_id);
 }
 
 FrameConsumer::FrameConsumer(const std::filesystem::path& data_directory, Duration timeout)
@@ -309,7 +288,12 @@ FrameConsumer::~FrameConsumer() = default;
 ByteView FrameConsumer::get_region() const { return holder_->open_region(true); }
 void FrameConsumer::prefault_region() { holder_->prefault_region(); }
 std::optional<AcquiredFrame> FrameConsumer::acquire_frame(Duration timeout) {
-  return holder_->acquire_frame(timeout);
+  auto event = holder_->acquire_event(timeout, /*includes_run_ends=*/false);
+  if (!event) return std::nullopt;
+  return std::get<AcquiredFrame>(std::move(*event));
+}
+std::optional<ConsumerEvent> FrameConsumer::acquire_event(Duration timeout) {
+  return holder_->acquire_event(timeout, /*includes_run_ends=*/true);
 }
 void FrameConsumer::release_frame(AcquiredFrame frame) { holder_->release_frame(std::move(frame)); }
 int FrameConsumer::get_event_descriptor() const { return holder_->get_event_descriptor(); }

@@ -27,7 +27,10 @@ class FrameMonitor::Implementation {
           return FrameView{candidate.header.run_id, candidate.header.frame_id, pieces_};
         }
       }
-      if (buffer_.close_if_resized(true)) continue;
+      if (buffer_.close_if_resized(FrameBufferMapping::Use::kNone)) {
+        visited_tail_ = 0;
+        continue;
+      }
       const Duration remaining = deadline - std::chrono::steady_clock::now();
       if (remaining <= 0s) break;
       std::this_thread::sleep_for(std::min(remaining, kPollPeriod));
@@ -46,8 +49,11 @@ class FrameMonitor::Implementation {
   };
 
   // A frame that was ever offered is saved; one that is only sealed may still be dropped.
-  std::vector<Candidate> find_candidates() const {
+  std::vector<Candidate> find_candidates() {
     std::vector<Candidate> candidates;
+    const std::optional<OfferQueue>& offers = buffer_.get_layout().offers;
+    const std::uint64_t tail = offers ? offers->bounds->tail.load() : 0;
+    if (offers && tail == visited_tail_) return candidates;
     for (SlotIndex index = 0; index < buffer_.get_layout().slots.size(); ++index) {
       const SlotHeader& slot = buffer_.get_layout().slots[index];
       const Candidate candidate{slot.offer_sequence.load(), index, slot.load_frame_header()};
@@ -56,6 +62,7 @@ class FrameMonitor::Implementation {
         candidates.push_back(candidate);
       }
     }
+    if (candidates.empty()) visited_tail_ = tail;
     std::ranges::sort(candidates, {}, &Candidate::offer_sequence);
     return candidates;
   }
@@ -88,7 +95,7 @@ class FrameMonitor::Implementation {
     blocks_.resize(std::max(blocks_.size(), frame_bytes / sizeof(Block)));
     auto* destination = reinterpret_cast<std::uint8_t*>(blocks_.data());
     for (PieceView& piece : pieces_) {
-      std::ranges::copy(piece.payload, destination);
+      std::copy(piece.payload.begin(), piece.payload.end(), destination);
       piece.payload = {destination, piece.payload.size()};
       destination += get_aligned_size(piece.payload.size());
     }
@@ -99,6 +106,7 @@ class FrameMonitor::Implementation {
   FrameBufferMapping buffer_;
   // Of the frames' piece tables. A frame can change its slot, and stays here while it has any.
   std::unordered_set<std::uint64_t> visited_checksums_;
+  std::uint64_t visited_tail_ = 0;  // Of the offer queue: every earlier offer is visited.
   std::vector<PieceView> pieces_;
   std::vector<Block> blocks_;
 };

@@ -1,16 +1,8 @@
 #include "client/loan_allocator.h"
 
-#include "protocol/ids.h"
+#include "shm/piece_layout.h"
 
 namespace tfb {
-
-namespace {
-
-std::uint64_t get_occupied_bytes(std::uint64_t size_bytes) {
-  return std::max(get_aligned_size(size_bytes), kPieceAlignmentBytes);
-}
-
-}  // namespace
 
 LoanAllocator::LoanAllocator(std::uint64_t region_bytes) : region_bytes_(region_bytes) {
   add_free_range(0, region_bytes - region_bytes % kPieceAlignmentBytes);
@@ -18,14 +10,14 @@ LoanAllocator::LoanAllocator(std::uint64_t region_bytes) : region_bytes_(region_
 
 std::optional<std::uint64_t> LoanAllocator::allocate_range(std::uint64_t size_bytes) {
   if (size_bytes > region_bytes_) return std::nullopt;
-  const auto best_fit = free_ranges_by_size_.lower_bound({get_occupied_bytes(size_bytes), 0});
+  const auto best_fit = free_ranges_by_size_.lower_bound({get_loan_bytes(size_bytes), 0});
   if (best_fit == free_ranges_by_size_.end()) return std::nullopt;
   const std::uint64_t offset_bytes = best_fit->second;
   return reserve_range(offset_bytes, size_bytes) ? std::optional(offset_bytes) : std::nullopt;
 }
 
 bool LoanAllocator::reserve_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) {
-  const std::uint64_t end_bytes = offset_bytes + get_occupied_bytes(size_bytes);
+  const std::uint64_t end_bytes = offset_bytes + get_loan_bytes(size_bytes);
   auto range = free_ranges_.upper_bound(offset_bytes);
   if (offset_bytes % kPieceAlignmentBytes != 0 || range == free_ranges_.begin()) return false;
   const auto [free_offset, free_bytes] = *--range;
@@ -39,7 +31,7 @@ bool LoanAllocator::reserve_range(std::uint64_t offset_bytes, std::uint64_t size
 
 void LoanAllocator::shrink_range(std::uint64_t offset_bytes, std::uint64_t size_bytes) {
   std::uint64_t& allocated_bytes = allocated_ranges_.at(offset_bytes);
-  const std::uint64_t kept_bytes = get_occupied_bytes(size_bytes);
+  const std::uint64_t kept_bytes = get_loan_bytes(size_bytes);
   add_free_range(offset_bytes + kept_bytes, allocated_bytes - kept_bytes);
   allocated_bytes = kept_bytes;
 }

@@ -14,12 +14,9 @@ class OwnerProcess {
   bool is_current() const;
   // Throws std::logic_error that names `operation` in a forked child.
   void check_is_current(std::string_view operation) const;
-  // Unlike a process id, it also differs between PID namespaces.
-  std::uint32_t get_random_id() const { return random_id_; }
 
  private:
   std::uint64_t fork_count_;
-  std::uint32_t random_id_;
 };
 
 }  // namespace tfb

@@ -36,6 +36,12 @@ MappedFile open_as_only_producer(const std::filesystem::path& data_directory, Du
   return file;
 }
 
+void check_frame_id(const char* name, FrameId frame_id) {
+  if (frame_id <= kMaxFrameId) return;
+  throw std::invalid_argument(
+      fmt::format("{}={} is out of range: expected 0 to {}", name, frame_id, kMaxFrameId));
+}
+
 void check_segments(const PieceLayout& layout, std::span<const Segment> segments) {
   if (segments.size() > PieceProducer::kMaxSegmentCount) {
     throw std::invalid_argument(fmt::format("segment_count={} is out of range: expected 0 to {}",
@@ -100,18 +106,26 @@ class PieceProducer::Implementation {
   }
 
   PublishResult publish_descriptor(PieceId id, DescriptorKind kind,
-                                   std::span<const Segment> segments) {
-    if (id.frame_id > kMaxFrameId) {
-      throw std::invalid_argument(
-          fmt::format("frame_id={} is out of range: expected 0 to {}", id.frame_id, kMaxFrameId));
-    }
+                                   std::span<const Segment> segments,
+                                   std::optional<std::uint64_t> checksum = std::nullopt) {
+    check_frame_id("frame_id", id.frame_id);
     owner.check_is_current("publish");
     const UpdateGuard guard(*layout.producer);
     check_files_if_asked();
-    return table.publish_descriptor(id, kind, segments);
+    SharedLastFrame& last = layout.producer->last_frame;
+    if (id.run_id == last.run_id.load() && id.frame_id > last.frame_id.load()) last.run_id.store(0);
+    return table.publish_descriptor(id, kind, segments, checksum);
   }
 
   void check_files() const {
+    // A sender that has the file open writes it again, and announces that before it closes it.
+    if (file.is_deleted() && !file.is_locked_elsewhere(kSenderLockOffset) &&
+        !layout.sender->is_being_replaced()) {
+      throw std::runtime_error(fmt::format(
+          "{} was deleted or replaced while no sender was running: open it again. Its {} "
+          "unreleased pieces are lost, unless the file was moved",
+          file.get_path().string(), find_unreleased_pieces(layout).size()));
+    }
     check_buffer_is_current(file);
     if (layout.sender->is_being_replaced()) {
       throw std::runtime_error(
@@ -143,6 +157,10 @@ class PieceProducer::Implementation {
   std::uint64_t noticed_run_version = 0;
   std::uint64_t checked_file_generation = 0;
 };
+
+std::uint64_t compute_piece_checksum(std::span<const std::uint8_t> payload) {
+  return compute_checksum(payload);
+}
 
 void PieceLoan::Deleter::operator()(LoanAllocator* allocator) const {
   allocator->free_range(offset_bytes);
@@ -176,12 +194,18 @@ std::vector<HeldPiece> PieceProducer::get_held_pieces() const {
 }
 
 PublishResult PieceProducer::publish_piece(PieceId id, std::span<const Segment> segments) {
+  return publish_piece(id, segments, std::nullopt);
+}
+
+PublishResult PieceProducer::publish_piece(PieceId id, std::span<const Segment> segments,
+                                           std::optional<std::uint64_t> checksum) {
   Implementation& state = *implementation_;
   check_segments(state.layout, segments);
   if (!segments.empty() && state.allocator.has_allocations()) {
     throw std::logic_error("publish_piece: loans are held, and the segments could overlap them");
   }
-  const PublishResult result = state.publish_descriptor(id, DescriptorKind::kSegments, segments);
+  const PublishResult result =
+      state.publish_descriptor(id, DescriptorKind::kSegments, segments, checksum);
   if (result == PublishResult::kQueued && !segments.empty()) ++state.segmented_piece_count;
   return result;
 }
@@ -201,11 +225,17 @@ std::optional<PieceLoan> PieceProducer::loan_buffer(std::size_t size_bytes) {
 }
 
 PublishResult PieceProducer::publish_loan(PieceId id, PieceLoan loan) {
+  return publish_loan(id, std::move(loan), std::nullopt);
+}
+
+PublishResult PieceProducer::publish_loan(PieceId id, PieceLoan loan,
+                                          std::optional<std::uint64_t> checksum) {
   if (loan.allocator_.get() != &implementation_->allocator) {
     throw std::invalid_argument("publish_loan: the loan is not from this producer");
   }
   const Segment segment{loan.allocator_.get_deleter().offset_bytes, loan.payload_.size()};
-  const auto result = implementation_->publish_descriptor(id, DescriptorKind::kLoan, {&segment, 1});
+  const auto result =
+      implementation_->publish_descriptor(id, DescriptorKind::kLoan, {&segment, 1}, checksum);
   if (result == PublishResult::kQueued) std::ignore = loan.allocator_.release();
   return result;
 }
@@ -216,6 +246,18 @@ PublishResult PieceProducer::skip_frame(PieceId id) {
 
 PublishResult PieceProducer::report_overflow(PieceId id) {
   return implementation_->publish_descriptor(id, DescriptorKind::kOverflow, {});
+}
+
+void PieceProducer::finish_run(std::uint64_t run_id, std::uint64_t last_frame_id) {
+  Implementation& state = *implementation_;
+  if (run_id == 0) throw std::invalid_argument("run_id=0 is out of range: expected at least 1");
+  check_frame_id("last_frame_id", last_frame_id);
+  state.owner.check_is_current("finish_run");
+  state.check_files_if_asked();
+  SharedLastFrame& last = state.layout.producer->last_frame;
+  last.run_id.store(run_id);
+  last.frame_id.store(last_frame_id);
+  last.checksum.store(compute_field_checksum(run_id, last_frame_id));
 }
 
 std::optional<PieceEvent> PieceProducer::poll_event() {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/group_parser.h"
 #include "config/placement.h"
 #include "net/address.h"
 
@@ -38,11 +39,50 @@ std::optional<Key> load_key(const std::filesystem::path& path) {
   }
 }
 
+NodeConfig make_node(const ClusterConfig& config, const NodeGroup& group, std::size_t offset,
+                     std::uint32_t index) {
+  const Placement control = get_control_placement(group, offset);
+  const Placement data = get_data_placement(group, offset);
+  return {.role = group.role,
+          .index = index,
+          .name = group.names[offset],
+          .host = std::string(get_host(group, offset)),
+          .control_source_address = get_source_address(control),
+          .data_source_address = get_source_address(data),
+          .endpoint = get_endpoint(data, group.port),
+          .listen_endpoint = get_listen_endpoint(config, data, group.port),
+          .metrics_endpoint = get_endpoint(control, group.metrics_port),
+          .metrics_listen_endpoint = get_listen_endpoint(config, control, group.metrics_port),
+          .data_directory = replace_name_placeholder(group.data_directory, group.names[offset]),
+          .settings = group.settings};
+}
+
+bool is_job_name(const NodeGroup& group, const std::string& name) {
+  return group.settings.is_job && is_valid_node_name(name) &&
+         matches_selector({{group.job_names}}, name, {});
+}
+
 }  // namespace
 
 std::uint32_t count_nodes(const ClusterConfig& config, NodeRole role) {
   std::uint32_t count = 0;
   for (const NodeGroup& group : config.groups) count += group.role == role ? group.names.size() : 0;
+  return count;
+}
+
+std::uint32_t count_expected_nodes(const ClusterConfig& config, NodeRole role) {
+  std::uint32_t count = 0;
+  for (const NodeGroup& group : config.groups)
+    count += group.role == role ? group.count_expected_nodes() : 0;
+  return count;
+}
+
+std::uint64_t count_farm_slots(const ClusterConfig& config) {
+  std::uint64_t count = 0;
+  for (const NodeGroup& group : config.groups) {
+    if (group.role == NodeRole::kReceiver)
+      count += group.count_expected_nodes() * group.settings.slot_count;
+  }
   return count;
 }
 
@@ -54,20 +94,7 @@ NodeConfig get_node(const ClusterConfig& config, NodeRole role, std::uint32_t in
       offset -= group.names.size();
       continue;
     }
-    const Placement control = get_control_placement(group, offset);
-    const Placement data = get_data_placement(group, offset);
-    return {.role = role,
-            .index = index,
-            .name = group.names[offset],
-            .host = std::string(get_host(group, offset)),
-            .control_source_address = get_source_address(control),
-            .data_source_address = get_source_address(data),
-            .endpoint = get_endpoint(data, group.port),
-            .listen_endpoint = get_listen_endpoint(config, data, group.port),
-            .metrics_endpoint = get_endpoint(control, group.metrics_port),
-            .metrics_listen_endpoint = get_listen_endpoint(config, control, group.metrics_port),
-            .data_directory = replace_name_placeholder(group.data_directory, group.names[offset]),
-            .settings = group.settings};
+    return make_node(config, group, offset, index);
   }
   throw ConfigError(
       fmt::format("the cluster file has no {} with index {}", get_role_name(role), index));
@@ -89,13 +116,33 @@ NodeConfig find_node(const ClusterConfig& config, NodeRole role, const std::stri
     index += found - group.names.begin();
     if (found != group.names.end()) return get_node(config, role, index);
   }
-  throw ConfigError(fmt::format("the cluster file has no {0} named {1:?}; its first {0} is {2:?}",
-                                get_role_name(role), name, get_node(config, role, 0).name));
+  std::string hint = index > 0 ? fmt::format("; its first {} is {:?}", get_role_name(role),
+                                             get_node(config, role, 0).name)
+                               : "";
+  for (const NodeGroup& group : config.groups) {
+    if (group.role != role || !group.settings.is_job) continue;
+    hint +=
+        fmt::format("; a job needs a valid name that matches job_names = {:?}", group.job_names);
+    if (!is_job_name(group, name)) continue;
+    NodeGroup job = group;
+    job.names = {name};
+    return make_node(config, job, 0, index);
+  }
+  throw ConfigError(
+      fmt::format("the cluster file has no {} named {:?}{}", get_role_name(role), name, hint));
 }
 
 ReceiverProfile make_receiver_profile(const NodeConfig& node) {
-  return {node.name, node.settings.labels, node.settings.slot_count, node.settings.slot_bytes,
-          node.settings.capacity_hz};
+  return {
+      node.name,
+      node.settings.labels,
+      node.settings.slot_count,
+      node.settings.get_max_frame_bytes(),
+      node.settings.capacity_hz,
+      std::max(node.settings.worker_count, 1U),
+      node.settings.is_job,
+      std::chrono::ceil<std::chrono::milliseconds>(convert_seconds(node.settings.retire_after_s)),
+      node.settings.buffer_bytes};
 }
 
 std::string_view get_role_name(NodeRole role) {

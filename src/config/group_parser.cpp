@@ -9,6 +9,7 @@
 #include "config/placement.h"
 #include "net/address.h"
 #include "protocol/buffer_limits.h"
+#include "protocol/uplink.h"
 
 namespace tfb {
 namespace {
@@ -76,6 +77,30 @@ Labels parse_labels(TableReader& group) {
   return labels;
 }
 
+void parse_uplink(TableReader& table, Labels& labels) {
+  if (std::ranges::count(table.list_keys(), kUplinkLabel) == 0) return;
+  const std::string name = table.get_string(kUplinkLabel);
+  if (!is_valid_name(name, kMaxNameBytes, "._-")) {
+    table.reject_value(kUplinkLabel, fmt::format("expected 1 to {} letters, digits or characters "
+                                                 "of \"._-\"",
+                                                 kMaxNameBytes));
+  }
+  if (labels.try_emplace(kUplinkLabel, name).first->second != name)
+    table.reject_value(kUplinkLabel, "expected the same name as in labels.uplink");
+}
+
+void parse_frame_buffer(TableReader& table, NodeSettings& settings) {
+  settings.slot_count = table.get_integer("slot_count", {1, kMaxSlotCount}, 6);
+  settings.slot_bytes = table.get_integer("slot_bytes", {kPieceAlignmentBytes, kMaxBytes}, 0);
+  // No extent can use the bytes after the last multiple of the alignment.
+  settings.buffer_bytes = table.get_integer("buffer_bytes", {4096, kMaxBytes}, 0) /
+                          kPieceAlignmentBytes * kPieceAlignmentBytes;
+  if ((settings.slot_bytes == 0) == (settings.buffer_bytes == 0)) {
+    table.reject_value(settings.slot_bytes == 0 ? "slot_bytes" : "buffer_bytes",
+                       "expected either slot_bytes or buffer_bytes");
+  }
+}
+
 NodeSettings parse_settings(TableReader& table, NodeRole role) {
   NodeSettings settings{.labels = parse_labels(table)};
   settings.link_mbit_s = table.get_number("link_mbit_s", {0.001, 1e7}, 0);
@@ -86,14 +111,29 @@ NodeSettings parse_settings(TableReader& table, NodeRole role) {
     settings.max_piece_count =
         table.get_integer("max_piece_count", {16, kMaxDescriptorCount}, 32768);
     settings.piece_bytes = table.get_integer("piece_bytes", {0, buffer_bytes}, 0);
+    settings.ring_duration_s = table.get_number("ring_duration_s", {0.001, 1e7}, 0);
     // Off by default, because frames then lack a piece. It limits the cost of a dead readout node
     // to this time: set it where such frames are still of use. See journal/run-continuation.md.
     settings.auto_exclude_after_s = table.get_number("auto_exclude_after_s", {1, 86400}, 0);
+    // Off by default, because the frames that it saves lack a piece. It limits the cost of a sender
+    // that omits only some pieces: set it for minor detectors. See journal/sender-sets.md.
+    settings.auto_exclude_loss_fraction =
+        table.get_number("auto_exclude_loss_fraction", {0.001, 1}, 0);
+    // Off by default, because each return of a sender that fails again costs frames. It restores
+    // its data without an operator: set it where faults are transient. See the same entry.
+    settings.auto_include_after_s = table.get_number("auto_include_after_s", {1, 86400}, 0);
+    if (settings.auto_exclude_after_s == 0 &&
+        (settings.auto_exclude_loss_fraction > 0 || settings.auto_include_after_s > 0)) {
+      table.reject_value(
+          settings.auto_include_after_s > 0 ? "auto_include_after_s" : "auto_exclude_loss_fraction",
+          "has no effect alone; expected auto_exclude_after_s too");
+    }
   } else if (role == NodeRole::kReceiver) {
+    parse_uplink(table, settings.labels);
     settings.link_queue_kib = table.get_integer("link_queue_kib", {1, 1 << 24}, 0);
-    settings.slot_count = table.get_integer("slot_count", {1, kMaxSlotCount}, 6);
-    settings.slot_bytes = table.get_integer("slot_bytes", {kPieceAlignmentBytes, kMaxBytes});
+    parse_frame_buffer(table, settings);
     settings.capacity_hz = table.get_number("capacity_hz", {0.001, 1e6});
+    settings.worker_count = table.get_integer("worker_count", {1, settings.slot_count}, 0);
   }
   return settings;
 }
@@ -105,11 +145,41 @@ std::set<std::string_view> list_known_keys(NodeRole role) {
     keys.insert({"data_addresses", "labels", "link_mbit_s", "io_thread_count"});
   }
   if (role == NodeRole::kSender)
-    keys.insert({"buffer_bytes", "max_piece_count", "piece_bytes", "auto_exclude_after_s"});
+    keys.insert({"buffer_bytes", "max_piece_count", "piece_bytes", "ring_duration_s",
+                 "auto_exclude_after_s", "auto_exclude_loss_fraction", "auto_include_after_s"});
   if (role == NodeRole::kReceiver) {
-    keys.insert({"slot_count", "slot_bytes", "capacity_hz", "link_queue_kib"});
+    keys.insert({"slot_count", "slot_bytes", "buffer_bytes", "capacity_hz", "worker_count",
+                 "link_queue_kib", "job_names", "job_count", "retire_after_s", "uplink"});
   }
   return keys;
+}
+
+void parse_job_keys(TableReader& table, NodeGroup& group) {
+  const std::vector<std::string> keys = table.list_keys();
+  const auto has_key = [&](const std::string& key) { return std::ranges::count(keys, key) > 0; };
+  if (!has_key("job_names")) {
+    for (const char* key : {"job_count", "retire_after_s"}) {
+      if (has_key(key)) table.reject_value(key, "expected only in a group with job_names");
+    }
+    return;
+  }
+  group.job_names = table.get_string("job_names");
+  if (has_key("names")) table.reject_value("names", "expected either names or job_names");
+  if (!is_valid_name(group.job_names, kMaxNameBytes, "._-*?") ||
+      group.job_names.find_first_of("*?") == std::string::npos) {
+    table.reject_value("job_names", "expected a name with the wildcard * or ?, such as \"job-*\"");
+  }
+  for (const auto& [key, entries] : {std::pair("hosts", &group.hosts),
+                                     {"addresses", &group.addresses},
+                                     {"data_addresses", &group.data_addresses}}) {
+    if (entries->size() > 1) table.reject_value(key, "expected at most one entry for all jobs");
+  }
+  group.job_count = table.get_integer("job_count", {1, kMaxReceiverCount});
+  group.settings.is_job = true;
+  // Off by default: a job that is only cut off may finish a frame that another one gets too, and it
+  // offers no frame during a long outage of the schedulers. Set it where the batch system preempts
+  // jobs, whose frames otherwise wait for tfb retire. See journal/batch-jobs.md.
+  group.settings.retire_after_s = table.get_number("retire_after_s", {5, 86400}, 0);
 }
 
 NodeGroup parse_group(TableReader& table, NodeRole role, const std::filesystem::path& base) {
@@ -119,7 +189,9 @@ NodeGroup parse_group(TableReader& table, NodeRole role, const std::filesystem::
                   .hosts = parse_hosts(table, "hosts"),
                   .addresses = parse_hosts(table, "addresses"),
                   .data_addresses = parse_hosts(table, "data_addresses")};
-  if (group.names.empty()) table.reject_value("names", "expected node names, such as \"n-[1-3]\"");
+  if (group.names.empty() && table.get_string("job_names", "").empty()) {
+    table.reject_value("names", "expected node names, such as \"n-[1-3]\"");
+  }
   constexpr std::uint16_t kDefaultPorts[] = {7400, 7500, 0};  // By role. 0: the kernel selects it.
   group.port = table.get_integer("port", {1, UINT16_MAX}, kDefaultPorts[to_integer(role)]);
   group.metrics_port = table.get_integer("metrics_port", {1, UINT16_MAX}, 0);
@@ -130,6 +202,11 @@ NodeGroup parse_group(TableReader& table, NodeRole role, const std::filesystem::
   }
   group.data_directory = ((base / directory).lexically_normal() / "").parent_path();
   group.settings = parse_settings(table, role);
+  parse_job_keys(table, group);
+  if (group.settings.is_job && directory.find("{name}") == std::string::npos) {
+    table.reject_value("data_directory",
+                       "expected the placeholder {name}, because each job needs its own");
+  }
   return group;
 }
 
@@ -188,6 +265,8 @@ void check_node_count(const TableReader& root, const std::string& key, NodeRole 
 
 }  // namespace
 
+bool is_valid_node_name(std::string_view name) { return is_valid_name(name, kMaxNameBytes, "._-"); }
+
 std::vector<NodeGroup> parse_node_groups(TableReader& root,
                                          const std::filesystem::path& base_directory) {
   std::vector<NodeGroup> groups;
@@ -198,7 +277,7 @@ std::vector<NodeGroup> parse_node_groups(TableReader& root,
     for (TableReader& table : root.get_tables(key)) {
       const NodeGroup& group = groups.emplace_back(parse_group(table, role, base_directory));
       registry.add_group(group, table);
-      count += group.names.size();
+      count += group.count_expected_nodes();
       if (count > kMaxReceiverCount) break;
     }
     check_node_count(root, key, role, count);

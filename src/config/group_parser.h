@@ -10,4 +10,6 @@ namespace tfb {
 std::vector<NodeGroup> parse_node_groups(TableReader& root,
                                          const std::filesystem::path& base_directory);
 
+bool is_valid_node_name(std::string_view name);
+
 }  // namespace tfb

@@ -1,3 +1,2 @@
-find_library(RAFT_LIBRARY libraft.a REQUIRED)
 find_package(Threads REQUIRED)
-tfb_add_library(consensus tfb_base tfb_protocol ${RAFT_LIBRARY} Threads::Threads)
+tfb_add_library(consensus tfb_base tfb_protocol ${raft_ARCHIVE} Threads::Threads)

@@ -167,6 +167,8 @@ class Consensus::Implementation : public RaftTransport {
     return peers_.is_id_reachable(destination);
   }
 
+  void record_term(std::uint64_t term) override { update_restart_record(term); }
+
  private:
   void begin_input(TimePoint now) {
     clock_.advance_to(now);
@@ -195,9 +197,9 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   // Call before any message or applied entry shows this replica's state to others.
-  void update_restart_record() {
-    RestartRecord record{is_idle_ || is_id_obsolete_ ? RaftId{} : id_, get_term(),
-                         log_.get_durable_entry()};
+  void update_restart_record(std::uint64_t min_term = 0) {
+    RestartRecord record{is_idle_ || is_id_obsolete_ ? RaftId{} : id_,
+                         std::max(get_term(), min_term), log_.get_durable_entry()};
     if (applier_.has_current_log()) {
       record.acknowledgement_bound = record.durable_entry;
     } else if (const auto bound = restart_record_.acknowledgement_bound) {
@@ -325,8 +327,9 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void start_membership(const Membership& membership) {
-    log_.append_entries(log_.get_last_entry().index + 1,
-                        {{get_term(), EntryType::kMembership, encode(membership)}});
+    log_.append_entries(
+        log_.get_last_entry().index + 1,
+        {{get_term(), EntryType::kMembership, encode<Encoding::kPositional>(membership)}});
     is_idle_ = false;
     recovery_trigger_.reset_timers();
     election_timer_.postpone_campaign({});

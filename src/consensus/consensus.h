@@ -30,6 +30,8 @@ class ReplicatedApplication {
   virtual ~ReplicatedApplication() = default;
   // Called once for each committed entry that was passed to submit_entry, in log order.
   virtual void apply_entry(ByteView entry) = 0;
+  // Follows restore_snapshot and each committed entry, of any type.
+  virtual void record_applied_entry(EntryId /*entry*/) {}
   virtual Bytes create_snapshot() = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
   // For how long this leader may be silent beyond the election timeout. If `is_copy_imminent`, the

@@ -35,7 +35,8 @@ void advance_membership(RaftInstance& raft, RaftId own_id, const PeerTable& peer
   }
   const auto membership =
       plan_membership_change(raft.get_membership(), replicas, peers.get_replica_count());
-  if (membership) raft.submit_entry(EntryType::kMembership, encode(*membership));
+  if (membership)
+    raft.submit_entry(EntryType::kMembership, encode<Encoding::kPositional>(*membership));
 }
 
 void send_commit_notices(const RaftInstance& raft, PeerTable& peers, const RaftLog& log,

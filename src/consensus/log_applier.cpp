@@ -28,6 +28,7 @@ void LogApplier::restore_snapshot() {
   const Snapshot& snapshot = log_.get_snapshot();
   application_.restore_snapshot(snapshot.data);
   applied_entry_ = snapshot.last_entry;
+  application_.record_applied_entry(applied_entry_);
   applied_membership_ = snapshot.membership;
   bytes_since_snapshot_ = 0;
   pending_snapshot_.reset();
@@ -38,6 +39,7 @@ void LogApplier::apply_next_entry(RaftInstance& raft) {
   applied_entry_ = {entry.term, applied_entry_.index + 1};
   bytes_since_snapshot_ += entry.data.size();
   if (entry.type == EntryType::kCommand) application_.apply_entry(entry.data);
+  application_.record_applied_entry(applied_entry_);
   if (entry.type == EntryType::kMembership) {
     applied_membership_ = decode_membership(entry);
     raft.record_membership_applied(applied_entry_.index, applied_membership_);

@@ -29,7 +29,7 @@ void append_record(const T& value, Bytes& output) {
   const std::size_t header_offset = output.size();
   const std::size_t payload_offset = header_offset + sizeof(RecordHeader);
   output.resize(payload_offset);
-  append_encoded(value, output);
+  append_encoded<Encoding::kPositional>(value, output);
   const ByteView payload = ByteView(output).subspan(payload_offset);
   const RecordHeader header{payload.size(), compute_checksum(payload)};
   std::memcpy(&output[header_offset], &header, sizeof header);

@@ -1,4 +1,4 @@
-// The bytes of consensus.log. docs/consensus.md describes the format.
+// The bytes of consensus.log. docs/internals/consensus.md describes the format.
 #pragma once
 
 #include <optional>

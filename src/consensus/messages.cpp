@@ -23,7 +23,7 @@ bool is_valid_append(const AppendRequest& request, std::uint64_t current_term,
     if (entry.term == 0 || entry.term < previous_term || entry.term > current_term) return false;
     previous_term = entry.term;
     if (entry.type != EntryType::kMembership) continue;
-    const auto membership = decode<Membership>(entry.data);
+    const auto membership = decode<Membership>(entry.data, kPositionalVersion);
     if (&entry != request.entries.data() || !membership ||
         !is_valid_membership(*membership, replica_count)) {
       return false;

@@ -92,6 +92,8 @@ struct MessageHeader {
 };
 
 struct ConsensusMessage {
+  static constexpr bool kIsPositional = true;
+
   MessageHeader header;
   MessageBody body;
 };

@@ -269,6 +269,7 @@ void RaftInstance::run_step(raft_event event, Payload payload) {
                                          raft_strerror(result)));
   }
   // Messages do not wait for the term to be durable, because the restart record has it.
+  if (raft_.current_term > log_.get_metadata().term) transport_.record_term(raft_.current_term);
   log_.raise_term(raft_.current_term);
   store_update(update, std::move(payload));
   commit_index_ = std::max<std::uint64_t>(commit_index_, raft_.commit_index);

@@ -1,4 +1,5 @@
-// The Raft library under one Raft id. docs/consensus.md lists the library defects handled here.
+// The Raft library under one Raft id. docs/internals/consensus.md lists the library defects handled
+// here.
 #pragma once
 
 #include "consensus/active_clock.h"

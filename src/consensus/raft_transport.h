@@ -13,6 +13,9 @@ class RaftTransport {
   virtual void send_body(RaftId destination, const MessageBody& body) = 0;
   // False if entries and snapshots for `destination` would only fill a queue.
   virtual bool is_id_reachable(RaftId destination) const = 0;
+  // Precedes the write of a higher `term`. A process does not resume an id whose restart record has
+  // a lower term than the disk.
+  virtual void record_term(std::uint64_t term) = 0;
 };
 
 // Fills in entries or the snapshot from `log`, and splits them into messages of bounded size.

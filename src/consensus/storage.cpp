@@ -25,7 +25,8 @@ auto get_position_after(StoredConsensusState& state, std::uint64_t index) {
 
 Membership decode_membership(const LogEntry& entry) {
   Membership membership;
-  check_invariant(Decoder(entry.data).read_value(membership), "a membership entry is valid");
+  check_invariant(Decoder(entry.data, kPositionalVersion).read_value(membership),
+                  "a membership entry is valid");
   return membership;
 }
 

@@ -50,7 +50,7 @@ void write_marker(const fs::path& path, ByteView contents = {}) {
 std::optional<std::vector<IndexedRecord>> read_names_file(const fs::path& path) {
   BlockReader reader(path, LedgerFileType::kIndex);
   const auto payload = reader.read_next_header() ? reader.read_payload() : std::nullopt;
-  return payload ? decode<std::vector<IndexedRecord>>(*payload) : std::nullopt;
+  return payload ? decode_record<std::vector<IndexedRecord>>(*payload) : std::nullopt;
 }
 
 // Reads the file back, because the source of `records` is about to be removed.
@@ -59,7 +59,7 @@ void write_archived_names(const fs::path& directory, std::uint64_t start_index,
   const fs::path path = get_marker_path(directory, start_index, "names");
   Bytes contents;
   append_file_header(LedgerFileType::kIndex, contents);
-  append_block(start_index, 0, encode(records), contents);
+  append_block(start_index, 0, encode_record(records), contents);
   write_marker(path, contents);
   BlockReader(path, LedgerFileType::kIndex).evict_cached_pages();
   if (!read_names_file(path)) {

@@ -11,8 +11,8 @@
 
 namespace tfb {
 
-// Version 2 has more record types and enum values. Files of version 1 are read, never extended.
-inline constexpr std::uint32_t kLedgerFormatVersion = 3;
+// Files of earlier versions are read, never extended.
+inline constexpr std::uint32_t kLedgerFormatVersion = 4;
 inline constexpr std::uint64_t kFileHeaderBytes = 16;
 
 enum class LedgerFileType { kSegment, kIndex };

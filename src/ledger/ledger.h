@@ -1,4 +1,4 @@
-// One replica's ledger. docs/ledger.md describes the files and the recovery rules.
+// One replica's ledger. docs/reference/ledger.md describes the files and the recovery rules.
 #pragma once
 
 #include <filesystem>

@@ -4,10 +4,13 @@ namespace tfb {
 
 RecordTypeMask get_type_mask(const LedgerRecord& record) {
   const auto* release = std::get_if<FrameReleased>(&record.event);
-  if (release != nullptr && release->result != ReleaseResult::kReconstructed) {
-    return kUnreconstructedRelease;
-  }
-  return RecordTypeMask{1} << record.event.index();
+  const auto* save = std::get_if<FrameSaved>(&record.event);
+  RecordTypeMask mask = 0;
+  if (release != nullptr && release->result != ReleaseResult::kReconstructed)
+    mask |= kUnreconstructedRelease;
+  if ((release != nullptr && release->is_late) || (save != nullptr && save->is_late))
+    mask |= kLateFrameRecord;
+  return mask != 0 ? mask : RecordTypeMask{1} << record.event.index();
 }
 
 std::optional<RunFrames> get_record_frames(const LedgerRecord& record) {

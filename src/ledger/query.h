@@ -23,6 +23,8 @@ struct IndexedRecord {
 // has its own bit, so that it is found without a scan of all releases.
 using RecordTypeMask = std::uint64_t;
 inline constexpr RecordTypeMask kUnreconstructedRelease = RecordTypeMask{1} << 63;
+// The same for the adoption and the release of a late frame.
+inline constexpr RecordTypeMask kLateFrameRecord = RecordTypeMask{1} << 62;
 
 template <typename... Events>
 RecordTypeMask get_type_mask() {

@@ -38,7 +38,7 @@ class PageBuilder {
       page_.progress = std::move(index.runs[*query_.summarized_run_id]);
       return range.end;
     }
-    Decoder decoder(index.other_records);
+    Decoder decoder = Decoder::create_for_record(index.other_records);
     for (IndexedRecord entry; decoder.read_value(entry) && entry.index < range.end;) {
       if (entry.index >= range.first) add_entry(entry);
       if (is_full()) return entry.index + 1;

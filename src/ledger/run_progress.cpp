@@ -31,6 +31,7 @@ void add_record(RunProgress& progress, const LedgerRecord& record) {
                           add_frames(progress.outcomes[dropped.reason].frames, dropped.range);
                         },
                         [&](const FrameReleased& released) {
+                          if (released.is_late) return;
                           add_frame(progress.releases[released.result], released.key.frame_id,
                                     released.payload_bytes);
                         },
@@ -38,7 +39,7 @@ void add_record(RunProgress& progress, const LedgerRecord& record) {
                           if (loss.outcome == Outcome::kSaved) {
                             add_frames(progress.outcomes[Outcome::kSaved].frames, loss.range);
                           }
-                          add_frames(progress.releases[ReleaseResult::kUnknown].frames, loss.range);
+                          add_frames(progress.releases[loss.result].frames, loss.range);
                         },
                         [](const auto&) {}},
              record.event);

@@ -30,7 +30,7 @@ bool has_valid_frames(const LedgerRecord& record) {
 bool decode_records(const BlockHeader& header, std::optional<ByteView> payload,
                     std::vector<IndexedRecord>& records) {
   if (!payload) return false;
-  Decoder decoder(*payload);
+  Decoder decoder = Decoder::create_for_record(*payload);
   records.clear();
   while (records.size() < header.record_count) {
     IndexedRecord& entry = records.emplace_back();
@@ -177,7 +177,7 @@ bool write_segment_index(const fs::path& directory, SegmentSummary summary) {
       add_record(index.runs[frames->run_id], entry.record);
     }
     if ((get_type_mask(entry.record) & routine_types) == 0) {
-      append_encoded(entry, index.other_records);
+      append_to_record(entry, index.other_records);
     }
     return true;
   };

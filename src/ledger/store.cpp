@@ -139,7 +139,7 @@ std::size_t LedgerStore::append_to_segment(std::uint64_t first_index,
   Bytes payload;
   std::uint32_t count = 0;
   do {
-    append_encoded(records[count], payload);
+    append_to_record(records[count], payload);
     add_record(summary, records[count++]);
   } while (count < records.size() && payload.size() < kMaxBlockBytes && !is_full(summary));
   append_block(first_index, count, payload, output);

@@ -1,6 +1,8 @@
 // The Prometheus text format, version 0.0.4.
 #pragma once
 
+#include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,11 +23,15 @@ class MetricsPage {
                    const MetricLabels& labels = {});
   void add_gauge(std::string_view name, std::string_view help, double value,
                  const MetricLabels& labels = {});
+  // `counts` has one entry for each of `upper_bounds`, and a last one for higher values.
+  void add_histogram(std::string_view name, std::string_view help,
+                     std::span<const double> upper_bounds, std::span<const std::uint64_t> counts,
+                     double sum);
   const std::string& get_text() const { return text_; }
 
  private:
-  void add_sample(std::string_view type, std::string_view name, std::string_view help, double value,
-                  const MetricLabels& labels);
+  void add_header(std::string_view type, std::string_view name, std::string_view help);
+  void add_sample(std::string_view name, double value, const MetricLabels& labels);
 
   MetricLabels common_labels_;
   std::string last_name_;

@@ -38,7 +38,10 @@ void record_failure(std::string_view cause) {
 
 Acceptor::Acceptor(EventLoop& loop, const Endpoint& endpoint, bool has_cluster_key,
                    const SocketTuner& tune, SocketCallback on_socket)
-    : socket_(listen_on_endpoint(endpoint, has_cluster_key, tune)),
+    : Acceptor(loop, listen_on_endpoint(endpoint, has_cluster_key, tune), std::move(on_socket)) {}
+
+Acceptor::Acceptor(EventLoop& loop, FileDescriptor listening_socket, SocketCallback on_socket)
+    : socket_(std::move(listening_socket)),
       first_reserved_descriptor_(sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount),
       on_socket_(std::move(on_socket)),
       watch_(loop, socket_.get(), EPOLLIN, [this](std::uint32_t) { accept_connections(); }),

@@ -17,6 +17,8 @@ class Acceptor {
   // false.
   Acceptor(EventLoop& loop, const Endpoint& endpoint, bool has_cluster_key, const SocketTuner& tune,
            SocketCallback on_socket);
+  // `listening_socket` is non-blocking.
+  Acceptor(EventLoop& loop, FileDescriptor listening_socket, SocketCallback on_socket);
 
   std::uint16_t get_port() const { return get_local_address(socket_.get()).get_endpoint().port; }
 

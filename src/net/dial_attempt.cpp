@@ -33,6 +33,8 @@ std::string DialAttempt::describe_failure() const {
 }
 
 void DialAttempt::handle_events() {
+  is_cancelled_ = is_obsolete_ && is_obsolete_();
+  if (is_cancelled_) return finish_attempt("the attempt is obsolete");
   const auto fail_with_errno = [this] { finish_attempt(std::generic_category().message(errno)); };
   if (!is_connected_) {
     is_connected_ = send_fixed_message(socket_.get(), hello_);

@@ -17,6 +17,12 @@ class DialAttempt {
   DialAttempt(EventLoop& loop, const Credentials& credentials, const DialOptions& options,
               FileDescriptor socket, ResultCallback on_result);
 
+  // The attempt ends before it sends anything further once `is_obsolete` returns true.
+  void set_cancellation(std::function<bool()> is_obsolete) {
+    is_obsolete_ = std::move(is_obsolete);
+  }
+
+  bool is_cancelled() const { return is_cancelled_; }
   bool is_connected() const { return is_connected_; }
   bool is_timed_out() const { return is_timed_out_; }
 
@@ -31,6 +37,8 @@ class DialAttempt {
   Hello hello_;
   bool is_connected_ = false;  // The Hello is sent.
   bool is_timed_out_ = false;
+  bool is_cancelled_ = false;
+  std::function<bool()> is_obsolete_;
   int connect_error_ = 0;
   PartialMessage<Challenge> challenge_;
   std::optional<Watch> watch_;

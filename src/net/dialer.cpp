@@ -65,6 +65,12 @@ class Dialer::Implementation {
     }
   }
 
+  void dial_once(std::function<bool()> is_obsolete) {
+    if (is_dialing_ || attempt_) return;
+    is_obsolete_ = std::move(is_obsolete);
+    timer_.set_timeout({});
+  }
+
   bool set_endpoint(const Endpoint& endpoint) {
     if (endpoint == options_.endpoint) return false;
     options_.endpoint = endpoint;
@@ -116,10 +122,11 @@ class Dialer::Implementation {
     const Endpoint address = route->destination.get_endpoint();
     if (!previous || previous->destination.get_endpoint() != address) {
       if (is_from_budget) options_.lookup_budget->record_change();
-      if (is_dialing_ && !is_handshake_in_progress()) dial_now();
+      // An attempt to the previous address may be silent until its connect_timeout.
+      if (!is_handshake_in_progress()) is_dialing_ ? dial_now() : retire_attempt();
     }
     const bool has_moved = connected_address_ && connected_address_->get_endpoint() != address;
-    if (has_moved && !is_dialing_ && !attempt_) timer_.set_timeout({});
+    if (has_moved) dial_once(nullptr);
   }
 
   // Lookups have their own timer, because an attempt to an abandoned address can take seconds.
@@ -158,6 +165,7 @@ class Dialer::Implementation {
           create_connecting_socket(route_->destination, route_->source,
                                    std::bind_front(&Implementation::tune_socket, this)),
           std::bind_front(&Implementation::finish_attempt, this));
+      if (!is_dialing_) attempt_->set_cancellation(is_obsolete_);
       if (!attempt_->is_connected()) timer_.set_timeout(options_.connect_timeout);
     } catch (const std::system_error& error) {
       retry_after_error(error.what());
@@ -177,6 +185,7 @@ class Dialer::Implementation {
 
   void finish_attempt(const DialAttempt& attempt, FileDescriptor socket, const std::string& error) {
     if (!socket.is_open()) {
+      if (&attempt == attempt_.get() && attempt.is_cancelled()) return schedule_retry(false);
       return &attempt == attempt_.get() ? retry_after_error(error, attempt.is_timed_out())
                                         : overdue_attempt_.reset();
     }
@@ -195,7 +204,7 @@ class Dialer::Implementation {
   }
 
   void schedule_retry(bool is_timeout) {
-    if (!is_dialing_) return stop_dialing();  // The attempt was that of check_address.
+    if (!is_dialing_) return stop_dialing();  // The attempt was that of dial_once.
     attempt_.reset();
     if (options_.on_failure) options_.on_failure(is_timeout);
     const Duration delay = take_backoff();  // The backoff also grows for a stopped dialer.
@@ -221,6 +230,7 @@ class Dialer::Implementation {
   bool has_begun_lookup_ = false;
   bool is_lookup_scheduled_ = false;
   std::shared_ptr<RouteCallback> lookup_callback_;  // Null unless a lookup is in progress.
+  std::function<bool()> is_obsolete_;               // Of the latest dial_once.
   Duration backoff_{};
   TimePoint stable_time_;  // A connection that lasts until then resets the backoff.
   std::string last_error_;
@@ -243,6 +253,9 @@ void Dialer::reschedule_dialing() { implementation_->reschedule_dialing(); }
 void Dialer::stop_dialing() { implementation_->stop_dialing(); }
 bool Dialer::is_dialing() const { return implementation_->is_dialing(); }
 void Dialer::check_address() { implementation_->check_address(); }
+void Dialer::dial_once(std::function<bool()> is_obsolete) {
+  implementation_->dial_once(std::move(is_obsolete));
+}
 bool Dialer::set_endpoint(const Endpoint& endpoint) {
   return implementation_->set_endpoint(endpoint);
 }

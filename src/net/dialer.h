@@ -52,8 +52,12 @@ class Dialer {
   void stop_dialing();
   bool is_dialing() const;
   // For a connection that seems dead: looks up a host name, if the budget allows. If its address
-  // has changed, one attempt follows, whose success calls on_connected.
+  // has changed, dial_once follows.
   void check_address();
+  // One attempt follows, whose success calls on_connected. It does
+  // nothing while an attempt is in progress or planned. The attempt ends silently, before the
+  // listener accepts it, once `is_obsolete` returns true.
+  void dial_once(std::function<bool()> is_obsolete);
   // Takes effect with the next attempt. Returns true if `endpoint` is another one.
   bool set_endpoint(const Endpoint& endpoint);
   // Why the latest attempt failed; empty if none has since the last success.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "net/epoll_wait.h"
+
 namespace tfb {
 
 TaskQueue::TaskQueue()
@@ -39,17 +41,18 @@ TimePoint EventLoop::get_next_deadline() const {
   return timers_.empty() ? kNever : timers_.begin()->first;
 }
 
-std::size_t EventLoop::run_once(TimePoint deadline) {
+std::size_t EventLoop::run_once(TimePoint deadline, std::size_t max_event_count) {
   deadline = std::min(deadline, get_next_deadline());
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration timeout = std::max(deadline, now) - now;
   const timespec limit{timeout / 1s, (timeout % 1s).count()};
-  const int capacity = static_cast<int>(events_.size());
-  int count = epoll_pwait2(epoll_.get(), events_.data(), capacity,
-                           deadline == kNever ? nullptr : &limit, nullptr);
+  const int capacity = static_cast<int>(max_event_count);
+  int count = wait_for_epoll_events(epoll_.get(), std::span(events_).first(max_event_count),
+                                    deadline == kNever ? nullptr : &limit);
   // SIGSTOP interrupts the wait. Input that arrived during the pause precedes the expired timers.
   while (count < 0 && errno == EINTR) count = epoll_wait(epoll_.get(), events_.data(), capacity, 0);
   update_time();
+  if (timeout > 0ns) idle_duration_ += time_ - now;
   pending_events_ = std::span(events_).first(check_system_call(count, "epoll_pwait2"));
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();

@@ -46,10 +46,12 @@ class EventLoop {
   ~EventLoop();
 
   // Waits for an event, a timer or `deadline`, then runs the callbacks of all that are due.
-  // Returns the number of events, at most kMaxEventCount.
-  std::size_t run_once(TimePoint deadline = kNever);
+  // Returns the number of events, at most `max_event_count`, which is 1 to kMaxEventCount.
+  std::size_t run_once(TimePoint deadline = kNever, std::size_t max_event_count = kMaxEventCount);
   // The time of the latest wake-up.
   TimePoint get_time() const { return time_; }
+  // The total time for which run_once has waited.
+  Duration get_idle_duration() const { return idle_duration_; }
   // For use after blocking work outside the loop.
   void update_time() { time_ = std::chrono::steady_clock::now(); }
   const std::shared_ptr<TaskQueue>& get_task_queue() const { return task_queue_; }
@@ -67,6 +69,7 @@ class EventLoop {
 
   FileDescriptor epoll_;
   TimePoint time_;
+  Duration idle_duration_{};
   std::array<epoll_event, kMaxEventCount> events_{};
   std::span<epoll_event> pending_events_;
   TimerQueue timers_;

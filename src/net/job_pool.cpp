@@ -11,15 +11,23 @@ JobPool::~JobPool() {
 }
 
 void JobPool::add_job(std::function<void()> job) {
+  if (!queue_job(job)) job();
+}
+
+bool JobPool::queue_job(std::function<void()>& job) {
   const std::lock_guard lock(state_->mutex);
   state_->jobs.push_back(std::move(job));
-  if (state_->thread_count == max_thread_count_) return;
+  if (state_->thread_count == max_thread_count_) return true;
   try {
     std::thread(run_jobs, state_).detach();
     ++state_->thread_count;
   } catch (const std::system_error&) {  // At the process's task limit, the running threads suffice.
-    if (state_->thread_count == 0) throw;
+    if (state_->thread_count > 0) return true;
+    job = std::move(state_->jobs.back());
+    state_->jobs.pop_back();
+    return false;
   }
+  return true;
 }
 
 void JobPool::abandon_jobs(std::chrono::nanoseconds timeout) {

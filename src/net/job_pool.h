@@ -18,7 +18,10 @@ class JobPool {
   // Waits for every job, unless abandon_jobs was called.
   ~JobPool();
 
-  // `job` does not throw. The caller bounds the number of waiting jobs.
+  // `job` does not throw. The caller bounds the number of waiting jobs. Returns false, and
+  // discards `job`, if no thread runs and none can start.
+  [[nodiscard]] bool try_add_job(std::function<void()> job) { return queue_job(job); }
+  // The same, but it then runs `job` on the calling thread.
   void add_job(std::function<void()> job);
   // Waits at most `timeout`, and then discards the waiting jobs. The running ones may outlive this
   // object.
@@ -32,6 +35,8 @@ class JobPool {
     std::deque<std::function<void()>> jobs;
     std::size_t thread_count = 0;
   };
+  // Leaves `job` unchanged if it returns false.
+  bool queue_job(std::function<void()>& job);
   static void run_jobs(const std::shared_ptr<State>& state);
 
   std::size_t max_thread_count_;

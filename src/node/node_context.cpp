@@ -23,7 +23,7 @@ std::uint64_t count_required_descriptors(const ClusterConfig& config, NodeRole r
                                     MetricsServer::kMaxClientCount +
                                     Acceptor::kReservedDescriptorCount;
   const std::uint64_t sender_count = count_nodes(config, NodeRole::kSender);
-  const std::uint64_t receiver_count = count_nodes(config, NodeRole::kReceiver);
+  const std::uint64_t receiver_count = count_expected_nodes(config, NodeRole::kReceiver);
   const std::uint64_t peer_count = (role == NodeRole::kSender ? 0 : sender_count) +
                                    (role == NodeRole::kReceiver ? 0 : receiver_count);
   // After a partition, each peer can have a dead connection beside its new one. A quarter of the

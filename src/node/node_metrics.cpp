@@ -33,4 +33,11 @@ void add_data_node_metrics(bool is_registered, std::uint64_t closed_connection_c
                    malformed_input_count);
 }
 
+void add_queue_metrics(const QueueReport& queues, MetricsPage& page) {
+  page.add_gauge("link_busy_ratio", "Part of the recent time in which the node's link was busy.",
+                 queues.link_busy_percent / 100.0);
+  page.add_gauge("timer_lateness_seconds", "Median lateness of the node's recent timers.",
+                 to_seconds(queues.timer_lateness));
+}
+
 }  // namespace tfb

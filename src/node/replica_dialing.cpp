@@ -28,8 +28,8 @@ DialOptions make_replica_dial_options(const NodeContext& context, ReplicaIndex r
           .connect_timeout = retry_period,
           .min_backoff = retry_period / kBackoffDivisor,
           .max_backoff = retry_period,
-          .lookup_budget =
-              std::make_shared<LookupBudget>(count_nodes(context.config, context.node.role))};
+          .lookup_budget = std::make_shared<LookupBudget>(
+              count_expected_nodes(context.config, context.node.role))};
 }
 
 // The retransmission backoff cannot be capped below 1 s, so a connection without acknowledgements

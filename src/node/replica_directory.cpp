@@ -30,7 +30,7 @@ struct AddressMessage {
 std::optional<StoredAddresses> load_addresses(const std::filesystem::path& path) {
   const std::string content = read_small_file(path);
   const Bytes bytes(content.begin(), content.end());
-  if (auto stored = decode<StoredAddresses>(bytes); stored && stored->magic == kMagic)
+  if (auto stored = decode<StoredAddresses>(bytes, 2); stored && stored->magic == kMagic)
     return stored;
   auto stored = decode<StoredAddresses>(bytes, 1);
   return stored && stored->magic == kVersion1Magic ? stored : std::nullopt;
@@ -107,7 +107,7 @@ void ReplicaDirectory::add_former_address(ReplicaIndex replica, const std::strin
 }
 
 void ReplicaDirectory::store_addresses() const {
-  const Bytes content = encode(
+  const Bytes content = encode<Encoding::kPositional>(
       StoredAddresses{std::string(kMagic), configured_addresses_, addresses_, former_addresses_});
   try {
     replace_small_file(path_, std::string(content.begin(), content.end()));

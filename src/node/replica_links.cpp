@@ -63,7 +63,8 @@ std::size_t ReplicaLinks::count_connections() const {
 // One link is enough while its replica works, and one of a majority always does.
 Duration ReplicaLinks::get_min_dial_delay() const {
   const std::size_t count = count_connections();
-  const Duration delay = get_spare_link_delay(count_nodes(context_.config, NodeRole::kReceiver));
+  const Duration delay =
+      get_spare_link_delay(count_expected_nodes(context_.config, NodeRole::kReceiver));
   if (count == 0) return {};
   return 2 * count > links_.size() ? delay : delay / 2;
 }

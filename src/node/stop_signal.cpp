@@ -6,35 +6,48 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/log.h"
+
 namespace tfb {
 namespace {
 
 std::atomic<int> event_descriptor = -1;
 std::atomic<unsigned> exit_timeout_s = 0;  // 0 once the alarm is set.
-std::atomic<bool> has_received_signal = false;
+std::atomic<std::uint64_t> stop_signal_count = 0;
+std::atomic<bool> has_unlogged_hangup = false;
 
-void handle_stop_signal(int) {
+void handle_signal(int number) {
   const int saved_errno = errno;
-  if (const unsigned timeout_s = exit_timeout_s.exchange(0)) alarm(timeout_s);
-  has_received_signal = true;
+  if (number == SIGHUP) {
+    has_unlogged_hangup = true;
+  } else {
+    if (const unsigned timeout_s = exit_timeout_s.exchange(0)) alarm(timeout_s);
+    ++stop_signal_count;
+  }
   eventfd_write(event_descriptor, 1);
   errno = saved_errno;
 }
 
 }  // namespace
 
+void ignore_hangup_signal() { std::signal(SIGHUP, handle_signal); }
+
 StopSignal::StopSignal(EventLoop& loop, std::chrono::seconds exit_timeout)
     : event_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       watch_(loop, event_.get(), EPOLLIN, [this](std::uint32_t) {
         eventfd_t count = 0;
         eventfd_read(event_.get(), &count);
-        signal_count_ += count;
+        signal_count_ = stop_signal_count;
+        if (has_unlogged_hangup.exchange(false)) {
+          log_warning("signal_ignored", {{"signal", "SIGHUP"},
+                                         {"cause", "only a restart reads the cluster file again"}});
+        }
       }) {
   event_descriptor = event_.get();
   exit_timeout_s = exit_timeout.count();
-  if (has_received_signal) eventfd_write(event_.get(), 1);  // It went to an earlier instance.
-  std::signal(SIGTERM, handle_stop_signal);
-  std::signal(SIGINT, handle_stop_signal);
+  eventfd_write(event_.get(), 1);  // For the signals from before this instance.
+  std::signal(SIGTERM, handle_signal);
+  std::signal(SIGINT, handle_signal);
   std::signal(SIGALRM, [](int) { std::_Exit(EXIT_FAILURE); });
   std::signal(SIGPIPE, SIG_IGN);
 }

@@ -7,6 +7,9 @@ namespace tfb {
 // For the exit of any node. A receiver gets its drain timeout first.
 inline constexpr std::chrono::seconds kExitTimeout = 5s;
 
+// From now on, SIGHUP only causes a log line, which the next StopSignal writes.
+void ignore_hangup_signal();
+
 // Handles SIGTERM and SIGINT for the whole process, and wakes `loop`. If the process still runs
 // `exit_timeout` after the first signal, for example on a hung disk, it exits with status 1.
 // At most one exists at a time.

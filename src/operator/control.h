@@ -1,8 +1,8 @@
-// The commands that change state, including their retries and waits.
+// Turns the options of the commands that change state into requests. The leader decides each one.
 #pragma once
 
-#include "operator/cluster_client.h"
-#include "operator/selectors.h"
+#include "operator/client/cluster_client.h"
+#include "operator/client/selectors.h"
 
 namespace tfb {
 
@@ -12,24 +12,32 @@ struct RunStartOptions {
   SelectorOptions senders;
   SelectorOptions receivers;
   bool allow_unready_receivers = false;
-  std::vector<std::string> included_senders;  // Patterns; only for a restart.
+  std::vector<std::string> included_senders;  // Patterns; not for a start.
+  std::optional<RunId> previous_run_id;       // Of a restart.
 };
 
 // Each method is idempotent, and throws OperatorError on a refusal or at the deadline.
 class ClusterControl {
  public:
   // `description` is written to the ledger with each command. `config` outlives the object.
-  ClusterControl(const ClusterConfig& config, std::string description, TimePoint deadline);
+  // `request_token` is as in OperatorCommand; with 0, each request gets a random one.
+  ClusterControl(const ClusterConfig& config, std::string description, TimePoint deadline,
+                 std::uint64_t request_token = 0);
 
   CommandResult start_run(const RunStartOptions& options, bool waits_for_nodes);
-  // `request.run_id` defaults to the latest run at the time of the call.
+  // `request.run_id` defaults to the only active run at the time of the call, or to the latest.
   CommandResult stop_run(StopRunRequest request, bool waits_for_outcomes);
   // Starts the next run with the same nodes, except for `options.senders.excluded_patterns` and
   // `options.included_senders`. Without a first_frame_id, it continues a running run at once.
   CommandResult restart_run(const RunStartOptions& options);
+  // Changes the senders of the active run in the same way, under its id. `options.run_id` names
+  // that run, and defaults to the latest.
+  CommandResult change_senders(const RunStartOptions& options);
   // `request.receivers` is replaced by `receivers`.
   CommandResult drain_receivers(const SelectorOptions& receivers, DrainRequest request,
                                 bool waits_until_empty);
+  CommandResult assign_receivers(const SelectorOptions& receivers, AssignRequest request,
+                                 bool waits_for_move);
   CommandResult set_capacity(const SelectorOptions& receivers, double capacity_hz);
   CommandResult retire_receivers(const SelectorOptions& receivers);
   CommandResult abandon_frames(const AbandonRequest& request);
@@ -39,18 +47,21 @@ class ClusterControl {
  private:
   using Request = decltype(OperatorCommand::request);
 
-  // `message` describes a success, unless the leader has its own.
-  CommandResult submit_request(Request request, std::string message, TimePoint deadline = kNever);
-  CommandResult submit_stop(StopRunRequest request);
-  CommandResult submit_start(const Request& request, bool waits_for_nodes);
-  CommandResult continue_run(const ContinueRunRequest& request);
-  RunInfo wait_until_stopped(RunInfo run);
-  NodeSelector select_receivers(const SelectorOptions& options, bool must_be_registered = false);
+  CommandResult submit_request(Request request, TimePoint deadline = kNever);
+  // Returns the answer to `result.wait`, with the warnings of `result`.
+  CommandResult wait_for_goal(CommandResult result, TimePoint deadline = kNever);
+  // `request` has only the options that are not in `options`.
+  CommandResult submit_sender_change(const RunStartOptions& options, ContinueRunRequest request);
+  // Returns nullopt while several runs are active, so that the leader refuses the request.
+  std::optional<RunId> fetch_default_run_id();
+  NodeSelector select_receivers(const SelectorOptions& options);
+  std::vector<std::string> list_configured_receivers(const NodeSelector& selector) const;
 
   const ClusterConfig& config_;
   ClusterClient client_;
   std::string description_;
   TimePoint deadline_;
+  std::uint64_t request_token_;
 };
 
 }  // namespace tfb

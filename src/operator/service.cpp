@@ -9,7 +9,7 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "net/message_connection.h"
-#include "operator/requests.h"
+#include "operator/client/requests.h"
 
 namespace tfb {
 namespace {
@@ -127,6 +127,7 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
     client.has_request = true;
     client.request_time = socket_thread_.get_loop().get_time();
     std::visit(Overloaded{[&](const StatusRequest&) { request_status(id); },
+                          [&](const LedgerEndRequest&) { request_ledger_end(id); },
                           [&](const OperatorCommand& command) { submit_command(id, command); },
                           [&](const LedgerRequest& query) { submit_query(id, query); }},
                *request);
@@ -165,13 +166,29 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
     });
   }
 
+  void request_ledger_end(ClientId id) {
+    post_to_replica([this, id] {
+      const ClusterStatus status{.replica_index = replica_.get_index(),
+                                 .is_caught_up = replica_.is_caught_up(),
+                                 .leader_index = replica_.get_leader_index(),
+                                 .recovery_wait_reason = replica_.get_recovery_wait_reason(),
+                                 .term = replica_.get_term(),
+                                 .ledger_record_count = replica_.get_record_count()};
+      socket_thread_.post_task([this, id, status] {
+        send_reply(id, encode(OperatorReply(ReplicaStatus{status, ledger_.get_state()})));
+      });
+    });
+  }
+
   void submit_command(ClientId id, const OperatorCommand& command) {
     if (clients_.at(id).role != PeerRole::kOperator) {
       log_warning("operator_command_refused", {{"description", command.description}});
       post_reply(id, CommandResult{CommandStatus::kRefused, "the command needs the operator key"});
       return;
     }
-    log_info("operator_command", {{"description", command.description}});
+    if (!std::holds_alternative<WaitRequest>(command.request)) {
+      log_info("operator_command", {{"description", command.description}});
+    }
     post_to_replica(
         [this, id, command] { replica_.submit_command(id, command, replica_loop_.get_time()); });
   }

@@ -9,7 +9,7 @@ enum class Severity { kOk, kWarning, kError };
 
 struct CheckFinding {
   Severity severity{};
-  std::string check;  // A stable identifier, listed in docs/preflight.md.
+  std::string check;  // A stable identifier, listed in docs/operations/preflight.md.
   std::string message;
 };
 

@@ -8,6 +8,7 @@
 #include "config/placement.h"
 #include "preflight/farm_load.h"
 #include "preflight/placement_check.h"
+#include "preflight/scheduler_load.h"
 #include "protocol/backup_timing.h"
 #include "protocol/tuning.h"
 
@@ -23,6 +24,8 @@ constexpr double kMinShareFrames = 11;  // Below it, whole frames cannot always 
 constexpr double kMaxLinkLoad = 0.85;
 // Above this load, a backlog drains for over twice as long as the outage that caused it.
 constexpr double kMaxAdvisedSenderLoad = 2.0 / 3;
+// The scheduler's capacity is an estimate, and a backlog needs room too.
+constexpr double kSchedulerCapacityFactor = 1.5;
 // A timeout, a pre-vote and one split vote, each of up to twice the election timeout.
 constexpr int kFailoverTimeoutCount = 5;
 
@@ -48,6 +51,7 @@ class ConfigChecker {
     check_replicas();
     check_failover();
     check_capacity();
+    check_scheduler_load();
     for (const NodeGroup& group : config_.groups) {
       if (group.role == NodeRole::kSender) check_sender_group(group);
       if (group.role == NodeRole::kReceiver) check_receiver_group(group);
@@ -81,17 +85,17 @@ class ConfigChecker {
       return !is_loopback_host(first) &&
              std::ranges::count(receivers, first, get_value) == std::ssize(receivers);
     };
-    return !receivers.empty() &&
+    return receivers.size() > 1 &&
+           receivers.size() == count_expected_nodes(config_, NodeRole::kReceiver) &&
            (have_one_value([](const NodeConfig& node) { return node.host; }) ||
             have_one_value([](const NodeConfig& node) { return node.endpoint.host; }));
   }
 
   void check_safety() {
-    if (count_nodes(config_, NodeRole::kReceiver) > 1 && has_one_receiver_host()) {
-      add_finding(
-          Severity::kWarning, "durability",
-          "all receivers are on one host: no backup survives its loss, and the senders keep "
-          "a delayed frame until a ring or buffer is nearly full");
+    if (has_one_receiver_host()) {
+      add_finding(Severity::kWarning, "durability",
+                  "all receivers are on one host: no backup survives its loss, and the senders "
+                  "keep a delayed frame until a declared ring or a buffer is nearly full");
     }
     if (config_.cluster_key_file.empty()) {
       add_finding(Severity::kWarning, "keys",
@@ -101,7 +105,7 @@ class ConfigChecker {
       add_finding(Severity::kWarning, "durability",
                   "release_on = \"saved\": a saved frame is lost with its receiver's buffers");
     }
-    if (count_nodes(config_, NodeRole::kReceiver) == 1) {
+    if (count_expected_nodes(config_, NodeRole::kReceiver) == 1) {
       add_finding(Severity::kWarning, "durability", "with one receiver, no frame can get a backup");
     }
   }
@@ -149,6 +153,20 @@ class ConfigChecker {
                             100 * kMaxUtilisation, load_.slot_count / load_.frame_rate_hz));
   }
 
+  void check_scheduler_load() {
+    const double rate_hz = load_.frame_rate_hz;
+    const double capacity_hz = estimate_scheduler_capacity_hz(config_, load_);
+    add_finding(
+        select_severity(rate_hz > capacity_hz, rate_hz * kSchedulerCapacityFactor > capacity_hz),
+        "scheduler_load",
+        fmt::format("the leader can schedule about {:.0f} frames/s for these nodes, and gets "
+                    "{:.1f}; it drops the excess",
+                    capacity_hz, rate_hz));
+    add_finding(Severity::kOk, "ledger",
+                fmt::format("each replica's ledger grows by {} a day",
+                            format_size(estimate_ledger_bytes_per_s(load_) * to_seconds(24h))));
+  }
+
   void check_sender_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
     const double unsaved_count = load_.frame_rate_hz * to_seconds(config_.timing.frame_deadline);
@@ -164,30 +182,58 @@ class ConfigChecker {
                       describe_group(group), key, value, min_count * unit, max_count * unit));
     };
     check_buffer("max_piece_count", settings.max_piece_count, 1);
+    check_ring_declared(group);
     if (settings.piece_bytes == 0) {
+      if (settings.ring_duration_s > 0) check_ring_time(group, settings.ring_duration_s);
       return add_finding(Severity::kWarning, "sender_buffer",
                          describe_group(group) +
                              ": no piece_bytes, so buffer, slot and link sizes omit these senders");
     }
     check_buffer("buffer_bytes", settings.buffer_bytes, get_aligned_size(settings.piece_bytes));
-    check_ring_time(group);
+    const double buffer_time_s = load_.get_buffer_time_s(group);
+    check_ring_time(group, settings.ring_duration_s > 0
+                               ? std::min(settings.ring_duration_s, buffer_time_s)
+                               : buffer_time_s);
     const double link_load = check_link_declared(group) ? check_sender_link(group) : 0;
     report_outage(group, link_load);
   }
 
-  // A ring is blocked by its oldest piece, which is held until its frame has backups.
-  void check_ring_time(const NodeGroup& group) {
-    const double buffer_time_s = load_.get_buffer_time_s(group);
+  // Without another host, only the declaration lets the senders release a frame before an overflow.
+  void check_ring_declared(const NodeGroup& group) {
+    if (group.settings.ring_duration_s > 0 || config_.release_on_saved || !has_one_receiver_host())
+      return;
+    const std::string value =
+        group.settings.piece_bytes == 0
+            ? ", the ring's size divided by its data rate"
+            : fmt::format(" = {:.1f} for a ring of buffer_bytes", load_.get_buffer_time_s(group));
+    add_finding(Severity::kWarning, "ring_duration",
+                fmt::format("{}: all receivers are on one host, so a delayed frame overflows a "
+                            "readout's undeclared ring; declare ring_duration_s{}",
+                            describe_group(group), value));
+  }
+
+  double get_hold_time_s(double processing_time_s) const {
     const Duration backup_time =
-        get_hold_limit(convert_seconds(load_.max_processing_time_s)) + kBackupCopyTime;
-    const double hold_time_s =
-        drop_age_s_ + (config_.release_on_saved ? 0 : to_seconds(backup_time));
-    const bool is_short = buffer_time_s < hold_time_s;
-    add_finding(select_severity(false, is_short), "ring_time",
-                fmt::format("{}: a ring wraps in {:.1f} s, and a failed receiver or hung worker "
-                            "holds a piece for up to {:.1f} s{}",
-                            describe_group(group), buffer_time_s, hold_time_s,
-                            is_short ? "; a readout that uses a ring then drops every frame" : ""));
+        get_hold_limit(convert_seconds(processing_time_s)) + kBackupCopyTime;
+    return drop_age_s_ + (config_.release_on_saved ? 0 : to_seconds(backup_time));
+  }
+
+  // A ring is blocked by its oldest piece, which is held until its frame has backups.
+  void check_ring_time(const NodeGroup& group, double ring_time_s) {
+    const double hold_time_s = get_hold_time_s(load_.processing_time_bound_s);
+    std::string message = fmt::format(
+        "{}: a ring wraps in {:.1f} s, and a failed receiver or hung worker holds a piece for up "
+        "to {:.1f} s",
+        describe_group(group), ring_time_s, hold_time_s);
+    if (const double min_time_s = get_hold_time_s(load_.max_processing_time_s);
+        min_time_s < hold_time_s) {
+      message += fmt::format(
+          " with a worker for each slot ({:.1f} s if the receivers declare worker_count = 1)",
+          min_time_s);
+    }
+    const bool is_short = ring_time_s < hold_time_s;
+    if (is_short) message += "; a readout that uses a ring then drops every frame";
+    add_finding(select_severity(false, is_short), "ring_time", message);
   }
 
   // Returns the link's load.
@@ -232,6 +278,21 @@ class ConfigChecker {
     return false;
   }
 
+  void check_frame_space(const NodeGroup& group) {
+    const NodeSettings& settings = group.settings;
+    const bool is_shared = settings.buffer_bytes != 0;
+    const double headroom = settings.get_max_frame_bytes() / load_.frame_bytes;
+    // A shared region holds a frame for each worker, and the next one.
+    const double min_headroom =
+        kSlotHeadroom * (is_shared ? std::max(settings.worker_count, 1U) + 1 : 1);
+    add_finding(
+        select_severity(headroom < 1, headroom < min_headroom), "slot_size",
+        fmt::format("{}: {} = {} is {:.2f} times the mean frame of {:.0f} bytes "
+                    "(expected at least {:.4g}); a larger frame is dropped",
+                    describe_group(group), is_shared ? "buffer_bytes" : "slot_bytes",
+                    settings.get_max_frame_bytes(), headroom, load_.frame_bytes, min_headroom));
+  }
+
   void check_receiver_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
     const double share_frames = get_share_hz(group) * kBalanceWindowSeconds;
@@ -240,12 +301,7 @@ class ConfigChecker {
                             describe_group(group), share_frames, kBalanceWindowSeconds,
                             share_frames < kMinShareFrames ? "1.1 frames instead of 10%" : "10%"));
     if (load_.frame_bytes == 0) return;
-    const double headroom = settings.slot_bytes / load_.frame_bytes;
-    add_finding(select_severity(headroom < 1, headroom < kSlotHeadroom), "slot_size",
-                fmt::format("{}: slot_bytes = {} is {:.2f} times the mean frame of {:.0f} bytes "
-                            "(expected at least {}); a larger frame is dropped",
-                            describe_group(group), settings.slot_bytes, headroom, load_.frame_bytes,
-                            kSlotHeadroom));
+    check_frame_space(group);
     if (!check_link_declared(group)) return;
     const double link_load = get_link_load(group);
     add_finding(select_severity(link_load > 1, link_load > kMaxLinkLoad), "link_load",

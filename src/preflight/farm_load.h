@@ -1,4 +1,4 @@
-// The rates, sizes and times that follow from a cluster file. See docs/sizing.md.
+// The rates, sizes and times that follow from a cluster file. See docs/guide/sizing.md.
 #pragma once
 
 #include <limits>
@@ -11,6 +11,8 @@ struct FarmLoad {
   explicit FarmLoad(const ClusterConfig& config);
 
   // Of a mean frame on the link of a receiver; 0 if that is not declared.
+  // Of the mean size, on one receiver.
+  double count_buffered_frames(const NodeSettings& settings) const;
   double get_wire_time_s(const NodeGroup& receivers) const;
   // How long an empty buffer lasts, for senders with piece_bytes.
   double get_buffer_time_s(const NodeGroup& senders) const;
@@ -25,6 +27,7 @@ struct FarmLoad {
   // Of the slowest receivers.
   double max_wire_time_s = 0;
   double max_processing_time_s = 0;
+  double processing_time_bound_s = 0;  // With a worker for each slot, unless worker_count is given.
 };
 
 // What the declared link of a node carries after the packet headers; 0 if it is not declared.

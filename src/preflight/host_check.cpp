@@ -14,11 +14,13 @@
 #include <set>
 
 #include "base/mapped_file.h"
+#include "net/epoll_wait.h"
 #include "node/data_directory.h"
 #include "node/node_context.h"
 #include "preflight/farm_load.h"
 #include "preflight/kernel_settings.h"
 #include "preflight/reachability.h"
+#include "preflight/swap_check.h"
 
 namespace tfb {
 namespace {
@@ -66,7 +68,7 @@ void check_kernel(Findings& findings) {
   const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   epoll_event event{};
   const timespec timeout{};
-  const bool has_wait = epoll_pwait2(epoll.get(), &event, 1, &timeout, nullptr) == 0;
+  const bool has_wait = wait_for_epoll_events(epoll.get(), {&event, 1}, &timeout) == 0;
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const bool has_options = set_socket_option(probe.get(), IPPROTO_TCP, kTcpRtoMinUs, 20'000) &&
                            set_socket_option(probe.get(), IPPROTO_TCP, kTcpRtoMaxMs, 1'000);
@@ -163,6 +165,7 @@ void check_directories(const ClusterConfig& config, const Nodes& nodes, Findings
     findings.push_back(file_system.demand.check_space(path));
     struct statfs status {};
     const bool is_tmpfs = statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+    if (is_tmpfs && file_system.has_buffer) findings.push_back(check_swap(path, device));
     if (is_tmpfs ? !file_system.has_log : !file_system.has_buffer) continue;
     findings.push_back(
         {Severity::kWarning, "data_directory",
@@ -203,12 +206,18 @@ void check_addresses(const ClusterConfig& config, const Nodes& nodes, Findings& 
 
 }  // namespace
 
-Findings check_host(const ClusterConfig& config, const std::string& host) {
+Findings check_host(const ClusterConfig& config, const std::string& host,
+                    const std::vector<std::string>& job_names) {
   Nodes nodes;
   for (const NodeRole role : kNodeRoles) {
     for (const NodeConfig& node : list_nodes(config, role)) {
       if (node.host == host) nodes.push_back(node);
     }
+  }
+  for (const std::string& name : job_names) {
+    nodes.push_back(find_node(config, NodeRole::kReceiver, name));
+    if (!nodes.back().settings.is_job)
+      throw ConfigError(fmt::format("--job {} is a listed receiver: pass its --host", name));
   }
   if (nodes.empty()) {
     throw ConfigError(

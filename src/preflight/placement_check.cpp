@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "config/placement.h"
 #include "net/address.h"
+#include "protocol/uplink.h"
 
 namespace tfb {
 namespace {
@@ -43,9 +45,34 @@ void check_shared_addresses(const ClusterConfig& config, Findings& findings) {
   }
 }
 
+// A farm on more hosts than one switch has ports has uplinks.
+void check_uplinks(const ClusterConfig& config, Findings& findings) {
+  constexpr std::size_t kSwitchPortCount = 64;
+  std::set<std::string_view> hosts;
+  std::size_t undeclared_count = 0;
+  bool is_any_declared = false;
+  for (const NodeGroup& group : config.groups) {
+    if (group.role != NodeRole::kReceiver) continue;
+    const bool is_declared = !get_uplink_name(group.settings.labels).empty();
+    is_any_declared |= is_declared;
+    undeclared_count += is_declared ? 0 : group.names.size();
+    for (std::size_t index = 0; index < group.names.size(); ++index) {
+      if (!is_loopback_host(get_host(group, index))) hosts.insert(get_host(group, index));
+    }
+  }
+  if (undeclared_count == 0 || (!is_any_declared && hosts.size() <= kSwitchPortCount)) return;
+  findings.push_back(
+      {Severity::kWarning, "uplink",
+       fmt::format(
+           "{} receivers have no uplink; if they share one that becomes slow, frames can be "
+           "dropped although other receivers have the capacity",
+           undeclared_count)});
+}
+
 }  // namespace
 
 std::string describe_group(const NodeGroup& group) {
+  if (group.settings.is_job) return group.job_names;
   return group.names.size() == 1 ? group.names.front()
                                  : group.names.front() + " to " + group.names.back();
 }
@@ -78,6 +105,7 @@ void check_placement(const ClusterConfig& config, Findings& findings) {
     check_entry_count(group, "data_addresses", group.data_addresses, findings);
   }
   check_shared_addresses(config, findings);
+  check_uplinks(config, findings);
 }
 
 }  // namespace tfb

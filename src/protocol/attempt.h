@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/ids.h"
+#include "protocol/backup_origin.h"
+#include "protocol/extent.h"
 
 namespace tfb {
 
@@ -20,16 +21,17 @@ struct Transfer {
   ReceiverId receiver_id{};
   Incarnation receiver_incarnation{};
   PieceHandle piece{};
-  std::uint64_t frame_bytes = 0;  // Sum of the aligned sizes of the frame's pieces.
-  TimePoint publish_time;         // Of this piece. Older pieces are sent first.
+  std::uint64_t frame_bytes = 0;    // Sum of the aligned sizes of the frame's pieces.
+  TimePoint publish_time;           // Of this piece. Older pieces are sent first.
+  std::uint64_t payload_bytes = 0;  // frame_bytes without the padding; 0 if unknown.
 };
 
 // A receiver that serves its copy of a saved frame.
 struct CopySource {
   std::string name;
   std::string address;  // HOST:PORT.
-  // Random, and fixed in the log's first term. It tells the receiver's copies from those
-  // of another cluster with the same cluster_id and names. 0: the log has none.
+  // It stands for the RunUid of runs that have none, also in the names of their backups. Only a log
+  // that began with format version 3 or has passed through it has one; otherwise it is 0.
   std::uint64_t copy_token = 0;
 };
 
@@ -45,6 +47,11 @@ struct Assembly {
   std::vector<SenderId> piece_ids;
   std::optional<CopySource> source;  // Empty: the senders push their pieces.
   bool is_saved = false;  // It copies a saved frame, of which a sender may lack its piece.
+  RunUid run_uid{};
+  FrameDigest frame_digest{};       // The log's, or 0.
+  BackupOrigin origin;              // Only for a backup.
+  std::uint64_t payload_bytes = 0;  // frame_bytes without the padding; 0 if unknown.
+  Extent extent;                    // Only for a slot of a receiver with buffer_bytes.
 };
 
 struct AssemblyProgress {

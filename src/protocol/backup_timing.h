@@ -1,4 +1,5 @@
-// When a saved frame gets backups, which bounds how long the senders hold it. See docs/backups.md.
+// When a saved frame gets backups, which bounds how long the senders hold it. See
+// docs/operations/backups.md.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +12,11 @@ namespace tfb {
 inline constexpr Duration kBackupDelay = 3s;
 // What remains of the promised 10 s for the copies.
 inline constexpr Duration kBackupCopyTime = 10s - kBackupDelay;
+
+// Of one frame, by Little's law.
+inline Duration get_processing_time(std::uint32_t worker_count, double capacity_hz) {
+  return convert_seconds(worker_count / capacity_hz);
+}
 
 // Normally a frame waits for at most one other, so it is held for up to two processing times. On a
 // fast farm, a worker's restart or a short pause causes no backup.

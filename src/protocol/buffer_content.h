@@ -7,6 +7,14 @@ namespace tfb {
 
 // Limit on the state that a sender stores beside its piece buffer.
 inline constexpr std::size_t kMaxSenderStateBytes = 4000;
+// Each half holds OutcomeHistory::kMaxSpanCount ranges of any ids.
+inline constexpr std::size_t kOutcomeJournalBytes = 1280 << 10;
+
+// A piece buffer's handle is a serial number above the index of the piece's descriptor.
+inline constexpr int kDescriptorIndexBits = 24;
+constexpr std::uint32_t get_descriptor_index(PieceHandle handle) {
+  return static_cast<std::uint32_t>(to_integer(handle) % (1U << kDescriptorIndexBits));
+}
 
 enum class PieceKind : std::uint8_t { kData, kSkipped, kOverflow };
 
@@ -20,12 +28,9 @@ struct PublishedPiece {
   bool is_recovered = false;
   bool is_corrupt = false;           // Its payload is unusable, and `kind` is kSkipped.
   bool is_checksum_missing = false;  // The buffer has no record of a complete read.
-  std::uint64_t offset_bytes = 0;    // Of its first segment that is not shared.
-  bool is_loan = false;              // The client library has chosen that offset.
-  bool is_first_of_producer = false;
-  // Of segments at the same offset as in the previous piece, such as a constant header. It is 0 if
-  // that applies to all segments.
-  std::uint64_t shared_bytes = 0;
+  std::uint64_t sequence = 0;        // Of the publication, in its buffer. It starts at 1.
+  std::uint64_t loan_bytes = 0;  // What the client library has allocated for it, if it is a loan.
+  std::uint32_t segment_count = 0;  // Without empty segments.
 };
 
 enum class StoredSlotState : std::uint8_t {
@@ -41,8 +46,25 @@ struct StoredSlot {
   StoredSlotState state{};
   std::uint32_t delivery_count = 0;     // It saturates at 255.
   std::uint32_t lost_worker_count = 0;  // Worker exits that a running receiver process has seen.
-  // Losses that it has seen too, but that another frame may have caused.
+  // Further losses, which release 0.3.0 has counted apart because another frame shared them.
   std::uint32_t ambiguous_loss_count = 0;
+  FrameDigest frame_digest{};  // Of its piece table, like the sizes. A slot stores no RunUid.
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t payload_bytes = 0;
+  Extent extent;  // With buffer_bytes, unless it is released: no other frame may be built there.
+};
+
+// A backup file. Its name has the first three fields, and its piece table gives the others, which
+// are 0 if that is corrupt.
+struct StoredBackup {
+  FrameKey key;
+  AttemptId attempt{};
+  RunUid run_uid{};
+  FrameDigest frame_digest{};
+  std::uint64_t frame_bytes = 0;
+  std::uint64_t payload_bytes = 0;
+  bool is_version2 = false;  // Its name has no run_uid or token, so it may be any cluster's.
+  BackupOrigin origin;       // From the file header.
 };
 
 }  // namespace tfb

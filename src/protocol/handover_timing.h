@@ -1,4 +1,5 @@
-// How a superseded receiver process reports the frames that it still has. See docs/protocol.md.
+// How a superseded receiver process reports the frames that it still has. See
+// docs/internals/protocol.md.
 #pragma once
 
 #include "protocol/tuning.h"

@@ -11,7 +11,8 @@ using RunId = std::uint64_t;    // The run number: positive and unique, in any o
 using FrameId = std::uint64_t;  // Unique within a run, and at most kMaxFrameId.
 // Position of a command in the decision log. It increases with each command, with gaps.
 using LogPosition = std::uint64_t;
-using ReplicaIndex = std::uint32_t;  // Position in the cluster file's list of schedulers.
+using ReplicaIndex = std::uint32_t;    // Position in the cluster file's list of schedulers.
+using PartitionIndex = std::uint32_t;  // Runs that are active at once have different ones.
 using SlotIndex = std::uint32_t;
 
 enum class SenderId : std::uint16_t {};    // Position in the cluster file's list of senders.
@@ -19,12 +20,25 @@ enum class ReceiverId : std::uint32_t {};  // Assigned at the first registration
 enum class Incarnation : LogPosition {};   // Position of the registration; 0 means none.
 enum class AttemptId : LogPosition {};     // Position of the assignment; 0 means none.
 
+// Run ids, frame ids and positions repeat after a rollback; these do not. In data of format version
+// 3 or earlier they are 0.
+enum class FrameDigest : std::uint64_t {};  // See compute_frame_digest.
+enum class RunUid : std::uint64_t {};       // Random, for each start or continuation of a run.
+enum class EpochId : std::uint64_t {};      // Random, for each term and each recorded loss.
+
+// The log has no digest of an unsaved frame, and learns that of an earlier format's from its owner.
+constexpr bool matches_digest(FrameDigest copy_digest, FrameDigest log_digest) {
+  return log_digest == FrameDigest{} || copy_digest == log_digest;
+}
+
 template <typename Enum>
 constexpr std::underlying_type_t<Enum> to_integer(Enum value) {
   return static_cast<std::underlying_type_t<Enum>>(value);
 }
 
 struct FrameKey {
+  static constexpr bool kIsPositional = true;
+
   RunId run_id = 0;
   FrameId frame_id = 0;
   // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
@@ -33,6 +47,8 @@ struct FrameKey {
 
 // Both ends are included.
 struct FrameRange {
+  static constexpr bool kIsPositional = true;
+
   FrameId first = 0;
   FrameId last = 0;
   bool operator==(const FrameRange&) const = default;
@@ -40,9 +56,10 @@ struct FrameRange {
 
 // One below the maximum of the type, so that the id after any range is representable.
 inline constexpr FrameId kMaxFrameId = UINT64_MAX - 1;
+inline constexpr std::size_t kMaxPartitionCount = 32;
 inline constexpr std::size_t kMaxSenderCount = 4096;
 inline constexpr std::size_t kMaxReceiverCount = 65536;
-inline constexpr std::size_t kMaxSlotCount = 64;
+inline constexpr std::size_t kMaxSlotCount = 4096;
 inline constexpr std::size_t kMaxBackupCount = 256;   // On one receiver.
 inline constexpr std::size_t kMaxAddressBytes = 262;  // HOST:PORT with the longest DNS name.
 inline constexpr std::uint64_t kMaxPieceBytes = std::uint64_t{1} << 48;

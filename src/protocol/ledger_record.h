@@ -30,7 +30,10 @@ struct ReceiverRegistered {
 };
 
 struct RunChanged {
+  static constexpr std::size_t kVersion3FieldCount = 1;
+
   RunInfo run;
+  bool is_restored = false;  // The run is of lost decisions, and does not become the latest.
 };
 
 // The payload_bytes of a frame that is assigned before every sender has reported its piece. Its
@@ -79,16 +82,37 @@ struct AttemptRevoked {
 inline constexpr ReceiverId kUnknownReceiverId{UINT32_MAX};
 
 struct FrameSaved {
+  static constexpr std::size_t kVersion3FieldCount = 6;
+
   FrameKey key;
   AttemptId attempt{};
   ReceiverId receiver_id{};
   std::uint64_t payload_bytes = 0;
   bool is_copy = false;  // The frame was saved before: this is no new outcome.
   std::chrono::microseconds age{};
+  FrameDigest frame_digest{};
+  // Lost decisions have saved it, and its id has another outcome or is outside its run. It implies
+  // is_copy.
+  bool is_late = false;
+};
+
+// The evidence against the nodes that a no_bandwidth or transfer_timeout drop names.
+enum class Attribution : std::uint8_t {
+  kNone,          // The reason says it, or the record is from a format version before 4.
+  kUndetermined,  // There is no evidence, and no node is named.
+  kUnreachable,   // They were down, silent, or cut off from the receivers.
+  kLink,          // They have stated a queue on their link or uplink.
+  kCpu,           // They have stated a queue for a CPU.
+  kPath,          // An attempt stalled between the senders and the receiver. Either may be healthy.
+  kSchedulerLoad,  // With scheduler_unavailable: the leader's thread was saturated. It names no
+                   // node.
+  kCount
 };
 
 // The outcome of every frame in `range`.
 struct FramesDropped {
+  static constexpr std::size_t kVersion3FieldCount = 5;
+
   RunId run_id = 0;
   FrameRange range;
   Outcome reason{};
@@ -96,6 +120,7 @@ struct FramesDropped {
   // and frame_too_large, the schedulers for scheduler_unavailable, and none for outside_run.
   std::vector<SenderId> senders;
   std::optional<ReceiverId> receiver_id;
+  Attribution attribution{};
 };
 
 enum class ReleaseResult : std::uint8_t {
@@ -107,18 +132,27 @@ enum class ReleaseResult : std::uint8_t {
 };
 
 struct FrameReleased {
+  static constexpr std::size_t kVersion3FieldCount = 4;
+
   FrameKey key;
   ReceiverId receiver_id{};
   ReleaseResult result{};
   std::uint64_t payload_bytes = 0;
+  FrameDigest frame_digest{};
+  bool is_late = false;  // As in FrameSaved.
 };
 
 // An operator, or the receiver's own shutdown, changed a receiver.
 struct ReceiverChanged {
+  static constexpr std::size_t kVersion3FieldCount = 4;
+
   ReceiverId receiver_id{};
   bool is_draining = false;
   bool is_retired = false;
   double capacity_hz = 0;
+  bool has_left = false;  // It implies is_retired. A later registration may reuse the job's id.
+  // An operator has given it to this run, or with 0 to none. Nothing else has changed.
+  std::optional<RunId> assigned_run_id;
   bool operator==(const ReceiverChanged&) const = default;
 };
 
@@ -143,15 +177,22 @@ enum class NodeCondition : std::uint8_t {
   kWorkerHung,        // A worker holds a frame, or takes none, for far longer than declared.
   kWorkersFailing,    // A receiver's workers exit on frames that other receivers reconstruct.
   kRegistrationLost,  // The node's next registration repeats one that a recovery has lost.
+  kPaused,      // A receiver has measured a pause of its process after an outage of the schedulers.
+  kSlowUplink,  // The leader limits the attempts behind the receiver's uplink.
   kCount
 };
 
 // An observation of the leader, for diagnosis. It changes no state.
 struct ConditionObserved {
+  static constexpr std::size_t kVersion3FieldCount = 4;
+
   NodeRole role{};
   std::uint32_t node_index = 0;  // A ReplicaIndex, SenderId or ReceiverId.
   NodeCondition condition{};
   std::vector<SenderId> senders;
+  // With kRegistrationLost, RegisterSender::restart_age. With kPaused, as in PauseReport.
+  std::optional<std::chrono::milliseconds> age;
+  std::chrono::milliseconds duration{};  // With kPaused.
 };
 
 struct ListedSender {
@@ -171,7 +212,18 @@ struct RunContinued {
   RunInfo run;
   std::vector<SenderId> excluded_senders;
   std::vector<SenderId> included_senders;
-  bool is_automatic = false;  // Because of auto_exclude_after_s.
+  bool is_automatic = false;  // Because of auto_exclude_after_s, in format version 3 or earlier.
+};
+
+// The active run has other senders from `first_frame_id` on. A frame that is or may be saved keeps
+// its senders.
+struct SendersChanged {
+  RunInfo run;  // After the change.
+  FrameId first_frame_id = 0;
+  std::vector<SenderId> excluded_senders;
+  std::vector<SenderId> included_senders;
+  bool is_automatic = false;
+  std::vector<std::string> sender_names;  // As in RunDescriptor.
 };
 
 // `receiver_id` copies a saved frame to its disk. The frame's release deletes its backups.
@@ -216,9 +268,14 @@ struct PiecesReleased {
 
 // The last record of every frame in `range`: a recovery has lost their outcomes or releases.
 struct FrameRecordsLost {
+  static constexpr std::size_t kVersion3FieldCount = 3;
+
   RunId run_id = 0;
   FrameRange range;
   Outcome outcome{};  // kSaved if a node knows that much, and otherwise kUnknown.
+  ReleaseResult result = ReleaseResult::kUnknown;  // With kSaved, a sender may know the release.
+  // No decision is lost: these unsaved frames may have followed a provisional stop.
+  bool is_unordered = false;
 };
 
 // The frames in `range` had their outcome before `run_id` took over their ids, and get no other.
@@ -239,12 +296,27 @@ struct RunEndChanged {
   std::optional<FrameId> end_frame_id;
 };
 
+// No replica led for `duration`, until `end_age` before this record.
+struct OutageObserved {
+  std::chrono::microseconds duration{};
+  std::chrono::microseconds end_age{};
+};
+
+// The log cannot list a receiver's copy and has no release of it, so the copy is kept as a file.
+struct CopyQuarantined {
+  FrameKey key;
+  ReceiverId receiver_id{};
+  FrameDigest frame_digest{};
+  bool is_backup = false;  // It stays in the backup directory.
+};
+
 using LedgerEvent =
     std::variant<LeaderElected, SenderRegistered, ReceiverRegistered, RunChanged, FrameAssigned,
                  AttemptRevoked, FrameSaved, FramesDropped, FrameReleased, ReceiverChanged,
                  OperatorCommandLogged, ConditionObserved, SendersListed, RunContinued,
                  BackupAssigned, BackupSaved, BackupDiscarded, PiecesReleased, FrameReturned,
-                 PiecesDiscarded, FrameRecordsLost, FramesInherited, RunEndChanged>;
+                 PiecesDiscarded, FrameRecordsLost, FramesInherited, RunEndChanged, OutageObserved,
+                 CopyQuarantined, SendersChanged>;
 
 struct LedgerRecord {
   // The leader's wall clock at the proposal. For display only: it can step either way.

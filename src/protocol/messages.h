@@ -6,11 +6,15 @@
 
 #include "base/bytes.h"
 #include "protocol/attempt.h"
+#include "protocol/copy_claim.h"
 #include "protocol/ledger_record.h"
 #include "protocol/node_knowledge.h"
 #include "protocol/outcome_ranges.h"
 #include "protocol/path_test.h"
+#include "protocol/piece_ranges.h"
+#include "protocol/queue_report.h"
 #include "protocol/run_catalog.h"
+#include "protocol/run_table.h"
 #include "protocol/tuning.h"
 
 namespace tfb {
@@ -34,10 +38,17 @@ constexpr RegistrationKind get_registration_kind(LogPosition journal_position,
   return has_been_registered ? RegistrationKind::kRepeat : RegistrationKind::kRestart;
 }
 
+inline std::optional<std::chrono::milliseconds> find_age(std::optional<TimePoint> time,
+                                                         TimePoint now) {
+  if (!time) return std::nullopt;
+  return std::chrono::duration_cast<std::chrono::milliseconds>(now - *time);
+}
+
 // A registration applies only if `previous_incarnation` is still the current one, so a delayed
 // request cannot supersede a newer process.
 struct RegisterSender {
   static constexpr std::size_t kVersion1FieldCount = 4;
+  static constexpr std::size_t kVersion3FieldCount = 6;
 
   SenderId sender_id{};
   SenderProfile profile;
@@ -45,25 +56,32 @@ struct RegisterSender {
   Incarnation previous_incarnation{};
   SenderActivity activity{};
   RegistrationKind kind{};
+  // If this process has replaced another during a run: the time since its first registration.
+  std::optional<std::chrono::milliseconds> restart_age;
 };
 
 struct RegisterReceiver {
   static constexpr std::size_t kVersion1FieldCount = 3;
   static constexpr std::size_t kVersion2FieldCount = 5;
+  static constexpr std::size_t kVersion3FieldCount = 8;
+
   ReceiverProfile profile;
   std::uint64_t process_token = 0;
   Incarnation previous_incarnation{};
   std::string copy_address;  // HOST:PORT, where other receivers fetch saved frames.
   RegistrationKind kind{};
   std::string host;              // Its entry in the cluster file's `hosts`.
-  std::uint64_t copy_token = 0;  // Of an earlier view, or 0. Applies if the name has none yet.
-  std::uint64_t stored_copy_token = 0;  // Of the journal, which may be an earlier cluster's, or 0.
+  std::uint64_t copy_token = 0;  // Only in format version 3, like the next.
+  std::uint64_t stored_copy_token = 0;
+  std::optional<std::chrono::milliseconds> restart_age;  // As in RegisterSender.
+  LogPosition view_position = 0;  // Of the view that has `previous_incarnation`.
 };
 
-struct PieceReport {
-  FrameId frame_id = 0;
-  std::uint64_t size_bytes = 0;
-  std::chrono::microseconds age{};
+// The latest pause of a process's event loop.
+struct PauseReport {
+  std::uint32_t pause_count = 0;
+  std::chrono::milliseconds duration{};
+  std::optional<std::chrono::milliseconds> age;  // Of its end.
 };
 
 struct AttemptKey {
@@ -74,14 +92,22 @@ struct AttemptKey {
 struct StopReport {
   // The last ids before the stop that followed each other closely. A single one may be a stray.
   std::optional<FrameRange> frame_ids;
+  // No clock orders the ids from this one on against the stop, so they may have followed it.
+  FrameId first_unordered_id = UINT64_MAX;
+};
+
+// Of the frames that were saved while a sender process was excluded automatically.
+struct OmissionCounts {
+  std::uint64_t frame_count = 0;
+  std::uint64_t omitted_count = 0;  // Its readout has not published their pieces in time.
 };
 
 struct SenderStatus {
   SenderId sender_id{};
   Incarnation incarnation{};
   RunId run_id = 0;
-  std::vector<PieceReport> pieces;  // Of the series of run_id, without an outcome.
-  OutcomeRanges unavailable;        // Frames that this sender will never send, with the reason.
+  std::vector<PieceRange> pieces;  // Of the series of run_id, without an outcome.
+  OutcomeRanges unavailable;       // Frames that this sender will never send, with the reason.
   std::vector<AttemptKey> unserved_attempts;  // Open attempts whose piece it does not have.
   std::uint64_t held_piece_count = 0;
   std::uint64_t held_bytes = 0;
@@ -89,6 +115,8 @@ struct SenderStatus {
   std::uint32_t answer_delay_us = 0;        // How much of its status_delay_ms has passed.
   std::optional<PieceReport> latest_piece;  // The last that the readout published for that series.
   std::chrono::microseconds queue_delay{};  // See SenderOutput::get_queue_delay.
+  QueueReport queues;
+  bool has_control_delay = false;  // Set by the first replica: see QueueMonitor::time_batch_echo.
   // For how long before `latest_piece` the readout has skipped every frame; 0 if that is no skip.
   std::chrono::microseconds skip_duration{};
   // A status can be overtaken when the sender changes its replica, and then repeats everything.
@@ -100,7 +128,12 @@ struct SenderStatus {
   LogPosition missing_piece_position = 0;
   bool is_ring_nearly_full = false;       // The readout will soon reach the piece of a saved frame.
   LogPosition position = 0;               // Up to which it has applied the decisions.
-  std::optional<StopReport> stop_report;  // Answers DecisionBatch::provisional_stop_age.
+  std::optional<StopReport> stop_report;  // Answers DecisionBatch::provisional_stops.
+  bool is_readout_absent = false;         // No producer has the piece buffer open.
+  // For a frame deadline after a gap in the batches: the age of the last batch before the gap.
+  std::optional<std::chrono::microseconds> batch_gap_age;
+  std::optional<FrameId> declared_last_frame_id;  // By the readout, for the series of run_id.
+  OmissionCounts omissions;
 };
 
 enum class SlotStatus : std::uint8_t {
@@ -138,6 +171,13 @@ struct SlotReport {
   std::vector<SenderId> overdue_senders;      // Reported only if they have stalled the attempt.
   bool exceeds_declared_rate = false;         // See AssemblyProgress.
   std::vector<SenderId> progressing_senders;  // The same; reported only with a stall.
+  FrameDigest frame_digest{};                 // Of the copy, once it has every piece.
+  bool repeats_senders = false;               // Only on the wire; see sender_lists.h.
+};
+
+struct DigestReport {
+  FrameKey key;
+  FrameDigest frame_digest{};
 };
 
 struct ReceiverReport {
@@ -164,14 +204,20 @@ struct ReceiverReport {
   std::uint64_t peak_bytes_per_s = 0;  // The highest at which pieces have arrived, or 0.
   // The largest frame that this rate is known to hold for. That of a small frame is mostly latency.
   std::uint64_t measured_frame_bytes = kMaxPieceBytes;
-  std::vector<FrameKey> unplaced_frames;  // The view lists them, and they have no slot yet.
-  std::string changed_copy_address;       // Empty while the process has its first one.
+  QueueReport queues;
+  std::vector<ViewEcho> view_echoes;  // Of each replica's latest view since the previous report.
+  std::vector<FrameKey> unplaced_frames;       // The view lists them, and they have no slot yet.
+  std::vector<DigestReport> unlisted_digests;  // Of saved frames that the view lists without one.
+  std::string changed_copy_address;            // Empty while the process has its first one.
   // Of the latest PathTest that it has finished; empty if its transport has no such test.
   std::optional<LogPosition> path_test_position;
-  // Of the files that an earlier process left, until a view or KnownBackups has them.
-  std::vector<AttemptId> unknown_backups;
-  // Slots with a frame that the receiver delivers or quarantines by itself, because no log has it.
-  std::uint32_t orphaned_frame_count = 0;
+  std::vector<CopyClaim> claims;
+  std::uint32_t unlisted_backup_count = 0;  // Files that it keeps because of a verdict.
+  PauseReport pause;
+  std::optional<LeaseToken> lease_token;  // The latest that it has asked to be committed.
+  bool requests_removal = false;          // A job that shuts down has no frame or backup left.
+  // In use here, although the view does not list them. They are no credit.
+  std::vector<Extent> unlisted_extents;
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
@@ -201,6 +247,7 @@ struct SubscribeReceiver {
   std::string name;
   NodeKnowledge knowledge;
   std::uint64_t process_token = 0;
+  std::uint64_t sender_names_checksum = 0;  // Of its cluster file; see compute_names_checksum.
 };
 
 // Before a recovery, the replicas ask each node for the highest position that it has seen.
@@ -212,6 +259,7 @@ struct KnownPosition {
   std::uint64_t survey_id = 0;
   LogPosition position = 0;
   bool is_stored = false;  // See NodeKnowledge.
+  LogPoint journal_point;
 };
 
 // Asks for the ledger's outcomes of frames that the OutcomeHistory has forgotten.
@@ -228,15 +276,13 @@ struct OutcomeReply {
 };
 
 using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver,
-                                 KnownPosition, OutcomeRequest, JournalReport>;
+                                 KnownPosition, OutcomeRequest, HistorySummary>;
 
-// The events of one log entry that concern the senders.
-struct Decisions {
-  static constexpr std::size_t kVersion2FieldCount = 2;
-
-  LogPosition position = 0;  // After the entry.
-  std::vector<LedgerEvent> events;
-  RunId open_run_id = 0;  // The latest run while its start is open, which no event shows; else 0.
+// Of a partition's latest run, while its end is provisional.
+struct ProvisionalStop {
+  RunId run_id = 0;
+  std::chrono::microseconds age{};  // It is too low if every replica has restarted since.
+  bool may_be_older = false;        // The replica did not see the stop.
 };
 
 // All decisions after from_position, up to and including to_position. A replica sends batches,
@@ -251,8 +297,8 @@ struct DecisionBatch {
   std::uint64_t report_gap_count = 0;  // A change means that the leader may have missed a status.
   std::uint8_t status_delay_ms =
       0;  // The part of period_ms that the sender waits before it answers.
-  // While the latest run's end is provisional. It is too low if every replica has restarted since.
-  std::optional<std::chrono::microseconds> provisional_stop_age;
+  std::vector<ProvisionalStop> provisional_stops;
+  EpochId epoch_id{};  // Of to_position.
 };
 
 struct SenderSnapshot {
@@ -267,12 +313,12 @@ struct SenderSnapshot {
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
   std::vector<RunId> excluded_run_ids;       // The runs of the catalog that lack this sender.
   std::string sender_name;  // At the addressed id in the log's list; empty if there is none.
-  RunId open_run_id = 0;    // As in Decisions. It is for the journal, like the next two.
-  OwnedFrames owned_frames;
-  bool is_end_provisional = false;  // Of `run`.
-  // The runs that started with the log's sender list, and that list's checksum. See ListedRuns.
-  std::vector<RunId> listed_run_ids;
-  std::uint64_t sender_list_checksum = 0;
+  // For the journal. Its position, run_catalog, outcomes and assigned_frames are in the fields
+  // above.
+  HistorySummary summary;
+  PointSet
+      merged_points;  // As in DecisionLoss, like the next. Only for a sender with a lost point.
+  std::vector<FrameIdentity> conflicting_frames;
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.
@@ -283,7 +329,7 @@ struct StatusOverdue {};
 
 using SenderMessage =
     std::variant<DecisionBatch, SenderSnapshot, PositionRequest, RegistrationRefused, OutcomeReply,
-                 JournalRequest, StatusOverdue>;
+                 SummaryRequest, StatusOverdue>;
 
 struct ListedFrame {
   FrameKey key;
@@ -301,6 +347,12 @@ struct ListedFrame {
   // Of `senders`, for a saved frame: the receiver's cluster file may list them in another order.
   std::vector<std::string> sender_names;
   DeliveryCounts delivery_counts;
+  RunUid run_uid{};
+  FrameDigest frame_digest{};           // The log's; 0 before the first save.
+  std::uint64_t payload_bytes = 0;      // 0 while it is unknown.
+  bool has_exhausted_receiver = false;  // An earlier owner has returned it as exhausted.
+  bool repeats_senders = false;         // Only on the wire; see sender_lists.h.
+  Extent extent;                        // Empty if the log has none; see ReceiverRecord::extents.
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.
@@ -317,18 +369,27 @@ struct ReceiverView {
   std::vector<ListedFrame> backups;  // Each keeps its attempt; is_saved refers to the backup.
   WorkerFault worker_fault{};
   LogPosition loss_position = 0;  // A recovery may have lost decisions before it.
-  // If the subscription's position is of lost decisions: the end of their positions. Otherwise 0.
-  LogPosition gap_end_position = 0;
+  // The receiver answers an increase by claiming its files with CopyAction::kLeave again.
+  LogPosition restored_run_position = 0;
   std::uint64_t copy_token = 0;  // See CopySource.
   double capacity_hz = 0;  // As the log has it: an operator may have changed the declared one.
+  ViewTimestamp timestamp;
   PathTest path_test;
-  // The subscription's frames of a lost run whose ids are now those of another run's frames.
-  std::vector<FrameKey> conflicting_frames;
+  std::vector<CopyVerdict> verdicts;
+  EpochId epoch_id{};                      // Of `position`.
+  std::uint32_t requeued_frame_count = 0;  // Those that have left this receiver, and have no owner.
+  bool is_run_active = false;
+  ClusterUid cluster_uid{};
+  std::vector<OpenRun> open_runs;  // Only those of `frames` have sender_names.
+  bool is_restoring = false;       // Lost decisions may still add open runs.
+  std::optional<LeaseToken> lease_token;
+  std::uint32_t max_group_size = 1;  // At the current frame rate.
 };
 
 struct RequiredFrame {
   FrameKey key;
-  bool is_last_copy = false;  // A sender lacks its piece, so the owner cannot fetch the frame.
+  bool is_last_copy = false;   // A sender lacks its piece, so the owner cannot fetch the frame.
+  FrameDigest frame_digest{};  // The log's.
 };
 
 // The frames of a HandoverReport that are saved and unreleased, and that their owner lacks.
@@ -338,18 +399,8 @@ struct HandoverReply {
   std::vector<AttemptId> backups;  // Those that the log lists, and that the successor lacks.
 };
 
-// The files of a ReceiverReport whose frames a recovery has lost. Their holder delivers them.
-struct OrphanedBackups {
-  std::vector<AttemptId> attempts;
-};
-
-// The unknown_backups of a ReceiverReport whose assignments the log has.
-struct KnownBackups {
-  std::vector<AttemptId> attempts;
-};
-
-using ReceiverMessage = std::variant<ReceiverView, HandoverReply, PositionRequest,
-                                     RegistrationRefused, OrphanedBackups, KnownBackups>;
+using ReceiverMessage =
+    std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused>;
 
 // The longest mean delay between the attempts of a receiver to connect to a replica.
 inline constexpr Duration kReceiverRedialPeriod = 200ms;

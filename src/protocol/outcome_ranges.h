@@ -20,21 +20,37 @@ constexpr bool is_listed_drop_reason(Outcome outcome, std::uint64_t frame_count)
   return frame_count > 0 ? is_drop_reason(outcome) : is_drop(outcome);
 }
 
-// Maps ranges of frames to outcomes. Adjacent ranges with one outcome are merged.
-struct OutcomeRanges {
+enum class ReleaseResult : std::uint8_t;
+
+// Maps ranges of frames to the outcomes of their building or of their reconstruction. Adjacent
+// ranges with one outcome are merged.
+template <typename Value>
+struct FrameRangeMap {
   struct Span {
     FrameId last = 0;
-    Outcome outcome{};
+    Value outcome{};
   };
 
-  std::optional<Outcome> find_outcome(FrameKey key) const;
+  std::optional<Value> find_outcome(FrameKey key) const;
   // Returns the parts of `range` that have no outcome, ascending.
   std::vector<FrameRange> find_holes(RunId run_id, FrameRange range) const;
+  // Returns the lowest id from `first` on that has no outcome.
+  FrameId find_first_hole(FrameKey first) const {
+    const std::vector<FrameRange> holes = find_holes(first.run_id, {first.frame_id, kMaxFrameId});
+    return holes.empty() ? kMaxFrameId + 1 : holes.front().first;
+  }
   // Frames that already have an outcome keep it.
-  void fill_range(RunId run_id, FrameRange range, Outcome outcome);
+  void fill_range(RunId run_id, FrameRange range, Value outcome);
+  // Returns the parts of `range` that have an outcome, ascending.
+  std::vector<std::pair<FrameRange, Value>> list_spans(RunId run_id, FrameRange range) const;
+  // Removes the spans of other runs first, and then the lowest.
+  void limit_span_count(std::size_t max_count, RunId latest_run_id);
 
   std::map<FrameKey, Span> spans;  // By first frame; disjoint.
 };
+
+using OutcomeRanges = FrameRangeMap<Outcome>;
+using ReleaseRanges = FrameRangeMap<ReleaseResult>;
 
 // The outcomes that the scheduler and the senders remember. Beyond kMaxSpanCount, the oldest turn
 // into kUnknown; a frame of an active run never loses the fact that it has an outcome.

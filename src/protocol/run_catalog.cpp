@@ -25,7 +25,7 @@ RunId RunCatalog::SeriesPrefix::append_run(RunId run_id, RunId successor_id) {
   return removed_id;
 }
 
-void RunCatalog::record_change(const RunInfo& run) {
+void RunCatalog::record_change(const RunInfo& run, const std::vector<RunId>& active_run_ids) {
   const auto stopping = std::ranges::find(stopping_runs, run.run_id, &RunInfo::run_id);
   if (stopping != stopping_runs.end()) {
     *stopping = run;
@@ -34,8 +34,13 @@ void RunCatalog::record_change(const RunInfo& run) {
   if (run.state != RunState::kRunning || run.run_id == 0) return;
   entries.try_emplace(run.run_id);
   // The lowest id goes first, so that one which was typed too high never locks out the others.
+  const auto is_removable = [&](const auto& entry) {
+    const RunId last_id = find_last_of_series(entry.first);
+    return last_id == run.run_id || std::ranges::count(active_run_ids, last_id) == 0;
+  };
   while (entries.size() > kMaxRunCount) {
-    RunId removed_id = entries.begin()->first;
+    const RunId lowest_id = std::ranges::find_if(entries, is_removable)->first;
+    RunId removed_id = lowest_id;
     if (find_last_of_series(removed_id) == run.run_id) {
       const std::vector<RunId> series = list_series(run.run_id);
       if (series.size() <= kMaxRunCount) break;
@@ -43,8 +48,7 @@ void RunCatalog::record_change(const RunInfo& run) {
       forgotten_run_id =
           std::max(forgotten_run_id, series_prefix.append_run(removed_id, series[1]));
     }
-    if (removed_id == entries.begin()->first)
-      forgotten_run_id = std::max(forgotten_run_id, removed_id);
+    if (removed_id == lowest_id) forgotten_run_id = std::max(forgotten_run_id, removed_id);
     const Entry removed = entries.at(removed_id);
     if (removed.previous_run_id != 0) entries.at(removed.previous_run_id).next_run_id = 0;
     if (removed.next_run_id != 0) entries.at(removed.next_run_id).previous_run_id = 0;
@@ -61,7 +65,8 @@ void RunCatalog::record_continuation(const RunInfo& previous, const RunInfo& nex
   last.next_run_id = next.run_id;
   entries[next.run_id] = {.previous_run_id = previous.run_id,
                           .boundary = next.first_frame_id,
-                          .is_automatic = is_automatic};
+                          .is_automatic = is_automatic,
+                          .changes_senders = previous.senders != next.senders};
   RunInfo& stopping = stopping_runs.emplace_back(previous);
   stopping.state = RunState::kStopping;
   stopping.end_frame_id = next.first_frame_id;
@@ -107,10 +112,19 @@ RunId RunCatalog::find_last_of_series(RunId run_id) const {
   return resolve_key({run_id, UINT64_MAX}).run_id;
 }
 
-RunId RunCatalog::find_last_automatic_run(RunId run_id) const {
+RunId RunCatalog::get_series_id(RunId run_id) const {
+  const RunId first_id = list_series(run_id).front();
+  const auto entry = entries.find(first_id);
+  const bool has_lost_series = entry != entries.end() && entry->second.lost_series_id != 0;
+  return has_lost_series ? entry->second.lost_series_id : first_id;
+}
+
+RunId RunCatalog::follow_sender_changes(RunId run_id) const {
   while (entries.contains(run_id)) {
     const RunId next_run_id = entries.at(run_id).next_run_id;
-    if (next_run_id == 0 || !entries.at(next_run_id).is_automatic) break;
+    if (next_run_id == 0) break;
+    const Entry& next = entries.at(next_run_id);
+    if (!next.changes_senders && !next.is_automatic) break;
     run_id = next_run_id;
   }
   return run_id;
@@ -150,7 +164,8 @@ std::vector<RunFrames> RunCatalog::resolve_range(RunId stamped_run_id, FrameRang
 
 const RunInfo& RunCatalog::get_run(const RunInfo& latest, FrameId frame_id) const {
   const auto run = std::ranges::find_if(stopping_runs, [&](const RunInfo& stopping) {
-    return stopping.contains_frame({stopping.run_id, frame_id});
+    return stopping.partition_index == latest.partition_index &&
+           stopping.contains_frame({stopping.run_id, frame_id});
   });
   return run == stopping_runs.end() ? latest : *run;
 }

@@ -21,10 +21,15 @@ struct RunCatalog {
   static constexpr std::size_t kMaxRunCount = 1024;
 
   struct Entry {
+    static constexpr std::size_t kVersion3FieldCount = 4;
+
     RunId previous_run_id = 0;  // The run that this one continues, or 0.
     RunId next_run_id = 0;
-    FrameId boundary = 0;       // The lower frame ids belong to previous_run_id.
-    bool is_automatic = false;  // No operator has asked for this continuation.
+    FrameId boundary = 0;          // The lower frame ids belong to previous_run_id.
+    bool is_automatic = false;     // No operator has asked for this continuation.
+    bool changes_senders = false;  // Always false in data of format version 3 or earlier.
+    // For a run that a recovery has added without its links: the first run of its series, or 0.
+    RunId lost_series_id = 0;
   };
 
   struct RunIdRange {
@@ -42,8 +47,8 @@ struct RunCatalog {
     RunId next_run_id = 0;            // The oldest run of the series in `entries`.
   };
 
-  // Call with each new state of a run.
-  void record_change(const RunInfo& run);
+  // Call with each new state of a run. The series of `active_run_ids` keep their entries.
+  void record_change(const RunInfo& run, const std::vector<RunId>& active_run_ids = {});
   // `previous` is the latest run. It is stopping from now on, at `next.first_frame_id`.
   void record_continuation(const RunInfo& previous, const RunInfo& next, bool is_automatic);
 
@@ -62,12 +67,15 @@ struct RunCatalog {
   // Oldest first. A run that has not started is its own series.
   std::vector<RunId> list_series(RunId run_id) const;
   RunId find_last_of_series(RunId run_id) const;
-  // Follows only the automatic continuations.
-  RunId find_last_automatic_run(RunId run_id) const;
+  // Equal for the runs of one series, also if a recovery has added them without their links.
+  RunId get_series_id(RunId run_id) const;
+  // Follows only the continuations that change the senders.
+  RunId follow_sender_changes(RunId run_id) const;
   // Returns the frame that a piece with the `stamped` key belongs to.
   FrameKey resolve_key(FrameKey stamped) const;
   std::vector<RunFrames> resolve_range(RunId stamped_run_id, FrameRange range) const;
-  // Returns the one of stopping_runs that contains `frame_id`, or else `latest`.
+  // Returns the one of stopping_runs in the partition of `latest` that contains `frame_id`, or else
+  // `latest`.
   const RunInfo& get_run(const RunInfo& latest, FrameId frame_id) const;
 
   std::map<RunId, Entry> entries;

@@ -1,5 +1,5 @@
 // Every tuning constant of the control plane, with its derivation. None affects safety. Time limits
-// that are not here follow from Timing or from measurements. See docs/protocol.md.
+// that are not here follow from Timing or from measurements. See docs/internals/protocol.md.
 #pragma once
 
 #include <cstddef>

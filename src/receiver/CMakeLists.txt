@@ -1,1 +1,1 @@
-tfb_add_library(receiver tfb_protocol)
+tfb_add_library(receiver tfb_upgrade)

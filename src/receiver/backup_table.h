@@ -3,7 +3,9 @@
 
 #include <map>
 
+#include "protocol/buffer_content.h"
 #include "protocol/messages.h"
+#include "protocol/receiver_journal.h"
 
 namespace tfb {
 
@@ -18,11 +20,12 @@ void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_n
 class BackupOutput {
  public:
   virtual ~BackupOutput() = default;
-  // Looks for the files of earlier processes with this CopySource::copy_token. Call
-  // BackupTable::add_stored_backup for each.
+  // Looks for the files of earlier processes, which may be another cluster's. Call
+  // BackupTable::add_stored_backup for each. Those named by `copy_token` have run_uid 0.
   virtual void list_backups(std::uint64_t copy_token) = 0;
   // Looks for the file of a saved backup. Call BackupTable::set_status with each new result.
-  virtual void find_backup(const AttemptKey& backup) = 0;
+  // A file with another digest is kMissing.
+  virtual void find_backup(const StoredBackup& backup) = 0;
   // Builds the frame outside the slots, and writes it to a synced file. Call
   // BackupTable::set_status after each step.
   virtual void begin_backup(const Assembly& assembly) = 0;
@@ -33,33 +36,29 @@ class BackupOutput {
 
 class BackupTable {
  public:
-  BackupTable(std::uint32_t sender_count, BackupOutput& output)
-      : sender_count_(sender_count), output_(output) {}
+  // `journal` is that of the previous process.
+  BackupTable(std::uint32_t sender_count, ReceiverJournalRecord journal, BackupOutput& output)
+      : sender_count_(sender_count), earlier_journal_(std::move(journal)), output_(output) {}
 
   // A file that an earlier process left. Ignored if the table has the backup.
-  void add_stored_backup(const AttemptKey& stored);
-  // Deletes the backups that `view` omits, except complete ones whose decisions may be lost.
+  void add_stored_backup(const StoredBackup& stored);
+  // Deletes the backups that `view` omits, except the unconfirmed ones, and applies its verdicts.
   void apply_view(const ReceiverView& view);
   // kWriting, then kComplete; kFailed if the file cannot be written; kMissing if it is shown to be
   // deleted or corrupt; kUnreadable or kNotFound until it is kComplete again. Ignored if the backup
-  // was deleted meanwhile.
-  void set_status(AttemptId attempt, SlotStatus status);
+  // was deleted meanwhile. `frame_digest` comes with kWriting.
+  void set_status(AttemptId attempt, SlotStatus status, FrameDigest frame_digest);
 
-  // Returns the file that is served for `key`: a listed or an orphaned one, readable if possible.
+  // Returns the file that is served for `key`: a listed one, readable if possible.
   // Another file may be of another frame with these ids.
   std::optional<AttemptKey> find_served_backup(FrameKey key) const;
 
-  // See KnownBackups. A file may be the only sign that the log has lost decisions.
-  std::vector<AttemptId> list_unknown_backups() const;
-  void mark_known_backups(const std::vector<AttemptId>& attempts);
-
-  // See OrphanedBackups.
-  void mark_orphaned_backups(const std::vector<AttemptId>& attempts);
-  bool has_orphaned_backup() const;
-  // Returns the readable ones.
-  std::vector<AttemptKey> list_orphaned_backups() const;
-  // The frame has been delivered, so this deletes all its orphaned files.
-  void delete_orphaned_backups(FrameKey key);
+  // Every file becomes unconfirmed. Call it before apply_view. See CopyClaim.
+  void record_decision_loss();
+  void append_claims(std::vector<CopyClaim>& claims) const;
+  // The files that stay because of a verdict.
+  std::uint32_t count_unlisted_backups() const;
+  void add_to_journal(ReceiverJournalRecord& record) const;
 
   // For a superseded process: the files that its successor may lack.
   std::vector<AttemptKey> list_required_backups() const;
@@ -71,21 +70,33 @@ class BackupTable {
 
  private:
   struct Backup {
+    bool is_copy_of(const ListedFrame& listed) const;
+    CopyClaim create_claim(AttemptId attempt) const;
+
     FrameKey key;
     SlotStatus status{};
-    bool is_saved = false;            // In the latest view.
-    LogPosition listed_position = 0;  // The latest at which the log is known to have had it.
-    bool is_listed = false;           // In the latest view.
-    bool is_orphaned = false;
+    bool is_saved = false;    // In the latest view.
+    bool is_listed = false;   // In the latest view.
     bool is_required = true;  // In the latest HandoverReply.
-    bool is_known = true;     // The log is known to have its assignment.
+    bool is_unconfirmed = false;
+    bool is_run_journaled = true;  // As in CopyClaim, like the next.
+    std::optional<RunUid> run_uid;
+    FrameDigest frame_digest{};  // The log's, until the copy's is known.
+    std::uint64_t frame_bytes = 0;
+    std::uint64_t payload_bytes = 0;
+    BackupOrigin origin;
+    std::optional<CopyAction> verdict;
   };
 
-  void add_backup(const ListedFrame& listed);
+  void update_verdict(AttemptId attempt, Backup& backup, const ReceiverView& view);
+  void add_backup(const ListedFrame& listed, const BackupOrigin& origin);
 
   std::uint32_t sender_count_;
+  ReceiverJournalRecord earlier_journal_;
   BackupOutput& output_;
   std::map<AttemptId, Backup> backups_;
+  std::vector<SlotReport> collision_reports_;  // Listed backups whose attempt another file has.
+  LogPosition restored_run_position_ = 0;      // Of the previous view.
   SlotIndex next_slot_index_ = kMaxSlotCount;  // The transport needs a distinct one.
   bool is_changed_ = false;
 };

@@ -5,10 +5,15 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/frame_group.h"
 #include "protocol/handover_timing.h"
-#include "receiver/orphan_loader.h"
+#include "protocol/sender_lists.h"
+#include "receiver/offer_lease.h"
 #include "receiver/progress_forecaster.h"
+#include "receiver/queue_meter.h"
+#include "receiver/run_tracker.h"
 #include "receiver/slot_table.h"
+#include "receiver/speed_meter.h"
 #include "receiver/view_journal.h"
 
 namespace tfb {
@@ -25,6 +30,7 @@ class Receiver::Implementation {
  public:
   Implementation(ReceiverOptions options, ReceiverOutput& output)
       : options_(std::move(options)), output_(output), table_(options_, output) {
+    table_.apply_journal(journal_.get_record().slots);
     for (std::uint32_t index = 0; index < options_.sender_count; ++index) {
       disconnected_senders_.insert(static_cast<SenderId>(index));
     }
@@ -33,39 +39,63 @@ class Receiver::Implementation {
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
     // If the leader has seen the close, it sends a probe through the other replicas.
     if (!is_connected) return;
-    output_.send_to_replica(
-        replica, encode(NodeMessage{SubscribeReceiver{
-                     options_.profile.name, journal_.get_knowledge(), options_.process_token}}));
+    const LogPoint point = get_latest_point();
+    const NodeKnowledge knowledge{point.position, /*is_stored=*/true, point.epoch_id};
+    output_.send_to_replica(replica, encode(NodeMessage{SubscribeReceiver{
+                                         options_.profile.name, knowledge, options_.process_token,
+                                         compute_names_checksum(options_.sender_names)}}));
     report_time_ = kLongAgo;
   }
 
   void receive_view(ReceiverView next, TimePoint now) {
-    if (is_superseded_ || next.position <= view_.position) return;
-    // A later view has a lower incarnation only if a recovery has lost the registration.
-    const bool was_registered = is_registered() && next.incarnation >= view_.incarnation;
+    if (is_superseded_ || has_left_ || next.position <= view_.position) return;
+    const bool is_removed = options_.profile.is_job && is_registered() &&
+                            next.incarnation == Incarnation{} &&
+                            next.loss_position <= view_.position;
+    if (is_removed && has_requested_removal_) {
+      has_left_ = true;
+      return runs_.end_runs();
+    }
     const bool is_new_incarnation = next.incarnation != view_.incarnation;
+    // A registration that precedes a loss may be of another history, whose positions order nothing.
+    const bool may_have_lost_registration =
+        is_new_incarnation &&
+        next.loss_position > std::max(view_.position, to_integer(next.incarnation));
+    const bool was_registered =
+        is_removed ||
+        (is_registered() && next.incarnation >= view_.incarnation && !may_have_lost_registration);
     // The leader saves a frame only on a report that follows its completion.
     const bool needs_report = std::ranges::any_of(view_.frames, &ListedFrame::is_incomplete) ||
                               is_new_incarnation || next.worker_fault != view_.worker_fault ||
                               next.loss_position != view_.loss_position ||
                               next.probe_position != view_.probe_position;
+    const bool has_predecessor = view_.incarnation != Incarnation{} && !view_.is_retired;
     view_ = std::move(next);
     for (ListedFrame& frame : view_.frames) map_sender_ids(frame, options_.sender_names);
     for (ListedFrame& backup : view_.backups) map_sender_ids(backup, options_.sender_names);
-    if (view_.copy_token != 0 && std::exchange(copy_token_, view_.copy_token) != copy_token_) {
-      output_.list_backups(copy_token_);
+    // The journal keeps the token of format version 3 if a recovery loses the log's.
+    if (view_.copy_token == 0) view_.copy_token = journal_.get_record().copy_token;
+    if (view_.incarnation != Incarnation{} &&
+        std::exchange(copy_token_, view_.copy_token) != view_.copy_token) {
+      output_.list_backups(view_.copy_token);
     }
     is_superseded_ =
         was_registered ? !is_registered() || view_.is_retired : is_registered() && view_.is_retired;
     if (needs_report || is_superseded_) report_time_ = kLongAgo;
     if (!is_superseded_ && !is_registered()) return;
-    has_been_registered_ = true;
-    auto orphaned_frames = mark_orphaned_frames();
+    if (!std::exchange(has_been_registered_, true) && has_predecessor && view_.is_run_active) {
+      restart_time_ = now;
+    }
+    // No replica sends a view before it has the journal's point, or has recorded a loss above it.
+    if (view_.loss_position > journal_.get_record().point.position) {
+      table_.record_decision_loss(view_.frames);
+      backups_.record_decision_loss();
+    }
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
-      return table_.begin_handover();
+      table_.begin_handover();
+      return output_.set_offer_deadline(kNever);  // For the last copies.
     }
-    journal_.record_view(view_, std::move(orphaned_frames));
     if (!was_registered || is_new_incarnation)
       output_.connect_to_senders(view_.receiver_id, view_.incarnation);
     const LogPosition test_position = view_.path_test.position;
@@ -74,10 +104,17 @@ class Receiver::Implementation {
       output_.test_paths(list_tested_senders());
     }
     if (view_.capacity_hz > 0) watchdog_.set_capacity(view_.capacity_hz);
+    runs_.apply_view(view_);
+    if (!view_.lease_token) output_.set_offer_deadline(lease_.get_offer_deadline({}));
     table_.apply_view(view_.frames);
+    // This follows the withdrawals, which must not be acquired under the new lease.
+    output_.set_offer_deadline(lease_.get_offer_deadline(view_.lease_token));
+    table_.apply_verdicts(view_.verdicts);
     // No slot changes if one view has both the assignment of a frame and its revocation.
-    if (get_credit_limit() > reported_credit_limit_) report_time_ = kLongAgo;
+    if (get_credit_limit() > reported_credit_limit_ + table_.count_unreported_releases())
+      report_time_ = kLongAgo;
     backups_.apply_view(view_);
+    write_journal();
     output_.set_log_position(view_.position);
     forecaster_.apply_view(view_.frames, now);
     if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
@@ -92,12 +129,7 @@ class Receiver::Implementation {
     backups_.apply_handover(reply.backups);
   }
 
-  void receive_known_backups(const KnownBackups& known) {
-    backups_.mark_known_backups(known.attempts);
-    if (is_registered() && !is_superseded_) backups_.apply_view(view_);
-  }
-
-  void add_stored_backup(const AttemptKey& backup) {
+  void add_stored_backup(const StoredBackup& backup) {
     backups_.add_stored_backup(backup);
     if (is_registered() && !is_superseded_) backups_.apply_view(view_);
   }
@@ -123,6 +155,17 @@ class Receiver::Implementation {
     return senders;
   }
 
+  // An undeclared link's peak rate may be that of a sender. A declared rate may be too low.
+  void record_link_use(AttemptId attempt) {
+    const auto frame = std::ranges::find(view_.frames, attempt, &ListedFrame::attempt);
+    if (frame == view_.frames.end() || frame->is_incomplete || options_.link_bytes_per_s == 0)
+      return;
+    const auto declared_bytes_per_s = static_cast<std::uint64_t>(
+        static_cast<double>(options_.link_bytes_per_s) * kPayloadFraction);
+    queues_.record_frame(frame->frame_bytes,
+                         std::max(declared_bytes_per_s, forecaster_.get_peak_bytes_per_s()));
+  }
+
   void complete_path_test() {
     finished_test_position_ = begun_test_position_;
     report_time_ = kLongAgo;
@@ -138,7 +181,6 @@ class Receiver::Implementation {
   void receive_refusal() {
     if (is_registered() || std::exchange(is_superseded_, true)) return;
     report_time_ = kLongAgo;
-    mark_orphaned_frames();
     table_.begin_handover();
   }
 
@@ -148,26 +190,22 @@ class Receiver::Implementation {
   }
 
   void advance_time(TimePoint now) {
-    if (is_registered() && !is_superseded_ && table_.has_unblocked_frame()) {
-      journal_.record_view(view_, mark_orphaned_frames());
-      table_.apply_view(view_.frames);
-      report_time_ = kLongAgo;
-    }
+    if (has_left_) return;
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
-    if (!watchdog_.is_worker_absent()) table_.begin_redelivery_delays(now);
-    table_.end_redelivery_delays(now);
     table_.advance_deliveries(watchdog_, now);
-    orphan_loader_.check_delivery(now);
-    if (is_registered() && !is_superseded_ && !is_shutting_down_ &&
-        backups_.has_orphaned_backup()) {
-      orphan_loader_.begin_delivery({options_.profile.name, copy_address_, copy_token_}, now);
-    }
+    if (is_registered() && !is_superseded_) table_.update_requeue_requests(view_, backups_);
+    if (is_registered() && !is_superseded_) runs_.check_slots(view_);
+    if (lease_.advance_time(now)) report_time_ = kLongAgo;
+    if (is_removable() && !std::exchange(has_requested_removal_, true)) report_time_ = kLongAgo;
     if (std::exchange(are_connections_changed_, false)) {
       is_repeat_ = false;
       const Duration delay = disconnected_senders_.empty() ? 0ms : kConnectionReportDelay;
       report_time_ = std::min(report_time_, now + delay);
     }
     if (table_.take_change()) report_time_ = kLongAgo;
+    if (is_registered() && !is_superseded_ && table_.list_unlisted_extents() != reported_extents_)
+      report_time_ = kLongAgo;
+    if (is_release_report_due(now)) report_time_ = kLongAgo;
     if (backups_.take_change()) report_time_ = kLongAgo;
     if (now >= forecaster_.get_next_deadline() &&
         forecaster_.check_progress(table_.create_reports(), now)) {
@@ -175,6 +213,8 @@ class Receiver::Implementation {
     }
     if (now < report_time_) return;
     if (report_time_ == kLongAgo) change_time_ = now;
+    table_.mark_releases_reported();
+    release_report_time_ = kNever;
     if (is_superseded_) {
       report_time_ = now + kHandoverReportPeriod;
       HandoverReport report = table_.create_handover_report();
@@ -187,47 +227,90 @@ class Receiver::Implementation {
     if (is_registered()) return send_report(now);
     report_time_ = now + kRegistrationRetryPeriod;
     if (view_.position != 0) {
-      const RegistrationKind kind = get_registration_kind(journal_.get_knowledge().position,
+      const RegistrationKind kind = get_registration_kind(journal_.get_record().point.position,
                                                           view_.incarnation, has_been_registered_);
-      send_to_replicas(RegisterReceiver{options_.profile, options_.process_token, view_.incarnation,
-                                        copy_address_, kind, options_.host, copy_token_,
-                                        journal_.get_knowledge().copy_token});
+      send_to_replicas(RegisterReceiver{.profile = options_.profile,
+                                        .process_token = options_.process_token,
+                                        .previous_incarnation = view_.incarnation,
+                                        .copy_address = copy_address_,
+                                        .kind = kind,
+                                        .host = options_.host,
+                                        .restart_age = find_age(restart_time_, now),
+                                        .view_position = view_.position});
     }
   }
 
   TimePoint get_next_deadline() const {
-    return std::min({report_time_, table_.get_next_deadline(), forecaster_.get_next_deadline()});
+    if (has_left_) return kNever;
+    return std::min({report_time_, release_report_time_, lease_.get_next_deadline(),
+                     table_.get_next_deadline(), forecaster_.get_next_deadline()});
   }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
  private:
   friend class Receiver;
 
-  std::vector<FrameKey> mark_orphaned_frames() {
-    auto orphaned_frames = table_.mark_orphaned_frames(journal_.find_orphaned_frames(view_));
-    table_.mark_conflicting_frames(journal_.get_knowledge().conflicting_frames);
-    table_.mark_conflicting_frames(view_.conflicting_frames);
-    return orphaned_frames;
+  // A process journals no view before its registration, but accepts no lower position after one.
+  // So a log that has lost that view must continue above it.
+  LogPoint get_latest_point() const {
+    const LogPoint journal_point = journal_.get_record().point;
+    return view_.position > journal_point.position ? LogPoint{view_.epoch_id, view_.position}
+                                                   : journal_point;
   }
 
-  // The journal applies before the first view too. A superseded process records no view.
-  bool has_conflicting_frame(FrameKey key) const {
-    return std::ranges::count(journal_.get_knowledge().conflicting_frames, key) > 0 ||
-           (table_.has_orphaned_frame(key) &&
-            std::ranges::count(view_.conflicting_frames, key) > 0);
+  bool is_empty_after_shutdown() const {
+    return is_registered() && !is_superseded_ && view_.is_shutting_down && view_.frames.empty() &&
+           view_.requeued_frame_count == 0 && table_.list_claims().empty();
+  }
+
+  // A job's files are deleted after its exit, so no frame may depend on them.
+  bool is_removable() const {
+    if (!options_.profile.is_job || !is_empty_after_shutdown()) return false;
+    std::vector<CopyClaim> claims;
+    backups_.append_claims(claims);
+    return view_.backups.empty() && claims.empty();
+  }
+
+  void write_journal() {
+    ReceiverJournalRecord record{
+        {view_.epoch_id, view_.position}, view_.copy_token, table_.list_journaled_slots()};
+    backups_.add_to_journal(record);
+    journal_.write_record(std::move(record));
   }
 
   std::uint64_t get_credit_limit() const {
     return view_.assignment_count + table_.get_counters().free_slot_count;
   }
 
+  // A release waits for the next ones, unless the leader lacks the credit for a group and a report
+  // would double that credit. So a full receiver reports its first free slot at once.
+  bool is_release_report_due(TimePoint now) {
+    const std::uint32_t release_count = table_.count_unreported_releases();
+    if (release_count == 0) return false;
+    release_report_time_ = std::min(release_report_time_, now + kReleaseReportDelay);
+    const std::uint64_t buffer_bytes = options_.profile.buffer_bytes;
+    const bool is_credit_scarce =
+        reported_credit_limit_ <
+            view_.assignment_count + std::min(view_.max_group_size, release_count + 1) ||
+        (buffer_bytes != 0 && 2 * table_.get_counters().used_bytes > buffer_bytes);
+    return now >= release_report_time_ || view_.max_group_size <= 1 || is_credit_scarce ||
+           !table_.has_delivered_frame();
+  }
+
   void send_report(TimePoint now) {
+    write_journal();
+    std::vector<CopyClaim> claims = table_.list_claims();
+    backups_.append_claims(claims);
     std::vector<SlotReport> slots = table_.create_reports();
     forecaster_.add_forecasts(slots, now);
     send_time_ = now;
     report_time_ = now + get_repeat_period(slots, now);
+    pack_sender_lists(slots);
     const ReceiverCounters counters = table_.get_counters();
     reported_credit_limit_ = get_credit_limit();
+    reported_extents_ = table_.list_unlisted_extents();
+    WorkerReport workers = table_.create_worker_report(watchdog_, view_.worker_fault, now);
+    workers.measured_capacity_hz = speed_meter_.get_capacity_hz();
     send_to_replicas(ReceiverReport{
         .receiver_id = view_.receiver_id,
         .incarnation = view_.incarnation,
@@ -244,15 +327,22 @@ class Receiver::Implementation {
         .link_bytes_per_s = options_.link_bytes_per_s,
         .view_position = view_.position,
         .backups = backups_.create_reports(),
-        .workers = table_.create_worker_report(watchdog_, view_.worker_fault, now),
+        .workers = std::move(workers),
         .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
         .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
+        .queues = queues_.create_report(),
+        .view_echoes = queues_.take_echoes(),
         .unplaced_frames = table_.list_unplaced_frames(),
+        .unlisted_digests = table_.list_unlisted_digests(),
         .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string(),
         .path_test_position =
             options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt,
-        .unknown_backups = backups_.list_unknown_backups(),
-        .orphaned_frame_count = table_.count_orphaned_frames()});
+        .claims = std::move(claims),
+        .unlisted_backup_count = backups_.count_unlisted_backups(),
+        .pause = {pause_count_, pause_duration_, find_age(pause_end_time_, now)},
+        .lease_token = lease_.get_token(),
+        .requests_removal = is_removable(),
+        .unlisted_extents = reported_extents_});
     lost_senders_.clear();
     is_repeat_ = true;
   }
@@ -260,10 +350,12 @@ class Receiver::Implementation {
   // Every replica keeps the latest report, so a repeat only repairs a lost forwarding. It is not
   // sent within a slow round trip, which it would prolong, and is ever rarer without a majority.
   Duration get_repeat_period(const std::vector<SlotReport>& slots, TimePoint now) const {
-    const auto is_building = [](const SlotReport& slot) {
-      return slot.status == SlotStatus::kBuilding;
+    // With frame groups, a release gets no view of its own.
+    const auto awaits_view = [&](const SlotReport& slot) {
+      return slot.status != SlotStatus::kBuilding &&
+             (slot.status != SlotStatus::kReleased || view_.max_group_size <= 1);
     };
-    if (std::ranges::all_of(slots, is_building)) return kReceiverHeartbeatPeriod;
+    if (std::ranges::none_of(slots, awaits_view)) return kReceiverHeartbeatPeriod;
     return std::min(std::max(options_.timing.stall_timeout, now - change_time_),
                     kReceiverHeartbeatPeriod);
   }
@@ -287,20 +379,31 @@ class Receiver::Implementation {
   bool is_repeat_ = false;  // The next report only repeats the last.
   std::uint64_t sequence_ = 0;
   std::uint64_t reported_credit_limit_ = 0;
+  std::vector<Extent> reported_extents_;
   TimePoint report_time_ = kLongAgo;  // kLongAgo means at once.
   TimePoint send_time_ = kLongAgo;    // Of the latest report.
   TimePoint change_time_ = kLongAgo;
+  TimePoint release_report_time_ = kNever;
+  QueueMeter queues_{options_.timing};
   ProgressForecaster forecaster_{options_.timing, options_.link_bytes_per_s};
-  WorkerWatchdog watchdog_{options_.profile.capacity_hz};
+  WorkerWatchdog watchdog_{options_.profile.capacity_hz, options_.profile.worker_count};
+  SpeedMeter speed_meter_{options_.profile.worker_count, options_.profile.capacity_hz};
+  ViewJournal journal_{options_.journal_memory, options_.stored_slots};
   SlotTable table_;
-  BackupTable backups_{options_.sender_count, output_};
-  OrphanLoader orphan_loader_{table_, backups_, output_};
+  BackupTable backups_{options_.sender_count, journal_.get_record(), output_};
+  RunTracker runs_{options_.sender_names, table_, output_};
+  OfferLease lease_{options_.profile.retire_after};
+  bool has_requested_removal_ = false;
+  bool has_left_ = false;
   std::string copy_address_;
   bool has_changed_copy_address_ = false;
-  std::uint64_t copy_token_ = 0;  // It outlasts a recovery that loses the name's registration.
+  std::optional<std::uint64_t> copy_token_;  // Of the latest list_backups.
   ReceiverView view_;
-  ViewJournal journal_{options_.journal_memory};
   bool has_been_registered_ = false;
+  std::optional<TimePoint> restart_time_;  // See RegisterSender::restart_age.
+  std::uint32_t pause_count_ = 0;
+  std::chrono::milliseconds pause_duration_{};
+  std::optional<TimePoint> pause_end_time_;
   bool is_superseded_ = false;
 };
 
@@ -319,19 +422,21 @@ void Receiver::set_replica_connected(ReplicaIndex replica, bool is_connected) {
   implementation_->set_replica_connected(replica, is_connected);
 }
 
+void Receiver::receive_view(ReceiverView view, TimePoint now) {
+  implementation_->queues_.record_view(view.timestamp, now);
+  implementation_->receive_view(std::move(view), now);
+}
+
 bool Receiver::receive_message(ByteView message, TimePoint now) {
   auto decoded = decode<ReceiverMessage>(message);
   if (!decoded) return false;
   if (auto* view = std::get_if<ReceiverView>(&*decoded)) {
-    implementation_->receive_view(std::move(*view), now);
+    if (!unpack_sender_lists(view->frames)) return false;
+    receive_view(std::move(*view), now);
   } else if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
-    implementation_->send_to_replicas(KnownPosition{
-        request->survey_id, std::max(implementation_->view_.position,
-                                     implementation_->journal_.get_knowledge().position)});
-  } else if (const auto* orphans = std::get_if<OrphanedBackups>(&*decoded)) {
-    implementation_->backups_.mark_orphaned_backups(orphans->attempts);
-  } else if (const auto* known = std::get_if<KnownBackups>(&*decoded)) {
-    implementation_->receive_known_backups(*known);
+    const LogPoint point = implementation_->get_latest_point();
+    implementation_->send_to_replicas(
+        KnownPosition{request->survey_id, point.position, /*is_stored=*/false, point});
   } else if (std::holds_alternative<RegistrationRefused>(*decoded)) {
     implementation_->receive_refusal();
   } else {
@@ -351,8 +456,9 @@ void Receiver::handle_sender_disconnect(SenderId sender_id) {
   implementation_->closed_senders_.insert(sender_id);
 }
 
-void Receiver::complete_assembly(AttemptId attempt) {
-  implementation_->table_.complete_assembly(attempt);
+void Receiver::complete_assembly(AttemptId attempt, FrameDigest frame_digest) {
+  implementation_->record_link_use(attempt);
+  implementation_->table_.complete_assembly(attempt, frame_digest);
 }
 
 void Receiver::release_slot(SlotIndex slot_index) {
@@ -360,17 +466,13 @@ void Receiver::release_slot(SlotIndex slot_index) {
   implementation_->table_.release_slot(slot_index);
 }
 
-void Receiver::record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss) {
+void Receiver::record_processing(ProcessingInterval interval) {
+  implementation_->speed_meter_.record_frame(interval);
+}
+
+void Receiver::record_worker_loss(SlotIndex slot_index, bool is_abandoned) {
   implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/false);
-  implementation_->table_.record_worker_loss(slot_index, loss);
-}
-
-void Receiver::record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival) {
-  implementation_->table_.record_worker_survival(slot_index, survival);
-}
-
-void Receiver::record_worker_stop(SlotIndex slot_index) {
-  implementation_->table_.record_worker_stop(slot_index);
+  implementation_->table_.record_worker_loss(slot_index, is_abandoned);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {
@@ -389,17 +491,32 @@ void Receiver::discard_corrupt_slot(SlotIndex slot_index) {
   implementation_->table_.discard_corrupt_slot(slot_index);
 }
 
-void Receiver::add_stored_backup(const AttemptKey& backup) {
+void Receiver::add_stored_backup(const StoredBackup& backup) {
   implementation_->add_stored_backup(backup);
 }
 
-void Receiver::set_backup_status(AttemptId attempt, SlotStatus status) {
-  implementation_->backups_.set_status(attempt, status);
+void Receiver::set_backup_status(AttemptId attempt, SlotStatus status, FrameDigest frame_digest) {
+  implementation_->backups_.set_status(attempt, status, frame_digest);
+}
+
+void Receiver::record_pause(Duration duration, TimePoint now) {
+  // A longer pause stays until two reports have had it.
+  if (duration < implementation_->pause_duration_ &&
+      now - 2 * kReceiverHeartbeatPeriod < implementation_->pause_end_time_) {
+    return;
+  }
+  ++implementation_->pause_count_;
+  implementation_->pause_duration_ = std::chrono::ceil<std::chrono::milliseconds>(duration);
+  implementation_->pause_end_time_ = now;
 }
 
 void Receiver::begin_shutdown() { implementation_->begin_shutdown(); }
 
-void Receiver::advance_time(TimePoint now) { implementation_->advance_time(now); }
+void Receiver::advance_time(TimePoint now) {
+  implementation_->queues_.advance_time(now);
+  implementation_->advance_time(now);
+  implementation_->queues_.watch_deadline(implementation_->get_next_deadline());
+}
 
 TimePoint Receiver::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
@@ -407,24 +524,26 @@ std::optional<AttemptKey> Receiver::find_listed_backup(FrameKey key) const {
   return implementation_->backups_.find_served_backup(key);
 }
 
-bool Receiver::has_conflicting_frame(FrameKey key) const {
-  return implementation_->has_conflicting_frame(key);
-}
-
 bool Receiver::is_registered() const { return implementation_->is_registered(); }
 
 bool Receiver::is_drained() const {
-  const ReceiverView& view = implementation_->view_;
-  return is_registered() && !is_superseded() && view.is_shutting_down && view.frames.empty() &&
-         implementation_->table_.count_orphaned_frames() == 0;
+  return implementation_->options_.profile.is_job ? implementation_->has_left_
+                                                  : implementation_->is_empty_after_shutdown();
 }
 
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }
 
 bool Receiver::is_handed_over() const {
   return is_superseded() && implementation_->table_.create_handover_report().slots.empty() &&
+         implementation_->table_.list_claims().empty() &&
          implementation_->backups_.list_required_backups().empty();
 }
+
+std::optional<double> Receiver::get_measured_capacity_hz() const {
+  return implementation_->speed_meter_.get_capacity_hz();
+}
+
+QueueReport Receiver::get_queue_report() const { return implementation_->queues_.create_report(); }
 
 ReceiverCounters Receiver::get_counters() const { return implementation_->table_.get_counters(); }
 

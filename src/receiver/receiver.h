@@ -5,17 +5,16 @@
 
 #include "base/bytes.h"
 #include "protocol/buffer_content.h"
+#include "protocol/queue_report.h"
 #include "protocol/registration.h"
+#include "protocol/run_table.h"
 #include "protocol/timing.h"
-#include "protocol/worker_loss.h"
 #include "protocol/worker_report.h"
 #include "receiver/backup_table.h"
 
 namespace tfb {
 
-// After a worker's exit, its frame waits until a worker is present, and then this long. A worker
-// that exits again just after its start thus uses none of the frame's max_delivery_count.
-inline constexpr Duration kRedeliveryDelay = 500ms;
+struct ReceiverView;
 
 enum class FaultPoint : std::uint8_t { kBuilding, kBeforeAck, kAfterSave };
 
@@ -44,6 +43,11 @@ class ReceiverOutput : public BackupOutput {
   virtual void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) = 0;
   // Withdraws an offer. Returns false if a worker holds the slot.
   virtual bool withdraw_slot(SlotIndex slot_index) = 0;
+  // No worker acquires a frame from `deadline` on, even if this process does not run then. The
+  // offers resume with a later deadline. Without a call, it is kNever.
+  virtual void set_offer_deadline(TimePoint /*deadline*/) {}
+  // Replaces the table that the workers read.
+  virtual void publish_runs(const RunTable& /*table*/) {}
   // Marks a slot, which is neither offered nor held, as empty.
   virtual void clear_slot(SlotIndex slot_index) = 0;
   // Writes the frame to a synced file. Receiver::complete_quarantine follows.
@@ -60,12 +64,14 @@ struct ReceiverOptions {
   std::uint32_t max_delivery_count = 3;
   Timing timing;
   std::vector<StoredSlot> stored_slots;
-  std::uint64_t link_bytes_per_s = 0;      // As declared, or 0.
-  std::span<std::uint8_t> journal_memory;  // It outlives the process; see kReceiverJournalBytes.
+  std::uint64_t link_bytes_per_s = 0;               // As declared, or 0.
+  std::span<std::uint8_t> journal_memory;           // It outlives the process; see ViewJournal.
   std::uint32_t max_piece_count = kMaxSenderCount;  // In one slot.
   std::vector<std::string> sender_names;            // From the cluster file, indexed by SenderId.
   std::string host;                                 // See RegisterReceiver.
   bool can_test_paths = false;  // False for a transport that only models its connections.
+  // Limits the time that a process may need to stop after an abandonment: half the worker timeout.
+  Duration max_stop_duration = 24h;
 };
 
 struct ReceiverCounters {
@@ -76,6 +82,7 @@ struct ReceiverCounters {
   std::uint64_t released_count = 0;
   std::uint64_t worker_lost_count = 0;
   std::uint64_t failed_count = 0;
+  std::uint64_t used_bytes = 0;  // Of buffer_bytes.
 };
 
 // The caller passes in a batch of inputs, then calls advance_time, which sends the report.
@@ -90,18 +97,19 @@ class Receiver {
   void set_replica_connected(ReplicaIndex replica, bool is_connected);
   // Returns false if the message is malformed: close that connection.
   [[nodiscard]] bool receive_message(ByteView message, TimePoint now);
+  // As receive_message, for a view that is not encoded.
+  void receive_view(ReceiverView view, TimePoint now);
   // An unreachable sender makes this receiver ineligible. A closed connection alone does not.
   void set_sender_reachable(SenderId sender_id, bool is_reachable);
   void complete_path_test();
   void handle_sender_disconnect(SenderId sender_id);
   // Ignored if the attempt was cancelled meanwhile.
-  void complete_assembly(AttemptId attempt);
+  void complete_assembly(AttemptId attempt, FrameDigest frame_digest = {});
   void release_slot(SlotIndex slot_index);
   // The worker exited with the slot, or abandoned it. The slot is sealed again and not offered.
-  void record_worker_loss(SlotIndex slot_index, const WorkerLoss& loss = {});
-  void record_worker_survival(SlotIndex slot_index, const WorkerSurvival& survival);
-  // The process that has last abandoned the frame has no consumer any longer.
-  void record_worker_stop(SlotIndex slot_index);
+  void record_processing(ProcessingInterval interval);
+  // With `is_abandoned`, the worker has ended the delivery itself, and its process may still run.
+  void record_worker_loss(SlotIndex slot_index, bool is_abandoned = false);
   void complete_quarantine(SlotIndex slot_index);
   // Reports the frame as missing, so that it is fetched again. Returns false, and does nothing,
   // unless the first slot with `key` waits for a worker or a move, and the log lists it as saved.
@@ -109,10 +117,12 @@ class Receiver {
   // The same for a slot that was not offered, or not quarantined, because of a wrong checksum.
   void discard_corrupt_slot(SlotIndex slot_index);
   // See the methods of BackupTable.
-  void add_stored_backup(const AttemptKey& backup);
-  void set_backup_status(AttemptId attempt, SlotStatus status);
+  void add_stored_backup(const StoredBackup& backup);
+  void set_backup_status(AttemptId attempt, SlotStatus status, FrameDigest frame_digest = {});
   // Call it after the events of the same moment, and at least every second.
   void set_worker_status(WorkerStatus status);
+  // The event loop has not run for `duration`, until `now`.
+  void record_pause(Duration duration, TimePoint now);
   // Asks for no more frames, until the process exits.
   void begin_shutdown();
   void advance_time(TimePoint now);
@@ -120,10 +130,9 @@ class Receiver {
 
   // See BackupTable::find_served_backup.
   std::optional<AttemptKey> find_listed_backup(FrameKey key) const;
-  // A slot with `key` has a lost run's frame, which is no copy of the log's frame with that key.
-  bool has_conflicting_frame(FrameKey key) const;
   bool is_registered() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
+  // A job has also handed over its backups, and the log has removed it.
   bool is_drained() const;
   // Another process has this name, or an operator retired this receiver: this process
   // builds no more frames, and delivers only those whose last copy it has.
@@ -132,6 +141,8 @@ class Receiver {
   // must exit.
   bool is_handed_over() const;
   ReceiverCounters get_counters() const;
+  std::optional<double> get_measured_capacity_hz() const;  // See SpeedMeter.
+  QueueReport get_queue_report() const;
 
  private:
   class Implementation;

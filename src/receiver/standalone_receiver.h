@@ -11,14 +11,25 @@ class StandaloneReceiver : private ReceiverOutput {
  public:
   // `held_slots` have frames of an earlier process, which get no result.
   StandaloneReceiver(std::uint32_t slot_count, double capacity_hz, std::uint32_t max_delivery_count,
-                     const std::vector<SlotIndex>& held_slots);
+                     const std::vector<SlotIndex>& held_slots,
+                     Duration max_stop_duration = ReceiverOptions{}.max_stop_duration);
 
   // For the workers' events and status. Call advance_time after them.
   Receiver& get_receiver() { return receiver_; }
   void advance_time(TimePoint now);
   bool has_free_slot() const { return receiver_.get_counters().free_slot_count > 0; }
   // Needs a free slot. `frame_index` is unique.
-  void add_frame(std::uint64_t frame_index, TimePoint now);
+  void add_frame(std::uint64_t frame_index, TimePoint now, DeliveryCounts counts = {},
+                 bool has_exhausted_receiver = false);
+
+ protected:
+  // For a subclass that stands in for more of the scheduler. advance_time sends the changed view.
+  const ReceiverView& get_view() const { return view_; }
+  ReceiverView& change_view() {
+    is_view_changed_ = true;
+    return view_;
+  }
+  const WorkerReport& get_worker_report() const { return worker_report_; }
 
  private:
   // The subclass also implements offer_slot, withdraw_slot and clear_slot of ReceiverOutput.
@@ -37,11 +48,12 @@ class StandaloneReceiver : private ReceiverOutput {
   void begin_backup(const Assembly& /*assembly*/) final {}
   void delete_backup(const AttemptKey& /*backup*/) final {}
   void list_backups(std::uint64_t /*copy_token*/) final {}
-  void find_backup(const AttemptKey& /*backup*/) final {}
+  void find_backup(const StoredBackup& /*backup*/) final {}
   void reach_fault_point(FaultPoint /*point*/) final {}
 
   Receiver receiver_;
   ReceiverView view_;
+  WorkerReport worker_report_;
   bool is_view_changed_ = true;
   std::vector<SlotIndex> quarantined_slots_;
 };

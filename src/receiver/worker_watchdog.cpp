@@ -10,9 +10,10 @@ using std::chrono::milliseconds;
 
 void WorkerWatchdog::set_status(WorkerStatus status) {
   status_ = std::move(status);
+  std::ranges::sort(status_.held_slots, {}, &HeldSlot::slot_index);
   // A worker's lock on an offered slot can end without a delivery.
   std::erase_if(acquisition_times_, [&](const auto& entry) {
-    return std::ranges::count(status_.held_slots, entry.first, &HeldSlot::slot_index) == 0;
+    return !std::ranges::binary_search(status_.held_slots, entry.first, {}, &HeldSlot::slot_index);
   });
 }
 
@@ -21,7 +22,7 @@ void WorkerWatchdog::record_delivery_end(SlotIndex slot_index, bool is_released)
                 [&](const HeldSlot& held) { return held.slot_index == slot_index; });
   acquisition_times_.erase(slot_index);
   stall_start_time_ = offer_time_ = std::nullopt;
-  has_last_delivery_failed_ = !is_released;
+  consecutive_loss_count_ = is_released ? 0 : consecutive_loss_count_ + 1;
 }
 
 bool WorkerWatchdog::advance_time(TimePoint now) {
@@ -46,17 +47,23 @@ bool WorkerWatchdog::advance_time(TimePoint now) {
   return std::exchange(is_blocked_, is_blocked) != is_blocked;
 }
 
+bool WorkerWatchdog::has_slot_held_since(TimePoint time) const {
+  return std::ranges::any_of(acquisition_times_,
+                             [&](const auto& entry) { return entry.second <= time; });
+}
+
 WorkerReport WorkerWatchdog::create_report(TimePoint now) const {
   return {.timeout = duration_cast<milliseconds>(get_timeout()),
           .stall_duration = duration_cast<milliseconds>(now - stall_start_time_.value_or(now)),
           .is_blocked = is_blocked_,
-          .has_last_delivery_failed = has_last_delivery_failed_};
+          .has_last_delivery_failed = consecutive_loss_count_ > 0};
 }
 
 std::optional<HungWorker> WorkerWatchdog::find_hung_worker(SlotIndex slot_index, FrameKey key,
                                                            TimePoint now) const {
-  const auto held = std::ranges::find(status_.held_slots, slot_index, &HeldSlot::slot_index);
-  if (held == status_.held_slots.end()) return std::nullopt;
+  const auto held =
+      std::ranges::lower_bound(status_.held_slots, slot_index, {}, &HeldSlot::slot_index);
+  if (held == status_.held_slots.end() || held->slot_index != slot_index) return std::nullopt;
   const Duration hold_duration = now - acquisition_times_.at(slot_index);
   if (hold_duration < get_timeout()) return std::nullopt;
   return HungWorker{held->process_id, key, duration_cast<milliseconds>(hold_duration)};
@@ -64,8 +71,8 @@ std::optional<HungWorker> WorkerWatchdog::find_hung_worker(SlotIndex slot_index,
 
 // By Little's law, a frame's processing time is the concurrency over the capacity.
 Duration WorkerWatchdog::get_timeout() const {
-  const std::chrono::duration<double> timeout(kTimeoutFactor * static_cast<double>(concurrency_) /
-                                              capacity_hz_);
+  const auto concurrency = static_cast<double>(std::max(concurrency_, worker_count_));
+  const std::chrono::duration<double> timeout(kTimeoutFactor * concurrency / capacity_hz_);
   return duration_cast<Duration>(std::clamp<decltype(timeout)>(timeout, kMinTimeout, 24h));
 }
 

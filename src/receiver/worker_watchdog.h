@@ -15,7 +15,8 @@ class WorkerWatchdog {
   // Exceeds a worker's restart, and the few heartbeat periods by which reports differ in age.
   static constexpr Duration kMinTimeout = 5s;
 
-  explicit WorkerWatchdog(double capacity_hz) : capacity_hz_(capacity_hz) {}
+  explicit WorkerWatchdog(double capacity_hz, std::uint32_t worker_count = 1)
+      : capacity_hz_(capacity_hz), worker_count_(worker_count) {}
 
   void set_capacity(double capacity_hz) { capacity_hz_ = capacity_hz; }
   void set_status(WorkerStatus status);
@@ -25,6 +26,9 @@ class WorkerWatchdog {
 
   bool is_worker_absent() const { return status_.is_absent; }
   bool is_held(SlotIndex slot_index) const { return acquisition_times_.contains(slot_index); }
+  // True if a worker still holds a frame that it held at `time`.
+  bool has_slot_held_since(TimePoint time) const;
+  std::uint64_t get_consecutive_loss_count() const { return consecutive_loss_count_; }
   // Sets all fields but the lists.
   WorkerReport create_report(TimePoint now) const;
   std::optional<HungWorker> find_hung_worker(SlotIndex slot_index, FrameKey key,
@@ -34,14 +38,15 @@ class WorkerWatchdog {
 
  private:
   double capacity_hz_;
-  WorkerStatus status_;
+  std::size_t worker_count_;  // As declared.
+  WorkerStatus status_;       // Its held_slots are ascending.
   std::map<SlotIndex, TimePoint> acquisition_times_;
   std::size_t concurrency_ = 1;  // The most frames held at once, since none was held.
   // A worker's action resets both.
   std::optional<TimePoint> stall_start_time_;
   std::optional<TimePoint> offer_time_;
   bool is_blocked_ = false;
-  bool has_last_delivery_failed_ = false;
+  std::uint64_t consecutive_loss_count_ = 0;
 };
 
 }  // namespace tfb

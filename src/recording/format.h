@@ -1,4 +1,4 @@
-// The structures of docs/recordings.md.
+// The structures of docs/guide/recordings.md.
 #pragma once
 
 #include <array>

@@ -2,8 +2,8 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "scheduler/cluster_summary.h"
-#include "scheduler/orphaned_backups.h"
+#include "protocol/sender_lists.h"
+#include "scheduler/leader/cluster_summary.h"
 
 namespace tfb {
 
@@ -17,6 +17,7 @@ bool has_valid_ids(const NodeReport& report) {
   return receiver_report == nullptr ||
          (to_integer(receiver_report->receiver_id) < kMaxReceiverCount &&
           receiver_report->slots.size() <= kMaxSlotCount &&
+          receiver_report->claims.size() <= kMaxClaimCount &&
           receiver_report->disconnected_senders.size() <= kMaxSenderCount &&
           receiver_report->closed_senders.size() <= kMaxSenderCount &&
           receiver_report->lost_senders.size() <= kMaxSenderCount);
@@ -48,11 +49,8 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                         [&](NodeReport& report) {
                           if (const auto* handover = std::get_if<HandoverReport>(&report)) {
                             answer_handover(connection, *handover);
-                          }
-                          if (const auto* own = std::get_if<ReceiverReport>(&report)) {
-                            restorer_.record_position(connection, own->view_position);
-                            answer_unknown_backups(connection, *own);
-                            answer_orphaned_backups(connection, *own);
+                          } else if (const auto* own = std::get_if<ReceiverReport>(&report)) {
+                            restorer_.record_claims(connection, own->claims);
                           }
                           return receive_report(std::move(report), connection);
                         },
@@ -61,7 +59,7 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           sender_ids_[connection] = subscription.sender_id;
                           process_tokens_[connection] = subscription.process_token;
                           survey_.add_sender(connection, subscription.sender_id, now);
-                          restorer_.add_node(connection, {}, subscription.knowledge);
+                          restorer_.add_node(connection, {}, subscription.knowledge.get_point());
                           return true;
                         },
                         [&](const OutcomeRequest& request) {
@@ -79,21 +77,17 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           committed_.get_views().add_subscriber(connection, subscription);
                           process_tokens_[connection] = subscription.process_token;
                           survey_.add_receiver(connection, subscription.name, now);
-                          restorer_.add_node(connection, subscription.name, subscription.knowledge);
-                          for (const RecordLostRun& command :
-                               list_lost_runs(subscription.knowledge, get_state())) {
-                            if (update_term()) term_->get_leader().propose_command(command, now);
-                          }
+                          restorer_.add_node(connection, subscription.name,
+                                             subscription.knowledge.get_point());
                           return true;
                         },
                         [&](const KnownPosition& answer) {
                           survey_.receive_answer(connection, answer, now);
-                          restorer_.record_position(connection, answer.position);
+                          restorer_.record_point(connection, answer.journal_point);
                           return true;
                         },
-                        [&](JournalReport& journal) {
-                          restorer_.receive_journal(connection, std::move(journal));
-                          return true;
+                        [&](HistorySummary& summary) {
+                          return restorer_.receive_summary(connection, std::move(summary));
                         },
                     },
                     *decoded);
@@ -103,6 +97,7 @@ void Replica::handle_node_disconnect(ConnectionId connection, TimePoint now) {
   set_time(now);
   committed_.get_stream().remove_subscriber(connection);
   survey_.remove_node(connection, now);
+  if (has_current_state()) survey_.forget_former_jobs(get_state());
   restorer_.remove_node(connection);
   // A duplicate's exit says nothing about the registered process.
   const auto token = process_tokens_.extract(connection);
@@ -132,11 +127,17 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
     // A former leader's receipt would make this replica take reports that it cannot forward.
     if (peer != consensus_.get_leader_index()) return true;
     link_.receive_receipt(*receipt, get_state().position, now);
+    for (const ReceiverId id : receipt->missing_reports) {
+      const ReceiverReport& report = farm_.get_receiver(id).report;
+      if (report.sequence != 0) link_.forward_report(report);
+    }
     committed_.get_stream().set_report_gap_count(link_.get_gap_count());
     return true;
   }
   if (const auto* round = std::get_if<BatchRound>(&*decoded)) {
-    farm_.set_estimates(round->estimates);
+    if (round->estimates.size() > kMaxPartitionCount) return false;
+    for (PartitionIndex index = 0; index < round->estimates.size(); ++index)
+      farm_.set_estimates(round->estimates[index], index);
     farm_.merge_position_ages(round->position_ages, now);
     committed_.get_stream().record_leader_round(now);
     return true;
@@ -149,19 +150,25 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
     survey_.receive_reply(peer, *reply, now);
     return true;
   }
+  if (auto* checksums = std::get_if<StateChecksums>(&*decoded)) {
+    comparator_.receive_checksums(peer, std::move(*checksums));
+    return true;
+  }
   auto& forwarded = std::get<ForwardedReports>(*decoded);
   for (NodeReport& report : forwarded.reports) {
     if (!receive_report(std::move(report), std::nullopt)) return false;
   }
   if (!update_term()) return true;
-  const ForwardReceipt receipt =
-      link_.create_receipt(peer, forwarded.sequence, get_state().position);
-  if (forwarded.needs_receipt) output_.send_to_replica(peer, encode(ReplicaMessage{receipt}));
+  ForwardReceipt receipt = link_.create_receipt(peer, forwarded.sequence, get_state().position);
+  if (!forwarded.needs_receipt) return true;
+  receipt.missing_reports = link_.list_missing_reports(peer, forwarded.notices, farm_);
+  output_.send_to_replica(peer, encode(ReplicaMessage{std::move(receipt)}));
   return true;
 }
 
 void Replica::handle_replica_disconnect(ReplicaIndex peer, TimePoint now) {
   set_time(now);
+  comparator_.handle_peer_disconnect(peer);
   consensus_.handle_peer_disconnect(peer, now);
 }
 
@@ -170,11 +177,17 @@ void Replica::complete_writes(std::uint64_t sequence, TimePoint now) {
   consensus_.complete_writes(sequence, now);
 }
 
+void Replica::complete_release_lookup(const ReleaseLookup& lookup, TimePoint now) {
+  set_time(now);
+  if (update_term()) term_->get_leader().get_claim_arbiter().complete_lookup(lookup, now);
+}
+
 void Replica::submit_command(std::uint64_t request_id, const OperatorCommand& command,
                              TimePoint now) {
   set_time(now);
   // A new leader first lets the queued reports arrive. A command waits longer if it lacks evidence.
-  if (update_term() && now - farm_.get_restart_time() >= get_timing().replica_timeout) {
+  if (update_term() && !comparator_.is_disputed() &&
+      now - farm_.get_restart_time() >= get_timing().replica_timeout) {
     term_->submit_command(request_id, command, committed_.get_rates().frame_rate_hz, now);
   } else {
     output_.complete_command(request_id, make_redirection(consensus_));
@@ -189,20 +202,30 @@ void Replica::transfer_leadership(TimePoint now) {
 void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   set_time(now);
   unix_time_ = unix_time;
+  farm_.get_queues().advance_time(now);
   consensus_.advance_time(now);
-  committed_.advance_time(now);
-  restorer_.advance_time(consensus_, now, unix_time);
-  if (update_term()) {
-    term_->defer_submission(
-        committed_.get_stream().get_submission_time(term_->get_last_submit_time()));
+  committed_.advance_time(now, unix_time);
+  comparator_.advance_time(now);
+  if (!comparator_.is_disputed()) restorer_.advance_time(consensus_, now, unix_time);
+  if (update_term() && !comparator_.is_disputed()) {
+    const auto defer_submission = [&] {
+      term_->defer_submission(committed_.get_stream().get_submission_time(
+          term_->get_last_submit_time(), term_->get_leader().has_retry_command()));
+    };
+    defer_submission();
     term_->get_supervisor().advance_time(committed_.get_rates().frame_rate_hz, now);
     term_->advance_time(now, unix_time);
+    if (term_->get_leader().has_retry_command()) defer_submission();
+    if (const auto lookup =
+            term_->get_leader().get_claim_arbiter().take_lookup(get_state().position))
+      output_.look_up_releases(*lookup);
   }
   const auto leader_index = consensus_.get_leader_index();
+  committed_.get_view_filter().set_replicas(options_.consensus, leader_index);
   link_.set_leader_stall_time(consensus_.get_leader_stall_time());
   link_.advance_time(leader_index == options_.consensus.replica_index ? std::nullopt : leader_index,
                      now);
-  survey_.probe_receivers(!leader_index && get_state().run.is_active(), node_message_time_, now);
+  survey_.probe_receivers(!leader_index && get_state().has_active_run(), node_message_time_, now);
   serve_nodes();
 }
 
@@ -210,8 +233,9 @@ TimePoint Replica::get_next_deadline() const {
   if (has_current_state() && committed_.get_views().has_views_to_send()) return now_;
   return std::min({consensus_.get_next_deadline(), link_.get_next_deadline(),
                    now_ + get_timing().replica_timeout / 2,
+                   committed_.get_view_filter().get_next_deadline(),
                    is_serving_ ? committed_.get_stream().get_next_deadline() : kNever,
-                   term_ ? term_->get_next_deadline() : kNever});
+                   term_ && !comparator_.is_disputed() ? term_->get_next_deadline() : kNever});
 }
 
 ClusterStatus Replica::get_status(TimePoint now) const {
@@ -225,6 +249,7 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   status.frame_rate_hz = rates.frame_rate_hz;
   status.release_rate_hz = rates.release_rate_hz;
   status.save_rate_hz = rates.save_rate_hz;
+  status.histograms = committed_.get_histograms();
   status.recent_drops = committed_.get_drops().list_recent_drops(now);
   status.max_frame_age = rates.max_frame_age;
   if (term_) status.max_frame_age = std::max(status.max_frame_age, term_->find_max_frame_age(now));
@@ -254,10 +279,6 @@ bool Replica::update_term() {
     farm_.begin_term(now_);
     term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
                   unix_time_);
-    // A receiver may have subscribed while no replica could propose these commands.
-    for (const RecordLostRun& command : restorer_.list_subscribers_lost_runs()) {
-      term_->get_leader().propose_command(command, now_);
-    }
   }
   return term_.has_value();
 }
@@ -270,27 +291,6 @@ void Replica::answer_handover(ConnectionId connection, const HandoverReport& rep
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
 }
 
-void Replica::answer_unknown_backups(ConnectionId connection, const ReceiverReport& report) {
-  if (!has_current_state()) return;
-  KnownBackups known;
-  for (const AttemptId attempt : report.unknown_backups) {
-    restorer_.record_position(connection, to_integer(attempt));
-    if (get_state().has_position(to_integer(attempt))) known.attempts.push_back(attempt);
-  }
-  // A view from before a loss would still make the receiver delete the files.
-  if (known.attempts.empty() || report.view_position < get_state().decision_loss.command_position)
-    return;
-  output_.send_to_node(connection, encode(ReceiverMessage{std::move(known)}));
-}
-
-void Replica::answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report) {
-  OrphanedBackups orphans = find_orphaned_backups(report, get_state());
-  if (orphans.attempts.empty() || !has_current_state() ||
-      !have_senders_returned(get_state(), farm_, now_))
-    return;
-  output_.send_to_node(connection, encode(ReceiverMessage{std::move(orphans)}));
-}
-
 template <typename Message, typename Registration>
 void Replica::handle_registration(const Registration& registration,
                                   std::optional<ConnectionId> connection) {
@@ -299,17 +299,41 @@ void Replica::handle_registration(const Registration& registration,
   }
 }
 
+void Replica::time_echoes(NodeReport& report) {
+  QueueMonitor& queues = farm_.get_queues();
+  const auto get_send_time = [&](std::uint16_t timestamp) {
+    return now_ - BatchPacer::get_timestamp_age(timestamp, now_);
+  };
+  if (auto* status = std::get_if<SenderStatus>(&report)) {
+    status->has_control_delay =
+        queues.time_batch_echo(*status, get_send_time(status->batch_timestamp), now_);
+  } else if (const auto* own = std::get_if<ReceiverReport>(&report)) {
+    for (const auto& [timestamp, answer_delay] : own->view_echoes) {
+      if (timestamp.replica_index == options_.consensus.replica_index && answer_delay >= 0us &&
+          answer_delay <= to_microseconds(get_timing().frame_deadline)) {
+        queues.time_view_echo(*own, get_send_time(timestamp.value), answer_delay, now_);
+      }
+    }
+  }
+}
+
 bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> connection) {
   const bool is_direct = connection.has_value();
   if (!has_valid_ids(report)) return false;
+  auto* const own_report = std::get_if<ReceiverReport>(&report);
+  if (own_report != nullptr && !unpack_sender_lists(own_report->slots)) return false;
+  if (is_direct) time_echoes(report);
+  bool is_stored = false;
   Leader* const leader = update_term() ? &term_->get_leader() : nullptr;
   const auto get_latest_state = [&]() -> const ClusterState& {
     return leader != nullptr ? leader->get_state() : get_state();
   };
   std::visit(Overloaded{
                  [&](const ReceiverReport& receiver_report) {
-                   if (farm_.record_report(receiver_report, is_direct, now_, &get_latest_state()) &&
-                       leader != nullptr) {
+                   is_stored =
+                       farm_.record_report(receiver_report, is_direct, now_, &get_latest_state());
+                   if (is_stored) committed_.record_report(receiver_report, now_);
+                   if (is_stored && leader != nullptr) {
                      leader->handle_receiver_change(receiver_report.receiver_id, now_);
                    }
                  },
@@ -323,8 +347,7 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                    if (!farm_.record_status(status, now_)) return;
                    if (is_direct) committed_.get_stream().record_status(status, now_);
                    if (leader == nullptr) return;
-                   leader->handle_sender_status(status, now_);
-                   term_->get_supervisor().handle_sender_status(status);
+                   term_->handle_sender_status(status, now_);
                  },
                  [&](const HandoverReport& handover) {
                    if (leader == nullptr) return;
@@ -344,36 +367,49 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                  },
              },
              report);
-  if (leader == nullptr && is_direct) link_.forward_report(std::move(report));
+  if (leader != nullptr || !is_direct) return true;
+  is_stored ? link_.announce_report(*own_report) : link_.forward_report(std::move(report));
   return true;
 }
 
 void Replica::serve_nodes() {
-  if (has_current_state()) committed_.get_views().send_views();
+  if (has_current_state()) {
+    committed_.get_views().send_views(
+        {options_.consensus.replica_index, BatchPacer::create_timestamp(now_)},
+        [&](PartitionIndex index) { return farm_.get_estimates(index).frame_rate_hz; });
+  }
   const bool was_serving = is_serving_;
   is_serving_ =
       has_current_state() && get_leader_index() && (update_term() || link_.is_working(now_));
   farm_.record_service(was_serving && is_serving_, now_);
   if (!is_serving_) return;
-  restorer_.mark_subscriptions_handled();
-  if (!get_state().run.is_active()) survey_.end_survey();  // No backlog awaits the farm.
+  if (!get_state().has_active_run()) survey_.end_survey();  // No backlog awaits the farm.
   if (!was_serving) {
     committed_.get_stream().expedite_batches();
     service_start_time_ = now_;
   }
   // A leader that lasts less does not end an outage: the nodes have not reconnected yet.
   if (now_ - service_start_time_ >= kReconnectTime + kRegistrationRetryPeriod) service_time_ = now_;
-  if (service_time_ == now_ || !get_state().run.is_active()) is_starting_ = false;
+  if (service_time_ == now_ || !get_state().has_active_run()) is_starting_ = false;
+  committed_.get_stream().set_load_period(farm_.get_estimates().min_batch_period);
   committed_.get_stream().set_forwarding_delay(link_.get_round_trip_time(now_));
-  if (const auto& runs = get_state().provisional_runs; !runs.empty()) {
+  for (const PartitionState& partition : get_state().partitions) {
+    const std::vector<ProvisionalRun>& runs = partition.provisional_runs;
+    if (runs.empty()) continue;
     const LogPosition position = runs.back().stop_position;
     committed_.get_stream().record_provisional_stop(
-        position, now_ - farm_.get_position_clock().get_min_age(position, now_));
+        partition.get_index(), position,
+        now_ - farm_.get_position_clock().get_min_age(position, now_),
+        /*is_exact=*/runs.back().stop_term == get_term());
   }
   if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
-  farm_.set_estimates(term_->get_leader().get_estimates(now_));
+  std::vector<LeaderEstimates> estimates;
+  for (const PartitionState& partition : term_->get_leader().get_state().partitions) {
+    estimates.push_back(term_->get_leader().get_estimates(now_, partition.get_index()));
+    farm_.set_estimates(estimates.back(), partition.get_index());
+  }
   const ReplicaMessage round{
-      BatchRound{farm_.get_estimates(), farm_.get_position_clock().list_ages(now_)}};
+      BatchRound{std::move(estimates), farm_.get_position_clock().list_ages(now_)}};
   for (ReplicaIndex peer = 0; peer < options_.consensus.replica_count; ++peer) {
     if (peer == options_.consensus.replica_index) continue;
     output_.send_to_replica(peer, encode(round));
@@ -403,7 +439,7 @@ Duration Replica::get_busy_time(bool is_copy_imminent) const {
   // A restoration is planned in one step, and a successor would have to begin it again.
   if (restorer_.is_active()) return Duration::max();
   const bool is_farm_connecting =
-      is_starting_ || !get_state().run.is_active() || survey_.is_active(now_);
+      is_starting_ || !get_state().has_active_run() || survey_.is_active(now_);
   return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +
          (is_farm_connecting ? kIdlePeriodFactor * get_timing().election_timeout : 0s);
 }

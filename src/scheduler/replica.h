@@ -4,11 +4,12 @@
 #include <map>
 #include <optional>
 
-#include "scheduler/decision_restorer.h"
 #include "scheduler/distribution/committed_state.h"
 #include "scheduler/distribution/leader_link.h"
-#include "scheduler/leader_term.h"
-#include "scheduler/recovery_survey.h"
+#include "scheduler/distribution/state_comparator.h"
+#include "scheduler/leader/leader_term.h"
+#include "scheduler/recovery/decision_restorer.h"
+#include "scheduler/recovery/recovery_survey.h"
 
 namespace tfb {
 
@@ -27,6 +28,10 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   [[nodiscard]] bool receive_replica_message(ReplicaIndex peer, ByteView message, TimePoint now);
   void handle_replica_disconnect(ReplicaIndex peer, TimePoint now);
   void complete_writes(std::uint64_t sequence, TimePoint now);
+  void complete_release_lookup(const ReleaseLookup& lookup, TimePoint now);
+  // The caller's thread has worked for `duration` since the previous call, instead of waiting for
+  // input. Without these calls, admission does not depend on the leader's load.
+  void add_busy_time(Duration duration) { farm_.add_busy_time(duration); }
   // The ledger has synced every record below `record_count`.
   void set_durable_record_count(std::uint64_t record_count) {
     durable_record_count_ = record_count;
@@ -43,7 +48,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
 
   bool is_leader() const { return consensus_.is_leader(); }
   bool is_caught_up() const {
-    return consensus_.is_caught_up() && !restorer_.is_state_incomplete(consensus_);
+    return consensus_.is_caught_up() && !comparator_.is_disputed() &&
+           !restorer_.is_state_incomplete(consensus_);
   }
   std::optional<ReplicaIndex> get_leader_index() const { return consensus_.get_leader_index(); }
   RecoveryWaitReason get_recovery_wait_reason() const {
@@ -53,7 +59,10 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   TimePoint get_sender_status_time() const { return committed_.get_stream().get_status_time(); }
   std::uint64_t get_term() const { return consensus_.get_term(); }
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
+  StateCheckCounters get_state_check_counters() const { return comparator_.get_counters(); }
   ClusterStatus get_status(TimePoint now) const;
+  ReplicaIndex get_index() const { return options_.consensus.replica_index; }
+  std::uint64_t get_record_count() const { return get_state().record_count; }
 
  private:
   // Call before each input. A long gap between inputs means that this process did not run.
@@ -65,14 +74,13 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   template <typename Message, typename Registration>
   void handle_registration(const Registration& registration,
                            std::optional<ConnectionId> connection);
-  void answer_unknown_backups(ConnectionId connection, const ReceiverReport& report);
-  void answer_orphaned_backups(ConnectionId connection, const ReceiverReport& report);
   void answer_handover(ConnectionId connection, const HandoverReport& report);
+  void time_echoes(NodeReport& report);
   void serve_nodes();
   // Nodes take position 0 for the absence of an answer.
   bool has_current_state() const {
-    return consensus_.has_current_state() && get_state().position != 0 &&
-           !restorer_.is_state_incomplete(consensus_);
+    return consensus_.has_current_state() && !comparator_.is_disputed() &&
+           get_state().position != 0 && !restorer_.is_state_incomplete(consensus_);
   }
   // Evidence for a recovery. A replica that has joined the cluster has every record in its log.
   std::uint64_t get_known_record_count() const {
@@ -88,6 +96,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
     output_.store_restart_record(record);
   }
   void apply_entry(ByteView entry) override;
+  void record_applied_entry(EntryId entry) override { comparator_.record_entry(entry); }
   Bytes create_snapshot() override { return committed_.create_snapshot(); }
   void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
   Duration get_busy_time(bool is_copy_imminent) const override;
@@ -102,6 +111,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   FarmMonitor farm_;
   CommittedState committed_;
   LeaderLink link_;
+  StateComparator comparator_{get_state(), options_.consensus, output_};
   RecoverySurvey survey_{options_, output_};
   DecisionRestorer restorer_{get_state(), options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;

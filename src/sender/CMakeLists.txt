@@ -1,1 +1,1 @@
-tfb_add_library(sender tfb_protocol)
+tfb_add_library(sender tfb_upgrade)

@@ -1,169 +1,162 @@
 #include "sender/decision_journal.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/codec.h"
+#include "upgrade/version3_sender_journal.h"
 
 namespace tfb {
 namespace {
 
-// These keep a checkpoint below a third of its segment.
-constexpr std::size_t kMaxCheckpointSpanCount = 1024;
-constexpr std::size_t kMaxCheckpointRunCount = 32;
+// A fifth of a second at 11 kHz, which takes a few hundred microseconds to apply.
+constexpr std::size_t kMaxUnappliedBytes = 48 << 10;
 
-std::optional<JournalCheckpoint> decode_checkpoint(ByteView record) {
-  auto checkpoint = decode<JournalCheckpoint>(record);
-  if (checkpoint && checkpoint->format_version == kJournalCheckpointVersion) return checkpoint;
-  checkpoint = decode<JournalCheckpoint>(record, 2);
-  if (checkpoint) checkpoint->format_version = 2;
-  return checkpoint;
+void apply_encoded_decisions(ByteView encoded, HistorySummary& summary) {
+  Decoder decoder(encoded);
+  for (Decisions decisions; decoder.read_value(decisions);) summary.apply_decisions(decisions);
 }
 
-// Copies the highest spans up to `last_key` while they are of runs from `min_run_id` on.
-void copy_spans(const OutcomeRanges& source, RunId min_run_id, FrameKey last_key,
-                OutcomeRanges& destination) {
-  for (auto span = std::make_reverse_iterator(source.spans.upper_bound(last_key));
-       span != source.spans.rend() && span->first.run_id >= min_run_id &&
-       destination.spans.size() < kMaxCheckpointSpanCount;
-       ++span) {
-    destination.spans.insert(*span);
-  }
+// A segment's first record is a HistorySummary, and each other has encoded Decisions.
+std::optional<HistorySummary> read_segment(const RecordJournal::Segment& records) {
+  auto summary = decode_record<HistorySummary>(records.front());
+  if (!summary || !summary->is_consistent()) return std::nullopt;
+  for (const ByteView record : std::span(records).subspan(1))
+    apply_encoded_decisions(record, *summary);
+  return summary;
+}
+
+// Removes half of the ranges, which only the reports need, or else the oldest quarter of the
+// frames, which are the first to get backups. Returns false if it has neither.
+bool shrink_summary(HistorySummary& summary) {
+  const RunId run_id = summary.runs.entries.empty() ? 0 : summary.runs.entries.back().run.run_id;
+  const std::size_t span_count =
+      std::max(summary.outcomes.ranges.spans.size(), summary.releases.spans.size());
+  summary.outcomes.ranges.limit_span_count(span_count / 2, run_id);
+  summary.releases.limit_span_count(span_count / 2, run_id);
+  if (span_count > 0) return true;
+  auto& frames = summary.unreleased_frames;
+  if (frames.empty()) return false;
+  std::vector<LogPosition> positions;
+  positions.reserve(frames.size());
+  for (const auto& [key, frame] : frames) positions.push_back(frame.save_position);
+  std::ranges::sort(positions);
+  const LogPosition last_position = positions[positions.size() / 4];
+  for (auto entry = frames.begin(); entry != frames.end();)
+    entry = entry->second.save_position <= last_position ? frames.erase(entry) : std::next(entry);
+  return true;
+}
+
+// A conflict stays in the log after a later summary or claim has resolved it.
+bool can_fetch_frame(const HistorySummary& log, const FrameIdentity& frame) {
+  const RunHistory::Entry* entry = log.runs.find_entry(frame.key.run_id);
+  const auto listed = log.unreleased_frames.find(frame.key);
+  return entry != nullptr && !entry->is_reserved() && entry->run.run_uid == frame.run_uid &&
+         listed != log.unreleased_frames.end() && listed->second.frame_digest == frame.frame_digest;
 }
 
 }  // namespace
 
-// A segment's first record is a JournalCheckpoint, and each other has encoded Decisions.
 DecisionJournal::DecisionJournal(std::span<std::uint8_t> memory,
-                                 std::vector<std::string> sender_names)
-    : records_(memory), segment_bytes_(memory.size() / 2) {
-  for (const JournalSegment& segment : create_report().segments) {
-    const LogPosition start_position = segment.checkpoint.position;
-    if (start_position > knowledge_.position) {
-      knowledge_.position = knowledge_.journal_position = start_position;
-    }
-    runs_ = segment.checkpoint.earlier_runs;
-    follow_run(segment.checkpoint.run);
-    Decoder decoder(segment.decisions, segment.checkpoint.format_version);
-    for (Decisions decisions; decoder.read_value(decisions);) {
-      if (decisions.position > knowledge_.position) follow_decisions(decisions);
-      knowledge_.position = std::max(knowledge_.position, decisions.position);
-    }
-    listed_runs_ = read_listed_runs(segment);
+                                 const std::vector<std::string>& sender_names)
+    : records_(memory), max_checkpoint_bytes_(memory.size() / 3) {
+  for (const RecordJournal::Segment& records : records_.read_segments()) {
+    const ByteView checkpoint = records.front();
+    const bool has_lengths =
+        std::ranges::mismatch(kLengthMarker, checkpoint).in1 == kLengthMarker.end();
+    auto summary = has_lengths ? read_segment(records)
+                               : read_version3_segment(records, summary_, sender_names);
+    if (summary) summary_ = std::move(*summary);
   }
-  if (listed_runs_.sender_names != sender_names) listed_runs_ = {std::move(sender_names)};
+  knowledge_ = {
+      .position = summary_.position, .is_stored = true, .epoch_id = summary_.lineage.epoch_id};
+}
+
+const HistorySummary& DecisionJournal::get_summary() const {
+  update_summary();
+  return summary_;
+}
+
+void DecisionJournal::update_summary() const {
+  apply_encoded_decisions(unapplied_decisions_, summary_);
+  unapplied_decisions_.clear();
+  summary_.position = knowledge_.position;
+}
+
+bool DecisionJournal::can_follow(const SenderSnapshot& snapshot) const {
+  return snapshot.summary.lineage.contains_point(knowledge_.get_point(), snapshot.position) ||
+         snapshot.merged_points.contains_point(knowledge_.get_point());
+}
+
+std::vector<FrameIdentity> DecisionJournal::list_conflicting_frames(
+    const SenderSnapshot& snapshot) const {
+  const HistorySummary& summary = get_summary();
+  std::vector<FrameIdentity> frames;
+  for (const FrameIdentity& conflict : snapshot.conflicting_frames) {
+    if (summary.runs.get_run_uid(conflict.key.run_id) != conflict.run_uid) continue;
+    if (can_fetch_frame(snapshot.summary, conflict)) continue;
+    // Another sender's summary may have a save that this one has only as an attempt.
+    const auto own = summary.unreleased_frames.find(conflict.key);
+    if (own != summary.unreleased_frames.end() ? own->second.frame_digest == conflict.frame_digest
+                                               : summary.assigned_frames.contains(conflict.key)) {
+      frames.push_back(conflict);
+    }
+  }
+  return frames;
+}
+
+std::vector<RunId> DecisionJournal::list_replaced_runs(const SenderSnapshot& snapshot) const {
+  std::vector<RunId> run_ids;
+  for (const RunHistory::Entry& entry : snapshot.summary.runs.entries) {
+    const RunHistory::Entry* own = get_summary().runs.find_entry(entry.run.run_id);
+    if (own != nullptr && own->run.run_uid != entry.run.run_uid)
+      run_ids.push_back(entry.run.run_id);
+  }
+  return run_ids;
 }
 
 void DecisionJournal::record_snapshot(const SenderSnapshot& snapshot) {
-  knowledge_ = {.position = snapshot.position, .journal_position = snapshot.position};
-  open_run_id_ = snapshot.open_run_id;
-  provisional_run_id_ = snapshot.is_end_provisional ? snapshot.run.run_id : 0;
-  unreleased_frames_ = snapshot.owned_frames;
-  attempt_sizes_.clear();
-  for (const FrameAssigned& attempt : snapshot.open_attempts) follow_attempt(attempt);
-  // The catalog lacks the runs of lost decisions.
-  std::erase_if(runs_, [&](const RunInfo& run) {
-    return !snapshot.run_catalog.entries.contains(run.run_id);
-  });
-  for (const RunInfo& run : snapshot.run_catalog.stopping_runs) follow_run(run);
-  follow_run(snapshot.run);
-  listed_runs_.follow_snapshot(snapshot);
-  write_checkpoint(snapshot.run, snapshot.history, snapshot.run_catalog);
+  unapplied_decisions_.clear();
+  summary_ = snapshot.summary;
+  summary_.outcomes = snapshot.history;
+  summary_.run_catalog = snapshot.run_catalog;
+  if (!summary_.is_consistent()) summary_ = {.lineage = snapshot.summary.lineage};
+  summary_.apply_decisions(
+      {.position = snapshot.position,
+       .events = {snapshot.open_attempts.begin(), snapshot.open_attempts.end()},
+       .open_run_ids = summary_.open_run_ids});
+  knowledge_ = {
+      .position = summary_.position, .is_stored = false, .epoch_id = summary_.lineage.epoch_id};
+  write_checkpoint();
 }
 
-void DecisionJournal::record_batch(const DecisionBatch& batch, const RunInfo& run,
-                                   const OutcomeHistory& history, const RunCatalog& catalog) {
+void DecisionJournal::record_batch(const DecisionBatch& batch,
+                                   const std::vector<Decisions>& decisions) {
   if (batch.to_position <= knowledge_.position) return;
-  bool is_recorded = batch.decisions.empty() || records_.append_record(batch.decisions);
-  if (!is_recorded) {
-    write_checkpoint(run, history, catalog);
-    is_recorded = records_.append_record(batch.decisions);
+  // The summary must skip the decisions that it has already, by its position.
+  if (batch.from_position < knowledge_.position ||
+      unapplied_decisions_.size() >= kMaxUnappliedBytes)
+    update_summary();
+  unapplied_decisions_.insert(unapplied_decisions_.end(), batch.decisions.begin(),
+                              batch.decisions.end());
+  for (const Decisions& entry : decisions) {
+    if (entry.position <= knowledge_.position) continue;
+    knowledge_.position = entry.position;
+    if (entry.epoch_change) knowledge_.epoch_id = entry.epoch_change->epoch_id;
   }
-  knowledge_.position = batch.to_position;
-  if (is_recorded) return;
-  knowledge_.journal_position = batch.to_position;
-  write_checkpoint(run, history, catalog);
+  knowledge_.position = std::max(knowledge_.position, batch.to_position);
+  if (!batch.decisions.empty() && !records_.append_record(batch.decisions)) write_checkpoint();
 }
 
-void DecisionJournal::follow_decisions(const Decisions& decisions) {
-  open_run_id_ = decisions.open_run_id;
-  listed_runs_.follow_decisions(decisions);
-  for (const LedgerEvent& event : decisions.events) {
-    if (const auto* change = std::get_if<RunChanged>(&event)) follow_run(change->run);
-    if (const auto* end = std::get_if<RunEndChanged>(&event);
-        end != nullptr && !end->end_frame_id) {
-      provisional_run_id_ = end->is_provisional ? end->run_id : 0;
-    }
-    update_owned_frames(event, unreleased_frames_, follow_attempt(event));
+// A third of the segment remains for the decisions.
+void DecisionJournal::write_checkpoint() {
+  if (max_checkpoint_bytes_ == 0) return;
+  Bytes checkpoint = encode_record(get_summary());
+  if (checkpoint.size() > max_checkpoint_bytes_) {
+    HistorySummary part = summary_;
+    while (checkpoint.size() > max_checkpoint_bytes_ && shrink_summary(part))
+      checkpoint = encode_record(part);
   }
-}
-
-std::uint64_t DecisionJournal::follow_attempt(const LedgerEvent& event) {
-  if (const auto* assignment = std::get_if<FrameAssigned>(&event)) {
-    if (!assignment->is_saved && assignment->payload_bytes != kUnknownBytes) {
-      attempt_sizes_.insert_or_assign(attempt_sizes_.end(), assignment->key,
-                                      assignment->frame_bytes);
-    }
-  } else if (const auto* revocation = std::get_if<AttemptRevoked>(&event)) {
-    attempt_sizes_.erase(revocation->key);
-  } else if (const auto* save = std::get_if<FrameSaved>(&event)) {
-    if (const auto entry = attempt_sizes_.extract(save->key)) return entry.mapped();
-  }
-  return 0;
-}
-
-void DecisionJournal::follow_run(const RunInfo& run) {
-  if (run.run_id == 0) return;
-  const auto known = std::ranges::find(runs_, run.run_id, &RunInfo::run_id);
-  (known != runs_.end() ? *known : runs_.emplace_back()) = run;
-  if (runs_.size() > kMaxCheckpointRunCount) runs_.erase(runs_.begin());
-}
-
-JournalReport DecisionJournal::create_report() const {
-  JournalReport report{knowledge_.position};
-  for (const RecordJournal::Segment& records : records_.read_segments()) {
-    auto checkpoint = decode_checkpoint(records.front());
-    if (!checkpoint) continue;
-    Bytes& decisions =
-        report.segments.emplace_back(JournalSegment{std::move(*checkpoint)}).decisions;
-    for (const ByteView record : std::span(records).subspan(1)) {
-      decisions.insert(decisions.end(), record.begin(), record.end());
-    }
-  }
-  return report;
-}
-
-void DecisionJournal::write_checkpoint(const RunInfo& run, const OutcomeHistory& history,
-                                       const RunCatalog& catalog) {
-  JournalCheckpoint checkpoint{
-      .position = knowledge_.position,
-      .run = run,
-      .open_run_id = open_run_id_,
-      .run_catalog = catalog,
-      .earlier_runs = runs_,
-      .is_end_provisional = run.run_id != 0 && run.run_id == provisional_run_id_};
-  std::erase_if(checkpoint.earlier_runs,
-                [&](const RunInfo& earlier) { return earlier.run_id == run.run_id; });
-  // The latest runs first, whose ids need not be the highest.
-  for (auto known = runs_.rbegin(); known != runs_.rend(); ++known) {
-    copy_spans(history.ranges, known->run_id, {known->run_id, kMaxFrameId}, checkpoint.outcomes);
-  }
-  copy_spans(history.ranges, 0, {UINT64_MAX, kMaxFrameId}, checkpoint.outcomes);
-  checkpoint.unreleased_frames.insert(
-      unreleased_frames_.begin(),
-      std::next(unreleased_frames_.begin(),
-                std::min<std::ptrdiff_t>(std::ssize(unreleased_frames_),
-                                         JournalCheckpoint::kMaxFrameCount)));
-  records_.begin_segment(encode(checkpoint));
-  std::erase_if(listed_runs_.run_ids,
-                [&](RunId run_id) { return !catalog.entries.contains(run_id); });
-  if (!listed_runs_.sender_names.empty()) {
-    // It has the same bound as the checkpoint, which leaves a third for the decisions.
-    const Bytes record = encode(listed_runs_.create_decisions());
-    if (record.size() <= segment_bytes_ / 3) std::ignore = records_.append_record(record);
-  }
-  knowledge_.journal_position = std::max(knowledge_.journal_position, checkpoint_position_);
-  checkpoint_position_ = checkpoint.position;
+  records_.begin_segment(checkpoint);
 }
 
 }  // namespace tfb

@@ -1,5 +1,6 @@
 #include "sender/discard_counter.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tfb {
@@ -18,7 +19,8 @@ void DiscardCounter::record_outcome(const PublishedPiece& piece, Outcome outcome
   if (piece.kind != PieceKind::kData) return;
   if (outcome == Outcome::kDuplicatePiece) record_discard(DiscardCause::kDuplicate, piece.key);
   if (outcome != Outcome::kOutsideRun || !run_.is_active() || has_run_ended(run_, history_) ||
-      !run_.contains_sender(options_.sender_id)) {
+      !run_.contains_sender(options_.sender_id) ||
+      !std::ranges::binary_search(run_.get_senders(piece.key.frame_id), options_.sender_id)) {
     return;
   }
   // Readouts may publish beyond the end.

@@ -12,17 +12,6 @@ namespace {
 // Each expiry visits every undecided piece, which a saturated sender cannot afford per frame.
 constexpr Duration kMinExpiryPeriod = 20ms;
 
-// True if `key` follows one of the ascending `released_keys`, and those above it are single ids.
-// Any other gap may be that of a restore, which forgets the releases since the copy.
-bool is_below_only_strays(const std::vector<FrameKey>& released_keys, FrameKey key) {
-  const auto are_close = [](FrameKey lower, FrameKey higher) {
-    return higher.frame_id - lower.frame_id <= kMaxFrameIdStep;
-  };
-  const auto above = std::ranges::upper_bound(released_keys, key);
-  return above != released_keys.begin() &&
-         std::adjacent_find(above, released_keys.end(), are_close) == released_keys.end();
-}
-
 }  // namespace
 
 PieceTable::PieceTable(const SenderOptions& options, SenderOutput& output)
@@ -37,6 +26,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
   readout_history_.record_piece({stamped_run_id, key.frame_id}, published.publish_time);
   latest_piece_ = published;
+  if (published.kind == PieceKind::kData) omissions_.record_piece(key.frame_id);
   // An overflow is the readout's own failure only if no piece waits for the rest of the cluster.
   const bool is_blocked = counters_.held_bytes > 0 || pieces_.size() > undecided_.size();
   if (published.kind == PieceKind::kData ||
@@ -46,18 +36,18 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const auto outcome =
       pieces_.contains(key) ? Outcome::kDuplicatePiece : find_known_outcome(published);
   if (published.is_corrupt) discards_.record_discard(DiscardCause::kCorrupt, key);
-  const Piece added{.published = published, .is_unsent_repeat = is_unsent_repeat(published)};
+  const Piece added{
+      .published = published, .stamped_run_id = stamped_run_id, .sequence = ++latest_sequence_};
   if (outcome) {
     finish_piece(added, *outcome);
+    flush_releases();
     return;
   }
-  Piece& piece = pieces_[key] = added;
-  piece.stamped_run_id = stamped_run_id;
-  piece.sequence = ++latest_sequence_;
+  const Piece& piece = pieces_[key] = added;
   counters_.held_bytes += published.size_bytes;
   // If the process was paused after it had read the clock, the publication is later than `now`.
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
-  undecided_.emplace_hint(undecided_.end(), key, expiry_time);
+  undecided_[key] = expiry_time;
   next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
   if (published.kind == PieceKind::kData) {
     unreported_.push_back(key);
@@ -71,17 +61,6 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
         key.run_id, {key.frame_id, key.frame_id},
         published.kind == PieceKind::kSkipped ? Outcome::kMissingPiece : Outcome::kSenderOverflow);
   }
-}
-
-bool PieceTable::is_unsent_repeat(const PublishedPiece& published) const {
-  if (!published.is_checksum_missing || !unavailable_.may_be_released(published.key)) return false;
-  const std::vector<FrameKey>& released = options_.released_keys;
-  if (std::ranges::binary_search(released, published.key)) return true;
-  if (is_below_only_strays(released, published.key)) return false;
-  const std::optional<FrameKey>& restored = options_.restored_key;
-  return !restored || (published.key.frame_id <= restored->frame_id &&
-                       catalog_.find_last_of_series(published.key.run_id) ==
-                           catalog_.find_last_of_series(restored->run_id));
 }
 
 void PieceTable::add_overflow_range(RunId stamped_run_id, FrameRange frames) {
@@ -133,9 +112,10 @@ void PieceTable::apply_ledger_outcomes(const OutcomeRanges& outcomes) {
     const auto outcome = outcomes.find_outcome(entry.first);
     if (!outcome) return false;
     report_outcome(entry.second, *outcome);
-    output_.release_piece(entry.second.published.handle);
+    removed_handles_.push_back(entry.second.published.handle);
     return true;
   });
+  flush_releases();
 }
 
 // Returns the outcome of a piece that is not held as saved, if it needs no further decision.
@@ -155,20 +135,55 @@ std::optional<Outcome> PieceTable::find_known_outcome(const PublishedPiece& publ
   if (run.is_active() && run.contains_frame(key)) {
     return std::nullopt;
   }
-  return Outcome::kOutsideRun;
+  // A run of another partition may be about to include this sender too.
+  const bool is_of_other_partition =
+      !(run_.is_active() && run_.contains_sender(options_.sender_id)) &&
+      catalog_.find_last_of_series(key.run_id) != run_.run_id &&
+      std::ranges::count(history_.active_run_ids, key.run_id) > 0;
+  return is_of_other_partition ? std::nullopt : std::optional(Outcome::kOutsideRun);
+}
+
+// The second pass needs the handles that the first has loaded.
+void PieceTable::prefetch_pieces(const std::vector<Decisions>& decisions) const {
+  const auto visit_keys = [&](const auto& visit) {
+    for (const Decisions& entry : decisions) {
+      for (const EventRange& range : entry.ranges) {
+        const auto visit_event = [&](const auto& event) { visit(event.key); };
+        std::visit([&](const auto& content) { visit_range(range.first_key, content, visit_event); },
+                   range.content);
+      }
+    }
+  };
+  visit_keys([&](FrameKey key) { pieces_.prefetch_entry(key); });
+  visit_keys([&](FrameKey key) {
+    if (const auto entry = pieces_.find(key); entry != pieces_.end())
+      output_.prefetch_piece(entry->second.published.handle);
+  });
+}
+
+void PieceTable::apply_event(const FrameAssigned& assignment, TimePoint now) {
+  start_attempt(assignment, now);
+}
+
+void PieceTable::apply_event(const FrameSaved& save, TimePoint now) {
+  const auto [run_id, frame_id] = save.key;
+  history_.record_outcome(run_id, {frame_id, frame_id}, Outcome::kSaved);
+  if (!save.is_copy && membership_.awaits_inclusion()) record_save_while_excluded(save.key, now);
+  end_attempt(save.key);
+  save_piece(save.key);
+  if (!save.is_copy) check_saved_piece(save.key);
+  announce_run_if_settled();
+}
+
+void PieceTable::apply_event(const FrameReleased& release, TimePoint /*now*/) {
+  remove_piece(release.key, Outcome::kSaved);
 }
 
 void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
   std::visit(Overloaded{
-                 [&](const FrameAssigned& assignment) { start_attempt(assignment, now); },
+                 [&](const FrameAssigned& assignment) { apply_event(assignment, now); },
                  [&](const AttemptRevoked& revocation) { end_attempt(revocation.key); },
-                 [&](const FrameSaved& save) {
-                   history_.record_outcome(save.key.run_id, {save.key.frame_id, save.key.frame_id},
-                                           Outcome::kSaved);
-                   end_attempt(save.key);
-                   save_piece(save.key);
-                   if (!save.is_copy) check_saved_piece(save.key);
-                 },
+                 [&](const FrameSaved& save) { apply_event(save, now); },
                  [&](const FramesDropped& drop) { drop_pieces(drop); },
                  [&](const FrameRecordsLost& loss) {
                    drop_pieces({loss.run_id, loss.range, loss.outcome});
@@ -176,21 +191,31 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const FramesInherited& frames) {
                    drop_pieces({frames.run_id, frames.range, frames.outcome});
                  },
-                 [&](const FrameReleased& release) { remove_piece(release.key, Outcome::kSaved); },
+                 [&](const FrameReleased& release) { apply_event(release, now); },
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
-                 [&](const BackupSaved& backup) { end_backup(backup.attempt); },
-                 [&](const BackupDiscarded& backup) { end_backup(backup.attempt); },
+                 [&](const BackupSaved& backup) { backups_.end_attempt(backup.attempt); },
+                 [&](const BackupDiscarded& backup) { backups_.end_attempt(backup.attempt); },
                  [&](const PiecesReleased& release) { release_saved_piece(release.key); },
                  [&](const RunChanged& change) { apply_run_change(change.run, now); },
-                 [&](const RunContinued& continuation) {
-                   catalog_.record_continuation(run_, continuation.run, continuation.is_automatic);
-                   run_ = continuation.run;
-                   history_.record_run(run_.run_id, true);
-                   resolve_keys();
-                 },
+                 [&](const RunContinued& continuation) { continue_run(continuation); },
+                 [&](const SendersChanged& change) { apply_run_change(change.run, now); },
                  [](const auto&) {},
              },
              event);
+  announce_run_if_settled();
+}
+
+// A buffer that shows a release must not be newer than the state or the journal.
+void PieceTable::flush_releases() {
+  reported_.flush_pieces();
+  if (std::exchange(is_state_outdated_, false)) store_state();
+  for (const PieceHandle handle : removed_handles_) output_.release_piece(handle);
+  removed_handles_.clear();
+}
+
+void PieceTable::announce_run_if_settled() {
+  if (owed_frames_ && history_.ranges.find_holes(owed_frames_->run_id, owed_frames_->range).empty())
+    announce_run();
 }
 
 void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
@@ -198,17 +223,19 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   history_ = snapshot.history;
   run_ = snapshot.run;
   catalog_ = snapshot.run_catalog.is_consistent() ? snapshot.run_catalog : RunCatalog{};
-  excluded_run_ids_ = snapshot.excluded_run_ids;
-  catalog_.record_change({snapshot.run.run_id, RunState::kRunning});  // Version 1 has no catalog.
+  membership_.apply_snapshot(snapshot);
+  catalog_.record_change({snapshot.run.run_id, RunState::kRunning},
+                         history_.active_run_ids);  // Version 1 has no catalog.
   resolve_keys(snapshot.unreleased_frames);
   unserved_attempts_.clear();
   std::map<FrameKey, AttemptId> open_attempts;
   for (const FrameAssigned& open : snapshot.open_attempts) open_attempts[open.key] = open.attempt;
   std::vector<FrameKey> keys;
   for (const auto& entry : pieces_) keys.push_back(entry.first);
-  std::sort(keys.begin(), keys.end());
   for (const FrameKey key : keys) {
-    if (pieces_.at(key).attempt != open_attempts[key]) end_attempt(key);
+    const auto open = open_attempts.find(key);
+    if (pieces_.at(key).attempt != (open == open_attempts.end() ? AttemptId{} : open->second))
+      end_attempt(key);
     if (std::binary_search(snapshot.unreleased_frames.begin(), snapshot.unreleased_frames.end(),
                            key)) {
       save_piece(key);
@@ -229,6 +256,7 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     return std::ranges::count(snapshot.open_backups, open.attempt, &BackupAssigned::attempt) == 0;
   });
   for (const BackupAssigned& backup : snapshot.open_backups) start_backup(backup, now);
+  flush_releases();
 }
 
 void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
@@ -253,11 +281,11 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
   output_.start_transfer({assignment.attempt, key, assignment.receiver_id, assignment.incarnation,
                           piece.published.handle,
                           assignment.payload_bytes == kUnknownBytes ? 0 : assignment.frame_bytes,
-                          piece.published.publish_time});
+                          piece.published.publish_time, assignment.payload_bytes});
 }
 
 void PieceTable::end_attempt(FrameKey key) {
-  unserved_attempts_.erase(key);
+  if (!unserved_attempts_.empty()) unserved_attempts_.erase(key);
   const auto entry = pieces_.find(key);
   if (entry == pieces_.end()) return;
   const AttemptId attempt = std::exchange(entry->second.attempt, AttemptId{});
@@ -268,10 +296,6 @@ void PieceTable::start_backup(const BackupAssigned& backup, TimePoint now) {
   if (backup.source_id) return;
   const auto entry = pieces_.find(backup.key);
   backups_.start_attempt(backup, entry == pieces_.end() ? nullptr : &entry->second.published, now);
-}
-
-void PieceTable::end_backup(AttemptId attempt) {
-  backups_.end_attempts([&](const AttemptKey& open) { return open.attempt == attempt; });
 }
 
 void PieceTable::save_piece(FrameKey key) {
@@ -308,34 +332,57 @@ void PieceTable::drop_pieces(const FramesDropped& drop) {
   }
 }
 
+// The RunChanged events of both runs follow.
+void PieceTable::continue_run(const RunContinued& continuation) {
+  const RunInfo& next = continuation.run;
+  const bool is_own = next.partition_index == run_.partition_index;
+  // Of a run in another partition, it matters only whether it has had this sender.
+  const RunInfo other{.run_id = continuation.previous_run_id,
+                      .partition_index = next.partition_index};
+  catalog_.record_continuation(is_own ? run_ : other, next, continuation.is_automatic);
+  if (is_own) run_ = next;
+  history_.record_run(next.run_id, true);
+  resolve_keys();
+}
+
+// The sender follows its partition until a run of another one takes it.
 void PieceTable::apply_run_change(const RunInfo& run, TimePoint now) {
-  if (!catalog_.has_started(run.run_id)) run_start_time_ = now;
-  catalog_.record_change(run);
-  if (!run.contains_sender(options_.sender_id)) catalog_.add_to_list(run.run_id, excluded_run_ids_);
-  history_.record_run(run.run_id, run.is_active());
   const bool is_latest = catalog_.find_last_of_series(run.run_id) == run.run_id;
-  change_run(is_latest ? run : run_);
+  const bool is_own = run.partition_index == run_.partition_index ||
+                      (is_latest && run.is_active() && run.contains_sender(options_.sender_id));
+  if (is_own && !catalog_.has_started(run.run_id)) run_start_time_ = now;
+  catalog_.record_change(run, history_.active_run_ids);
+  membership_.record_run(run);
+  history_.record_run(run.run_id, run.is_active());
+  change_run(is_own && is_latest ? run : run_);
 }
 
 // Moves the pieces and the unavailable frames to the runs that they now belong to.
 void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
   // A frame that a later run has inherited keeps the key that it was saved with.
   std::map<FrameKey, FrameKey> inherited_keys;
+  // A recovery may have restored a saved frame without the boundaries that lead to its run.
+  std::map<FrameKey, FrameKey> restored_keys;  // By series id and frame id.
+  const bool has_lost_series = std::ranges::any_of(
+      catalog_.entries, [](const auto& entry) { return entry.second.lost_series_id != 0; });
   for (const FrameKey key : saved_keys) {
+    if (has_lost_series && !pieces_.contains(key) && is_run_sender(key))
+      restored_keys[{catalog_.get_series_id(key.run_id), key.frame_id}] = key;
     if (const FrameKey resolved = catalog_.resolve_key(key); resolved != key)
       inherited_keys[resolved] = key;
   }
   if (unavailable_.resolve_keys(catalog_)) store_state();
   for (const FrameKey key : list_undecided_keys()) {
-    // Only the catalog tells whether the piece is of the series of restored_key.
-    Piece& held = pieces_.at(key);
-    held.is_unsent_repeat |= options_.restored_key && is_unsent_repeat(held.published);
     FrameKey resolved = catalog_.resolve_key(key);
     if (inherited_keys.contains(resolved)) resolved = inherited_keys.at(resolved);
-    if (resolved == key || history_.find_outcome(key) == Outcome::kSaved) continue;
-    Piece& moved = pieces_.at(key);
-    moved.published.key = resolved;
-    moved.is_unsent_repeat |= is_unsent_repeat(moved.published);
+    if (history_.find_outcome(key) == Outcome::kSaved) resolved = key;
+    if (!restored_keys.empty() && pieces_.at(key).may_have_been_sent() &&
+        !std::ranges::binary_search(saved_keys, resolved)) {
+      const auto restored = restored_keys.find({catalog_.get_series_id(key.run_id), key.frame_id});
+      if (restored != restored_keys.end()) resolved = restored->second;
+    }
+    if (resolved == key) continue;
+    pieces_.at(key).published.key = resolved;
     if (pieces_.contains(resolved)) {
       // The first copy counts, unless the frame is already built from the other.
       const Piece& other = pieces_.at(resolved);
@@ -349,29 +396,28 @@ void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
     const TimePoint expiry_time = undecided_.at(key);
     pieces_.erase(key);
     undecided_.erase(key);
-    pieces_.emplace(resolved, piece);
-    undecided_.emplace(resolved, expiry_time);
+    pieces_[resolved] = piece;
+    undecided_[resolved] = expiry_time;
   }
 }
 
-// The readout of an excluded sender still owes the pieces up to the boundary.
 void PieceTable::announce_run() {
-  const RunInfo* announced = &run_;
-  for (const RunInfo& run : catalog_.stopping_runs) {
-    if (run.contains_sender(options_.sender_id) && !run_.contains_sender(options_.sender_id))
-      announced = &run;
-  }
-  output_.announce_run(*announced);
+  const auto [run, owed_frames] = membership_.create_announcement(history_);
+  owed_frames_ = owed_frames;
+  output_.announce_run(run);
 }
 
-bool PieceTable::is_run_sender(FrameKey key) const {
-  const RunInfo& run = catalog_.get_run(run_, key.frame_id);
-  return key.run_id == run.run_id ? run.contains_sender(options_.sender_id)
-                                  : std::ranges::count(excluded_run_ids_, key.run_id) == 0;
+void PieceTable::record_save_while_excluded(FrameKey key, TimePoint now) {
+  const auto entry = pieces_.find(key);
+  std::optional<TimePoint> publish_time;
+  if (entry != pieces_.end() && entry->second.published.kind == PieceKind::kData)
+    publish_time = entry->second.published.publish_time;
+  omissions_.record_save(key.frame_id, publish_time, now);
 }
 
 void PieceTable::change_run(const RunInfo& run) {
   run_ = run;
+  reported_.record_run(run.run_id, run.run_uid);
   announce_run();
   is_unavailable_reported_ = false;
   unreported_.clear();
@@ -417,6 +463,7 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
                           : reason.value_or(get_expiry_reason(key)));
     ++counters_.expired_piece_count;
   }
+  flush_releases();
   std::erase_if(unreported_, [&](FrameKey key) { return !undecided_.contains(key); });
 }
 
@@ -439,6 +486,7 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
         .age = to_microseconds(now - std::min(now, latest_piece_->publish_time))};
     status.skip_duration = to_microseconds(std::max(latest_piece_->publish_time - data_time_, 0ns));
   }
+  status.omissions = omissions_.count_due_frames(now);
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
   if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
@@ -453,14 +501,15 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
       kMinRepeatedPieceCount +
       static_cast<std::size_t>(static_cast<double>(new_count) / kSlackShare);
   const std::size_t report_count = std::min(unreported_.size(), new_count + repeat_count);
+  PieceRangeWriter writer(status.pieces);
   for (const FrameKey key : std::span(unreported_).first(report_count)) {
     const auto entry = pieces_.find(key);
     if (key.run_id != catalog_.get_run(run_, key.frame_id).run_id || entry == pieces_.end())
       continue;
     const Piece& piece = entry->second;
     if (piece.published.kind != PieceKind::kData || !is_run_sender(key)) continue;
-    status.pieces.push_back({key.frame_id, piece.published.size_bytes,
-                             to_microseconds(std::max(now - piece.published.publish_time, 0ns))});
+    writer.append_piece({key.frame_id, piece.published.size_bytes,
+                         to_microseconds(std::max(now - piece.published.publish_time, 0ns))});
   }
   unreported_.erase(unreported_.begin(),
                     unreported_.begin() + static_cast<std::ptrdiff_t>(report_count));
@@ -499,37 +548,67 @@ std::optional<FrameRange> PieceTable::find_readout_range(RunId run_id, TimePoint
   return range ? merge_ranges(*range, stored->range) : stored->range;
 }
 
+StopReport PieceTable::create_stop_report(TimePoint stop_time) const {
+  StopReport report{find_readout_range(run_.run_id, stop_time),
+                    readout_history_.find_timed_end(catalog_, run_.run_id, stop_time)};
+  const std::optional<RunFrames>& frames = unavailable_.get_readout_frames();
+  const TimedEnd& stored = unavailable_.get_timed_end();
+  if (frames && catalog_.find_last_of_series(frames->run_id) == run_.run_id &&
+      stored.clock_id != 0 && stored.clock_id == options_.clock_id && stored.time <= stop_time) {
+    report.first_unordered_id = std::max(report.first_unordered_id, stored.end_frame_id);
+  }
+  return report;
+}
+
 void PieceTable::store_state() {
   const RunId run_id =
       has_snapshot_ ? run_.run_id : stored_readout_frames_.value_or(RunFrames{}).run_id;
-  if (const auto range = find_readout_range(run_id, kNever))
-    unavailable_.set_readout_frames({run_id, *range});
+  if (const auto range = find_readout_range(run_id, kNever)) {
+    const TimePoint time = latest_piece_ ? latest_piece_->publish_time : kLongAgo;
+    unavailable_.set_readout_frames(
+        {run_id, *range},
+        {options_.clock_id, time, readout_history_.find_timed_end(catalog_, run_id, time)});
+  }
   output_.store_state(unavailable_.encode_state(kMaxSenderStateBytes));
 }
 
-bool PieceTable::record_dropped_piece(FrameKey key) {
-  if (dropped_pieces_.find_outcome(key)) return false;
-  dropped_pieces_.fill_range(key.run_id, {key.frame_id, key.frame_id}, Outcome::kDuplicatePiece);
-  if (dropped_pieces_.spans.size() > OutcomeHistory::kMaxSpanCount)
-    dropped_pieces_.spans.erase(dropped_pieces_.spans.begin());
-  return true;
+// The two may belong to one series of runs, which this sender has not learned of yet.
+bool PieceTable::has_earlier_piece_in_other_run(const Piece& piece) const {
+  for (auto entry = undecided_.begin(); entry != undecided_.end();
+       entry = undecided_.upper_bound({entry->first.run_id, kMaxFrameId})) {
+    if (entry->first.run_id == piece.published.key.run_id) continue;
+    const FrameKey key{entry->first.run_id, piece.published.key.frame_id};
+    if (undecided_.contains(key) && pieces_.at(key).sequence < piece.sequence) return true;
+  }
+  return false;
+}
+
+// Only the piece that the frame was built from gets kSaved, and only the first gets a drop reason.
+Outcome PieceTable::get_piece_outcome(const Piece& piece, Outcome frame_outcome) const {
+  if (frame_outcome == Outcome::kSaved && !piece.is_sent) {
+    if (!piece.may_have_been_sent()) return Outcome::kDuplicatePiece;
+    if (!piece.published.is_checksum_missing) return Outcome::kSaved;
+    // It is a repeat, or the buffer is a copy from before its transfer.
+    return reported_.is_repeat(piece.published) ? Outcome::kDuplicatePiece : Outcome::kUnknown;
+  }
+  return is_drop(frame_outcome) && reported_.is_repeat(piece.published) ? Outcome::kDuplicatePiece
+                                                                        : frame_outcome;
 }
 
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   // The first copy of a duplicate may still be used, if the sender is being included.
   if (outcome != Outcome::kDuplicatePiece && !is_run_sender(piece.published.key)) {
-    outcome = Outcome::kOutsideRun;
+    outcome =
+        membership_.is_forgotten(piece.published.key) ? Outcome::kUnknown : Outcome::kOutsideRun;
   }
-  // The frame was saved with another copy of the piece.
-  if (outcome == Outcome::kSaved &&
-      (!piece.may_have_been_sent() || (piece.is_unsent_repeat && !piece.is_sent))) {
-    outcome = Outcome::kDuplicatePiece;
-  }
-  if (is_drop(outcome) && !record_dropped_piece(piece.published.key))
-    outcome = Outcome::kDuplicatePiece;
+  outcome = get_piece_outcome(piece, outcome);
   ++counters_.outcome_counts.at(to_integer(outcome));
   discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);
+  if (outcome == Outcome::kSaved || (is_drop(outcome) && !has_earlier_piece_in_other_run(piece)))
+    reported_.record_piece(piece.published);
+  // After a restart, only a saved piece gets its outcome again.
+  if (outcome != Outcome::kSaved) reported_.flush_pieces();
 }
 
 void PieceTable::finish_piece(const Piece& piece, Outcome outcome) {
@@ -538,7 +617,7 @@ void PieceTable::finish_piece(const Piece& piece, Outcome outcome) {
     return;
   }
   if (!piece.is_saved) report_outcome(piece, outcome);
-  output_.release_piece(piece.published.handle);
+  removed_handles_.push_back(piece.published.handle);
 }
 
 void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
@@ -550,10 +629,43 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   pieces_.erase(entry);
   const FrameKey stamped_key{piece.stamped_run_id, key.frame_id};
   if (outcome == Outcome::kSaved && unavailable_.record_release(std::max(key, stamped_key)))
-    store_state();
+    is_state_outdated_ = true;
   counters_.held_bytes -= piece.published.size_bytes;
   if (!piece.is_saved) undecided_.erase(key);
   finish_piece(piece, outcome);
+}
+
+void PieceTable::quarantine_piece(const FrameIdentity& frame) {
+  const auto entry = pieces_.find(frame.key);
+  if (entry == pieces_.end() || entry->second.published.kind != PieceKind::kData ||
+      !entry->second.may_have_been_sent()) {
+    return;
+  }
+  const PieceHandle handle = extract_piece(frame.key, Outcome::kSaved);
+  reported_.flush_pieces();
+  output_.quarantine_piece(handle, frame);
+}
+
+void PieceTable::remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes) {
+  std::vector<FrameKey> keys;
+  for (const auto& [key, piece] : pieces_) {
+    if (key.run_id == run_id && piece.may_have_been_sent()) keys.push_back(key);
+  }
+  for (const FrameKey key : keys) {
+    removed_handles_.push_back(
+        extract_piece(key, outcomes.find_outcome(key).value_or(Outcome::kUnknown)));
+  }
+  flush_releases();
+}
+
+PieceHandle PieceTable::extract_piece(FrameKey key, Outcome outcome) {
+  end_attempt(key);
+  backups_.end_frame(key);
+  const Piece piece = pieces_.at(key);
+  pieces_.erase(key);
+  counters_.held_bytes -= piece.published.size_bytes;
+  if (undecided_.erase(key) > 0) report_outcome(piece, outcome);
+  return piece.published.handle;
 }
 
 void PieceTable::release_saved_piece(FrameKey key) {

@@ -1,14 +1,15 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
-#include <boost/container/flat_map.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "protocol/frame_map.h"
 #include "protocol/messages.h"
 #include "sender/backup_transfers.h"
 #include "sender/discard_counter.h"
+#include "sender/omission_meter.h"
+#include "sender/outcome_journal.h"
 #include "sender/readout_history.h"
+#include "sender/run_membership.h"
 #include "sender/sender.h"
 #include "sender/unavailable_frames.h"
 
@@ -23,12 +24,24 @@ class PieceTable {
   void add_overflow_range(RunId stamped_run_id, FrameRange frames);
   // Returns false if no intact piece has `key`. The next snapshot makes its attempts unserved.
   bool mark_piece_corrupt(FrameKey key);
+  void quarantine_piece(const FrameIdentity& frame);
+  // A piece without one of `outcomes` gets kUnknown.
+  void remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes);
 
   // Lists frames whose outcome the history has forgotten. Their pieces wait for the ledger's.
   std::optional<OutcomeRequest> make_outcome_request() const;
   void apply_ledger_outcomes(const OutcomeRanges& outcomes);
 
+  // Call before the events of `decisions`, whose pieces have left the cache.
+  void prefetch_pieces(const std::vector<Decisions>& decisions) const;
+  // The first three take the frequent events without the cost of a variant.
+  void apply_event(const FrameAssigned& assignment, TimePoint now);
+  void apply_event(const FrameSaved& save, TimePoint now);
+  void apply_event(const FrameReleased& release, TimePoint now);
   void apply_event(const LedgerEvent& event, TimePoint now);
+  // Call after a sequence of events. Stores the state and the journal once, and then releases the
+  // pieces that the events have removed.
+  void flush_releases();
   void apply_snapshot(const SenderSnapshot& snapshot, TimePoint now);
 
   // Drops the pieces at the expiry age that this sender can prove were never sent.
@@ -40,9 +53,7 @@ class PieceTable {
     kAll,  // Everything that a new leader needs.
   };
   void fill_status(SenderStatus& status, ReportScope scope, TimePoint now);
-  StopReport create_stop_report(TimePoint stop_time) const {
-    return {find_readout_range(run_.run_id, stop_time)};
-  }
+  StopReport create_stop_report(TimePoint stop_time) const;
 
   // Returns true once after it has learned of a saved frame whose piece it lacks.
   bool take_missing_piece() { return std::exchange(has_missing_piece_, false); }
@@ -63,48 +74,40 @@ class PieceTable {
     PublishedPiece published;
     AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
-    bool is_sent = false;  // By this process.
-    // No earlier process has sent these bytes, and one may have released another piece of the
-    // frame.
-    bool is_unsent_repeat = false;
+    bool is_sent = false;      // By this process.
     RunId stamped_run_id = 0;  // `published` has the run that the piece belongs to.
     // The order of publication. `published.publish_time` loses it at a reboot.
     std::uint64_t sequence = 0;
   };
-  // The table chooses a group of slots by the high bits, so consecutive frames share their memory.
-  struct KeyHash {
-    using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost's name.
-    std::size_t operator()(FrameKey key) const {
-      const std::uint64_t block = (key.frame_id / 4 ^ key.run_id << 48) * 0x9E3779B97F4A7C15;
-      return (block & ~std::uint64_t{0xFF}) | (key.frame_id & 0xFF);
-    }
-  };
 
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
-  bool is_unsent_repeat(const PublishedPiece& published) const;
   Outcome get_expiry_reason(FrameKey key) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);
   void check_saved_piece(FrameKey key);
   void start_backup(const BackupAssigned& backup, TimePoint now);
-  void end_backup(AttemptId attempt);
   void save_piece(FrameKey key);
   void drop_pieces(const FramesDropped& drop);
   void change_run(const RunInfo& run);
+  void continue_run(const RunContinued& continuation);
   void apply_run_change(const RunInfo& run, TimePoint now);
   void resolve_keys(const std::vector<FrameKey>& saved_keys = {});
   void announce_run();
-  bool is_run_sender(FrameKey key) const;
+  void announce_run_if_settled();
+  bool is_run_sender(FrameKey key) const { return membership_.contains_frame(key); }
+  void record_save_while_excluded(FrameKey key, TimePoint now);
   void repeat_overdue_pieces(TimePoint now);
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   std::optional<FrameRange> find_readout_range(RunId run_id, TimePoint time) const;
   void store_state();
-  // Returns false if this process has already reported a drop for a piece or a skip of `key`.
-  bool record_dropped_piece(FrameKey key);
+  bool has_earlier_piece_in_other_run(const Piece& piece) const;
+  Outcome get_piece_outcome(const Piece& piece, Outcome frame_outcome) const;
   void report_outcome(const Piece& piece, Outcome outcome);
   void finish_piece(const Piece& piece, Outcome outcome);
-  // Reports `outcome` unless the piece is saved, and releases it.
+  // Reports `outcome` unless the piece is saved, and leaves its release to flush_releases.
   void remove_piece(FrameKey key, Outcome outcome);
+  // The same, but the caller releases the piece, and its key stays unused.
+  PieceHandle extract_piece(FrameKey key, Outcome outcome);
   // The frame stays unreleased, so its open attempt becomes unserved, as after a snapshot.
   void release_saved_piece(FrameKey key);
 
@@ -117,24 +120,26 @@ class PieceTable {
   RunInfo run_;
   TimePoint run_start_time_ = kLongAgo;  // When this process learned of the start of its series.
   RunCatalog catalog_;
-  std::vector<RunId> excluded_run_ids_;
+  RunMembership membership_{options_, run_, catalog_};
+  std::optional<RunFrames> owed_frames_;  // As in RunMembership::Announcement.
+  OmissionMeter omissions_{options_.timing.get_drop_age() / 2};
   std::optional<PublishedPiece> latest_piece_;
   TimePoint data_time_ = kLongAgo;  // When the readout last published anything but a skip.
   std::uint64_t latest_sequence_ = 0;
   OutcomeHistory history_;
-  OutcomeRanges dropped_pieces_;  // See record_dropped_piece. The lowest are forgotten first.
+  OutcomeJournal reported_{options_.outcome_journal_memory};
   UnavailableFrames unavailable_;
   ReadoutHistory readout_history_;
   // The readout's last ids by an earlier process, until this one saves a new piece.
   std::optional<RunFrames> stored_readout_frames_ = unavailable_.get_readout_frames();
   bool is_unavailable_reported_ = false;
 
-  boost::unordered_flat_map<FrameKey, Piece, KeyHash> pieces_;
+  FrameMap<Piece> pieces_;
   // The pieces without an outcome, with their expiry time, or kNever once it has passed.
-  // Keys enter near the back and leave near the front, where this container is fast.
-  boost::container::flat_map<FrameKey, TimePoint, std::less<>,
-                             boost::container::deque<std::pair<FrameKey, TimePoint>>>
-      undecided_;
+  FrameMap<TimePoint> undecided_;
+  // For flush_releases.
+  std::vector<PieceHandle> removed_handles_;
+  bool is_state_outdated_ = false;
   TimePoint next_expiry_time_ = kNever;  // A lower bound.
   std::vector<FrameKey> unreported_;
   std::size_t new_piece_count_ = 0;   // Published since the last status.

@@ -1,6 +1,7 @@
 #include "sender/readout_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tfb {
 
@@ -18,14 +19,15 @@ bool is_close_step(FrameId step, FrameId previous_step) {
 }  // namespace
 
 void ReadoutHistory::record_piece(FrameKey key, TimePoint publish_time) {
-  record_frames(key.run_id, {key.frame_id, key.frame_id}, publish_time);
+  record_frames(key.run_id, {key.frame_id, key.frame_id}, publish_time, publish_time != kLongAgo);
 }
 
 void ReadoutHistory::record_range(RunId run_id, FrameRange range) {
-  record_frames(run_id, range, samples_.empty() ? kLongAgo : samples_.back().time);
+  record_frames(run_id, range, samples_.empty() ? kLongAgo : samples_.back().time,
+                /*is_timed=*/false);
 }
 
-void ReadoutHistory::record_frames(RunId run_id, FrameRange range, TimePoint time) {
+void ReadoutHistory::record_frames(RunId run_id, FrameRange range, TimePoint time, bool is_timed) {
   const auto is_continued = [&](const Sequence& sequence) {
     return range.first >= sequence.range.last &&
            is_close_step(range.first - sequence.range.last, sequence.step);
@@ -49,19 +51,20 @@ void ReadoutHistory::record_frames(RunId run_id, FrameRange range, TimePoint tim
     }
     confirmed_ = latest_;
   }
-  record_sample({time, run_id, confirmed_.range});
+  record_sample({time, run_id, confirmed_.range, is_timed ? time : kNever});
 }
 
 void ReadoutHistory::record_sample(const Sample& sample) {
   if (!samples_.empty() && merged_count_ < stride_) {
     ++merged_count_;
-    samples_.back() = {samples_.back().time, sample.run_id, sample.range};
+    samples_.back() = {samples_.back().time, sample.run_id, sample.range, sample.end_time};
     return;
   }
-  if (samples_.size() == kMaxSampleCount) {
+  if (get_samples().size() == kMaxSampleCount) {
+    erase_removed_samples();
     for (std::size_t index = 0; index < kMaxSampleCount / 2; ++index) {
       const Sample& second = samples_[2 * index + 1];
-      samples_[index] = {samples_[2 * index].time, second.run_id, second.range};
+      samples_[index] = {samples_[2 * index].time, second.run_id, second.range, second.end_time};
     }
     samples_.resize(kMaxSampleCount / 2);
     stride_ *= 2;
@@ -71,17 +74,32 @@ void ReadoutHistory::record_sample(const Sample& sample) {
 }
 
 void ReadoutHistory::remove_samples_before(TimePoint time) {
-  while (samples_.size() > 1 && samples_[1].time <= time) samples_.pop_front();
-  if (samples_.size() < kMaxSampleCount / 4) stride_ = 1;
+  while (get_samples().size() > 1 && get_samples()[1].time <= time) ++removed_count_;
+  if (removed_count_ > get_samples().size()) erase_removed_samples();
+  if (get_samples().size() < kMaxSampleCount / 4) stride_ = 1;
+}
+
+void ReadoutHistory::erase_removed_samples() {
+  samples_.erase(samples_.begin(),
+                 samples_.begin() + static_cast<std::ptrdiff_t>(std::exchange(removed_count_, 0)));
 }
 
 std::optional<FrameRange> ReadoutHistory::find_range(const RunCatalog& catalog, RunId run_id,
                                                      TimePoint time) const {
-  for (auto sample = samples_.rbegin(); sample != samples_.rend(); ++sample) {
+  for (auto sample = get_samples().rbegin(); sample != get_samples().rend(); ++sample) {
     if (sample->time <= time && catalog.find_last_of_series(sample->run_id) == run_id)
       return sample->range;
   }
   return std::nullopt;
+}
+
+FrameId ReadoutHistory::find_timed_end(const RunCatalog& catalog, RunId run_id,
+                                       TimePoint time) const {
+  for (auto sample = get_samples().rbegin(); sample != get_samples().rend(); ++sample) {
+    if (sample->end_time <= time && catalog.find_last_of_series(sample->run_id) == run_id)
+      return sample->range.last + 1;
+  }
+  return 0;
 }
 
 FrameRange merge_ranges(FrameRange left, FrameRange right) {

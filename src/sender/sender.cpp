@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/sliding_windows.h"
 #include "sender/decision_journal.h"
 #include "sender/piece_table.h"
 #include "sender/replica_selector.h"
@@ -20,24 +21,34 @@ class Sender::Implementation {
 
   bool receive_batch(ReplicaIndex replica, const DecisionBatch& batch, TimePoint now) {
     if (position_ == 0 || batch.from_position > position_) return true;
-    if (is_registered()) {
-      journal_.record_batch(batch, table_.get_run(), table_.get_history(), table_.get_catalog());
+    if (!decode_new_decisions(batch)) return false;
+    if (batch.to_position > position_ && !continues_epoch(batch)) {
+      request_snapshot();
+      return true;
     }
-    Decoder decoder(batch.decisions);
-    for (Decisions decisions; !decoder.get_remaining_bytes().empty();) {
-      if (!decoder.read_value(decisions)) return false;
-      if (decisions.position <= position_) continue;
-      if (is_registered()) journal_.follow_decisions(decisions);
-      for (const LedgerEvent& event : decisions.events) apply_event(event, now);
+    if (is_registered()) journal_.record_batch(batch, new_decisions_);
+    table_.prefetch_pieces(new_decisions_);
+    for (const Decisions& decisions : new_decisions_) {
+      apply_decisions(decisions, now);
       position_ = decisions.position;
+      if (decisions.epoch_change) epoch_id_ = decisions.epoch_change->epoch_id;
     }
+    table_.flush_releases();
     if (batch.to_position < position_ && selector_.get_current_replica() != replica) return true;
     position_ = std::max(position_, batch.to_position);
     const bool is_new_replica = selector_.record_batch(replica, now);
     replica_change_count_ += is_new_replica;
     if (selector_.get_current_replica() != replica) return true;
+    if (term_ != 0 && now - batch_time_ > kReconnectTime) {
+      batch_gap_start_time_ = batch_time_;
+      batch_gap_end_time_ = now;
+    }
     batch_time_ = now;
-    update_stop_time(batch.provisional_stop_age, now);
+    const auto stop = std::ranges::find(batch.provisional_stops, table_.get_run().run_id,
+                                        &ProvisionalStop::run_id);
+    const bool has_stop = stop != batch.provisional_stops.end();
+    update_stop_time(has_stop ? std::optional(stop->age) : std::nullopt, now);
+    if (has_stop && !stop->may_be_older) timed_run_id_ = stopped_run_id_;
     status_delay_ = std::chrono::milliseconds(batch.status_delay_ms);
     answer_time_ = std::min(answer_time_, now + status_delay_);
     if (is_new_replica || batch.term != term_ || batch.report_gap_count != report_gap_count_) {
@@ -54,21 +65,32 @@ class Sender::Implementation {
   }
 
   void receive_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
-    if (snapshot.position < position_) {
-      if (needs_snapshot_) selector_.renew_subscriptions();
+    const EpochId epoch_id = snapshot.summary.lineage.epoch_id;
+    if (!journal_.can_follow(snapshot) ||
+        (epoch_id == epoch_id_ && snapshot.position < position_)) {
+      // A replica with another history has checked an outdated point of this sender.
+      if (needs_snapshot_ || epoch_id != epoch_id_) selector_.renew_subscriptions();
       return;
     }
+    if (snapshot.position < position_) selector_.renew_subscriptions();
     position_ = snapshot.position;
+    epoch_id_ = epoch_id;
     ++snapshot_count_;
     needs_snapshot_ = false;
-    latest_incarnation_ = snapshot.incarnation;
+    const Incarnation previous_incarnation =
+        std::exchange(latest_incarnation_, snapshot.incarnation);
     if (snapshot.process_token == options_.process_token) {
       incarnation_ = snapshot.incarnation;
-      has_been_registered_ = true;
+      if (!std::exchange(has_been_registered_, true) && previous_incarnation != Incarnation{} &&
+          snapshot.run.is_active()) {
+        restart_time_ = now;
+      }
       is_full_status_due_ = true;
+      remove_pieces_of_lost_decisions(snapshot);
       journal_.record_snapshot(snapshot);
       table_.apply_snapshot(snapshot, now);
     } else if (is_registered() && snapshot.incarnation > incarnation_ &&
+               has_registration(snapshot) &&
                (snapshot.sender_name.empty() || snapshot.sender_name == options_.profile.name)) {
       is_superseded_ = true;
     } else {
@@ -120,17 +142,60 @@ class Sender::Implementation {
  private:
   friend class Sender;
 
-  // Only a registered, current incarnation acts on its pieces.
-  void apply_event(const LedgerEvent& event, TimePoint now) {
-    const auto* registration = std::get_if<SenderRegistered>(&event);
-    if (registration != nullptr && registration->sender_id == options_.sender_id &&
-        registration->profile.name == options_.profile.name) {
-      latest_incarnation_ = registration->incarnation;
-      is_superseded_ = is_registered();
-      // The snapshot tells which process has registered.
-      request_snapshot();
+  // Returns false if `batch` is malformed.
+  bool decode_new_decisions(const DecisionBatch& batch) {
+    new_decisions_.clear();
+    for (Decoder decoder(batch.decisions); !decoder.get_remaining_bytes().empty();) {
+      if (!decoder.read_value(new_decisions_.emplace_back())) return false;
+      if (new_decisions_.back().position <= position_) new_decisions_.pop_back();
     }
-    if (is_registered() && !is_superseded_) table_.apply_event(event, now);
+    return true;
+  }
+
+  // False if the batch's log lacks the decisions that this sender has applied.
+  bool continues_epoch(const DecisionBatch& batch) const {
+    EpochId epoch_id = epoch_id_;
+    for (const Decisions& decisions : new_decisions_) {
+      if (!decisions.epoch_change) continue;
+      const LogPoint end = decisions.epoch_change->previous_point;
+      if (end.epoch_id != epoch_id || end.position < position_) return false;
+      epoch_id = decisions.epoch_change->epoch_id;
+    }
+    return epoch_id == batch.epoch_id;
+  }
+
+  // Positions order two incarnations only if one log has both.
+  bool has_registration(const SenderSnapshot& snapshot) const {
+    const LogPoint point = journal_.get_summary().lineage.get_point(to_integer(incarnation_));
+    return snapshot.summary.lineage.contains_point(point, snapshot.position);
+  }
+
+  // The log's outcomes of a run with the same id are not those of these pieces.
+  void remove_pieces_of_lost_decisions(const SenderSnapshot& snapshot) {
+    for (const FrameIdentity& frame : journal_.list_conflicting_frames(snapshot))
+      table_.quarantine_piece(frame);
+    for (const RunId run_id : journal_.list_replaced_runs(snapshot)) {
+      table_.remove_sent_pieces(run_id, journal_.get_summary().outcomes.ranges);
+    }
+  }
+
+  // Only a registered, current incarnation acts on its pieces.
+  void apply_decisions(const Decisions& decisions, TimePoint now) {
+    decisions.visit_events([&]<typename Event>(const Event& event) {
+      if constexpr (std::is_same_v<Event, SenderRegistered>) apply_registration(event);
+      if (is_registered() && !is_superseded_) table_.apply_event(event, now);
+    });
+  }
+
+  void apply_registration(const SenderRegistered& registration) {
+    if (registration.sender_id != options_.sender_id ||
+        registration.profile.name != options_.profile.name) {
+      return;
+    }
+    latest_incarnation_ = registration.incarnation;
+    is_superseded_ = is_registered();
+    // The snapshot tells which process has registered.
+    request_snapshot();
   }
 
   // A batch that has waited in a socket gives too late a time. While such a backlog is being read,
@@ -157,19 +222,31 @@ class Sender::Implementation {
     status.answer_delay_us =
         static_cast<std::uint32_t>(std::min(now - batch_time_, status_delay_) / 1us);
     status.activity = activity_;
+    status.is_readout_absent = !output_.has_readout();
+    if (now - batch_gap_end_time_ < options_.timing.frame_deadline) {
+      status.batch_gap_age = to_microseconds(now - batch_gap_start_time_);
+    }
     status.position = position_;
     if (table_.take_missing_piece()) missing_piece_position_ = position_;
     status.missing_piece_position =
         options_.release_on_saved ? UINT64_MAX : missing_piece_position_;
     table_.fill_status(status, scope, now);
+    if (last_frame_ &&
+        table_.get_catalog().find_last_of_series(last_frame_->run_id) == status.run_id) {
+      status.declared_last_frame_id = last_frame_->frame_id;
+    }
     if (stop_time_ != kNever && batch_time_ - stop_update_time_ >= options_.timing.drop_margin) {
       status.stop_report = table_.create_stop_report(stop_time_);
+      if (timed_run_id_ != stopped_run_id_) status.stop_report->first_unordered_id = 0;
     }
     const bool is_empty = status.pieces.empty() && status.unavailable.spans.empty() &&
                           status.unserved_attempts.empty();
     if (is_empty && now - status_time_ < options_.timing.get_status_period()) return;
     if (has_status_gap(now)) status_gap_time_ = now;
     status_time_ = now;
+    status.queues = output_.create_queue_report();
+    status.queues.published_bytes_per_s =
+        static_cast<std::uint64_t>(publication_rate_.get_amount_per_s(now));
     status.sequence = ++status_sequence_;
     status.queue_delay = to_microseconds(output_.get_queue_delay());
     status.is_ring_nearly_full = output_.is_ring_nearly_full();
@@ -194,9 +271,9 @@ class Sender::Implementation {
     const bool is_delayed = now - first_request_time_ >= options_.timing.frame_deadline;
     for (ReplicaIndex replica = 0; replica < options_.replica_count; ++replica) {
       if (replica != current_replica && !is_delayed) continue;
-      send_report(replica,
-                  RegisterSender{options_.sender_id, options_.profile, options_.process_token,
-                                 latest_incarnation_, activity_, kind});
+      send_report(replica, RegisterSender{options_.sender_id, options_.profile,
+                                          options_.process_token, latest_incarnation_, activity_,
+                                          kind, find_age(restart_time_, now)});
     }
   }
 
@@ -223,6 +300,8 @@ class Sender::Implementation {
   const SenderOptions options_;
   SenderOutput& output_;
   LogPosition position_ = 0;
+  EpochId epoch_id_{};                    // Of position_.
+  std::vector<Decisions> new_decisions_;  // Of the latest batch.
   LogPosition missing_piece_position_ = 0;
   std::uint64_t term_ = 0;
   std::uint64_t status_sequence_ = 0;
@@ -235,7 +314,11 @@ class Sender::Implementation {
   bool is_joining_run_ = false;  // A run is active, and waits for this registration.
   bool is_full_status_due_ = false;
   TimePoint batch_time_;
+  TimePoint batch_gap_start_time_ = kLongAgo;
+  TimePoint batch_gap_end_time_ = kLongAgo;
+  std::optional<FrameKey> last_frame_;
   RunId stopped_run_id_ = 0;
+  RunId timed_run_id_ = 0;        // Unless it is stopped_run_id_, stop_time_ may be too late.
   TimePoint stop_time_ = kNever;  // Of stopped_run_id_, while its end is provisional.
   TimePoint stop_update_time_;
   TimePoint answer_time_ = kNever;  // When the answer to the latest batch is due.
@@ -246,11 +329,13 @@ class Sender::Implementation {
   TimePoint status_time_ = kLongAgo;
   TimePoint status_gap_time_ = kLongAgo;  // Of the latest status that ended a gap.
   TimePoint outcome_request_time_ = kLongAgo;
+  RateWindow publication_rate_{kRateWindow};  // In bytes.
   PieceTable table_;
   ReplicaSelector selector_;
   DecisionJournal journal_{options_.journal_memory, options_.sender_names};
   Incarnation incarnation_{};
   bool has_been_registered_ = false;
+  std::optional<TimePoint> restart_time_;  // See RegisterSender::restart_age.
   SenderActivity activity_{};
   bool is_superseded_ = false;
   std::uint64_t replica_change_count_ = 0;
@@ -266,12 +351,17 @@ void Sender::add_piece(const PublishedPiece& piece, TimePoint now) {
   implementation_->activity_ =
       std::max(implementation_->activity_,
                piece.is_recovered ? SenderActivity::kRecoveredPieces : SenderActivity::kPublishing);
+  if (!piece.is_recovered)
+    implementation_->publication_rate_.add_amount(static_cast<double>(piece.size_bytes), {},
+                                                  piece.publish_time);
   if (!is_superseded()) implementation_->table_.add_piece(piece, now);
 }
 
 void Sender::add_overflow_range(RunId run_id, FrameRange range) {
   if (!is_superseded()) implementation_->table_.add_overflow_range(run_id, range);
 }
+
+void Sender::set_last_frame(std::optional<FrameKey> key) { implementation_->last_frame_ = key; }
 
 void Sender::mark_piece_corrupt(FrameKey key) {
   if (implementation_->table_.mark_piece_corrupt(key)) implementation_->request_snapshot();
@@ -296,16 +386,16 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
     return true;
   }
   if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
-    const NodeKnowledge& knowledge = implementation_->journal_.get_knowledge();
+    const NodeKnowledge knowledge = implementation_->journal_.get_knowledge();
     const KnownPosition answer{request->survey_id,
                                std::max(implementation_->position_, knowledge.position),
-                               knowledge.is_stored};
+                               knowledge.is_stored, knowledge.get_point()};
     implementation_->output_.send_to_replica(replica, encode(NodeMessage{answer}));
     return true;
   }
-  if (std::holds_alternative<JournalRequest>(*decoded)) {
+  if (std::holds_alternative<SummaryRequest>(*decoded)) {
     implementation_->output_.send_to_replica(
-        replica, encode(NodeMessage{implementation_->journal_.create_report()}));
+        replica, encode(NodeMessage{implementation_->journal_.get_summary()}));
     return true;
   }
   if (const auto* reply = std::get_if<OutcomeReply>(&*decoded)) {

@@ -7,6 +7,8 @@
 #include "base/bytes.h"
 #include "protocol/buffer_content.h"
 #include "protocol/discards.h"
+#include "protocol/history_summary.h"
+#include "protocol/queue_report.h"
 #include "protocol/registration.h"
 #include "protocol/timing.h"
 #include "tfb/outcome.h"
@@ -22,15 +24,23 @@ class SenderOutput {
   // Pushes the piece, and again after each reconnect of that receiver incarnation, until
   // end_transfer.
   virtual void start_transfer(const Transfer& transfer) = 0;
-  // On return, neither the transport nor the kernel reads the piece.
+  // On return, no thread reads the piece. The kernel may still send its pages, which the receiver
+  // discards with the ended attempt, or by their checksum.
   virtual void end_transfer(AttemptId attempt) = 0;
+  virtual QueueReport create_queue_report() const { return {}; }
   // The longest time for which bytes that are due have been waiting for this host's link or CPU.
   virtual Duration get_queue_delay() const { return {}; }
-  // See RingMonitor.
+  virtual bool has_readout() const { return true; }
+  // See BufferMonitor.
   virtual bool is_ring_nearly_full() const { return false; }
+  // A hint that other calls for this held piece follow soon, so that their cache misses overlap.
+  virtual void prefetch_piece(PieceHandle /*piece*/) const {}
   // Called once for each handle in this process, before release_piece.
   virtual void report_outcome(PieceHandle piece, Outcome outcome) = 0;
   virtual void release_piece(PieceHandle piece) = 0;
+  // In place of release_piece, for a saved frame that the log cannot list: stores the piece as a
+  // file, and then releases it. Without a file system, it stays held.
+  virtual void quarantine_piece(PieceHandle /*piece*/, const FrameIdentity& /*frame*/) {}
   virtual void announce_run(const RunInfo& run) = 0;
   // Stores at most kMaxSenderStateBytes, atomically, for SenderOptions::stored_state.
   virtual void store_state(ByteView state) = 0;
@@ -43,16 +53,15 @@ struct SenderOptions {
   std::uint64_t process_token = 0;  // Random and non-zero at every process start.
   bool release_on_saved = false;    // Gives up the second copy of a saved frame.
   Timing timing;
+  // Equal for the processes whose times can be compared, which ends at a reboot; 0 if unknown.
+  std::uint64_t clock_id = 0;
   Bytes stored_state;
   // stored_state may be absent or old, so any frame may be saved already.
   bool may_have_lost_state = false;
-  // Set if the buffer may be an older copy, whose pieces may have been sent although they have no
-  // checksum. Only those up to this frame of its series of runs can then be repeats.
-  std::optional<FrameKey> restored_key;
-  // The highest keys of the saved pieces that were released from the buffer, in ascending order.
-  std::vector<FrameKey> released_keys;
-  std::span<std::uint8_t> journal_memory;  // It outlives the process; see kSenderJournalBytes.
+  std::span<std::uint8_t> journal_memory;  // It outlives the process; see get_sender_journal_bytes.
   std::vector<std::string> sender_names;   // Of the cluster file, by sender id.
+  std::span<std::uint8_t> outcome_journal_memory;  // See kOutcomeJournalBytes.
+  bool is_included_automatically = false;          // It has auto_include_after_s.
 };
 
 struct SenderCounters {
@@ -78,6 +87,8 @@ class Sender {
   void add_piece(const PublishedPiece& piece, TimePoint now);
   // The readout could not publish these frames, and had no descriptor to say so.
   void add_overflow_range(RunId run_id, FrameRange range);
+  // The readout's current declaration by PieceProducer::finish_run, if it has one.
+  void set_last_frame(std::optional<FrameKey> key);
   // The bytes of this held piece have changed since their first read.
   void mark_piece_corrupt(FrameKey key);
   void set_replica_connected(ReplicaIndex replica, bool is_connected);

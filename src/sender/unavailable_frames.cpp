@@ -14,7 +14,8 @@ constexpr std::size_t kMaxRangeCount = 4096;
 constexpr FrameKey kAnyFrame{UINT64_MAX, UINT64_MAX};
 
 // The stored state is the highest released frame, then a sequence of these. One with kUnknown has
-// the readout's last ids; every release skips a range whose reason is no drop.
+// the readout's last ids, and one with kSaved the three values of their TimedEnd; every release
+// skips a range whose reason is no drop.
 struct StoredRange {
   RunId run_id = 0;
   FrameRange range;
@@ -24,12 +25,21 @@ struct StoredRange {
 }  // namespace
 
 UnavailableFrames::UnavailableFrames(ByteView stored_state) {
-  Decoder decoder(stored_state);
+  Decoder decoder(stored_state, kPositionalVersion);
   if (!decoder.read_value(highest_released_key_)) highest_released_key_ = {};
   for (StoredRange stored; decoder.read_value(stored);) {
     if (stored.reason == Outcome::kUnknown) readout_frames_ = {stored.run_id, stored.range};
+    if (stored.reason == Outcome::kSaved) {
+      timed_end_ = {stored.run_id, TimePoint(Duration(stored.range.first)), stored.range.last};
+    }
     add_range(stored.run_id, stored.range, stored.reason);
   }
+}
+
+void UnavailableFrames::set_readout_frames(RunFrames frames, TimedEnd timed_end) {
+  const bool is_same_run = readout_frames_ && readout_frames_->run_id == frames.run_id;
+  if (timed_end.end_frame_id > 0 || !is_same_run) timed_end_ = timed_end;
+  readout_frames_ = frames;
 }
 
 void UnavailableFrames::add_range(RunId run_id, FrameRange range, Outcome reason) {
@@ -82,14 +92,19 @@ void UnavailableFrames::remove_decided(const RunInfo& latest_run, const RunCatal
 }
 
 Bytes UnavailableFrames::encode_state(std::size_t max_size_bytes) const {
-  Bytes state = encode(highest_released_key_);
+  Bytes state = encode<Encoding::kPositional>(highest_released_key_);
   if (readout_frames_) {
-    append_encoded(StoredRange{readout_frames_->run_id, readout_frames_->range, Outcome::kUnknown},
-                   state);
+    append_encoded<Encoding::kPositional>(
+        StoredRange{readout_frames_->run_id, readout_frames_->range, Outcome::kUnknown}, state);
+    const auto time_ns = static_cast<std::uint64_t>(timed_end_.time.time_since_epoch() / 1ns);
+    append_encoded<Encoding::kPositional>(
+        StoredRange{timed_end_.clock_id, {time_ns, timed_end_.end_frame_id}, Outcome::kSaved},
+        state);
   }
   for (const auto& [first, span] : ranges_.spans) {
     const std::size_t previous_size = state.size();
-    append_encoded(StoredRange{first.run_id, {first.frame_id, span.last}, span.outcome}, state);
+    append_encoded<Encoding::kPositional>(
+        StoredRange{first.run_id, {first.frame_id, span.last}, span.outcome}, state);
     if (state.size() > max_size_bytes) {
       state.resize(previous_size);
       break;

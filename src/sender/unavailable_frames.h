@@ -1,10 +1,18 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "protocol/outcome_ranges.h"
 #include "protocol/run_catalog.h"
 
 namespace tfb {
+
+// The readout had published the ids below `end_frame_id` at `time`; see SenderOptions::clock_id.
+struct TimedEnd {
+  std::uint64_t clock_id = 0;
+  TimePoint time;
+  FrameId end_frame_id = 0;
+};
 
 // The frames that a sender will never send, until the log has dropped them too. The sender reports
 // them to the scheduler and refuses their pieces, across its restarts.
@@ -31,7 +39,8 @@ class UnavailableFrames {
   Bytes encode_state(std::size_t max_size_bytes) const;
 
   // The last ids of the readout, which the ranges alone do not tell. They are part of the state.
-  void set_readout_frames(RunFrames frames) { readout_frames_ = frames; }
+  void set_readout_frames(RunFrames frames, TimedEnd timed_end);
+  const TimedEnd& get_timed_end() const { return timed_end_; }
   const std::optional<RunFrames>& get_readout_frames() const { return readout_frames_; }
   const OutcomeRanges& get_ranges() const { return ranges_; }
 
@@ -39,6 +48,7 @@ class UnavailableFrames {
   OutcomeRanges ranges_;
   FrameKey highest_released_key_;
   std::optional<RunFrames> readout_frames_;
+  TimedEnd timed_end_;  // Of readout_frames_.
 };
 
 }  // namespace tfb

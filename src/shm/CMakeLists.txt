@@ -1,1 +1,1 @@
-tfb_add_library(shm tfb_base tfb_recording)
+tfb_add_library(shm tfb_base tfb_protocol tfb_recording)

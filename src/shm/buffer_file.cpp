@@ -151,14 +151,17 @@ MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
     const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over,
-    std::uint64_t owner_offset, const std::function<void(const MappedFile& deleted)>& free_space) {
+    std::uint64_t owner_offset, const std::function<void(const MappedFile& deleted)>& free_space,
+    std::uint64_t max_version) {
+  const BufferFormat latest_format{header.format.magic,
+                                   std::max(header.format.version, max_version)};
   const std::filesystem::path previous_path = get_previous_path(path);
   const std::filesystem::path directory = absolute(path).parent_path();
   const auto needs_space = [&] { return needs_freed_space(directory, header.file_bytes); };
   const bool has_existing_file = exists(path);
   if (has_existing_file) {
     const MappedFile file(path, O_RDWR, PROT_READ | PROT_WRITE);
-    check_buffer_format(file, header.format);
+    check_buffer_format(file, latest_format);
     check_file_owner(file, owner_offset);
     remove(previous_path);  // Its replacement has either ended, or not begun.
     if (can_keep(file)) {
@@ -184,7 +187,7 @@ MappedFile open_or_create_buffer(
     record_file_owner(next, owner_offset);
     if (!carry_over || !exists(previous_path)) return;
     const MappedFile previous(previous_path, O_RDONLY, PROT_READ);
-    check_buffer_format(previous, header.format);
+    check_buffer_format(previous, latest_format);
     check_file_owner(previous, owner_offset);
     carry_over(previous, next);
   });
@@ -209,7 +212,8 @@ void wait_for_node_file(const std::filesystem::path& path, Duration timeout,
 }
 
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
-                           Duration timeout, bool (*is_usable)(const MappedFile&)) {
+                           Duration timeout, bool (*is_usable)(const MappedFile&),
+                           std::uint64_t min_version) {
   std::optional<MappedFile> file;
   wait_for_node_file(path, timeout, [&] {
     file.reset();  // A replaced file occupies its space while it is open.
@@ -222,7 +226,7 @@ MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat
     check_buffer_format(*file, format);
     check_file_owner(*file, kOwnerOffset);
     const std::int64_t lock_offset = flags == O_RDONLY ? kMonitorLockOffset : kClientLockOffset;
-    return get_buffer_header(*file).format.version == format.version &&
+    return get_buffer_header(*file).format.version >= std::min(min_version, format.version) &&
            (is_usable == nullptr || is_usable(*file)) &&
            file->try_lock(lock_offset, /*is_shared=*/true) && !file->is_deleted();
   });

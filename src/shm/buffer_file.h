@@ -64,12 +64,14 @@ void check_parameter_range(std::string_view name, std::uint64_t value, std::uint
 // After save_previous_buffer, `carry_over` writes the saved content to the new file before that
 // appears. If it throws, or the process ends, the next call tries again.
 // `free_space` gets the deleted file, which clients may keep open, and no later call can reach.
+// The existing file may have a later version than `header`, up to `max_version`.
 MappedFile open_or_create_buffer(
     const std::filesystem::path& path, BufferHeader header,
     const std::function<bool(const MappedFile&)>& can_keep,
     const std::function<void(const MappedFile& previous, const MappedFile& next)>& carry_over = {},
     std::uint64_t owner_offset = kOwnerOffset,
-    const std::function<void(const MappedFile& deleted)>& free_space = {});
+    const std::function<void(const MappedFile& deleted)>& free_space = {},
+    std::uint64_t max_version = 0);
 
 // False if no directory has a name for the file, so that no process can open it again.
 bool has_link(const MappedFile& file);
@@ -93,9 +95,11 @@ void wait_for_node_file(const std::filesystem::path& path, Duration timeout,
                         const std::function<bool()>& is_ready);
 
 // For a client: waits until the file exists, has no earlier version and `is_usable`, and maps it
-// read-only. `flags` are for open. With O_RDONLY, the client is a monitor.
+// read-only. `flags` are for open. With O_RDONLY, the client is a monitor. It also accepts the
+// earlier versions from `min_version` on.
 MappedFile wait_for_buffer(const std::filesystem::path& path, const BufferFormat& format, int flags,
-                           Duration timeout, bool (*is_usable)(const MappedFile&) = nullptr);
+                           Duration timeout, bool (*is_usable)(const MappedFile&) = nullptr,
+                           std::uint64_t min_version = UINT64_MAX);
 
 // Throws std::runtime_error if a client's file is no longer the one in the data directory.
 void check_buffer_is_current(const MappedFile& file);

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/file_content.h"
+#include "protocol/free_extents.h"
 
 namespace tfb {
 
@@ -17,7 +18,8 @@ bool has_unreleased_frame(const SlotHeader& slot) {
 }
 
 bool have_equal_slots(FrameDimensions first, FrameDimensions second) {
-  return first.slot_count == second.slot_count && first.slot_bytes == second.slot_bytes;
+  return first.slot_count == second.slot_count && first.slot_bytes == second.slot_bytes &&
+         first.buffer_bytes == second.buffer_bytes;
 }
 
 // A released slot is the only record of its release until the log has it.
@@ -31,9 +33,11 @@ void check_content_fits(const MappedFile& file, FrameDimensions next) {
     return;
   }
   throw std::runtime_error(fmt::format(
-      "{} holds {} frames with slot_count={}, slot_bytes={} and sender_count={}: keep these sizes "
+      "{} holds {} frames with slot_count={}, {}={} and sender_count={}: keep these sizes "
       "until the receiver is drained",
-      file.get_path().string(), count, stored.slot_count, stored.slot_bytes, stored.sender_count));
+      file.get_path().string(), count, stored.slot_count,
+      stored.buffer_bytes == 0 ? "slot_bytes" : "buffer_bytes",
+      stored.slot_bytes + stored.buffer_bytes, stored.sender_count));
 }
 
 void save_content(const MappedFile& file) {
@@ -87,6 +91,7 @@ void carry_over_slots(const MappedFile& previous_file, const MappedFile& next_fi
     if (!slot.may_be_sealed() || !pieces) continue;  // A damaged frame is fetched again.
     SlotHeader& next_slot = next.slots[next_index];
     if (slot.is_released()) {
+      next_slot.frame_digest.store(to_integer(previous.read_digest(index, header)));
       next_slot.seal_frame(make_frame_header(header.run_id, header.frame_id, {}));
       next_slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count());
       next_slot.store_field(SlotField::kIsReleased, 1);
@@ -94,7 +99,8 @@ void carry_over_slots(const MappedFile& previous_file, const MappedFile& next_fi
       std::ranges::copy(previous.get_table(index), next.get_table(next_index).begin());
       for (const PieceView& piece : *pieces) {
         const auto offset_bytes = piece.payload.data() - previous.get_payload(index).data();
-        std::ranges::copy(piece.payload, next.get_payload(next_index).begin() + offset_bytes);
+        std::copy(piece.payload.begin(), piece.payload.end(),
+                  next.get_payload(next_index).begin() + offset_bytes);
       }
       next_slot.seal_frame(header);
       for (std::size_t field = 0; field < slot.fields.size(); ++field) {
@@ -118,24 +124,26 @@ MappedFile open_frame_buffer(const std::filesystem::path& path, FrameDimensions 
     replace_unreadable_file(path, get_object_bytes(header));
   }
   return open_or_create_buffer(path, header, can_keep, carry_over_slots, kOwnerOffset,
-                               free_unused_slots);
+                               free_unused_slots, kFrameBufferFormat.version);
 }
 
 void free_unused_slots(const MappedFile& deleted_file) {
   const FrameLayout layout(deleted_file);
-  const std::uint64_t stride_bytes = layout.region.size() / layout.slots.size();
-  // The kernel may be unable to split a huge page, so adjacent slots are freed together.
-  for (SlotIndex begin = 0, end = 0; begin < layout.slots.size(); begin = ++end) {
-    for (;
-         end < layout.slots.size() && !deleted_file.is_locked_elsewhere(get_slot_lock_offset(end));
-         ++end) {
-      layout.slots[end].offer_sequence.store(
-          0);  // A monitor's read would allocate the space again.
+  std::vector<Extent> held_extents;
+  for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
+    if (deleted_file.is_locked_elsewhere(get_slot_lock_offset(index))) {
+      held_extents.push_back(layout.read_extent(index));
+    } else {
+      layout.slots[index].offer_sequence.store(0);  // A monitor's read would allocate space again.
     }
-    if (end == begin) continue;
-    fallocate(deleted_file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(deleted_file.get_offset(layout.get_payload(begin).data())),
-              static_cast<off_t>((end - begin) * stride_bytes));
+  }
+  // The kernel may be unable to split a huge page, so adjacent slots are freed together.
+  const FreeExtents free_extents(layout.region.size(), std::move(held_extents));
+  for (const Extent extent : free_extents.get_extents()) {
+    fallocate(
+        deleted_file.get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+        static_cast<off_t>(deleted_file.get_offset(layout.region.data()) + extent.offset_bytes),
+        static_cast<off_t>(extent.size_bytes));
   }
 }
 

@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "base/checksum.h"
+#include "protocol/frame_digest.h"
 
 namespace tfb {
 
@@ -12,9 +15,27 @@ namespace {
 
 static_assert(sizeof(SlotHeader) == 128);
 constexpr std::uint64_t kSlotsOffset = round_up(sizeof(BufferHeader) + 1, sizeof(SlotHeader));
+constexpr std::uint64_t kRunTableChecksumOffset = 96;
+constexpr std::uint64_t kOfferDeadlineOffset = 104;
+static_assert(sizeof(BufferHeader) < kRunTableChecksumOffset &&
+              kOfferDeadlineOffset < kOwnerOffset);
+
+// In the first dimension of version 3: the second is buffer_bytes, not slot_bytes.
+constexpr std::uint64_t kSharedRegionFlag = std::uint64_t{1} << 32;
+
+bool needs_version3(FrameDimensions dimensions) {
+  return dimensions.buffer_bytes != 0 || dimensions.slot_count > kMaxVersion2SlotCount;
+}
+
+std::uint64_t get_offers_offset(FrameDimensions dimensions) {
+  return kSlotsOffset + dimensions.slot_count * sizeof(SlotHeader);
+}
 
 std::uint64_t get_tables_offset(FrameDimensions dimensions) {
-  return kSlotsOffset + dimensions.slot_count * sizeof(SlotHeader);
+  if (!needs_version3(dimensions)) return get_offers_offset(dimensions);
+  return round_up(get_offers_offset(dimensions) + sizeof(OfferQueue::Bounds) +
+                      OfferQueue::get_capacity(dimensions.slot_count) * sizeof(SlotIndex),
+                  sizeof(SlotHeader));
 }
 
 std::uint64_t get_region_offset(FrameDimensions dimensions) {
@@ -55,28 +76,45 @@ void SlotHeader::seal_frame(const FrameHeader& header) {
   store_field(SlotField::kDeliveryCount, 0);
   store_field(SlotField::kIsReleased, 0);
   store_field(SlotField::kLostWorkerCount, 0);
-  survived_delivery.store(0);
   ambiguous_loss_count.store(0);
   store_field(SlotField::kIsSealed, 1);
 }
 
 BufferHeader make_frame_buffer_header(FrameDimensions dimensions) {
   check_parameter_range("slot_count", dimensions.slot_count, 1, kMaxSlotCount);
-  check_parameter_range("slot_bytes", dimensions.slot_bytes, 1, kMaxPieceBytes);
+  const bool is_shared = dimensions.buffer_bytes != 0;
+  check_parameter_range("slot_bytes", dimensions.slot_bytes, is_shared ? 0 : 1,
+                        is_shared ? 0 : kMaxPieceBytes);
+  check_parameter_range("buffer_bytes", dimensions.buffer_bytes, 0, kMaxPieceBytes);
   check_parameter_range("sender_count", dimensions.sender_count, 1, kMaxSenderCount);
-  return {kFrameBufferFormat,
-          get_region_offset(dimensions) + dimensions.slot_count * get_slot_stride(dimensions),
-          {dimensions.slot_count, dimensions.slot_bytes, dimensions.sender_count}};
+  const std::uint64_t region_bytes = round_up(dimensions.buffer_bytes, kPageBytes) +
+                                     dimensions.slot_count * get_slot_stride(dimensions);
+  return {{kFrameBufferFormat.magic,
+           needs_version3(dimensions) ? kFrameBufferFormat.version : kFixedSlotsVersion},
+          get_region_offset(dimensions) + region_bytes,
+          {dimensions.slot_count | (is_shared ? kSharedRegionFlag : 0),
+           dimensions.slot_bytes + dimensions.buffer_bytes, dimensions.sender_count}};
 }
 
 FrameLayout::FrameLayout(const MappedFile& file) {
   const auto stored = get_buffer_header(file).dimensions;
-  dimensions = {stored[0], stored[1], stored[2]};
-  if (make_frame_buffer_header(dimensions).file_bytes != file.get_bytes().size()) {
+  dimensions = {stored[0] & ~kSharedRegionFlag, stored[1], stored[2]};
+  if ((stored[0] & kSharedRegionFlag) != 0)
+    std::swap(dimensions.slot_bytes, dimensions.buffer_bytes);
+  if (make_frame_buffer_header(dimensions).file_bytes != file.get_bytes().size() ||
+      needs_version3(dimensions) != (get_buffer_header(file).format.version > kFixedSlotsVersion)) {
     throw std::runtime_error(file.get_path().string() + " has a corrupt header");
   }
   is_resized = file.get_array<Shared<std::uint8_t>>(sizeof(BufferHeader), 1).data();
+  run_table_checksum = file.get_array<Shared<std::uint64_t>>(kRunTableChecksumOffset, 1).data();
+  offer_deadline = file.get_array<Shared<std::int64_t>>(kOfferDeadlineOffset, 1).data();
   slots = file.get_array<SlotHeader>(kSlotsOffset, dimensions.slot_count);
+  if (needs_version3(dimensions)) {
+    const std::uint64_t offset = get_offers_offset(dimensions);
+    offers = {file.get_array<OfferQueue::Bounds>(offset, 1).data(),
+              file.get_array<Shared<SlotIndex>>(offset + sizeof(OfferQueue::Bounds),
+                                                OfferQueue::get_capacity(dimensions.slot_count))};
+  }
   tables = file.get_array<PieceEntry>(get_tables_offset(dimensions),
                                       dimensions.slot_count * dimensions.sender_count);
   region = file.get_bytes().subspan(get_region_offset(dimensions));
@@ -87,7 +125,29 @@ std::span<PieceEntry> FrameLayout::get_table(SlotIndex slot_index) const {
 }
 
 std::span<std::uint8_t> FrameLayout::get_payload(SlotIndex slot_index) const {
+  if (dimensions.buffer_bytes != 0) return region.first(dimensions.buffer_bytes);
   return region.subspan(slot_index * get_slot_stride(dimensions), dimensions.slot_bytes);
+}
+
+Extent FrameLayout::read_extent(SlotIndex slot_index) const {
+  if (dimensions.buffer_bytes == 0)
+    return {slot_index * get_slot_stride(dimensions), get_slot_stride(dimensions)};
+  const auto pieces = read_pieces(slot_index, slots[slot_index].load_frame_header());
+  if (!pieces) return {0, dimensions.buffer_bytes};
+  std::uint64_t begin = dimensions.buffer_bytes;
+  std::uint64_t end = 0;
+  for (const PieceView& piece : *pieces) {
+    const auto offset_bytes = static_cast<std::uint64_t>(piece.payload.data() - region.data());
+    begin = std::min(begin, offset_bytes);
+    end = std::max(end, offset_bytes + piece.payload.size());
+  }
+  return {begin, get_aligned_size(end - std::min(begin, end))};
+}
+
+FrameDigest FrameLayout::read_digest(SlotIndex slot_index, const FrameHeader& header) const {
+  if (header.piece_count == 0) return FrameDigest{slots[slot_index].frame_digest.load()};
+  return compute_frame_digest({header.run_id, header.frame_id},
+                              get_table(slot_index).first(header.piece_count));
 }
 
 std::optional<std::vector<PieceView>> FrameLayout::read_pieces(SlotIndex slot_index,
@@ -103,7 +163,7 @@ void upgrade_frame_buffer(const MappedFile& file) {
         file.get_path().string()));
   }
   for (SlotHeader& slot : FrameLayout(file).slots) {
-    const auto& stored = slot.version_1_fields;
+    const auto stored = std::bit_cast<std::array<std::uint8_t, 8>>(slot.frame_digest.load());
     const std::uint8_t delivery_count = stored[3];
     slot.store_field(SlotField::kIsSealed, stored[0]);
     slot.store_field(SlotField::kDeliveryCount, delivery_count);
@@ -113,7 +173,7 @@ void upgrade_frame_buffer(const MappedFile& file) {
   }
   const ByteView first_page = file.get_bytes().first(kPageBytes);
   file.sync_range(first_page);
-  file.get_array<BufferHeader>(0, 1)[0].format = kFrameBufferFormat;
+  file.get_array<BufferHeader>(0, 1)[0].format.version = kFixedSlotsVersion;
   file.sync_range(first_page);
   file.unlock(kClientLockOffset);
 }

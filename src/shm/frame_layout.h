@@ -1,13 +1,16 @@
-// The layout of a frame buffer; see docs/buffer-format.md.
+// The layout of a frame buffer; see docs/reference/buffer-format.md.
 #pragma once
 
 #include "base/frame_header.h"
-#include "protocol/ids.h"
-#include "shm/buffer_file.h"
+#include "protocol/extent.h"
+#include "shm/offer_queue.h"
 
 namespace tfb {
 
-inline constexpr BufferFormat kFrameBufferFormat{{'T', 'F', 'B', 'S', 'L', 'O', 'T', 'S'}, 2};
+inline constexpr BufferFormat kFrameBufferFormat{{'T', 'F', 'B', 'S', 'L', 'O', 'T', 'S'}, 3};
+// A buffer that needs nothing of version 3 has this one, which the clients of release 0.3.0 open.
+inline constexpr std::uint64_t kFixedSlotsVersion = 2;
+inline constexpr std::uint64_t kMaxVersion2SlotCount = 64;
 inline constexpr const char* kFrameBufferName = "frames.buffer";
 inline constexpr const char* kWorkerNotifierName = "workers.fifo";
 inline constexpr const char* kReceiverNotifierName = "receiver.fifo";
@@ -29,13 +32,9 @@ constexpr std::int64_t get_process_lock_offset(SlotIndex slot_index) {
 std::uint64_t read_process_identity();
 
 // A receiver process locks a random offset in this range, its token, while it lives.
-inline constexpr std::int64_t kMinProcessToken = 1024;
+inline constexpr std::int64_t kMinProcessToken = 16384;
+static_assert(get_process_lock_offset(kMaxSlotCount) < kMinProcessToken);
 inline constexpr std::int64_t kMaxProcessToken = std::int64_t{1} << 62;
-
-// A consumer shares this lock of its process.
-constexpr std::int64_t get_consumer_lock_offset(std::uint32_t worker_process_id) {
-  return kMaxProcessToken + 1 + worker_process_id;
-}
 
 // The state of a slot that a restarted receiver trusts. Sealing resets it.
 enum class SlotField : std::uint8_t {
@@ -46,24 +45,6 @@ enum class SlotField : std::uint8_t {
   kCount
 };
 
-// Names one delivery of one frame in a word, which is never 0.
-struct DeliveryToken {
-  static constexpr std::uint64_t kBatchFlag = 1 << 14;     // See WorkerSurvival::is_of_batch.
-  static constexpr std::uint64_t kOwnErrorFlag = 1 << 15;  // See WorkerSurvival::is_own_error.
-
-  static DeliveryToken create(std::uint64_t table_checksum, SlotIndex slot_index,
-                              std::uint8_t delivery_count) {
-    return {table_checksum << 16 | std::uint64_t{slot_index} << 8 | delivery_count};
-  }
-  SlotIndex get_slot_index() const { return (word >> 8) % kMaxSlotCount; }
-  std::uint8_t get_delivery_count() const { return static_cast<std::uint8_t>(word); }
-  bool is_of_frame(std::uint64_t table_checksum) const {
-    return word != 0 && word >> 16 << 16 == table_checksum << 16;
-  }
-
-  std::uint64_t word = 0;
-};
-
 // It lies in one disk sector, so that a power loss cannot combine the fields of two frames.
 struct alignas(128) SlotHeader {
   // The FrameHeader of the last sealed frame. It stays after the slot is cleared, for monitors.
@@ -72,26 +53,25 @@ struct alignas(128) SlotHeader {
   Shared<std::int64_t> offer_token;
   // Increases with every offer of any slot; 0 until the sealed frame is first offered.
   Shared<std::uint64_t> offer_sequence;
-  std::array<std::uint8_t, 8> version_1_fields;
+  // Only with piece_count 0: of a released frame whose piece table a resize has dropped. Format
+  // version 1 has its state fields here.
+  Shared<std::uint64_t> frame_digest;
   // Indexed by SlotField. Each has its value in the low byte, and a checksum in the others.
   std::array<Shared<std::uint64_t>, to_integer(SlotField::kCount)> fields;
-  // Of the latest delivery: any number that the consumers of one process share.
-  Shared<std::uint32_t> worker_process_id;
+  // Clients of release 0.3.0 write the reserved bytes.
+  std::array<std::uint8_t, 4> reserved_1;
   Shared<std::uint8_t> is_possible_redelivery;
   // The offer is open while kDeliveryCount is below this number.
   Shared<std::uint8_t> offered_delivery_count;
-  // A DeliveryToken, or 0. A worker that has abandoned that delivery writes it, without the slot's
-  // lock, when it asks for another frame.
-  Shared<std::uint64_t> survived_delivery;
-  // They order the deliveries of one process, and each offer resets them: the number of frames that
-  // it had abandoned before it acquired this one, and that number after it abandoned this one.
-  Shared<std::uint32_t> acquisition_epoch, abandonment_epoch;
-  Shared<std::uint32_t> consumer_epoch;  // That number when the consumer was created.
-  // At the delivery's end, the other frames that its consumer held or had just abandoned.
-  Shared<std::uint8_t> other_frame_count;
+  std::array<std::uint8_t, 2> reserved_2;
+  // The worker writes both before the release flag. Each offer resets them.
+  Shared<std::int64_t> release_time;         // In nanoseconds of the MachineClock.
+  Shared<std::uint32_t> processing_time_us;  // 0 if it is unknown, or does not fit.
+  // Nonzero if the worker has ended the latest delivery without a release. Each offer resets it.
+  Shared<std::uint32_t> is_abandoned;
+  std::array<std::uint8_t, 5> reserved_3;
   Shared<std::uint8_t> ambiguous_loss_count;  // See StoredSlot. Sealing resets it.
-  // The part of acquisition_epoch since the process last replaced all its consumers. It saturates.
-  Shared<std::uint16_t> generation_abandonment_count;
+  std::array<std::uint8_t, 2> reserved_4;
   Shared<std::uint64_t> worker_identity;  // See read_process_identity. Each offer resets it.
 
   // The checksum covers table_checksum too, so a field is valid for one frame only.
@@ -117,20 +97,24 @@ struct alignas(128) SlotHeader {
     return (table_checksum.load() != 0 || run_id.load() != 0) &&
            decode_field(SlotField::kIsSealed) != 0;
   }
-  bool is_released() const { return load_field(SlotField::kIsReleased) != 0; }
-  bool was_abandoned_before(const SlotHeader& other) const {
-    return abandonment_epoch.load() != 0 &&
-           abandonment_epoch.load() <= other.acquisition_epoch.load();
+  bool is_released() const {
+    return static_cast<std::uint8_t>(fields[to_integer(SlotField::kIsReleased)].load()) != 0 &&
+           load_field(SlotField::kIsReleased) != 0;
   }
   bool has_open_offer() const {
     return offer_token.load() != 0 && load_delivery_count() < offered_delivery_count.load();
   }
 };
+static_assert(offsetof(SlotHeader, release_time) == 96 &&
+              offsetof(SlotHeader, is_abandoned) == 108 &&
+              offsetof(SlotHeader, ambiguous_loss_count) == 117 &&
+              offsetof(SlotHeader, worker_identity) == 120);
 
 struct FrameDimensions {
   std::uint64_t slot_count = 0;
   std::uint64_t slot_bytes = 0;
   std::uint64_t sender_count = 0;
+  std::uint64_t buffer_bytes = 0;  // Either this or slot_bytes is 0.
 };
 
 // Throws std::runtime_error if a dimension is out of range.
@@ -141,15 +125,24 @@ struct FrameLayout {
   explicit FrameLayout(const MappedFile& file);
 
   std::span<PieceEntry> get_table(SlotIndex slot_index) const;
+  // What the offsets of the slot's pieces refer to: with buffer_bytes, the whole region.
   std::span<std::uint8_t> get_payload(SlotIndex slot_index) const;
+  // The part of the region that has the slot's frame; all of it if a damaged table hides that.
+  Extent read_extent(SlotIndex slot_index) const;
   // Returns nullopt unless the slot's piece table matches `header`. It reads no payload.
   std::optional<std::vector<PieceView>> read_pieces(SlotIndex slot_index,
                                                     const FrameHeader& header) const;
+  // Requires that read_pieces accepts `header`.
+  FrameDigest read_digest(SlotIndex slot_index, const FrameHeader& header) const;
 
   FrameDimensions dimensions;
   // Set before the receiver replaces the file by one of other dimensions.
   Shared<std::uint8_t>* is_resized = nullptr;
+  Shared<std::uint64_t>* run_table_checksum = nullptr;  // See run_table_file.h.
+  // In nanoseconds of the MachineClock. No offer is valid from then on; 0 means no deadline.
+  Shared<std::int64_t>* offer_deadline = nullptr;
   std::span<SlotHeader> slots;
+  std::optional<OfferQueue> offers;  // From version 3 on.
   std::span<PieceEntry> tables;
   std::span<std::uint8_t> region;
 };

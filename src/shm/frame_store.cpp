@@ -2,18 +2,21 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 #include <random>
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/log.h"
+#include "protocol/frame_digest.h"
+#include "shm/delivery_table.h"
 #include "shm/frame_file.h"
-#include "shm/loss_observer.h"
+#include "shm/machine_clock.h"
 #include "shm/notifier.h"
+#include "shm/run_table_file.h"
 #include "shm/sync_tracker.h"
 #include "tfb/recording.h"
 
@@ -56,52 +59,72 @@ bool have_equal_content(const std::filesystem::path& first, const std::filesyste
   }
 }
 
-// A zombie has exited too, but only a pidfd shows that.
-bool has_process_exited(pid_t process_id) {
-  const FileDescriptor descriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
-  if (!descriptor.is_open()) return kill(process_id, 0) != 0 && errno == ESRCH;
-  pollfd request{.fd = descriptor.get(), .events = POLLIN};
-  return poll(&request, 1, 0) > 0;
-}
-
 }  // namespace
 
 class FrameStore::Implementation {
  public:
   explicit Implementation(const FrameStoreOptions& options)
-      : file(open_frame_buffer(options.data_directory / kFrameBufferName,
-                               {options.slot_count, options.slot_bytes,
-                                options.sender_count + options.spare_piece_count},
-                               options.sender_count)),
+      : file(open_frame_buffer(
+            options.data_directory / kFrameBufferName,
+            {options.slot_count, options.slot_bytes,
+             options.sender_count + options.spare_piece_count, options.buffer_bytes},
+            options.sender_count)),
         layout(file),
+        deliveries(file, layout),
         is_sync_required(!file.is_on_tmpfs()),
         receiver_notifier(Notifier::create_pipe(options.data_directory / kReceiverNotifierName)),
-        worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)),
-        awaited_deliveries_(options.slot_count),
-        loss_observer_(layout.slots) {
+        worker_notifier_(Notifier::create_pipe(options.data_directory / kWorkerNotifierName)) {
     check_invariant(file.try_lock(process_token_), "the process token is unique");
-    if ((options.slot_bytes >= kMinPrefaultSlotBytes || options.prefaults_small_slots) &&
+    layout.offer_deadline->store(0);
+    if ((std::max(options.slot_bytes, options.buffer_bytes) >= kMinPrefaultSlotBytes ||
+         options.prefaults_small_slots) &&
         !is_sync_required) {
       MappedFile::prefault_range(layout.region);
     }
     for (SlotIndex index = 0; index < options.slot_count; ++index) {
-      offer_sequence_ = std::max(offer_sequence_, get_slot(index).offer_sequence.load());
       if (const auto stored = recover_slot(index)) {
+        // The previous process may have exited before this sync, and a claim can save the copy.
+        if (stored->state != StoredSlotState::kReleased && stored->delivery_count == 0)
+          sync_slot(index);
         stored_slots.push_back(*stored);
+        if (!stored->extent.is_empty()) used_extents_.emplace_back(index, stored->extent);
       } else {
         clear_slot(index);
       }
     }
   }
 
+  void reserve_extent(SlotIndex index, Extent extent) {
+    if (layout.dimensions.buffer_bytes == 0) return;
+    check_invariant(!extent.is_empty() && Extent{0, layout.region.size()}.contains_extent(extent),
+                    "an extent lies within buffer_bytes");
+    for (const auto& [other_index, other] : used_extents_) {
+      check_invariant(other_index != index && !other.overlaps_extent(extent),
+                      "a frame is built in a slot and an extent that no other frame has");
+    }
+    used_extents_.emplace_back(index, extent);
+  }
+
+  // Within FrameLayout::get_payload.
+  Extent get_extent(SlotIndex index) const {
+    if (layout.dimensions.buffer_bytes == 0) return {0, layout.dimensions.slot_bytes};
+    const auto entry = std::ranges::find(used_extents_, index, &UsedExtent::first);
+    check_invariant(entry != used_extents_.end(), "the slot has an extent");
+    return entry->second;
+  }
+
   void seal_slot(SlotIndex index, FrameKey key, std::span<const PieceLocation> pieces) {
-    clear_slot(index);
     SlotHeader& slot = get_slot(index);
+    deliveries.set_waiting(index, true);
+    slot.store_field(SlotField::kIsSealed, 0);
     slot.offer_sequence.store(0);
     check_invariant(pieces.size() <= layout.dimensions.sender_count, "the pieces fit the table");
     const auto table = layout.get_table(index).first(pieces.size());
-    std::ranges::transform(pieces, table.begin(), [](const PieceLocation& piece) {
-      return PieceEntry{to_integer(piece.sender_id), piece.offset_bytes, piece.size_bytes,
+    const Extent extent = get_extent(index);
+    std::ranges::transform(pieces, table.begin(), [&](const PieceLocation& piece) {
+      const Extent bytes{extent.offset_bytes + piece.offset_bytes, piece.size_bytes};
+      check_invariant(extent.contains_extent(bytes), "a piece lies within its frame's extent");
+      return PieceEntry{to_integer(piece.sender_id), bytes.offset_bytes, bytes.size_bytes,
                         piece.checksum};
     });
     std::ranges::sort(table, {}, &PieceEntry::sender_id);
@@ -111,47 +134,42 @@ class FrameStore::Implementation {
   void sync_slot(SlotIndex index) const {
     if (!is_sync_required) return;
     sync_tracker_.run_sync([&] {
-      file.sync_range(layout.get_payload(index));
+      const Extent extent = layout.read_extent(index);
+      const std::uint64_t begin = extent.offset_bytes / kPageBytes * kPageBytes;
+      file.sync_range(layout.region.subspan(begin, extent.get_end() - begin));
       file.sync_range(file.get_bytes().first(file.get_offset(layout.region.data())));
     });
   }
 
   void offer_slot(SlotIndex index, bool is_possible_redelivery) {
-    SlotHeader& slot = get_slot(index);
-    check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
-    const std::uint8_t delivery_count = std::min<std::uint8_t>(slot.load_delivery_count(), 254);
-    slot.store_field(SlotField::kDeliveryCount, delivery_count);
-    slot.offered_delivery_count.store(delivery_count + 1);
-    slot.is_possible_redelivery.store(is_possible_redelivery || delivery_count > 0 ? 1 : 0);
-    slot.acquisition_epoch.store(0);
-    slot.abandonment_epoch.store(0);
-    slot.consumer_epoch.store(0);
-    slot.other_frame_count.store(0);
-    slot.generation_abandonment_count.store(0);
-    slot.worker_identity.store(0);
-    slot.offer_sequence.store(++offer_sequence_);
-    slot.offer_token.store(process_token_);
-    awaited_deliveries_[index] = delivery_count + 1;
+    deliveries.offer_slot(index, is_possible_redelivery, process_token_);
     worker_notifier_.send_signal();
   }
 
-  bool withdraw_slot(SlotIndex index) {
-    const bool is_locked = close_offer(index);
-    auto& awaited = awaited_deliveries_[index];
-    if (!awaited) return true;
-    if (!is_locked && get_slot(index).load_delivery_count() < *awaited) {
-      awaited.reset();
-      return true;
-    }
-    awaited = 0;
-    return false;
+  void set_offer_deadline(TimePoint deadline) {
+    if (std::exchange(offer_deadline_, deadline) == deadline) return;
+    layout.offer_deadline->store(
+        deadline == kNever
+            ? 0
+            : std::max(clock_.convert_to_machine_time(deadline).time_since_epoch(), 1ns).count());
+    enforce_offer_deadline();
+    signal_open_offers();
+  }
+
+  void publish_runs(const RunTable& table) {
+    unwritten_runs_ = encode_record(table);
+    const std::uint64_t checksum = compute_checksum(unwritten_runs_);
+    if (const auto cause = try_write_runs())
+      log_warning("run_table_not_written", {{"cause", *cause}});
+    layout.run_table_checksum->store(checksum);
+    worker_notifier_.send_signal();
   }
 
   void clear_slot(SlotIndex index) {
     SlotHeader& slot = get_slot(index);
-    check_invariant(!awaited_deliveries_[index], "the slot is neither offered nor held");
+    deliveries.set_waiting(index, false);
     slot.store_field(SlotField::kIsSealed, 0);
-    loss_observer_.clear_slot(index);
+    std::erase_if(used_extents_, [&](const UsedExtent& entry) { return entry.first == index; });
   }
 
   std::filesystem::path quarantine_slot(SlotIndex index,
@@ -182,54 +200,29 @@ class FrameStore::Implementation {
 
   std::vector<SlotEvent> poll_events() {
     receiver_notifier.clear_signal();
-    std::vector<SlotEvent> events;
-    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
-      if (!has_delivery_ended(index)) continue;
-      SlotHeader& slot = get_slot(index);
-      slot.offer_token.store(0);
-      awaited_deliveries_[index].reset();
-      if (slot.is_released()) {
-        loss_observer_.record_release(index);
-        events.push_back({SlotEvent::Kind::kReleased, index});
-        continue;
-      }
-      events.push_back({SlotEvent::Kind::kWorkerLost, index,
-                        loss_observer_.record_loss(index, get_acquired_slot_mask())});
-    }
-    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
-      while (const auto survival = loss_observer_.take_survival(index)) {
-        events.push_back({SlotEvent::Kind::kWorkerSurvived, index, {}, *survival});
-      }
-      const auto has_consumer = [&](std::uint32_t process_id) {
-        return file.is_locked_elsewhere(get_consumer_lock_offset(process_id));
-      };
-      if (loss_observer_.take_stop(index, has_consumer)) {
-        events.push_back({SlotEvent::Kind::kWorkerStopped, index});
-      }
-    }
+    enforce_offer_deadline();
+    if (!unwritten_runs_.empty()) try_write_runs();
+    std::vector<SlotEvent> events = deliveries.poll_events();
     // A worker may have exited after it cleared the signal and before it acquired the slot.
-    if (std::ranges::any_of(layout.slots, &SlotHeader::has_open_offer)) {
-      worker_notifier_.send_signal();
-    }
+    signal_open_offers();
     return events;
   }
 
-  WorkerStatus get_worker_status() const {
-    WorkerStatus status{.has_unread_signal = worker_notifier_.wait_for_signal(0s)};
-    bool has_waiting_frame = false;
-    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
-      const SlotHeader& slot = get_slot(index);
-      // A worker that is paused within an acquisition or a release keeps others from the offer.
-      if (slot.has_open_offer() && !is_locked_by_worker(index)) {
-        status.has_open_offer = true;
-      } else if (awaited_deliveries_[index]) {
-        status.held_slots.push_back({index, find_worker_process(index)});
-      } else if (slot.is_sealed() && !slot.is_released()) {
-        has_waiting_frame = true;
-      }
+  std::optional<ProcessingInterval> find_processing_interval(SlotIndex index) const {
+    const SlotHeader& slot = get_slot(index);
+    const TimePoint release_time{Duration(slot.release_time.load())};
+    const std::chrono::microseconds duration(slot.processing_time_us.load());
+    if (!slot.is_released() || duration == 0s || release_time <= TimePoint{} ||
+        release_time > clock_.get_machine_time()) {
+      return std::nullopt;
     }
-    status.is_absent = (status.has_open_offer || has_waiting_frame) &&
-                       !file.is_locked_elsewhere(kClientLockOffset);
+    return ProcessingInterval{release_time - duration, release_time};
+  }
+
+  WorkerStatus get_worker_status() {
+    const bool has_unread_signal = worker_notifier_.wait_for_signal(0s);
+    WorkerStatus status = deliveries.get_worker_status();
+    status.has_unread_signal = has_unread_signal;
     return status;
   }
 
@@ -244,34 +237,37 @@ class FrameStore::Implementation {
 
   const MappedFile file;
   const FrameLayout layout;
+  DeliveryTable deliveries;
   const bool is_sync_required;
   const Notifier receiver_notifier;
   std::vector<StoredSlot> stored_slots;
   std::vector<SlotIndex> damaged_slots;
 
  private:
-  bool is_locked_by_worker(SlotIndex index) const {
-    return file.is_locked_elsewhere(get_slot_lock_offset(index));
+  using UsedExtent = std::pair<SlotIndex, Extent>;
+
+  void signal_open_offers() {
+    if (deliveries.has_open_offer()) worker_notifier_.send_signal();
   }
 
-  std::uint32_t find_worker_process(SlotIndex index) const {
-    const std::uint32_t locking_id = file.find_locking_process(get_process_lock_offset(index));
-    const std::uint64_t identity = get_slot(index).worker_identity.load();
-    if (identity == 0 || identity >> 32 != process_identity_ >> 32) return locking_id;
-    const auto stored_id = static_cast<std::uint32_t>(identity);
-    if (stored_id == locking_id || !has_process_exited(static_cast<pid_t>(stored_id))) {
-      return stored_id;
+  // A client of release 0.3.0 ignores the deadline, but takes no offer whose token is not locked.
+  void enforce_offer_deadline() {
+    const bool is_expired =
+        offer_deadline_ != kNever && std::chrono::steady_clock::now() >= offer_deadline_;
+    if (std::exchange(is_offer_deadline_expired_, is_expired) == is_expired) return;
+    if (is_expired) return file.unlock(process_token_);
+    check_invariant(file.try_lock(process_token_), "the process token is unique");
+  }
+
+  // Returns the cause of a failure.
+  std::optional<std::string> try_write_runs() {
+    try {
+      write_run_table(file.get_path().parent_path(), unwritten_runs_);
+    } catch (const std::system_error& error) {
+      return error.what();
     }
-    // Forked children keep the slot's lock, and the kernel may give stored_id to another process.
-    get_slot(index).worker_identity.store(0);
-    return locking_id;
-  }
-
-  // A worker locks the slot and then reads the offer. So if this returns false, no worker holds the
-  // slot, and none can acquire it.
-  bool close_offer(SlotIndex index) {
-    get_slot(index).offer_token.exchange(0);
-    return is_locked_by_worker(index);
+    unwritten_runs_.clear();
+    return std::nullopt;
   }
 
   // Replaces each damaged field by the value that can neither lose the frame nor hide a delivery.
@@ -289,7 +285,7 @@ class FrameStore::Implementation {
   }
 
   std::optional<StoredSlot> recover_slot(SlotIndex index) {
-    const bool is_locked = close_offer(index);
+    const bool is_locked = deliveries.close_offer(index);
     SlotHeader& slot = get_slot(index);
     if (!is_locked && !slot.may_be_sealed()) return std::nullopt;
     const auto pieces = layout.read_pieces(index, slot.load_frame_header());
@@ -303,42 +299,34 @@ class FrameStore::Implementation {
                       slot.load_delivery_count(),
                       slot.load_field(SlotField::kLostWorkerCount),
                       slot.ambiguous_loss_count.load()};
+    if (is_intact) {
+      const auto table = layout.get_table(index).first(pieces->size());
+      stored.frame_digest = layout.read_digest(index, slot.load_frame_header());
+      stored.frame_bytes = count_frame_bytes(table);
+      stored.payload_bytes = count_payload_bytes(table);
+    }
     if (is_intact && slot.is_released()) {
       stored.state = StoredSlotState::kReleased;
     } else if (is_locked) {
       stored.state = StoredSlotState::kHeld;
-      loss_observer_.record_inherited_delivery(index);
-      awaited_deliveries_[index] = 0;
+      deliveries.add_held_slot(index);
+    } else {
+      deliveries.set_waiting(index, true);
+    }
+    if (layout.dimensions.buffer_bytes != 0 && stored.state != StoredSlotState::kReleased) {
+      stored.extent = layout.read_extent(index);
     }
     return is_intact || is_locked ? std::optional(stored) : std::nullopt;
   }
 
-  SlotMask get_acquired_slot_mask() const {
-    SlotMask mask = 0;
-    for (SlotIndex index = 0; index < layout.slots.size(); ++index) {
-      const SlotHeader& slot = get_slot(index);
-      const auto awaited = awaited_deliveries_[index];
-      if (awaited && slot.load_delivery_count() >= *awaited && !slot.is_released()) {
-        mask |= get_slot_bit(index);
-      }
-    }
-    return mask;
-  }
-
-  bool has_delivery_ended(SlotIndex index) const {
-    const SlotHeader& slot = get_slot(index);
-    const auto awaited = awaited_deliveries_[index];
-    return awaited && (slot.is_released() ||
-                       (slot.load_delivery_count() >= *awaited && !is_locked_by_worker(index)));
-  }
-
   const Notifier worker_notifier_;
   const std::int64_t process_token_ = generate_process_token();
-  const std::uint64_t process_identity_ = read_process_identity();
-  // For a slot that is offered or held: the delivery_count from which it counts as acquired.
-  std::vector<std::optional<std::uint8_t>> awaited_deliveries_;
-  LossObserver loss_observer_;
-  std::uint64_t offer_sequence_ = 0;
+  // Of the slots that are building or sealed. It is independent of the state machine's table.
+  std::vector<UsedExtent> used_extents_;
+  const MachineClock clock_;
+  TimePoint offer_deadline_ = kNever;
+  bool is_offer_deadline_expired_ = false;
+  Bytes unwritten_runs_;  // An encoded RunTable.
   mutable SyncTracker sync_tracker_;
 };
 
@@ -356,7 +344,12 @@ std::uint32_t FrameStore::get_max_piece_count() const {
   return implementation_->layout.dimensions.sender_count;
 }
 std::span<std::uint8_t> FrameStore::get_slot_memory(SlotIndex slot_index) const {
-  return implementation_->layout.get_payload(slot_index);
+  const Extent extent = implementation_->get_extent(slot_index);
+  return implementation_->layout.get_payload(slot_index)
+      .subspan(extent.offset_bytes, extent.size_bytes);
+}
+void FrameStore::reserve_extent(SlotIndex slot_index, Extent extent) {
+  implementation_->reserve_extent(slot_index, extent);
 }
 void FrameStore::seal_slot(SlotIndex slot_index, FrameKey key,
                            std::span<const PieceLocation> pieces) {
@@ -368,8 +361,12 @@ void FrameStore::offer_slot(SlotIndex slot_index, bool is_possible_redelivery) {
   implementation_->offer_slot(slot_index, is_possible_redelivery);
 }
 bool FrameStore::withdraw_slot(SlotIndex slot_index) {
-  return implementation_->withdraw_slot(slot_index);
+  return implementation_->deliveries.withdraw_slot(slot_index);
 }
+void FrameStore::set_offer_deadline(TimePoint deadline) {
+  implementation_->set_offer_deadline(deadline);
+}
+void FrameStore::publish_runs(const RunTable& table) { implementation_->publish_runs(table); }
 void FrameStore::clear_slot(SlotIndex slot_index) { implementation_->clear_slot(slot_index); }
 std::filesystem::path FrameStore::quarantine_slot(SlotIndex slot_index,
                                                   const std::filesystem::path& directory) const {
@@ -391,11 +388,15 @@ bool FrameStore::is_slot_intact(SlotIndex slot_index) const {
       slot_index, implementation_->get_slot(slot_index).load_frame_header());
   return pieces && find_corrupt_piece(*pieces) == nullptr;
 }
-WorkerStatus FrameStore::get_worker_status() const { return implementation_->get_worker_status(); }
+WorkerStatus FrameStore::get_worker_status() { return implementation_->get_worker_status(); }
 bool FrameStore::has_deleted_file() const { return implementation_->has_deleted_file(); }
 int FrameStore::get_event_descriptor() const {
   return implementation_->receiver_notifier.get_descriptor();
 }
+std::optional<ProcessingInterval> FrameStore::find_processing_interval(SlotIndex slot_index) const {
+  return implementation_->find_processing_interval(slot_index);
+}
+
 std::vector<SlotEvent> FrameStore::poll_events() { return implementation_->poll_events(); }
 
 }  // namespace tfb

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/buffer_content.h"
-#include "protocol/worker_loss.h"
+#include "protocol/run_table.h"
 #include "protocol/worker_report.h"
 #include "tfb/frame_view.h"
 
@@ -22,32 +22,19 @@ struct FrameStoreOptions {
   bool prefaults_small_slots = false;
   // Further entries in a new buffer's piece tables, for frames of runs that had more senders.
   std::uint32_t spare_piece_count = 0;
+  std::uint64_t buffer_bytes = 0;  // Instead of slot_bytes: one region for frames of any size.
 };
 
 struct SlotEvent {
-  enum class Kind : std::uint8_t {
-    kReleased,
-    kWorkerLost,
-    kWorkerSurvived,
-    kWorkerStopped,
-  };
+  enum class Kind : std::uint8_t { kReleased, kWorkerLost };
   Kind kind{};
   SlotIndex slot_index = 0;
-  WorkerLoss loss;          // For kWorkerLost.
-  WorkerSurvival survival;  // For kWorkerSurvived.
+  bool is_abandoned = false;  // See Receiver::record_worker_loss.
   bool operator==(const SlotEvent&) const = default;
 
   void apply_to(auto& receiver) const {
-    switch (kind) {
-      case Kind::kReleased:
-        return receiver.release_slot(slot_index);
-      case Kind::kWorkerLost:
-        return receiver.record_worker_loss(slot_index, loss);
-      case Kind::kWorkerSurvived:
-        return receiver.record_worker_survival(slot_index, survival);
-      case Kind::kWorkerStopped:
-        return receiver.record_worker_stop(slot_index);
-    }
+    if (kind == Kind::kReleased) return receiver.release_slot(slot_index);
+    receiver.record_worker_loss(slot_index, is_abandoned);
   }
 };
 
@@ -73,7 +60,9 @@ class FrameStore {
   bool is_slot_intact(SlotIndex slot_index) const;
   // At least sender_count.
   std::uint32_t get_max_piece_count() const;
-  // Page-aligned, slot_bytes long, and valid for the life of the store.
+  // With buffer_bytes, gives `extent` to an empty slot until clear_slot. It aborts on an overlap.
+  void reserve_extent(SlotIndex slot_index, Extent extent);
+  // The slot's extent, or its slot_bytes. Not thread-safe; valid for the life of the store.
   std::span<std::uint8_t> get_slot_memory(SlotIndex slot_index) const;
 
   // Records that the slot holds the complete frame `key`. `pieces` may be in any order.
@@ -86,6 +75,9 @@ class FrameStore {
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
   // Returns false if a worker has acquired the slot; a SlotEvent then follows.
   [[nodiscard]] bool withdraw_slot(SlotIndex slot_index);
+  // See ReceiverOutput for these two. If the table cannot be written, poll_events tries again.
+  void set_offer_deadline(TimePoint deadline);
+  void publish_runs(const RunTable& table);
   void clear_slot(SlotIndex slot_index);
   // Blocks until a sealed slot is in a synced recording in `directory`, and returns the file's
   // path. No other frame's file is replaced. Throws std::runtime_error, and the slot stays as it
@@ -96,7 +88,9 @@ class FrameStore {
   // Readable when poll_events has work to do.
   int get_event_descriptor() const;
   std::vector<SlotEvent> poll_events();
-  WorkerStatus get_worker_status() const;
+  // Of the slot's latest SlotEvent, if that is a release whose worker has stored its times.
+  std::optional<ProcessingInterval> find_processing_interval(SlotIndex slot_index) const;
+  WorkerStatus get_worker_status();
   // True if the buffer or a pipe is no longer in the data directory, so that no worker can attach.
   bool has_deleted_file() const;
 

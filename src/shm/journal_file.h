@@ -5,14 +5,16 @@
 
 namespace tfb {
 
-// The file decisions.journal: the memory of a node's RecordJournal. It is not synced.
+// The memory of a node's RecordJournal, in a file. It is not synced.
 class JournalFile {
  public:
   static constexpr const char* kName = "decisions.journal";
+  static constexpr const char* kOutcomesName = "outcomes.journal";  // Only senders have it.
 
   // A node can work without its earlier journal, so one with an invalid header or of another node
-  // is renamed and replaced.
-  JournalFile(const std::filesystem::path& data_directory, std::uint64_t memory_bytes);
+  // is renamed and replaced. A smaller one is enlarged.
+  JournalFile(const std::filesystem::path& data_directory, std::uint64_t memory_bytes,
+              const char* name = kName);
 
   std::span<std::uint8_t> get_memory() const {
     return file_.get_bytes().subspan(sizeof(BufferHeader));

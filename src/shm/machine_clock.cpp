@@ -4,6 +4,8 @@
 #include <string>
 
 #include "base/cancellation_guard.h"
+#include "base/checksum.h"
+#include "shm/buffer_file.h"
 
 namespace tfb {
 
@@ -15,6 +17,11 @@ MachineClock::MachineClock() {
   std::int64_t offset_ns = 0;
   std::ifstream("/proc/self/timens_offsets") >> clock_name >> offset_s >> offset_ns;
   offset_ = std::chrono::seconds(offset_s) + std::chrono::nanoseconds(offset_ns);
+}
+
+std::uint64_t MachineClock::compute_id() const {
+  const BootId boot_id = read_boot_id();
+  return compute_checksum(get_object_bytes(boot_id)) + static_cast<std::uint64_t>(offset_ / 1ns);
 }
 
 }  // namespace tfb

@@ -15,6 +15,8 @@ class MachineClock {
   TimePoint get_machine_time() const {
     return convert_to_machine_time(std::chrono::steady_clock::now());
   }
+  // Identifies this process's own clock: the boot, and the offset of its time namespace.
+  std::uint64_t compute_id() const;
 
  private:
   Duration offset_;

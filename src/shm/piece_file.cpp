@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "base/cancellation_guard.h"
@@ -15,8 +14,6 @@
 namespace tfb {
 
 namespace {
-
-FrameKey load_key(const SharedKey& key) { return {key.run_id.load(), key.frame_id.load()}; }
 
 // Version 1 has no checksums, so this is the first read of each piece.
 void add_checksums(const PieceLayout& old_layout, const PieceLayout& layout) {
@@ -31,9 +28,12 @@ void add_checksums(const PieceLayout& old_layout, const PieceLayout& layout) {
     descriptor.id_checksum.store(descriptor.get_expected_id_checksum(sequence));
     descriptor.segments_checksum.store(
         layout.read_segments(descriptor, descriptor.kind.load(), add_segment).value_or(0));
-    layout.records[index].payload_checksum.store(checksum.get_value());
-    layout.write_result(index, sequence,
-                        old_layout.read_result(index, sequence).value_or(PieceResult{}));
+    // Only an outcome shows that version 1 has sent the piece.
+    const std::optional<PieceResult> result = old_layout.read_result(index, sequence);
+    const bool is_sent = result && result->outcome;
+    layout.records[index].payload_checksum.store(is_sent ? checksum.get_value()
+                                                         : PieceRecord::kNoChecksum);
+    layout.write_result(index, sequence, result.value_or(PieceResult{}));
   }
   for (std::size_t index = 0; index < kOverflowRingSize; ++index) {
     const SharedOverflowRange& range = layout.producer->overflow_ranges[index];
@@ -251,29 +251,6 @@ void carry_over_events(const MappedFile& previous_file, const MappedFile& next_f
   next.producer->publish_count.store(count);
 }
 
-// The run of the latest piece before `end_sequence`, and the highest frame since that run's first
-// piece. If any piece was sent, only those count: the others may be strays.
-FrameKey find_highest_read_key(const PieceLayout& layout, std::uint64_t end_sequence) {
-  std::map<std::uint64_t, FrameKey> sent_keys;
-  std::map<std::uint64_t, FrameKey> unsent_keys;
-  for (const PieceRecord& record : layout.records) {
-    const std::uint64_t sequence = record.get_verified_sequence();
-    if (sequence == 0 || sequence >= end_sequence) continue;
-    auto& keys =
-        record.payload_checksum.load() != PieceRecord::kNoChecksum ? sent_keys : unsent_keys;
-    keys[sequence] = {record.run_id.load(), record.frame_id.load()};
-  }
-  const auto& keys = sent_keys.empty() ? unsent_keys : sent_keys;
-  if (keys.empty()) return {};
-  FrameKey highest = keys.rbegin()->second;
-  bool has_run_begun = false;
-  for (const auto& [sequence, key] : keys) {
-    has_run_begun = has_run_begun || key.run_id == highest.run_id;
-    if (has_run_begun) highest.frame_id = std::max(highest.frame_id, key.frame_id);
-  }
-  return highest;
-}
-
 }  // namespace
 
 std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
@@ -286,45 +263,6 @@ std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout) {
   }
   std::ranges::sort(publications, std::greater(), &Publication::sequence);
   return publications;
-}
-
-std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be_restored) {
-  std::vector<Publication> unsent = find_unreleased_pieces(layout);
-  std::erase_if(unsent, [&](Publication piece) {
-    return layout.read_result(piece.index, piece.sequence) &&
-           layout.records[piece.index].payload_checksum.load() != PieceRecord::kNoChecksum;
-  });
-  if (unsent.empty()) return std::nullopt;
-  SharedRestore& restore = *layout.restore;
-  // The key is stored, because reading the pieces overwrites the records.
-  if (restore.sequence.load() < unsent.back().sequence) {
-    if (!may_be_restored) return std::nullopt;
-    const FrameKey key = find_highest_read_key(layout, unsent.back().sequence);
-    restore.run_id.store(key.run_id);
-    restore.frame_id.store(key.frame_id);
-  }
-  if (may_be_restored) restore.sequence.store(unsent.front().sequence);
-  return FrameKey{restore.run_id.load(), restore.frame_id.load()};
-}
-
-void record_released_key(const PieceLayout& layout, FrameKey key) {
-  SharedKey* lowest = nullptr;
-  for (SharedKey& entry : layout.released_keys) {
-    if (load_key(entry) == key) return;
-    if (lowest == nullptr || load_key(entry) < load_key(*lowest)) lowest = &entry;
-  }
-  if (lowest == nullptr || key < load_key(*lowest)) return;
-  lowest->frame_id.store(key.frame_id);
-  lowest->run_id.store(key.run_id);
-}
-
-std::vector<FrameKey> list_released_keys(const PieceLayout& layout) {
-  std::vector<FrameKey> keys;
-  for (const SharedKey& entry : layout.released_keys) {
-    if (entry.run_id.load() != 0) keys.push_back(load_key(entry));
-  }
-  std::ranges::sort(keys);
-  return keys;
 }
 
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions) {

@@ -16,16 +16,6 @@ struct Publication {
 // Returns the newest first.
 std::vector<Publication> find_unreleased_pieces(const PieceLayout& layout);
 
-// A piece without a payload checksum was never sent, unless the file is a copy from before its
-// transfer. If that is possible for a held piece, by `may_be_restored` now or at an earlier start,
-// returns the highest key of the latest run that a sender had sent before such pieces.
-std::optional<FrameKey> find_restored_key(const PieceLayout& layout, bool may_be_restored);
-
-// Call before the release of a saved piece. It replaces the lowest of the released keys.
-void record_released_key(const PieceLayout& layout, FrameKey key);
-// Ascending. A restored copy lacks the releases since it was taken.
-std::vector<FrameKey> list_released_keys(const PieceLayout& layout);
-
 // Opens the buffer, after creating, upgrading or replacing it if necessary. Throws
 // std::runtime_error if that would lose a piece, or an event that the producer has not polled.
 MappedFile open_piece_buffer(const std::filesystem::path& path, PieceDimensions dimensions);

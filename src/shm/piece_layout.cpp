@@ -7,14 +7,14 @@ namespace tfb {
 namespace {
 
 static_assert(round_up(sizeof(SenderState), 64) == 128, "format version 1 has this section size");
-static_assert(sizeof(SharedClock) + 3 * sizeof(SharedWord) + sizeof(SharedRestore) <= 64,
+static_assert(sizeof(SharedClock) + 3 * sizeof(SharedWord) <= 64,
               "format version 2 has this section size");
 static_assert(sizeof(PieceDescriptor) == 64, "format version 1 has this descriptor size");
+static_assert(sizeof(SegmentEntry) == 24, "format version 1 has this segment size");
 
 // The low byte of a stored result is the outcome or kNoOutcome, and this flag.
 constexpr std::uint64_t kReleaseFlag = 0x80;
 constexpr std::uint64_t kNoOutcome = 0x7F;
-constexpr std::uint64_t kMaxReleasedKeyCount = 16;
 
 std::uint64_t seal_result(std::uint64_t sequence, std::uint64_t low_byte) {
   return compute_field_checksum(sequence, low_byte) << 8 | low_byte;
@@ -32,20 +32,18 @@ struct SectionOffsets {
       : sender(round_up(sizeof(BufferHeader), 64)),
         results(round_up(sender + sizeof(SenderState), 64)),
         event_ring(results + count * sizeof(SharedWord)),
-        released_keys(round_up(event_ring + count * sizeof(SharedIndex), sizeof(SharedKey))),
-        producer(round_up(released_keys, kPageBytes)),
+        producer(round_up(event_ring + count * sizeof(SharedIndex), kPageBytes)),
         descriptors(producer + sizeof(ProducerState)),
         segments(descriptors + count * sizeof(PieceDescriptor)),
         publish_ring(segments + count * kSegmentsPerDescriptor * sizeof(SegmentEntry)),
         region(round_up(publish_ring + count * sizeof(SharedIndex), kPageBytes)),
         overflow_checksums(round_up(region + region_bytes, 64)),
         clock(round_up(overflow_checksums + kOverflowRingSize * sizeof(SharedWord), kPageBytes)),
-        restore(clock + sizeof(SharedClock) + 3 * sizeof(SharedWord)),
-        records(round_up(restore + sizeof(SharedRestore), 64)),
+        records(round_up(clock + sizeof(SharedClock) + 3 * sizeof(SharedWord), 64)),
         end(records + count * sizeof(PieceRecord)) {}
 
-  std::uint64_t sender, results, event_ring, released_keys, producer, descriptors, segments;
-  std::uint64_t publish_ring, region, overflow_checksums, clock, restore, records, end;
+  std::uint64_t sender, results, event_ring, producer, descriptors, segments;
+  std::uint64_t publish_ring, region, overflow_checksums, clock, records, end;
 };
 
 }  // namespace
@@ -71,10 +69,6 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   sender = file.get_array<SenderState>(offsets.sender, 1).data();
   results = file.get_array<SharedWord>(offsets.results, count);
   event_ring = file.get_array<SharedIndex>(offsets.event_ring, count);
-  released_keys = file.get_array<SharedKey>(
-      offsets.released_keys,
-      std::min(kMaxReleasedKeyCount,
-               (offsets.producer - offsets.released_keys) / sizeof(SharedKey)));
   producer = file.get_array<ProducerState>(offsets.producer, 1).data();
   descriptors = file.get_array<PieceDescriptor>(offsets.descriptors, count);
   segments = file.get_array<SegmentEntry>(offsets.segments, count * kSegmentsPerDescriptor);
@@ -87,8 +81,20 @@ PieceLayout::PieceLayout(const MappedFile& file, BufferHeader header) {
   is_state_outdated = words.data();
   state_version = &words[1];
   last_file_id = &words[2];
-  restore = file.get_array<SharedRestore>(offsets.restore, 1).data();
   records = file.get_array<PieceRecord>(offsets.records, count);
+}
+
+void PieceLayout::store_supplied_checksum(PieceDescriptor& descriptor,
+                                          std::uint64_t payload_checksum) const {
+  SegmentEntry* last = nullptr;
+  visit_segments(descriptor.first_segment_index.load(), descriptor.segment_count.load(),
+                 [&](std::uint32_t index, auto, auto) { last = &segments[index]; });
+  if (last != nullptr) {
+    last->next_index.store(static_cast<std::uint32_t>(payload_checksum));
+    last->checksum_high_bits.store(static_cast<std::uint32_t>(payload_checksum >> 32));
+  }
+  descriptor.segments_checksum.store(
+      compute_field_checksum(descriptor.segments_checksum.load(), payload_checksum));
 }
 
 std::optional<PieceResult> PieceLayout::read_result(std::uint32_t index,

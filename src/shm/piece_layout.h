@@ -1,7 +1,8 @@
-// The layout of a piece buffer; see docs/buffer-format.md. Each field has one writer.
+// The layout of a piece buffer; see docs/reference/buffer-format.md. Each field has one writer.
 #pragma once
 
-#include "base/checksum.h"
+#include "base/field_checksum.h"
+#include "protocol/ids.h"
 #include "shm/buffer_file.h"
 #include "tfb/piece_producer.h"
 
@@ -17,14 +18,13 @@ inline constexpr std::int64_t kSenderLockOffset = 4;
 inline constexpr std::uint64_t kSegmentsPerDescriptor = 4;
 inline constexpr std::uint64_t kOverflowRingSize = 256;
 
+// What a loan of size_bytes occupies in the region.
+constexpr std::uint64_t get_loan_bytes(std::uint64_t size_bytes) {
+  return std::max(get_aligned_size(size_bytes), kPieceAlignmentBytes);
+}
+
 using SharedWord = Shared<std::uint64_t>;
 using SharedIndex = Shared<std::uint32_t>;
-
-template <typename... Integers>
-std::uint64_t compute_field_checksum(Integers... fields) {
-  const std::array words{static_cast<std::uint64_t>(fields)...};
-  return compute_checksum(get_object_bytes(words));
-}
 
 // What the sender has reported about a piece that it has read.
 struct PieceResult {
@@ -73,16 +73,23 @@ struct SharedOverflowRange {
   SharedWord run_id, first_frame_id, frame_count;  // frame_count grows in the last entry.
 };
 
+// Written by PieceProducer::finish_run. It counts only while its checksum is right.
+struct SharedLastFrame {
+  SharedWord run_id, frame_id, checksum;
+};
+
 struct ProducerState {
   // Entries ever written to publish_ring.
   SharedWord publish_count;
   SharedWord overflow_count;
   // Set from before the producer checks is_being_replaced until after it has changed a descriptor.
   SharedIndex is_updating;
-  SharedWord first_sequence;           // Of the latest producer's first publication; 0 if unknown.
-  alignas(64) SharedIndex is_waiting;  // Set by the producer, and cleared by the sender.
+  alignas(32) SharedLastFrame last_frame;  // Release 0.3.0 uses the word before it.
+  alignas(64) SharedIndex is_waiting;      // Set by the producer, and cleared by the sender.
   alignas(64) std::array<SharedOverflowRange, kOverflowRingSize> overflow_ranges;
 };
+
+static_assert(offsetof(ProducerState, is_waiting) == 64, "the buffer format fixes this offset");
 
 enum class DescriptorKind : std::uint32_t { kSegments, kLoan, kSkipped, kOverflow, kDamaged };
 
@@ -103,7 +110,8 @@ struct alignas(64) PieceDescriptor {
   Shared<DescriptorKind> kind;
   SharedIndex segment_count, first_segment_index;
   SharedIndex id_checksum;
-  SharedWord segments_checksum;  // Of the kind and the segment list.
+  // Of the kind and the segment list, and then of the readout's payload checksum if it gave one.
+  SharedWord segments_checksum;
 };
 
 // The sender's record of the latest piece that it has read from a descriptor. The records follow
@@ -134,19 +142,14 @@ struct SharedClock {
   Shared<std::int64_t> poll_time_ns, offset_ns;
 };
 
-// Set when a sender finds that the file may be a restored copy; see find_restored_key.
-struct SharedRestore {
-  SharedWord sequence;  // Of the latest piece that the copy had.
-  SharedWord run_id, frame_id;
-};
-
-struct SharedKey {
-  SharedWord run_id, frame_id;  // run_id is 0 in an unused entry.
-};
-
 struct SegmentEntry {
   SharedWord offset_bytes, size_bytes;
-  SharedIndex next_index;
+  // A piece's last segment has no link. These two then hold the readout's payload checksum, if any.
+  SharedIndex next_index, checksum_high_bits;
+};
+
+struct VerifiedSegments {
+  std::optional<std::uint64_t> supplied_checksum;  // Of the payload, from the readout.
 };
 
 struct PieceDimensions {
@@ -205,6 +208,30 @@ struct PieceLayout {
     return read_segments(descriptor, descriptor.kind.load(), [](auto, auto, auto) {});
   }
 
+  // Visits a descriptor's segments likewise. Returns nullopt if the list is invalid or damaged, or
+  // if it is empty and the readout has given another checksum than that of no bytes.
+  template <typename Visitor>
+  std::optional<VerifiedSegments> verify_segments(const PieceDescriptor& descriptor,
+                                                  DescriptorKind kind, Visitor visit) const {
+    const SegmentEntry* last = nullptr;
+    const auto checksum =
+        read_segments(descriptor, kind, [&](std::uint32_t index, auto offset, auto size) {
+          last = &segments[index];
+          visit(index, offset, size);
+        });
+    if (!checksum) return std::nullopt;
+    const std::uint64_t stored = descriptor.segments_checksum.load();
+    if (stored == *checksum) return VerifiedSegments{};
+    const std::uint64_t supplied =
+        last == nullptr
+            ? compute_checksum({})
+            : std::uint64_t{last->checksum_high_bits.load()} << 32 | last->next_index.load();
+    if (stored != compute_field_checksum(*checksum, supplied)) return std::nullopt;
+    return VerifiedSegments{supplied};
+  }
+  // For a descriptor that is not yet published, and has the segments_checksum of its segments.
+  void store_supplied_checksum(PieceDescriptor& descriptor, std::uint64_t payload_checksum) const;
+
   // Returns nullopt if the sender has not read the piece with this sequence number.
   std::optional<PieceResult> read_result(std::uint32_t index, std::uint64_t sequence) const;
   void write_result(std::uint32_t index, std::uint64_t sequence, PieceResult result) const;
@@ -213,9 +240,6 @@ struct PieceLayout {
   SenderState* sender = nullptr;
   std::span<SharedWord> results;      // A second copy of each PieceRecord::result.
   std::span<SharedIndex> event_ring;  // Descriptors whose result changed.
-  // The highest keys of the saved pieces that were released, in any order. They lie in padding, of
-  // which a few descriptor counts leave too little for all of them.
-  std::span<SharedKey> released_keys;
   SharedClock* clock = nullptr;
   // Set from the creation or adoption of the file until a sender stores its state.
   SharedWord* is_state_outdated = nullptr;
@@ -223,7 +247,6 @@ struct PieceLayout {
   SharedWord* state_version = nullptr;
   // Like SenderState::file_id, but it stays after an orderly exit.
   SharedWord* last_file_id = nullptr;
-  SharedRestore* restore = nullptr;
   std::span<PieceRecord> records;
 
   // Written by the producer. It may write from `producer` up to `clock`.

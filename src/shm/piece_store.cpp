@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <deque>
 #include <vector>
 
 #include "base/check.h"
+#include "base/chunked_vector.h"
+#include "base/prefetch.h"
 #include "shm/machine_clock.h"
 #include "shm/mapping_limiter.h"
 #include "shm/notifier.h"
@@ -38,6 +39,9 @@ struct Piece final : ChecksumRecord {
   }
 
   std::uint64_t record_checksum(std::uint64_t computed_checksum) override {
+    if (supplied_checksum && supplied_checksum != computed_checksum) {
+      return report_mismatch(*supplied_checksum);
+    }
     if (checksum == PieceRecord::kNoChecksum && may_be_reused()) {
       checksum = PieceRecord::kCorruptPayload;
       record.payload_checksum.store(PieceRecord::kCorruptPayload);
@@ -48,9 +52,17 @@ struct Piece final : ChecksumRecord {
       record.payload_checksum.store(computed_checksum);
       return computed_checksum;
     }
+    return report_mismatch(first_checksum);
+  }
+
+  std::optional<std::uint64_t> take_supplied_checksum() override {
+    return std::exchange(is_supplied_checksum_taken, true) ? std::nullopt : supplied_checksum;
+  }
+
+  std::uint64_t report_mismatch(std::uint64_t expected_checksum) {
     has_mismatch = true;
     has_any_mismatch = true;
-    return first_checksum;
+    return expected_checksum;
   }
 
   const PieceDescriptor& descriptor;
@@ -60,6 +72,8 @@ struct Piece final : ChecksumRecord {
   std::uint64_t sequence = 0;
   FrameKey key;
   std::atomic<std::uint64_t> checksum;
+  std::optional<std::uint64_t> supplied_checksum;
+  bool is_supplied_checksum_taken = false;
   std::atomic<bool> has_mismatch;
   bool may_be_mapped = false;
   std::uint64_t next_sequence = 0;  // Of a publication that reused the descriptor meanwhile.
@@ -91,9 +105,6 @@ class PieceStore::Implementation {
     }
     may_have_lost_state = layout_.is_state_outdated->load() != 0 || state_file.load_state().empty();
     if (is_buffer_new) producer_clock_.record_poll(clock_.get_machine_time());
-    // Only a state file of the same version excludes a restore. Release 0.2.0 writes no version.
-    const bool may_be_restored = state_version == 0 || state_version != state_file.get_version();
-    restored_key = find_restored_key(layout_, may_be_restored);
     layout_.state_version->store(state_file.get_version());
     layout_.sender->file_id.store(file_.get_file_id());
     layout_.last_file_id->store(file_.get_file_id());
@@ -117,11 +128,15 @@ class PieceStore::Implementation {
       ++invalid_descriptor_count;
       scan_descriptors(publish_count);
     }
+    // The caller's time may be from before the publication.
+    if (std::exchange(timed_count_, publish_count) != publish_count || !scanned_pieces_.empty())
+      read_time_ = clock_.get_machine_time();
     while (!scanned_pieces_.empty()) {
       const Publication publication = scanned_pieces_.back();
       scanned_pieces_.pop_back();
       if (auto piece = read_piece(publication, /*is_recovered=*/true)) return piece;
     }
+    prefetch_publications(publish_count);
     while (read_count_ != publish_count) {
       const std::uint32_t index = layout_.publish_ring[read_count_++ % ring_size].load();
       if (index < ring_size && layout_.descriptors[index].sequence.load() == read_count_) {
@@ -131,6 +146,14 @@ class PieceStore::Implementation {
     }
     producer_clock_.record_poll(clock_.convert_to_machine_time(now));
     return std::nullopt;
+  }
+
+  std::optional<FrameKey> find_last_frame() const {
+    const SharedLastFrame& shared = layout_.producer->last_frame;
+    const FrameKey key{shared.run_id.load(), shared.frame_id.load()};
+    const bool is_valid = key.run_id != 0 && shared.checksum.load() ==
+                                                 compute_field_checksum(key.run_id, key.frame_id);
+    return is_valid ? std::optional(key) : std::nullopt;
   }
 
   std::optional<OverflowRange> poll_overflow_range() {
@@ -161,12 +184,19 @@ class PieceStore::Implementation {
   std::span<const ByteView> get_segments(PieceHandle handle) {
     Piece& piece = pieces_[get_index(handle)];
     piece.may_be_mapped = true;
+    prefetch_object(piece.descriptor);  // For record_checksum.
     return {piece.segments.data(), piece.segments.size()};
   }
 
   const MappedFile& get_file() const { return file_; }
-  const PieceLayout& get_layout() const { return layout_; }
   ChecksumRecord& get_checksum_record(PieceHandle handle) { return pieces_[get_index(handle)]; }
+
+  void prefetch_piece(PieceHandle handle) const {
+    const std::uint32_t index = get_descriptor_index(handle);
+    prefetch_object(pieces_[index]);
+    prefetch_object(layout_.records[index]);
+    prefetch_object(layout_.results[index]);
+  }
 
   void record_run_id(PieceHandle handle, RunId run_id) {
     Piece& piece = pieces_[get_index(handle)];
@@ -178,7 +208,8 @@ class PieceStore::Implementation {
   std::vector<FrameKey> take_corrupt_pieces() {
     std::vector<FrameKey> keys;
     if (!has_any_mismatch_.exchange(false)) return keys;
-    for (Piece& piece : pieces_) {
+    for (std::size_t index = 0; index < pieces_.size(); ++index) {
+      Piece& piece = pieces_[index];
       if (piece.handle == PieceHandle{} || !piece.has_mismatch.exchange(false)) continue;
       keys.push_back(piece.key);
     }
@@ -198,7 +229,6 @@ class PieceStore::Implementation {
     const std::uint32_t index = get_index(handle);
     Piece& piece = pieces_[index];
     check_invariant(piece.outcome.has_value(), "a piece has an outcome before its release");
-    if (piece.outcome == Outcome::kSaved) record_released_key(layout_, piece.key);
     write_result(index, piece.sequence, {piece.outcome, /*is_released=*/true});
     record_read(piece);
     held_segment_count_ -= piece.segments.size();
@@ -255,24 +285,33 @@ class PieceStore::Implementation {
 
   StateFile state_file;
   bool may_have_lost_state = false;
-  std::optional<FrameKey> restored_key;
   std::uint64_t invalid_descriptor_count = 0;
 
  private:
-  static constexpr int kIndexBits = 24;
-
   bool is_held(std::uint32_t index) const {
     return index < pieces_.size() && pieces_[index].handle != PieceHandle{};
   }
 
   std::uint32_t get_index(PieceHandle handle) const {
-    const auto index = static_cast<std::uint32_t>(to_integer(handle) % (1U << kIndexBits));
+    const std::uint32_t index = get_descriptor_index(handle);
     check_invariant(is_held(index) && pieces_[index].handle == handle, "the piece is held");
     return index;
   }
 
   void record_read(Piece& piece) {
     if (std::exchange(piece.may_be_mapped, false)) mapping_limiter_.record_read(piece.segments);
+  }
+
+  void prefetch_publications(std::uint64_t publish_count) {
+    constexpr std::uint64_t kDistance = 16;
+    const std::uint64_t end_count = std::min(publish_count, read_count_ + kDistance);
+    for (auto count = std::max(prefetched_count_, read_count_); count < end_count; ++count) {
+      const std::uint32_t index = layout_.publish_ring[count % layout_.publish_ring.size()].load();
+      if (index >= pieces_.size()) continue;
+      prefetch_object(layout_.descriptors[index]);
+      prefetch_piece(PieceHandle{index});
+    }
+    prefetched_count_ = end_count;
   }
 
   void scan_descriptors(std::uint64_t publish_count) {
@@ -300,7 +339,7 @@ class PieceStore::Implementation {
                            has_any_mismatch_);
     }
     Piece& piece = pieces_[index];
-    piece.handle = PieceHandle{++serial_number_ << kIndexBits | index};
+    piece.handle = PieceHandle{++serial_number_ << kDescriptorIndexBits | index};
     piece.sequence = sequence;
     piece.outcome = result ? result->outcome : std::nullopt;
     piece.checksum = result ? piece.record.payload_checksum.load() : PieceRecord::kNoChecksum;
@@ -317,47 +356,21 @@ class PieceStore::Implementation {
     published.kind = kind.value_or(PieceKind::kSkipped);
     published.is_recovered = is_recovered;
     published.is_corrupt = !kind;
-    published.is_loan = descriptor.kind.load() == DescriptorKind::kLoan;
-    published.is_first_of_producer = sequence == layout_.producer->first_sequence.load();
+    published.sequence = sequence;
     published.is_checksum_missing = piece.checksum == PieceRecord::kNoChecksum;
     for (const ByteView segment : piece.segments) published.size_bytes += segment.size();
-    if (!piece.segments.empty()) locate_payload(piece.segments, published);
+    published.segment_count = static_cast<std::uint32_t>(piece.segments.size());
+    if (descriptor.kind.load() == DescriptorKind::kLoan)
+      published.loan_bytes = get_loan_bytes(published.size_bytes);
     held_segment_count_ += piece.segments.size();
     piece.key = published.key;
     write_record(index, published.publish_time);
     return published;
   }
 
-  // Sets `offset_bytes` and `shared_bytes` of `published`. A segment that has moved to another
-  // index can still give the offset: an allocator may have reused it, which must count as a wrap.
-  void locate_payload(const Piece::Segments& segments, PublishedPiece& published) {
-    std::uint64_t unshared_bytes = 0;
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      const ByteView segment = segments[index];
-      if (index < previous_segments_.size() && segment.data() == previous_segments_[index].data()) {
-        continue;
-      }
-      if (unshared_bytes == 0) {
-        payload_offset_bytes_ = segment.data() - layout_.region.data();
-      } else if (std::ranges::binary_search(previous_addresses_, segment.data())) {
-        continue;
-      }
-      unshared_bytes += segment.size();
-    }
-    published.offset_bytes = payload_offset_bytes_;
-    published.shared_bytes = unshared_bytes == 0 ? 0 : published.size_bytes - unshared_bytes;
-    previous_segments_ = segments;
-    previous_addresses_.clear();
-    for (const ByteView segment : segments) {
-      if (!segment.empty()) previous_addresses_.push_back(segment.data());
-    }
-    std::ranges::sort(previous_addresses_);
-  }
-
   // The run id is 0 if neither the record nor the descriptor has an intact id.
   PublishedPiece identify_piece(const PieceDescriptor& descriptor, const Piece& piece) {
-    // The caller's time may be from before the publication.
-    const TimePoint now = clock_.get_machine_time();
+    const TimePoint now = read_time_;
     PublishedPiece published{.handle = piece.handle, .publish_time = now};
     if (piece.record.get_verified_sequence() == piece.sequence) {
       published.key = {piece.record.run_id.load(), piece.record.frame_id.load()};
@@ -391,13 +404,14 @@ class PieceStore::Implementation {
       if (size_bytes > 0) piece.segments.emplace_back(layout_.region.subspan(offset, size_bytes));
       total_bytes += size_bytes;
     };
-    if (!descriptor.has_intact_id() ||
-        layout_.read_segments(descriptor, kind, add_segment) !=
-            descriptor.segments_checksum.load() ||
+    const auto verified = layout_.verify_segments(descriptor, kind, add_segment);
+    if (!descriptor.has_intact_id() || !verified ||
         held_segment_count_ + piece.segments.size() > layout_.segments.size() ||
         total_bytes > kMaxPieceBytes) {
       return std::nullopt;
     }
+    piece.supplied_checksum = verified->supplied_checksum;
+    piece.is_supplied_checksum_taken = false;
     if (kind == DescriptorKind::kSkipped) return PieceKind::kSkipped;
     return kind == DescriptorKind::kOverflow ? PieceKind::kOverflow : PieceKind::kData;
   }
@@ -431,17 +445,16 @@ class PieceStore::Implementation {
   MappingLimiter mapping_limiter_;
   std::atomic<bool> has_any_mismatch_;
   // By descriptor index; grows to the highest one in use, without moving the segments.
-  std::deque<Piece> pieces_;
+  ChunkedVector<Piece> pieces_;
   std::vector<Publication> scanned_pieces_;
   std::uint64_t max_scanned_sequence_ = 0;  // A scan can be ahead of publish_ring.
   std::uint64_t read_count_ = 0;            // Entries of publish_ring that are read or scanned.
+  std::uint64_t prefetched_count_ = 0;
+  std::uint64_t timed_count_ = 0;  // These entries were published before read_time_.
+  TimePoint read_time_;            // A machine time.
   std::uint64_t event_count_;
   std::uint64_t serial_number_ = 0;
   std::uint64_t held_segment_count_ = 0;
-  // Of the latest piece with a payload.
-  Piece::Segments previous_segments_;
-  std::vector<ByteView::pointer> previous_addresses_;  // Of its non-empty segments, sorted.
-  std::uint64_t payload_offset_bytes_ = 0;
   bool has_unsignalled_events_ = false;
 };
 
@@ -452,6 +465,10 @@ PieceStore::~PieceStore() = default;
 std::optional<PublishedPiece> PieceStore::poll_piece(TimePoint now) {
   return implementation_->poll_piece(now);
 }
+std::optional<FrameKey> PieceStore::find_last_frame() const {
+  return implementation_->find_last_frame();
+}
+
 std::optional<OverflowRange> PieceStore::poll_overflow_range() {
   return implementation_->poll_overflow_range();
 }
@@ -463,6 +480,7 @@ const MappedFile& PieceStore::get_file() const { return implementation_->get_fil
 ChecksumRecord& PieceStore::get_checksum_record(PieceHandle piece) {
   return implementation_->get_checksum_record(piece);
 }
+void PieceStore::prefetch_piece(PieceHandle piece) const { implementation_->prefetch_piece(piece); }
 void PieceStore::record_run_id(PieceHandle piece, RunId run_id) {
   implementation_->record_run_id(piece, run_id);
 }
@@ -480,12 +498,10 @@ void PieceStore::notify_producer() { implementation_->notify_producer(); }
 void PieceStore::store_state(ByteView state) { implementation_->store_state(state); }
 Bytes PieceStore::load_state() const { return implementation_->state_file.load_state(); }
 bool PieceStore::may_have_lost_state() const { return implementation_->may_have_lost_state; }
-std::optional<FrameKey> PieceStore::get_restored_key() const {
-  return implementation_->restored_key;
+bool PieceStore::has_producer() const {
+  return get_file().is_locked_elsewhere(kProducerLockOffset);
 }
-std::vector<FrameKey> PieceStore::get_released_keys() const {
-  return list_released_keys(implementation_->get_layout());
-}
+
 bool PieceStore::has_deleted_files() const { return implementation_->has_deleted_files(); }
 void PieceStore::restore_deleted_files() { implementation_->restore_deleted_files(); }
 std::uint64_t PieceStore::get_invalid_descriptor_count() const {

@@ -42,6 +42,8 @@ class PieceStore {
   std::optional<PublishedPiece> poll_piece(TimePoint now);
   // For Sender::add_overflow_range. Call it after poll_piece has returned nullopt.
   std::optional<OverflowRange> poll_overflow_range();
+  // For Sender::set_last_frame.
+  std::optional<FrameKey> find_last_frame() const;
 
   // The payload, without empty segments. The result stays valid, and any thread may read it, until
   // release_piece.
@@ -50,10 +52,13 @@ class PieceStore {
   const MappedFile& get_file() const;
   // Valid until release_piece. The checksum is stored in the buffer.
   ChecksumRecord& get_checksum_record(PieceHandle piece);
+  // For SenderOutput::prefetch_piece.
+  void prefetch_piece(PieceHandle piece) const;
   // Call it before each transfer, with the run of the piece's frame. A later process then gets
   // that id instead of the stamped one, which the run catalog may have forgotten by then.
   void record_run_id(PieceHandle piece, RunId run_id);
-  // For Sender::mark_piece_corrupt: the pieces whose bytes have changed since their first read.
+  // For Sender::mark_piece_corrupt: the pieces whose bytes have changed since their first read, or
+  // do not have the readout's checksum.
   std::vector<FrameKey> take_corrupt_pieces();
 
   // The producer sees only the first outcome of a piece, also across sender processes.
@@ -62,16 +67,14 @@ class PieceStore {
   void announce_run(const RunInfo& run, SenderId sender_id);
   // Wakes the producer if it waits and has new events. Call it once per event loop iteration.
   void notify_producer();
+  // True if a producer has the buffer open. It makes a system call.
+  bool has_producer() const;
 
   // Atomic if the process is killed; not synced. The producer does not map this state.
   void store_state(ByteView state);
   Bytes load_state() const;
   // True if the state may be older than what an earlier process has told a producer.
   bool may_have_lost_state() const;
-  // For SenderOptions::restored_key.
-  std::optional<FrameKey> get_restored_key() const;
-  // For SenderOptions::released_keys.
-  std::vector<FrameKey> get_released_keys() const;
 
   bool has_deleted_files() const;
   // Writes the deleted files again, and tells the producer. Only destruction may follow.

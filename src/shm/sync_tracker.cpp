@@ -1,5 +1,7 @@
 #include "shm/sync_tracker.h"
 
+#include "base/condition_wait.h"
+
 namespace tfb {
 
 void SyncTracker::run_sync(const std::function<void()>& sync) {
@@ -16,7 +18,7 @@ void SyncTracker::run_sync(const std::function<void()>& sync) {
   if (!error_) error_ = error;
   running_calls_.erase(call);
   call_ended_.notify_all();
-  call_ended_.wait(lock, [this, begun_count = call_count_] {
+  wait_without_timeout(call_ended_, lock, [this, begun_count = call_count_] {
     return error_ || running_calls_.empty() || *running_calls_.begin() >= begun_count;
   });
   if (error_) std::rethrow_exception(error_);

@@ -53,6 +53,7 @@ ReadResult ChunkReader::read_input(std::uint64_t max_bytes) {
 void ChunkReader::begin_piece() {
   discard_piece();
   has_piece_ = true;
+  kind_ = header_.kind;
   attempt_ = header_.attempt;
   piece_bytes_ = header_.piece_bytes;
   received_bytes_ = chunk_end_ = header_.offset_bytes;
@@ -66,7 +67,7 @@ void ChunkReader::discard_piece() {
 }
 
 bool ChunkReader::does_header_continue_piece() const {
-  return has_piece_ && header_.kind == ChunkKind::kPayload && header_.attempt == attempt_ &&
+  return has_piece_ && header_.kind == kind_ && header_.attempt == attempt_ &&
          header_.piece_bytes == piece_bytes_ && header_.offset_bytes == received_bytes_ &&
          is_valid_header(header_);
 }
@@ -98,7 +99,7 @@ std::int64_t ChunkReader::read_some() {
 
 void ChunkReader::add_payload(std::uint64_t byte_count) {
   const std::uint64_t offset = std::exchange(received_bytes_, received_bytes_ + byte_count);
-  if (destination_ == nullptr) return;
+  if (destination_ == nullptr || kind_ == ChunkKind::kPackedPieces) return;
   const ByteView bytes(destination_ + offset, byte_count);
   if (byte_count == piece_bytes_) {
     checksum_ = compute_checksum(bytes);

@@ -30,6 +30,7 @@ class ChunkReader {
   const ChunkHeader& get_header() const { return header_; }
   void drop_header() { header_bytes_ = 0; }
   // Starts the piece that get_header() describes. It is discarded unless store_piece follows.
+  // Packed pieces are read as one piece without a checksum.
   void begin_piece();
   // `destination` has the bytes before the header's offset already. The checksum covers them too;
   // read_input reads them.
@@ -58,6 +59,7 @@ class ChunkReader {
 
   bool has_piece_ = false;
   bool has_chunk_ = false;
+  ChunkKind kind_{};
   AttemptId attempt_{};
   std::uint64_t piece_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;

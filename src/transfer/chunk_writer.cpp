@@ -44,6 +44,8 @@ void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
   piece_offset_ = offset_bytes;
   cursor_ = {source.segments};
   checksum_record_ = source.checksum_record;
+  supplied_checksum_ =
+      checksum_record_ != nullptr ? checksum_record_->take_supplied_checksum() : std::nullopt;
   file_ = source.file;
   checksum_.reset();
   is_last_chunk_queued_ = false;
@@ -51,7 +53,16 @@ void ChunkWriter::begin_piece(AttemptId attempt, const PieceSource& source,
   cursor_.skip_bytes(offset_bytes);
 }
 
-void ChunkWriter::queue_tail_probe() { queue_header({.kind = ChunkKind::kTailProbe}); }
+void ChunkWriter::begin_packed_pieces(AttemptId first_attempt, std::uint32_t piece_count,
+                                      const ByteView& payload) {
+  begin_piece(first_attempt, {{&payload, 1}}, payload.size());
+  is_last_chunk_queued_ = true;
+  queue_header({.attempt = first_attempt,
+                .piece_bytes = payload.size(),
+                .checksum = piece_count,
+                .chunk_bytes = static_cast<std::uint32_t>(payload.size()),
+                .kind = ChunkKind::kPackedPieces});
+}
 
 WriteResult ChunkWriter::write_piece(std::uint64_t limit_bytes, bool is_corked) {
   while (true) {
@@ -106,6 +117,7 @@ void ChunkWriter::queue_chunk(std::uint64_t chunk_bytes) {
 
 // Returns the piece's checksum if the chunk is the last, and otherwise 0.
 std::uint64_t ChunkWriter::update_checksum(Cursor cursor, std::uint64_t chunk_bytes) {
+  if (supplied_checksum_) return is_last_chunk_queued_ ? *supplied_checksum_ : 0;
   if (chunk_bytes == piece_bytes_ && cursor.segments.size() == 1) {
     return compute_checksum(cursor.segments.front());
   }

@@ -29,8 +29,12 @@ class ChunkWriter {
   // offset_bytes, which is 0 or less than size_bytes. It reads no payload.
   void begin_piece(AttemptId attempt, const PieceSource& source, std::uint64_t size_bytes,
                    std::uint64_t offset_bytes = 0);
-  // Requires is_between_chunks().
-  void queue_tail_probe();
+  // `payload` has piece_count packed pieces, and lives until it is written. No payload may be
+  // pending.
+  void begin_packed_pieces(AttemptId first_attempt, std::uint32_t piece_count,
+                           const ByteView& payload);
+  // For a header without payload. It requires is_between_chunks().
+  void queue_header(const ChunkHeader& header);
 
   // Completes the chunk in progress, then writes the piece up to the offset limit_bytes.
   // With is_corked, the kernel holds the last packet back for the next write.
@@ -54,7 +58,6 @@ class ChunkWriter {
     std::size_t offset = 0;
   };
 
-  void queue_header(const ChunkHeader& header);
   void queue_chunk(std::uint64_t chunk_bytes);
   std::uint64_t update_checksum(Cursor cursor, std::uint64_t chunk_bytes);
   bool is_sent_from_file(const Cursor& cursor) const;
@@ -69,6 +72,7 @@ class ChunkWriter {
   std::span<const ByteView> segments_;
   Cursor cursor_;                       // At the next payload byte to write.
   std::unique_ptr<Checksum> checksum_;  // Only for a piece of several chunks or segments.
+  std::optional<std::uint64_t> supplied_checksum_;
   ChecksumRecord* checksum_record_ = nullptr;
   const MappedFile* file_ = nullptr;
   bool is_last_chunk_queued_ = false;

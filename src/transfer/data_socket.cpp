@@ -62,14 +62,23 @@ Duration get_acknowledgement_age(int socket) {
   return std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_ack_recv);
 }
 
+std::uint32_t get_input_age_ms(int socket) { return read_tcp_info(socket).tcpi_last_data_recv; }
+
+Duration get_min_round_trip(int socket) {
+  const std::uint32_t round_trip_us = read_tcp_info(socket).tcpi_min_rtt;
+  return std::chrono::microseconds(round_trip_us == UINT32_MAX ? 0 : round_trip_us);
+}
+
 // The kernel charges a packet to its socket until the network device has sent it.
 SocketBacklog read_socket_backlog(int socket) {
   const std::uint64_t byte_count = get_unacknowledged_bytes(socket);
-  if (byte_count <= kInitialWindowBytes) return {byte_count};
+  if (byte_count == 0) return {};
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
   getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  if (memory[SK_MEMINFO_WMEM_ALLOC] > 0) return {byte_count};
+  if (memory[SK_MEMINFO_WMEM_ALLOC] > 0)
+    return {.byte_count = byte_count, .is_in_host_queue = true};
+  if (byte_count <= kInitialWindowBytes) return {byte_count};
   const tcp_info info = read_tcp_info(socket);
   if (info.tcpi_notsent_bytes == 0) return {byte_count};
   // After an idle time, the smoothed round trip does not yet show a new queue.
@@ -78,6 +87,11 @@ SocketBacklog read_socket_backlog(int socket) {
 }
 
 bool is_in_retransmission_backoff(int socket) { return read_tcp_info(socket).tcpi_retransmits > 1; }
+
+std::uint32_t count_lost_packets(int socket) {
+  const tcp_info info = read_tcp_info(socket);
+  return info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+}
 
 InputStatistics get_input_statistics(int socket) {
   const tcp_info info = read_tcp_info(socket);

@@ -1,4 +1,5 @@
-// Options and kernel state of data sockets. docs/transfer.md gives the reason for each option.
+// Options and kernel state of data sockets. docs/internals/transfer.md gives the reason for each
+// option.
 #pragma once
 
 #include <cstdint>
@@ -21,14 +22,20 @@ void enable_reset_on_close(int socket);
 std::uint64_t get_unacknowledged_bytes(int socket);
 // The time since the peer's last acknowledgement, in steps of up to 10 ms.
 Duration get_acknowledgement_age(int socket);
+// Since the kernel received the latest bytes, in steps of its tick.
+std::uint32_t get_input_age_ms(int socket);
+// The least that the kernel has measured, or 0.
+Duration get_min_round_trip(int socket);
 SocketBacklog read_socket_backlog(int socket);
 
 // Several retransmission timeouts in a row: a new connection is faster than the next one.
 bool is_in_retransmission_backoff(int socket);
 
+// Retransmissions since the connection began, less those that the peer has reported as duplicates.
+std::uint32_t count_lost_packets(int socket);
+
 struct InputStatistics {
-  // Packets that arrived behind a gap since the connection began. Unlike the sender's count of
-  // retransmissions, it does not rise with delay.
+  // Packets that arrived behind a gap since the connection began.
   std::uint32_t out_of_order_count = 0;
   std::uint32_t data_packet_count = 0;
 };

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/log.h"
 #include "net/socket.h"
+#include "protocol/queue_report.h"
 #include "transfer/data_socket.h"
 
 namespace tfb {
@@ -13,6 +15,8 @@ namespace tfb {
 namespace {
 
 constexpr std::uint32_t kEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
+// Paced chunks may wait this long in their socket, which is a small part of kOverdueDelay.
+constexpr Duration kMaxReadDelay = kQueueDelay / kQueueMargin;
 
 }  // namespace
 
@@ -33,8 +37,8 @@ IncomingConnection::~IncomingConnection() {
 
 InputState IncomingConnection::process_input() {
   if (has_failed_) return InputState::kFailed;
-  // The limit lets other connections run.
-  for (std::size_t count = 0; count < kMaxSlotCount && !is_job_pending_; ++count) {
+  constexpr std::size_t kMaxReadCount = 64;  // It lets other connections run.
+  for (std::size_t count = 0; count < kMaxReadCount && !is_job_pending_; ++count) {
     const ReadResult result = read_input();
     if (is_job_pending_) break;
     record_progress();
@@ -127,20 +131,23 @@ InputState IncomingConnection::accept_header() {
   const ChunkHeader header = reader_.get_header();
   if (!is_valid_header(header)) return reject_input("the chunk header is invalid");
   if (header.kind == ChunkKind::kPayload) return begin_piece(header);
+  if (header.kind == ChunkKind::kPackedPieces) return begin_packed_pieces(header);
+  if (header.kind == ChunkKind::kEchoRequest) {
+    echo_time_ = context_.loop.get_time();
+    send_feedback({FeedbackKind::kEcho, {}, header.checksum, get_input_age_ms(socket_.get())});
+  }
+  if (header.kind == ChunkKind::kLossReport) handle_loss_report(header);
   reader_.drop_header();
   return InputState::kMoreInput;
 }
 
 InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   assembly_ = nullptr;
-  const auto entry = context_.assemblies.find(header.attempt);
-  const bool is_begun = entry != context_.assemblies.end();
-  if (!is_begun && to_integer(header.attempt) > context_.log_position) {
-    return InputState::kEarlyPiece;
-  }
+  if (is_early(header.attempt)) return InputState::kEarlyPiece;
   reader_.begin_piece();
   received_bytes_ = header.offset_bytes;
-  if (!is_begun || !entry->second->frame.is_missing(sender_id_)) {
+  const auto entry = context_.assemblies.find(header.attempt);
+  if (entry == context_.assemblies.end() || !entry->second->frame.is_missing(sender_id_)) {
     ++context_.counters.discarded_piece_count;
     return InputState::kMoreInput;
   }
@@ -155,16 +162,90 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   return InputState::kMoreInput;
 }
 
-bool IncomingConnection::complete_piece() {
-  if (assembly_ == nullptr) return true;
-  if (reader_.get_checksum() != reader_.get_expected_checksum()) {
-    ++context_.counters.checksum_error_count;
-    log_warning("piece_checksum_mismatch",
-                {{"sender_id", to_integer(sender_id_)},
-                 {"frame_id", assembly_->frame.get_assembly().key.frame_id}});
-    assembly_->frame.record_progress(sender_id_, 0, context_.loop.get_time());
+InputState IncomingConnection::begin_packed_pieces(const ChunkHeader& header) {
+  assembly_ = nullptr;
+  if (is_early(AttemptId{to_integer(header.attempt) + header.checksum - 1}))
+    return InputState::kEarlyPiece;
+  first_packed_attempt_ = header.attempt;
+  prefetch_pieces(header);
+  packed_buffer_ = allocate_bytes(header.chunk_bytes);
+  reader_.begin_piece();
+  reader_.store_piece(packed_buffer_.get());
+  received_bytes_ = 0;
+  return InputState::kMoreInput;
+}
+
+// The cache misses of all frames then overlap with each other, and with the read of the payload.
+void IncomingConnection::prefetch_pieces(const ChunkHeader& header) const {
+  for (auto entry = context_.assemblies.lower_bound(header.attempt);
+       entry != context_.assemblies.end() &&
+       to_integer(entry->first) - to_integer(header.attempt) < header.checksum;
+       ++entry) {
+    const SlotAssembly& assembly = *entry->second;
+    __builtin_prefetch(assembly.slot.data() + assembly.frame.prefetch_piece(sender_id_), 1);
+  }
+}
+
+bool IncomingConnection::is_early(AttemptId attempt) const {
+  return to_integer(attempt) > context_.log_position && !context_.assemblies.contains(attempt);
+}
+
+bool IncomingConnection::complete_packed_pieces() {
+  const UninitializedBytes buffer = std::move(packed_buffer_);
+  reader_.discard_piece();
+  ByteView input(buffer.get(), reader_.get_piece_bytes());
+  auto entry = context_.assemblies.lower_bound(first_packed_attempt_);
+  for (std::uint64_t index = 0; index < reader_.get_expected_checksum(); ++index) {
+    const auto piece = unpack_piece(input);
+    if (!piece) {
+      reject_input("the packed pieces exceed chunk_bytes");
+      return false;
+    }
+    const bool is_begun = entry != context_.assemblies.end() &&
+                          to_integer(entry->first) == to_integer(first_packed_attempt_) + index;
+    SlotAssembly* const assembly = is_begun ? (entry++)->second.get() : nullptr;
+    if (assembly == nullptr || !assembly->frame.is_missing(sender_id_)) {
+      ++context_.counters.discarded_piece_count;
+    } else if (!store_packed_piece(*assembly, *piece)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// No header checksum covers the size, so the piece is verified before it gets a location.
+bool IncomingConnection::store_packed_piece(SlotAssembly& assembly, const PackedPiece& piece) {
+  if (!verify_checksum(assembly, compute_checksum(piece.payload), piece.checksum)) return false;
+  const auto offset = assembly.frame.allocate_piece(sender_id_, piece.payload.size());
+  if (!offset) {
+    reject_input("piece_bytes does not match the frame");
     return false;
   }
+  copy_bytes(piece.payload, assembly.slot.data() + *offset);
+  assembly.frame.record_progress(sender_id_, piece.payload.size(), context_.loop.get_time());
+  assembly.frame.complete_piece(sender_id_, piece.checksum);
+  ++context_.counters.received_piece_count;
+  context_.counters.received_bytes += piece.payload.size();
+  completed_attempt_ = assembly.frame.get_assembly().attempt;
+  return true;
+}
+
+bool IncomingConnection::verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,
+                                         std::uint64_t expected_checksum) {
+  if (checksum == expected_checksum) return true;
+  ++context_.counters.checksum_error_count;
+  log_warning("piece_checksum_mismatch",
+              {{"sender_id", to_integer(sender_id_)},
+               {"frame_id", assembly.frame.get_assembly().key.frame_id}});
+  assembly.frame.record_progress(sender_id_, 0, context_.loop.get_time());
+  return false;
+}
+
+bool IncomingConnection::complete_piece() {
+  if (packed_buffer_) return complete_packed_pieces();
+  if (assembly_ == nullptr) return true;
+  if (!verify_checksum(*assembly_, reader_.get_checksum(), reader_.get_expected_checksum()))
+    return false;
   ++context_.counters.received_piece_count;
   assembly_->frame.complete_piece(sender_id_, reader_.get_checksum());
   completed_attempt_ = assembly_->frame.get_assembly().attempt;
@@ -181,12 +262,36 @@ void IncomingConnection::finish_pieces() {
     flush_acknowledgement(socket_.get());
   }
   if (statistics_.out_of_order_count == earlier.out_of_order_count) return;
-  context_.grants.record_loss(*attempt, context_.loop.get_time());
+  send_feedback({FeedbackKind::kLossQuery, *attempt});
 }
 
-// A large piece then wakes this process once per chunk instead of once per packet.
+// The first report may count a needless retransmission that was still on its way. The second query
+// follows this host's acknowledgement of that duplicate.
+void IncomingConnection::handle_loss_report(const ChunkHeader& report) {
+  const bool has_loss = report.checksum > lost_packet_count_;
+  is_loss_query_repeated_ = has_loss && !is_loss_query_repeated_;
+  if (is_loss_query_repeated_) return send_feedback({FeedbackKind::kLossQuery, report.attempt});
+  lost_packet_count_ = report.checksum;
+  if (has_loss) context_.grants.record_loss(report.attempt, context_.loop.get_time());
+}
+
+// Returns what the schedule brings of the piece in kMaxReadDelay.
+std::uint64_t IncomingConnection::get_read_batch_bytes() const {
+  const std::uint64_t piece_bytes = reader_.get_piece_bytes();
+  if (assembly_ == nullptr || piece_bytes < kCacheBlockBytes || context_.grants.requires_grants())
+    return 0;
+  // An echo request that waits in a batch would look like a queue in front of this receiver.
+  if (context_.loop.get_time() - echo_time_ < kQueueWindow) return 0;
+  const double share = static_cast<double>(piece_bytes) /
+                       static_cast<double>(assembly_->frame.get_assembly().frame_bytes);
+  const double byte_count = share * context_.link_bytes_per_s * to_seconds(kMaxReadDelay);
+  return std::min({static_cast<std::uint64_t>(byte_count), piece_bytes - received_bytes_,
+                   std::uint64_t{kMaxChunkBytes}});
+}
+
+// A large piece then wakes this process once per chunk or batch instead of once per packet.
 void IncomingConnection::update_low_water_mark() {
-  const std::uint64_t rest_bytes = reader_.get_chunk_rest_bytes();
+  const std::uint64_t rest_bytes = std::max(reader_.get_chunk_rest_bytes(), get_read_batch_bytes());
   const bool is_large = assembly_ != nullptr && rest_bytes > kInitialWindowBytes;
   context_.has_partial_chunks = context_.has_partial_chunks || is_large;
   const int byte_count = is_large ? static_cast<int>(rest_bytes) : 1;

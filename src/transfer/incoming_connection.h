@@ -7,6 +7,7 @@
 #include "transfer/data_socket.h"
 #include "transfer/pacing/frame_assembly.h"
 #include "transfer/pacing/grant_scheduler.h"
+#include "transfer/packed_pieces.h"
 #include "transfer/piece_receiver.h"
 #include "transfer/worker_pool.h"
 
@@ -28,7 +29,8 @@ struct ReceiverContext {
   GrantScheduler grants;
   // The connection has work for process_input.
   std::function<void(SenderId sender_id)> schedule_input;
-  EventLoop socket_loop;  // Nested in `loop`, so that all data sockets can be muted at once.
+  double link_bytes_per_s = 0;  // As declared.
+  EventLoop socket_loop;        // Nested in `loop`, so that all data sockets can be muted at once.
   std::map<AttemptId, std::shared_ptr<SlotAssembly>> assemblies;
   LogPosition log_position = 0;
   PieceReceiverCounters counters;
@@ -53,6 +55,7 @@ class IncomingConnection final : private Job {
   void abandon_attempt(AttemptId attempt);
   void send_feedback(const Feedback& feedback);
   bool has_unacknowledged_feedback() const;
+  Duration get_round_trip() const { return get_min_round_trip(socket_.get()); }
   // True if the sender's host has acknowledged all feedback, or any within the last `duration`.
   bool has_answered(Duration duration) const;
   // Makes process_input read what has arrived below the socket's low-water mark.
@@ -66,8 +69,18 @@ class IncomingConnection final : private Job {
   void record_progress();
   InputState accept_header();
   InputState begin_piece(const ChunkHeader& header);
+  InputState begin_packed_pieces(const ChunkHeader& header);
+  void prefetch_pieces(const ChunkHeader& header) const;
+  // These return false if the connection must be closed.
   bool complete_piece();
+  bool complete_packed_pieces();
+  bool store_packed_piece(SlotAssembly& assembly, const PackedPiece& piece);
+  bool verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,
+                       std::uint64_t expected_checksum);
+  bool is_early(AttemptId attempt) const;
   void finish_pieces();
+  void handle_loss_report(const ChunkHeader& report);
+  std::uint64_t get_read_batch_bytes() const;
   void update_low_water_mark();
   InputState reject_input(std::string_view cause);
 
@@ -79,11 +92,16 @@ class IncomingConnection final : private Job {
   bool is_hung_up_ = false;
   bool has_failed_ = false;
   int low_water_bytes_ = 1;
+  TimePoint echo_time_ = kLongAgo;              // Of the latest echo request.
   std::optional<AttemptId> completed_attempt_;  // Of the latest piece, until the socket is drained.
   InputStatistics statistics_;
+  std::uint64_t lost_packet_count_ = 0;  // Of the latest final kLossReport.
+  bool is_loss_query_repeated_ = false;
 
   SlotAssembly* assembly_ = nullptr;  // Of the piece in progress, unless that is discarded.
   std::uint64_t received_bytes_ = 0;
+  UninitializedBytes packed_buffer_;  // Only while a chunk of packed pieces is read.
+  AttemptId first_packed_attempt_{};
 
   // While is_job_pending_, a worker owns the two members that follow it.
   bool is_job_pending_ = false;

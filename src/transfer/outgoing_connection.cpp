@@ -42,27 +42,59 @@ std::uint64_t OutgoingConnection::begin_write(const PieceWrite& write, const Pie
   write_ = write;
   if (write.is_first)
     writer_.begin_piece(write.attempt, source, write.piece_bytes, write.offset_bytes);
-  // The first write of a resumed piece also reads the bytes before its offset.
-  return continue_write() ? 0 : write.end_bytes - (write.is_first ? 0 : write.offset_bytes);
+  const std::uint64_t byte_count = get_write_bytes();
+  return continue_write() ? 0 : byte_count;
 }
 
+std::uint64_t OutgoingConnection::begin_packed_write(const PieceWrite& write,
+                                                     UninitializedBytes payload) {
+  write_ = write;
+  packed_buffer_ = std::move(payload);
+  packed_payload_ = {packed_buffer_.get(), write.end_bytes};
+  writer_.begin_packed_pieces(write.attempt, write.packed_count, packed_payload_);
+  return continue_write() ? 0 : write.end_bytes;
+}
+
+// Packed pieces are copies, so their write continues.
 void OutgoingConnection::abandon_piece(AttemptId attempt) {
-  if (!write_ || write_->attempt != attempt) return;
+  if (!write_ || write_->attempt != attempt || write_->packed_count > 0) return;
   if (std::exchange(is_job_pending_, false)) context_.workers.withdraw_job(*this);
   if (!writer_.abandon_piece()) return context_.close_connection(receiver_id_);
   end_write();
 }
 
 void OutgoingConnection::send_tail_probe() {
-  if (write_ || !writer_.is_between_chunks()) return;
+  if (!can_send_message()) return;
   ++context_.counters.tail_probe_count;
-  writer_.queue_tail_probe();
+  send_message({.kind = ChunkKind::kTailProbe});
+}
+
+void OutgoingConnection::send_echo_request(std::uint64_t timestamp) {
+  if (can_send_message()) send_message({.checksum = timestamp, .kind = ChunkKind::kEchoRequest});
+}
+
+void OutgoingConnection::answer_loss_query() {
+  if (!loss_query_ || !can_send_message()) return;
+  const std::uint32_t earlier_count =
+      std::exchange(lost_packet_count_, count_lost_packets(socket_.get()));
+  if (lost_packet_count_ > earlier_count) context_.scheduler.record_loss(receiver_id_);
+  send_message({.attempt = *std::exchange(loss_query_, std::nullopt),
+                .checksum = lost_packet_count_,
+                .kind = ChunkKind::kLossReport});
+}
+
+void OutgoingConnection::send_message(const ChunkHeader& header) {
+  writer_.queue_header(header);
   continue_write();
 }
 
 void OutgoingConnection::handle_events(std::uint32_t events) {
   if ((events & ~EPOLLOUT) != 0 && !read_feedback()) return context_.close_connection(receiver_id_);
-  if ((events & EPOLLOUT) != 0 && !is_job_pending_) continue_write();
+  if ((events & EPOLLOUT) != 0 && !is_job_pending_) {
+    continue_write();
+  } else {
+    answer_loss_query();
+  }
 }
 
 // Returns false if the connection must be closed.
@@ -83,6 +115,10 @@ bool OutgoingConnection::read_feedback() {
 }
 
 bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
+  if (feedback.kind == FeedbackKind::kLossQuery) {
+    loss_query_ = feedback.attempt;
+    return true;
+  }
   if (!context_.scheduler.apply_feedback(receiver_id_, feedback, context_.loop.get_time())) {
     ++context_.counters.malformed_input_count;
     return false;
@@ -91,11 +127,17 @@ bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
   return feedback.kind != FeedbackKind::kProbe || !is_in_retransmission_backoff(socket_.get());
 }
 
+bool OutgoingConnection::needs_worker() const {
+  if (!write_ || write_->piece_bytes < kCacheBlockBytes || !context_.workers.is_enabled())
+    return false;
+  return get_write_bytes() >= kCacheBlockBytes || !context_.budget.has_time();
+}
+
 bool OutgoingConnection::continue_write() {
   watch_.set_events(kReadEvents);
-  if (write_ && write_->piece_bytes >= kCacheBlockBytes && context_.workers.is_enabled()) {
+  if (needs_worker()) {
     is_job_pending_ = true;
-    context_.workers.submit_job(*this);
+    context_.workers.queue_job(*this, get_write_bytes());
     return true;
   }
   run_job();
@@ -120,11 +162,13 @@ void OutgoingConnection::finish_job() {
 
 void OutgoingConnection::end_write() {
   if (writer_.is_piece_written()) {
-    ++context_.counters.sent_piece_count;
-    context_.counters.sent_bytes += write_->piece_bytes;
+    context_.counters.sent_piece_count += std::max(write_->packed_count, 1U);
+    context_.counters.sent_bytes += write_->piece_bytes - write_->packed_count * kPackedHeaderBytes;
   }
+  packed_buffer_.reset();
   write_.reset();
   context_.scheduler.end_write(receiver_id_, context_.loop.get_time());
+  answer_loss_query();
 }
 
 }  // namespace tfb

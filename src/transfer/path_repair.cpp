@@ -6,6 +6,7 @@ namespace tfb {
 
 void PathRepair::probe_overdue_senders(SlotAssembly& assembly) {
   const AttemptId attempt = assembly.frame.get_assembly().attempt;
+  if (!context_.grants.is_last_of_group(attempt)) return;
   const TimePoint now = context_.loop.get_time();
   for (const SenderId sender_id : list_overdue_senders(assembly)) {
     if (const auto entry = suspects_.find(sender_id); entry != suspects_.end()) {
@@ -13,9 +14,13 @@ void PathRepair::probe_overdue_senders(SlotAssembly& assembly) {
       if (suspect.attempt < attempt && !is_piece_missing(suspect.attempt, sender_id)) {
         suspect = {attempt, now, suspect.probe_time};
       }
-      // TCP repeats that probe. Meanwhile, the sender may return at another address.
+      // TCP repeats that probe. Meanwhile, the sender may return at another address, or a firewall
+      // may pass only new connections.
       if (has_unacknowledged_probe(sender_id)) {
         connections_.check_address(sender_id);
+        if (is_probe_expired(sender_id,
+                             std::max(get_probe_timeout(assembly.frame), kMaxBackoff / 2)))
+          connections_.dial_replacement(sender_id);
         continue;
       }
       if (now - std::max(suspect.overdue_time, suspect.probe_time) < kMaxBackoff) continue;
@@ -57,9 +62,8 @@ void PathRepair::record_cancellation(SlotAssembly& assembly) {
     } else if (suspect == suspects_.end() ||
                context_.loop.get_time() - suspect->second.probe_time < kOverdueDelay) {
       continue;
-    } else if (connection->has_unacknowledged_feedback()) {
-      if (context_.loop.get_time() - suspect->second.probe_time < probe_timeout) continue;
-      connections_.replace_connection(sender_id);
+    } else if (!connection->has_answered(context_.loop.get_time() - suspect->second.probe_time)) {
+      if (is_probe_expired(sender_id, probe_timeout)) connections_.replace_connection(sender_id);
     } else if (std::ranges::binary_search(overdue_senders, sender_id)) {
       // Its attempts may all be cancelled before kMaxBackoff has passed.
       send_probe(assembly, sender_id);
@@ -73,6 +77,13 @@ Duration PathRepair::get_probe_timeout(const FrameAssembly& frame) const {
   const bool is_shared = 2 * frame.get_missing_count() > frame.get_assembly().senders.size() &&
                          std::ranges::count_if(frame.get_missing_senders(), is_silent) > 1;
   return is_shared ? kMaxBackoff : kOverdueDelay;
+}
+
+// For a suspect that has a connection.
+bool PathRepair::is_probe_expired(SenderId sender_id, Duration timeout) const {
+  const Duration age = context_.loop.get_time() - suspects_.at(sender_id).probe_time;
+  const IncomingConnection& connection = *connections_.find_connection(sender_id);
+  return age >= timeout + connection.get_round_trip() && !connection.has_answered(age);
 }
 
 bool PathRepair::is_piece_missing(AttemptId attempt, SenderId sender_id) const {

@@ -12,7 +12,8 @@ class PathRepair {
   PathRepair(const ReceiverContext& context, SenderConnections& connections)
       : context_(context), connections_(connections) {}
 
-  // Call it every kOverdueDelay while the assembly is open, and after a connection event.
+  // Call it every kOverdueDelay while the assembly is open, and after a connection event. A
+  // group's last frame probes for the others, whose pieces precede its own.
   void probe_overdue_senders(SlotAssembly& assembly);
   void record_connection_event(SenderId sender_id, ConnectionEvent event);
   void record_completion(const SlotAssembly& assembly);
@@ -22,6 +23,7 @@ class PathRepair {
  private:
   std::vector<SenderId> list_overdue_senders(const SlotAssembly& assembly) const;
   Duration get_probe_timeout(const FrameAssembly& frame) const;
+  bool is_probe_expired(SenderId sender_id, Duration timeout) const;
   bool is_piece_missing(AttemptId attempt, SenderId sender_id) const;
   bool has_unacknowledged_probe(SenderId sender_id) const;
   void send_probe(SlotAssembly& assembly, SenderId sender_id);

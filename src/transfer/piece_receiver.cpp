@@ -17,7 +17,13 @@ ReceiverLink describe_link(const PieceReceiverOptions& options) {
 
 // With one sender, the event loop reads as fast as a worker would.
 std::size_t choose_thread_count(const PieceReceiverOptions& options) {
-  return options.senders.size() > 1 ? options.max_thread_count : 0;
+  if (options.senders.size() <= 1) return 0;
+  constexpr double kThreadBytesPerSecond = 100e9 / 8 / kParallelFlowCount;
+  const double link_thread_count =
+      std::min(options.link_bytes_per_s / kThreadBytesPerSecond,
+               static_cast<double>(std::thread::hardware_concurrency()));
+  return options.max_thread_count.value_or(
+      std::max(kParallelFlowCount, static_cast<std::size_t>(link_thread_count)));
 }
 
 }  // namespace
@@ -34,7 +40,8 @@ class PieceReceiver::Implementation {
                  [this](SenderId sender_id) {
                    connections_.schedule_input(sender_id);
                    schedule_round();
-                 }},
+                 },
+                 options_.link_bytes_per_s},
         connections_(context_),
         repair_(context_, connections_),
         tester_(loop, connections_, options_.senders.size(),
@@ -79,6 +86,7 @@ class PieceReceiver::Implementation {
   }
 
   void redial_senders(const std::vector<SenderId>& senders) {
+    if (context_.counters.connected_sender_count == options_.senders.size()) return;
     for (const SenderId sender_id : senders) {
       connections_.request_connection(sender_id);
     }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,8 +30,9 @@ struct PieceReceiverOptions {
   // The ingress link and the switch queue in front of it; 0 if unknown.
   double link_bytes_per_s = 0;
   std::uint64_t link_queue_bytes = 0;
-  // Limit of the threads that receive large pieces. They start with the first large frame.
-  std::size_t max_thread_count = kParallelFlowCount;
+  // Limit of the threads that receive large pieces. They start with the first large frame. The
+  // default is kParallelFlowCount, and as many again for each further 100 Gb/s of the link.
+  std::optional<std::size_t> max_thread_count;
 };
 
 enum class ConnectionEvent : std::uint8_t {

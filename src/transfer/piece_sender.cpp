@@ -1,26 +1,14 @@
 #include "transfer/piece_sender.h"
 
 #include <algorithm>
-#include <memory_resource>
-#include <unordered_map>
 
 #include "base/codec.h"
 #include "net/listener.h"
 #include "transfer/data_socket.h"
 #include "transfer/outgoing_connection.h"
+#include "transfer/outgoing_pieces.h"
 
 namespace tfb {
-
-namespace {
-
-// A transfer between start_transfer and its end.
-struct OutgoingPiece {
-  ReceiverId receiver_id{};
-  PieceSource source;
-  bool was_begun = false;  // On any connection.
-};
-
-}  // namespace
 
 class PieceSender::Implementation {
  public:
@@ -46,19 +34,17 @@ class PieceSender::Implementation {
 
   void start_transfer(const Transfer& transfer, PieceSource source) {
     source.file = buffer_file_;
-    if (!pieces_.try_emplace(transfer.attempt, OutgoingPiece{transfer.receiver_id, source})
-             .second) {
-      return;
-    }
+    if (!pieces_.add_piece(transfer.attempt, {source, transfer.receiver_id})) return;
     std::uint64_t size_bytes = 0;
     for (const ByteView segment : source.segments) size_bytes += segment.size();
     context_.scheduler.add_piece(transfer, size_bytes, context_.loop.get_time());
   }
 
   void end_transfer(AttemptId attempt) {
-    const auto node = pieces_.extract(attempt);
-    if (node.empty()) return;
-    const ReceiverId receiver_id = node.mapped().receiver_id;
+    const OutgoingPiece* const piece = pieces_.find_piece(attempt);
+    if (piece == nullptr) return;
+    const ReceiverId receiver_id = piece->receiver_id;
+    pieces_.remove_piece(attempt);
     // The connection's memory is cold, and most transfers end without it.
     if (context_.scheduler.is_writing(receiver_id)) {
       find_connection(receiver_id)->abandon_piece(attempt);
@@ -67,19 +53,23 @@ class PieceSender::Implementation {
   }
 
   void flush_transfers() {
+    context_.budget.advance_time(context_.loop.get_time(), context_.loop.get_idle_duration());
     // Other events run after each chunk's worth of writes on this thread.
     for (std::uint64_t byte_count = 0; byte_count < kMaxChunkBytes;) {
       const auto write = context_.scheduler.begin_write(context_.loop.get_time());
       if (!write) break;
-      OutgoingPiece& piece = pieces_.at(write->attempt);
-      if (write->offset_bytes == 0 && std::exchange(piece.was_begun, true)) {
-        ++context_.counters.resent_piece_count;
-      }
-      byte_count += find_connection(write->receiver_id)->begin_write(*write, piece.source);
+      OutgoingConnection& connection = *find_connection(write->receiver_id);
+      byte_count += write->packed_count > 0
+                        ? connection.begin_packed_write(*write, pack_pieces(*write))
+                        : connection.begin_write(*write, read_source(write->attempt, *write));
     }
+    context_.workers.start_jobs();
     for (const ReceiverId receiver_id : context_.scheduler.take_probe_targets()) {
       if (auto* connection = find_connection(receiver_id)) connection->send_tail_probe();
     }
+    for (const auto [id, timestamp] :
+         context_.scheduler.take_echo_requests(context_.loop.get_time()))
+      find_connection(id)->send_echo_request(timestamp);
     flush_timer_.set_deadline(context_.scheduler.get_next_deadline());
   }
 
@@ -89,6 +79,10 @@ class PieceSender::Implementation {
     return context_.scheduler.get_backlog(context_.loop.get_time());
   }
 
+  QueueReport create_queue_report() const {
+    return context_.scheduler.create_queue_report(context_.loop.get_time());
+  }
+
   PieceSenderCounters get_counters() const {
     PieceSenderCounters counters = context_.counters;
     counters.queued_piece_count = context_.scheduler.count_queued_pieces();
@@ -96,6 +90,23 @@ class PieceSender::Implementation {
   }
 
  private:
+  const PieceSource& read_source(AttemptId attempt, const PieceWrite& write) {
+    OutgoingPiece& piece = *pieces_.find_piece(attempt);
+    if (write.offset_bytes == 0 && std::exchange(piece.was_begun, true))
+      ++context_.counters.resent_piece_count;
+    return piece.source;
+  }
+
+  UninitializedBytes pack_pieces(const PieceWrite& write) {
+    for (std::uint32_t index = 0; index < write.packed_count; ++index)
+      prefetch_piece(pieces_.find_piece(AttemptId{to_integer(write.attempt) + index})->source);
+    UninitializedBytes payload = allocate_bytes(write.end_bytes);
+    std::span rest(payload.get(), write.end_bytes);
+    for (std::uint32_t index = 0; index < write.packed_count; ++index)
+      rest = pack_piece(read_source(AttemptId{to_integer(write.attempt) + index}, write), rest);
+    return payload;
+  }
+
   OutgoingConnection* find_connection(ReceiverId receiver_id) const {
     const std::size_t index = to_integer(receiver_id);
     return index < connections_.size() ? connections_[index].get() : nullptr;
@@ -116,8 +127,9 @@ class PieceSender::Implementation {
       if (greeting->incarnation < connection->get_incarnation()) return;
       close_connection(greeting->receiver_id);
     }
+    const Duration round_trip = get_min_round_trip(socket.get());
     connection = std::make_unique<OutgoingConnection>(context_, std::move(socket), *greeting);
-    context_.scheduler.connect_receiver(*greeting, context_.loop.get_time());
+    context_.scheduler.connect_receiver(*greeting, context_.loop.get_time(), round_trip);
   }
 
   void close_connection(ReceiverId receiver_id) {
@@ -128,9 +140,7 @@ class PieceSender::Implementation {
 
   SenderContext context_;
   const MappedFile* const buffer_file_;
-  // Keeps the pieces on few pages, which the heap, with its connections in between, would not.
-  std::pmr::unsynchronized_pool_resource piece_memory_;
-  std::pmr::unordered_map<AttemptId, OutgoingPiece> pieces_{&piece_memory_};
+  OutgoingPieces pieces_;
   std::vector<std::unique_ptr<OutgoingConnection>> connections_;  // By ReceiverId.
   Timer flush_timer_;  // Only wakes the loop, whose owner then calls flush_transfers.
   Listener listener_;
@@ -154,6 +164,10 @@ void PieceSender::flush_transfers() { implementation_->flush_transfers(); }
 std::uint16_t PieceSender::get_port() const { return implementation_->get_port(); }
 
 SendBacklog PieceSender::get_backlog() const { return implementation_->get_backlog(); }
+
+QueueReport PieceSender::create_queue_report() const {
+  return implementation_->create_queue_report();
+}
 
 PieceSenderCounters PieceSender::get_counters() const { return implementation_->get_counters(); }
 

@@ -54,6 +54,7 @@ class PieceSender {
 
   std::uint16_t get_port() const;
   SendBacklog get_backlog() const;
+  QueueReport create_queue_report() const;
   PieceSenderCounters get_counters() const;
 
  private:

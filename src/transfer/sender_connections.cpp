@@ -76,6 +76,15 @@ void SenderConnections::request_connection(SenderId sender_id) {
   if (!entry.connection && !entry.is_suspended) entry.dialer->restart_dialing();
 }
 
+// A path that has only become longer must keep its connection, which has pieces in flight.
+void SenderConnections::dial_replacement(SenderId sender_id) {
+  const TimePoint start_time = context_.loop.get_time();
+  entries_[to_integer(sender_id)].dialer->dial_once([this, sender_id, start_time] {
+    const IncomingConnection* const connection = find_connection(sender_id);
+    return connection != nullptr && connection->has_answered(context_.loop.get_time() - start_time);
+  });
+}
+
 void SenderConnections::replace_connection(SenderId sender_id) {
   if (to_integer(sender_id) >= entries_.size()) return;
   if (find_connection(sender_id) != nullptr) close_connection(sender_id);
@@ -159,6 +168,7 @@ void SenderConnections::add_connection(SenderId sender_id, FileDescriptor socket
   resume_dialers(to_integer(sender_id));
   auto& connection = entries_[to_integer(sender_id)].connection;
   if (connection) close_connection(sender_id);
+  context_.grants.record_round_trip(sender_id, get_min_round_trip(socket.get()));
   connection = std::make_unique<IncomingConnection>(context_, sender_id, std::move(socket));
   if (requires_grants_) connection->send_feedback({FeedbackKind::kGrantMode, {}, 1});
   entries_[to_integer(sender_id)].is_unreachable = false;

@@ -24,6 +24,8 @@ class SenderConnections {
   void check_address(SenderId sender_id) {
     entries_[to_integer(sender_id)].dialer->check_address();
   }
+  // Replaces the connection if a new one is established before the sender's host has answered.
+  void dial_replacement(SenderId sender_id);
   // Closes any connection, and dials. The sender is unreachable until that succeeds.
   void replace_connection(SenderId sender_id);
   // Tells the senders of a change.

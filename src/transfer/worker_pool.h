@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/transport_tuning.h"
 #include "net/event_loop.h"
 
 namespace tfb {
@@ -27,25 +28,40 @@ class WorkerPool {
   ~WorkerPool();
 
   bool is_enabled() const { return max_thread_count_ > 0; }
-  void submit_job(Job& job);
+  // Jobs of less than kCacheBlockBytes share a thread, and its wake-up of the event loop.
+  void queue_job(Job& job, std::uint64_t byte_count);
+  // Call it after the last queue_job of a round.
+  void start_jobs();
+  void submit_job(Job& job) {
+    queue_job(job, kCacheBlockBytes);
+    start_jobs();
+  }
   // Waits if the job is running. finish_job is not called.
   void withdraw_job(Job& job);
 
  private:
+  struct QueuedJob {
+    Job* job;
+    std::uint64_t byte_count;
+  };
+
   void run_worker();
+  void run_next_job(std::unique_lock<std::mutex>& lock);
   void finish_jobs();
 
   const std::size_t max_thread_count_;
   FileDescriptor event_;
   Watch watch_;
   std::vector<std::thread> threads_;
+  std::uint64_t unstarted_bytes_ = 0;  // Each job counts for at most kCacheBlockBytes.
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable job_submitted_;
   std::condition_variable job_ended_;
-  std::deque<Job*> queued_jobs_;
+  std::deque<QueuedJob> queued_jobs_;
   std::vector<Job*> running_jobs_;
   std::deque<Job*> ended_jobs_;
+  bool is_loop_signalled_ = false;
   bool is_stopping_ = false;
 };
 

@@ -189,6 +189,13 @@ def damage_quarantined_file(history, _):
     history.quarantined[f"run-1-frame-{POISON_FRAME_ID}.tfb"] = {1}
 
 
+def fail_frame_on_one_receiver(history, _):
+    deliveries = history.frames[1, POISON_FRAME_ID].deliveries
+    for delivery in deliveries:
+        delivery.receiver = deliveries[0].receiver
+    history.faults_by_node[deliveries[0].receiver] = []
+
+
 DEFECTS = {
     "the drop names sender-2": ("P1", blame_sender),
     "without an outcome": ("P1", lambda _, frame: frame.pieces.update(unreported_count=1)),
@@ -197,6 +204,7 @@ DEFECTS = {
         "P7",
         lambda history, _: history.frames[1, POISON_FRAME_ID].deliveries.pop(),
     ),
+    "['failed'], with": ("P7", fail_frame_on_one_receiver),
     "by 107.000 s": ("P2", lambda history, _: add_duplicate_process(history, 108)),
     "the exit status 4": ("P2", lambda history, _: add_duplicate_process(history)),
     "by 111.000 s": ("P2", lambda history, frame: supersede_frame_holder(history, frame, 111.1)),
@@ -241,6 +249,33 @@ DEFECTS = {
     "['failed']": ("P7", lambda history, _: history.quarantined.clear()),
     "ledgers differ": ("P8", lambda history, _: history.ledger_digests.update(other="0")),
 }
+
+
+@pytest.mark.parametrize(
+    ("delivery_counts", "shared_indexes", "is_valid"),
+    [
+        ((3, 3), [], True),
+        ((4, 3), [2], True),
+        ((4, 3), [], False),
+        ((4, 3), [0, 1, 6], False),
+        ((5, 3), [2], False),
+        ((5, 1), [2, 3], False),
+    ],
+)
+def test_each_extra_delivery_of_a_failed_frame_needs_a_shared_loss(
+    recorded_history, delivery_counts, shared_indexes, is_valid
+):
+    history = copy.deepcopy(recorded_history)
+    frame = history.frames[1, POISON_FRAME_ID]
+    receivers = ["receiver-0"] * delivery_counts[0] + ["receiver-1"] * delivery_counts[1]
+    history.faults_by_node.update({receiver: [] for receiver in receivers})
+    frame.returns = []
+    frame.deliveries = [
+        replace(frame.deliveries[0], receiver=receiver, acquire_s=100 + 2 * index)
+        for index, receiver in enumerate(receivers)
+    ]
+    history.frames[KEY].deliveries = [frame.deliveries[index] for index in shared_indexes]
+    assert FrameChecker(history).has_exhausted_deliveries(frame) == is_valid
 
 
 @pytest.mark.parametrize("message", DEFECTS)

@@ -53,6 +53,7 @@ class Acquisition:
     piece_count: int = SENDER_COUNT
     invalid_piece_count: int = 0
     is_possible_redelivery: bool = False
+    extent: tuple[int, int] = (0, 0)  # Offset and size.
 
 
 @dataclass
@@ -97,7 +98,7 @@ class Frame:
         )
         self.add_record(done_s, "frame_released", result="reconstructed", **keys)
 
-    def drop_frame(self, reason, latency_s=1.7, senders=(), revoked_receivers=()):
+    def drop_frame(self, reason, latency_s=1.7, senders=(), revoked_receivers=(), **fields):
         dropped_s = self.due_s + latency_s
         self._reset(reason, latency_s, dropped_s, revoked_receivers)
         self.add_record(
@@ -107,7 +108,7 @@ class Frame:
             last_frame_id=self.frame_id,
             reason=reason.name.lower(),
             senders=list(senders),
-            receiver=None,
+            **{"receiver": None} | fields,
         )
 
     def withhold_piece(self, sender_index, kind):
@@ -178,26 +179,25 @@ class SyntheticRun:
             ([piece.outcome_s for piece in pieces], clock_offset_s),
             ([piece.release_s for piece in pieces], clock_offset_s),
         ]
-        header = (b"TFBRDOUT", 1, index, len(pieces), 1000, 1, self.readout_error_count)
+        header = (b"TFBRDOUT", 2, index, len(pieces), 1000, 1, self.readout_error_count)
         content = struct.pack("<8sIIQQQQ16x", *header)
         for times_s, offset_s in columns:
             ticks = [NEVER if time is None else round((time + offset_s) * 1e6) for time in times_s]
             content += array("I", ticks).tobytes()
-        content += array("I", [1000] * len(pieces)).tobytes()
         content += bytes(piece.kind for piece in pieces)
         return content + bytes(piece.outcome for piece in pieces) + b"\xff" * len(pieces)
 
     def _pack_reconstruction(self, index, clock_offset_s):
-        content = struct.pack("<8sII", b"TFBRECON", 1, index)
+        content = struct.pack("<8sII", b"TFBRECON", 2, index)
         for frame in self.frames:
             for entry in frame.acquisitions:
                 for kind, time_s in ((1, entry.acquire_s), (2, entry.acquire_s), (3, entry.done_s)):
                     if entry.receiver_index == index and time_s is not None:
                         content += struct.pack(
-                            "<qQQQIIIBBxx",
+                            "<qQQQIIIBBxxQQ",
                             *(round((time_s + clock_offset_s) * 1e9), 1, frame.frame_id),
                             *(FRAME_BYTES, entry.piece_count, entry.invalid_piece_count, 1),
-                            *(kind, entry.is_possible_redelivery),
+                            *(kind, entry.is_possible_redelivery, *entry.extent),
                         )
         return content
 

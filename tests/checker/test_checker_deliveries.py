@@ -192,7 +192,7 @@ def test_report_lists_every_violation(run):
 )
 def test_return_needs_an_earlier_fault_of_the_owner(run, target, start_s, expected):
     run.add_fault("pause", [target], start_s, start_s + 1)
-    run.frames[FRAME_ID].add_record(5.1, "frame_returned", receiver="receiver-2")
+    run.frames[FRAME_ID].add_record(5.1, "frame_returned", receiver="receiver-2", cause="queued")
     assert get_failures(run.check_promises()) == expected
 
 

@@ -24,7 +24,7 @@ def test_frame_must_survive_its_receiver(run, action):
     run.frames[FRAME_ID].save_frame(2, latency_s=0.2, revoked_receivers=[1])
     assert get_failures(run.check_promises()) == {}
     run.frames[FRAME_ID].drop_frame(
-        Outcome.TRANSFER_TIMEOUT, senders=["sender-0"], revoked_receivers=[1]
+        Outcome.TRANSFER_TIMEOUT, senders=["sender-0"], receiver="receiver-1", revoked_receivers=[1]
     )
     assert get_failures(run.check_promises()) == {"retention": 1, "avoidable": 1}
 

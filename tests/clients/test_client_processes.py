@@ -12,7 +12,8 @@ import signal
 import subprocess
 import sys
 import time
-from operator import call, methodcaller
+from functools import partial
+from operator import methodcaller
 from pathlib import Path
 
 import pytest
@@ -259,7 +260,7 @@ def test_native_code_without_a_python_caller_ends_a_block(directory, start_repla
     replay = start_replay("--frame-count", 1)
     frame = tfb.FrameConsumer(directory).acquire_frame(TIMEOUT_S)
     calls = [methodcaller("__enter__"), methodcaller("__exit__", None, None, None)]
-    _thread.start_new_thread(list, (map(call, calls, [frame, frame]),))
+    _thread.start_new_thread(list, (map(partial.__call__, map(partial, calls), [frame, frame]),))
     assert finish_command(replay)[0] == 0
 
 

@@ -3,7 +3,7 @@ from functools import partial
 
 import pytest
 
-pytest.register_assert_rewrite("cluster_harness", "operator_cluster")
+pytest.register_assert_rewrite("cluster_harness", "job_cluster", "operator_cluster")
 
 
 @pytest.fixture
@@ -20,6 +20,20 @@ def operator_cluster(tmp_path):
     from operator_cluster import OperatorCluster
 
     cluster = OperatorCluster(tmp_path)
+    try:
+        cluster.start_cluster()
+        yield cluster
+    finally:
+        cluster.stop_cluster()
+
+
+@pytest.fixture
+def job_cluster(tmp_path, monkeypatch):
+    """Running schedulers and senders, whose receivers are batch jobs."""
+    from job_cluster import JobCluster
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = JobCluster(tmp_path)
     try:
         cluster.start_cluster()
         yield cluster

@@ -85,6 +85,9 @@ class FuzzInput {
       for (auto& element : value) fill_value(element);
     } else {
       boost::pfr::for_each_field(value, fill_part);
+      if constexpr (requires { value.is_well_formed(); }) {
+        if (!value.is_well_formed()) value = {};
+      }
     }
   }
 

@@ -43,7 +43,7 @@ struct CheckedOutput : ReceiverOutput {
   void quarantine_slot(SlotIndex /*slot_index*/) override {}
   void begin_backup(const Assembly& assembly) override { check_senders(assembly); }
   void list_backups(std::uint64_t /*copy_token*/) override {}
-  void find_backup(const AttemptKey& /*backup*/) override {}
+  void find_backup(const StoredBackup& /*backup*/) override {}
   void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 

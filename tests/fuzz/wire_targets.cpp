@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "consensus/messages.h"
 #include "net/handshake.h"
-#include "operator/requests.h"
+#include "operator/client/requests.h"
 #include "scheduler/distribution/leader_link.h"
 #include "scheduler/state/cluster_state.h"
 #include "support/loop_utilities.h"
@@ -87,7 +87,7 @@ void fuzz_piece_stream(FuzzInput& input) {
       if (result != ReadResult::kHeader) continue;
       const ChunkHeader& next = reader.get_header();
       if (!is_valid_header(next) || next.offset_bytes != 0) return;
-      if (next.kind != ChunkKind::kPayload) {
+      if (next.kind != ChunkKind::kPayload && next.kind != ChunkKind::kPackedPieces) {
         reader.drop_header();
         continue;
       }

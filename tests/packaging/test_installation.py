@@ -93,7 +93,9 @@ def check_main_job(directory, prefix, readout, reconstruction, environment=None)
 def package_prefix(tmp_path_factory):
     """The directory /usr of the unpacked Debian package."""
     directory = tmp_path_factory.mktemp("package")
-    run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    run_program(
+        "cpack", "-G", "DEB", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory
+    )
     (package_file,) = directory.glob("tfb_*.deb")
     run_program("dpkg-deb", "--extract", package_file, directory / "root")
     return directory / "root/usr"
@@ -162,6 +164,20 @@ def test_packaged_manual_has_this_release_and_no_broken_link(package_prefix):
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{page.relative_to(manual)}: {path}#{anchor}")
     assert sorted(broken_links) == []
+
+
+def test_api_unit_has_a_valid_command_line(package_prefix):
+    unit = (package_prefix / "lib/systemd/system/tfb-api.service").read_text()
+    variables = dict(re.findall(r'^Environment="?(\w+)=([^"\n]*)', unit, re.MULTILINE))
+    (command,) = re.findall(r"^ExecStart=/usr/(.*)", unit, re.MULTILINE)
+    command = Template(command).substitute(variables).replace("/etc/", f"{package_prefix}/absent/")
+    program, *arguments = command.split()
+    result = subprocess.run(
+        [package_prefix / program, *arguments], stderr=subprocess.PIPE, text=True, check=False
+    )
+    assert "absent/tfb/viewer.token" in result.stderr
+    assert f"RestartPreventExitStatus={result.returncode}\n" in unit
+    assert "/api/v1/run/start" in (package_prefix / "share/tfb/openapi.json").read_text()
 
 
 @pytest.mark.parametrize("role", ["scheduler", "sender", "receiver"])

@@ -1,18 +1,36 @@
 find_package(Threads REQUIRED)
 
 tfb_add_library(simulation tfb_scheduler tfb_sender tfb_receiver tfb_pacing)
+file(GLOB recovery_sources CONFIGURE_DEPENDS recovery/*.cpp)
+target_sources(tfb_simulation PRIVATE ${recovery_sources})
 target_include_directories(tfb_simulation PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_compile_definitions(tfb_simulation PUBLIC FMT_HEADER_ONLY PRIVATE XXH_INLINE_ALL)
+target_compile_definitions(tfb_simulation PRIVATE XXH_INLINE_ALL)
 
 add_executable(tfb-simulate main.cpp)
 target_link_libraries(tfb-simulate PRIVATE tfb_simulation Threads::Threads)
 
 if(TFB_SANITIZERS)
   set(seed_count 50)
+  set(job_seed_count 10)
 else()
   set(seed_count 600)
+  set(job_seed_count 100)
 endif()
 add_test(NAME simulation COMMAND tfb-simulate --seed-count ${seed_count} --jobs 2)
+add_test(NAME simulation_recovery
+         COMMAND tfb-simulate --profile recovery --seed-count ${seed_count} --jobs 2)
+add_test(NAME simulation_jobs
+         COMMAND tfb-simulate --profile jobs --seed-count ${job_seed_count} --jobs 2)
+add_test(NAME simulation_recovery_jobs
+         COMMAND tfb-simulate --profile recovery-jobs --seed-count ${job_seed_count} --jobs 2)
+foreach(profile extents recovery-extents runs recovery-runs)
+  add_test(NAME simulation_${profile} COMMAND tfb-simulate --profile ${profile} --seed-count
+                                              ${job_seed_count} --jobs 2)
+endforeach()
+# A receiver has seen a lost view before its registration; a sender returns to a resolved conflict.
+foreach(seed 105548 213600)
+  add_test(NAME simulation_recovery_${seed} COMMAND tfb-simulate --profile recovery --seed ${seed})
+endforeach()
 # One frame draws two receivers with a slow disk in a row.
 add_test(NAME simulation_slow_disks COMMAND tfb-simulate --profile balance --seed 250)
 if(NOT TFB_SANITIZERS)
@@ -43,12 +61,15 @@ foreach(seed 6003033 5091473)
   add_test(NAME simulation_saved_stray_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
 # Continuations while every frame overflows, and just after a jump of the frame ids.
-foreach(seed 1413 7215 13475 22473 8411015)
+foreach(seed 1413 7215 13475 22473 111194 8411015)
   add_test(NAME simulation_boundary_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 add_test(NAME simulation_status_during_leader_handover COMMAND tfb-simulate --seed 14071899)
 if(NOT TFB_SANITIZERS)
+  add_test(NAME simulation_known_issue_stray_of_the_only_sender
+           COMMAND tfb-simulate --seed 42052734)
+  set_tests_properties(simulation_known_issue_stray_of_the_only_sender PROPERTIES WILL_FAIL TRUE)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8

@@ -19,17 +19,36 @@ constexpr Duration kReactionTime = 200ms;
 // A longer fault of a sender in a scenario without forced drops cuts only some of its paths.
 constexpr Duration kMaxSenderOutage = 500ms;
 
-bool names_bottleneck(const History& history, const Target& nodes, const FramesDropped& drop) {
-  const auto is_in_bottleneck = [&](std::size_t index) {
-    return index >= nodes.first_index && index < nodes.first_index + nodes.count;
-  };
-  if (nodes.role == TargetRole::kReceivers) {
-    if (drop.reason == Outcome::kNoBandwidth && !drop.senders.empty()) return false;
-    return drop.receiver_id && is_in_bottleneck(history.receiver_indexes.at(*drop.receiver_id));
-  }
-  return !drop.senders.empty() && std::ranges::all_of(drop.senders, [&](SenderId sender_id) {
-    return is_in_bottleneck(to_integer(sender_id));
+bool contains_node(const Target& nodes, TargetRole role, std::size_t index) {
+  return nodes.role == role && index >= nodes.first_index &&
+         index < nodes.first_index + nodes.count;
+}
+
+bool has_fault(const Scenario& scenario, TargetRole role, std::size_t index, TimeInterval period) {
+  return std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return contains_node(fault.target, role, index) && fault.start_time <= period.end &&
+           fault.start_time + fault.duration >= period.begin;
   });
+}
+
+// Each named node is in the bottleneck, or has just had a fault, whose backlog makes it a second
+// bottleneck. Of a path, one end must be such a node.
+bool names_no_healthy_node(const History& history, const Scenario& scenario,
+                           const FramesDropped& drop, Duration time) {
+  const Duration load_time = time - history.load_start_time;
+  const auto is_at_fault = [&](TargetRole role, std::size_t index) {
+    return contains_node(get_bottleneck_nodes(scenario), role, index) ||
+           has_fault(scenario, role, index, {load_time - kSettlingTime, load_time});
+  };
+  const bool are_senders_at_fault = std::ranges::all_of(
+      drop.senders, [&](SenderId id) { return is_at_fault(TargetRole::kSenders, to_integer(id)); });
+  const bool is_receiver_at_fault =
+      !drop.receiver_id ||
+      is_at_fault(TargetRole::kReceivers, history.receiver_indexes.at(*drop.receiver_id));
+  const bool is_path =
+      drop.attribution == Attribution::kPath && !drop.senders.empty() && drop.receiver_id;
+  return is_path ? are_senders_at_fault || is_receiver_at_fault
+                 : are_senders_at_fault && is_receiver_at_fault;
 }
 
 std::string format_senders(const FramesDropped& drop) {
@@ -77,6 +96,16 @@ bool had_time_for_transfer(const History& history, const Scenario& scenario,
          frame.publish_time.value_or(time) + kMaxOutcomeAge;
 }
 
+bool is_transfer_drop(const FramesDropped& drop) {
+  return drop.reason == Outcome::kNoBandwidth || drop.reason == Outcome::kTransferTimeout;
+}
+
+bool is_overload_drop(const History& history, const Scenario& scenario, const FramesDropped& drop,
+                      Duration time) {
+  return scenario.links->is_overloaded() && is_transfer_drop(drop) &&
+         time >= get_bottleneck_interval(history, scenario).begin;
+}
+
 }  // namespace
 
 TimeInterval get_bottleneck_interval(const History& history, const Scenario& scenario) {
@@ -85,31 +114,35 @@ TimeInterval get_bottleneck_interval(const History& history, const Scenario& sce
   return {begin, begin + bottleneck.duration};
 }
 
+void count_attribution(History& history, const Scenario& scenario, const FramesDropped& drop,
+                       Duration time) {
+  if (!is_overload_drop(history, scenario, drop, time)) return;
+  std::string verdict = names_no_healthy_node(history, scenario, drop, time) ? "correct" : "wrong";
+  if (drop.attribution == Attribution::kUndetermined) verdict = "undetermined";
+  history.event_counts["drop_attribution." + verdict] += drop.range.last - drop.range.first + 1;
+}
+
 void check_drop_on_links(const History& history, const Scenario& scenario,
                          const FramesDropped& drop, Duration time) {
-  const bool is_transfer_drop =
-      drop.reason == Outcome::kNoBandwidth || drop.reason == Outcome::kTransferTimeout;
-  if (scenario.links->is_overloaded() && is_transfer_drop &&
-      time >= get_bottleneck_interval(history, scenario).begin) {
+  if (is_overload_drop(history, scenario, drop, time)) {
     const FrameKey key{drop.run_id, drop.range.first};
     const Duration delay = time - get_bottleneck_interval(history, scenario).end;
     require_property(delay <= kSettlingTime, "P9: {} is dropped {:.3f} s after the overload's end",
                      key, to_seconds(delay));
-    // The backlog of a sender that has just returned makes it a second bottleneck.
-    require_property(
-        names_bottleneck(history, get_bottleneck_nodes(scenario), drop) ||
-            overlaps_any_interval(history.sender_outages, {time - kSettlingTime, time}),
-        "P9: the drop of {} as {} names the senders [{}], expected only the bottleneck", key,
-        get_name(drop.reason), format_senders(drop));
+    require_property(names_no_healthy_node(history, scenario, drop, time),
+                     "wrong name: the drop of {} as {} names the senders [{}] and receiver_id={}, "
+                     "expected only the bottleneck",
+                     key, get_name(drop.reason), format_senders(drop),
+                     drop.receiver_id ? std::to_string(to_integer(*drop.receiver_id)) : "none");
     return;
   }
   const auto end = history.frames.upper_bound({drop.run_id, drop.range.last});
   for (auto entry = history.frames.lower_bound({drop.run_id, drop.range.first}); entry != end;
        ++entry) {
     const auto& [key, frame] = *entry;
-    if (is_transfer_drop && !had_time_for_transfer(history, scenario, frame, time)) continue;
-    check_drop_is_unavoidable(history, {key.run_id, {key.frame_id, key.frame_id}, drop.reason},
-                              time);
+    if (is_transfer_drop(drop) && !had_time_for_transfer(history, scenario, frame, time)) continue;
+    check_drop_is_unavoidable(history, scenario,
+                              {key.run_id, {key.frame_id, key.frame_id}, drop.reason}, time);
   }
 }
 

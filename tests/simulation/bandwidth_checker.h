@@ -9,8 +9,12 @@ namespace tfb::simulation {
 // Requires a bottleneck.
 TimeInterval get_bottleneck_interval(const History& history, const Scenario& scenario);
 
-// As check_drop_is_unavoidable, but also accepts a drop that names an overloaded bottleneck, and a
-// frame that the faults have left less than its wire time.
+// Counts the frames that an overload drops as correct, undetermined or wrong, by whom they name.
+void count_attribution(History& history, const Scenario& scenario, const FramesDropped& drop,
+                       Duration time);
+
+// As check_drop_is_unavoidable, but also accepts a drop in an overload that names no healthy node,
+// and a frame that the faults have left less than its wire time.
 void check_drop_on_links(const History& history, const Scenario& scenario,
                          const FramesDropped& drop, Duration time);
 

@@ -13,12 +13,13 @@ struct CopyRequest {
   AttemptId attempt{};
   FrameKey key;
   std::uint64_t frame_bytes = 0;
+  FrameDigest frame_digest{};
 };
 
 }  // namespace
 
 CopyTransport::CopyTransport(ClusterContext& context, Process& process,
-                             std::function<void(const Assembly&)> handle_complete)
+                             std::function<void(const Assembly&, FrameDigest)> handle_complete)
     : context_(context), process_(process), handle_complete_(std::move(handle_complete)) {}
 
 void CopyTransport::begin_assembly(const Assembly& assembly) {
@@ -42,9 +43,7 @@ void CopyTransport::cancel_assembly(AttemptId attempt) {
 
 void CopyTransport::serve_connection(const ReceiverHost& host, Socket& socket, ByteView hello) {
   const auto request = decode<CopyRequest>(hello).value();
-  if (!host.has_backup(request.key) && !host.has_sealed_slot(request.key)) {
-    return socket.close_connection();
-  }
+  if (!host.has_copy(request.key, request.frame_digest)) return socket.close_connection();
   socket.send_payload(request.frame_bytes, encode(request.key));
 }
 
@@ -66,10 +65,11 @@ void CopyTransport::dial_source(AttemptId attempt) {
     if (message.empty() || !fetches_.contains(assembly.attempt)) return;
     ++context_.history.event_counts["fetched_from_receiver"];
     cancel_assembly(assembly.attempt);
-    handle_complete_(assembly);
+    handle_complete_(assembly, assembly.frame_digest);
   };
   const Assembly& assembly = entry->second.assembly;
-  socket.send_message(encode(CopyRequest{attempt, assembly.key, assembly.frame_bytes}));
+  socket.send_message(
+      encode(CopyRequest{attempt, assembly.key, assembly.frame_bytes, assembly.frame_digest}));
 }
 
 }  // namespace tfb::simulation

@@ -9,7 +9,7 @@ namespace tfb::simulation {
 class CopyTransport {
  public:
   CopyTransport(ClusterContext& context, Process& process,
-                std::function<void(const Assembly&)> handle_complete);
+                std::function<void(const Assembly&, FrameDigest)> handle_complete);
 
   // As in CopyFetcher.
   void begin_assembly(const Assembly& assembly);
@@ -29,7 +29,7 @@ class CopyTransport {
 
   ClusterContext& context_;
   Process& process_;
-  std::function<void(const Assembly&)> handle_complete_;
+  std::function<void(const Assembly&, FrameDigest)> handle_complete_;
   std::map<AttemptId, Fetch> fetches_;
 };
 

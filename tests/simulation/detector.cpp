@@ -17,15 +17,64 @@ constexpr Duration kStopTimeout = 10s;
 
 }  // namespace
 
+Detector::Detector(ClusterContext& context, std::uint32_t index)
+    : context_(context), index_(index) {
+  const Scenario& scenario = context.scenario;
+  for (std::size_t sender = index; sender < scenario.sender_count;
+       sender += scenario.detector_count)
+    sender_indexes_.push_back(sender);
+}
+
+// Another run may have taken every receiver but the first.
+void Detector::select_nodes(StartRunRequest& request) const {
+  for (const std::size_t index : sender_indexes_)
+    request.senders.name_patterns.push_back(context_.senders[index]->get_name());
+  for (std::size_t index = index_; index < context_.receivers.size();
+       index += context_.scenario.detector_count) {
+    if (index == index_ || next_frame_.run_id == 0) {
+      request.receivers.name_patterns.push_back(make_receiver_name(index));
+    } else {
+      context_.history.receivers[index].may_have_moved = true;
+    }
+  }
+}
+
+void Detector::take_receivers(RunId run_id) {
+  const std::uint32_t detector_count = context_.scenario.detector_count;
+  if (context_.receivers.size() == detector_count) return;
+  context_.environment.schedule_after(
+      context_.get_random().draw_log_duration(100ms, 4s), [=, this] {
+        if (!is_running() || run_id != next_frame_.run_id) return;
+        // The first start of a detector needs all its receivers.
+        for (RunId series_id = 1; series_id <= detector_count; ++series_id) {
+          if (!context_.history.runs.contains(series_id)) return take_receivers(run_id);
+        }
+        Random& random = context_.get_random();
+        const std::size_t index = random.draw_integer(
+            detector_count, static_cast<std::uint32_t>(context_.receivers.size() - 1));
+        context_.history.receivers[index].may_have_moved = true;
+        const AssignRequest request{
+            .run_id = random.draw_bool(0.15) ? 0 : context_.history.runs.at(run_id).info.run_id,
+            .receivers = {{make_receiver_name(index)}},
+            .is_forced = true};
+        execute_command(context_, {"assign", request},
+                        [=, this](const CommandResult&) { take_receivers(run_id); });
+      });
+}
+
 void Detector::start_run() {
   state_ = State::kStarting;
   Random& random = context_.get_random();
-  const RunId run_id = next_frame_.run_id + 1;
+  const bool is_restart = next_frame_.run_id != 0;
+  const bool is_concurrent = context_.scenario.detector_count > 1;
+  const RunId run_id =
+      is_restart ? next_frame_.run_id + context_.scenario.detector_count : index_ + 1;
   StartRunRequest request{.run_id = run_id,
                           .first_frame_id = context_.scenario.first_frame_id,
-                          .allow_unready_receivers = run_id > 1};
-  if (run_id > 1 && context_.senders.size() > 1 && random.draw_bool(0.3)) {
-    request.senders.excluded_name_patterns = {context_.senders.back()->get_name()};
+                          .allow_unready_receivers = is_restart};
+  if (is_concurrent) select_nodes(request);
+  if (is_restart && sender_indexes_.size() > 1 && random.draw_bool(0.3)) {
+    request.senders.excluded_name_patterns = {context_.senders[sender_indexes_.back()]->get_name()};
   }
   if (context_.scenario.has_run_series) {
     request.run_id = get_first_run_id(run_id);
@@ -37,7 +86,9 @@ void Detector::start_run() {
     next_frame_ = {run_id, context_.scenario.first_frame_id};
     last_frame_time_ = Duration::max();
     generate_frame(run_id);
-    if (context_.scenario.has_run_series) change_senders(run_id);
+    if (context_.scenario.detector_count > 1) take_receivers(run_id);
+    if (context_.scenario.has_run_series && !context_.scenario.has_unreliable_sender)
+      change_senders(run_id);
   });
 }
 
@@ -46,11 +97,12 @@ void Detector::change_senders(RunId run_id) {
       context_.get_random().draw_log_duration(20ms, 4s), [this, run_id] {
         if (!is_running() || run_id != next_frame_.run_id) return;
         ContinueRunRequest request{get_first_run_id(run_id)};
-        for (const SenderHost* sender : context_.senders) {
+        request.keeps_run_id = context_.get_random().draw_bool(0.7);
+        for (const std::size_t index : sender_indexes_) {
           // A stray piece must stay in the minority.
           const bool is_excluded = !stray_sender_index_ && context_.get_random().draw_bool(0.25);
           (is_excluded ? request.excluded_patterns : request.included_patterns)
-              .push_back(sender->get_name());
+              .push_back(context_.senders[index]->get_name());
         }
         execute_command(context_, {"change senders", request},
                         [this, run_id](const CommandResult&) { change_senders(run_id); });
@@ -61,6 +113,8 @@ void Detector::stop_run() {
   state_ = State::kStopping;
   Random& random = context_.get_random();
   StopRunRequest request;
+  if (context_.scenario.detector_count > 1)
+    request.run_id = context_.history.runs.at(next_frame_.run_id).info.run_id;
   last_frame_time_ = context_.environment.get_time();
   if (next_frame_.frame_id > context_.scenario.first_frame_id && random.draw_bool(0.5)) {
     request.last_frame_id = next_frame_.frame_id - 1;
@@ -77,7 +131,7 @@ void Detector::stop_run() {
 void Detector::request_stop(const StopRunRequest& request) {
   const bool is_planned = request.last_frame_id && !request.has_readout_ended;
   repeat_until_done(
-      context_, {is_planned ? "plan end" : kFinalStopDescription, request},
+      context_, {is_planned ? "plan end" : describe_final_stop(next_frame_.run_id), request},
       [this, request] { wait_until_stopped(request, context_.environment.get_time()); });
 }
 
@@ -144,9 +198,7 @@ void Detector::generate_frame(RunId run_id) {
   if (run_id != next_frame_.run_id || context_.environment.get_time() > last_frame_time_) return;
   if (silence_count == 0) {
     context_.history.frames[next_frame_].is_generated = true;
-    for (std::size_t index = 0; index < context_.senders.size(); ++index) {
-      publish_piece(index, next_frame_);
-    }
+    for (const std::size_t index : sender_indexes_) publish_piece(index, next_frame_);
     ++next_frame_.frame_id;
   }
   context_.environment.schedule_after(context_.scenario.frame_period / (overload_count > 0 ? 3 : 1),
@@ -177,7 +229,7 @@ void Detector::publish_piece(std::size_t sender_index, FrameKey key) {
   if (fault->kind == FaultKind::kOverflowPieces) publish_after_delay(PieceKind::kOverflow, 0);
   if (fault->kind == FaultKind::kOverflowRange) sender->publish_overflow_range(key);
   if (fault->kind == FaultKind::kOversizePieces) {
-    publish_after_delay(PieceKind::kData, context_.scenario.get_slot_bytes() + 1);
+    publish_after_delay(PieceKind::kData, context_.scenario.get_max_frame_bytes() + 1);
   }
 }
 

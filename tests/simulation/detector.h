@@ -17,7 +17,8 @@ struct ReadoutFault {
 
 class Detector {
  public:
-  explicit Detector(ClusterContext& context) : context_(context) {}
+  // `index` is below Scenario::detector_count.
+  Detector(ClusterContext& context, std::uint32_t index);
 
   // Frames begin once the start is committed.
   void start_run();
@@ -42,12 +43,17 @@ class Detector {
 
   void generate_frame(RunId run_id);
   void change_senders(RunId run_id);
+  void select_nodes(StartRunRequest& request) const;
+  // Takes receivers of other detectors for the run, at random times.
+  void take_receivers(RunId run_id);
   void publish_piece(std::size_t sender_index, FrameKey key);
   std::uint64_t get_piece_bytes(std::size_t sender_index, FrameKey key) const;
   void request_stop(const StopRunRequest& request);
   void wait_until_stopped(StopRunRequest request, Duration request_time);
 
   ClusterContext& context_;
+  std::uint32_t index_;
+  std::vector<std::size_t> sender_indexes_;
   State state_ = State::kStopped;
   FrameKey next_frame_;
   Duration last_frame_time_{};  // No frame is generated after it.

@@ -13,6 +13,8 @@ inline void add_shape_options(CLI::App& command, FarmOptions& farm) {
       ->check(CLI::Range(std::size_t{1}, kMaxSenderCount));
   command.add_option("--receivers", farm.receiver_count)
       ->check(CLI::Range(std::size_t{1}, kMaxReceiverCount));
+  command.add_option("--slots", farm.slot_count, "Of each receiver")
+      ->check(CLI::Range(std::size_t{1}, kMaxSlotCount));
   command.add_option("--rate-hz", farm.rate_hz, "Frames per second")->check(CLI::Range(1.0, 1e5));
   command.add_option("--utilisation", farm.utilisation, "Of reconstruction")
       ->check(CLI::Range(0.01, 2.0));
@@ -76,6 +78,8 @@ inline void add_farm_command(CLI::App& app, std::optional<FarmOptions>& result) 
       ->check(CLI::IsMember(faults));
   command.add_option("--fault-interval-s", arguments->farm.fault_interval_s)
       ->check(CLI::Range(0.0, 3600.0));
+  command.add_option("--sender-outage-s", arguments->farm.sender_outage_s, "Of a pause or restart")
+      ->check(CLI::Range(0.001, 3600.0));
   auto* bottleneck =
       command.add_option("--bottleneck", arguments->bottleneck_name, "Limited for 10 s")
           ->check(CLI::IsMember(bottlenecks))

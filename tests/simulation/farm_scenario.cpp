@@ -11,7 +11,8 @@ constexpr std::uint32_t kMaxSendersPerRack = 20;
 constexpr std::uint32_t kMaxReceiversPerRack = 35;
 constexpr Duration kFirstFaultTime = 6s;
 
-Fault make_fault(FarmFault fault, Duration start_time, const Scenario& scenario) {
+Fault make_fault(FarmFault fault, Duration start_time, Duration sender_outage,
+                 const Scenario& scenario) {
   if (fault == FarmFault::kLeaderKill) {
     return {FaultKind::kKill, start_time, 1s, {TargetRole::kLeader}};
   }
@@ -23,7 +24,7 @@ Fault make_fault(FarmFault fault, Duration start_time, const Scenario& scenario)
     return {FaultKind::kDelay, start_time, 8s, {TargetRole::kSenders}, {}, 200ms};
   }
   const FaultKind kind = fault == FarmFault::kSenderPause ? FaultKind::kPause : FaultKind::kKill;
-  return {kind, start_time, 500ms, {TargetRole::kSenders}};
+  return {kind, start_time, sender_outage, {TargetRole::kSenders}};
 }
 
 // No frame needs longer than on a link of its own at 25 Gb/s.
@@ -100,7 +101,7 @@ Scenario draw_faulty_scenario(Profile profile, FarmOptions options, Random& rand
 }  // namespace
 
 Scenario make_farm_scenario(const FarmOptions& options) {
-  const ReceiverShape receiver{.slot_count = 6,
+  const ReceiverShape receiver{.slot_count = options.slot_count,
                                .processing_time = convert_seconds(
                                    options.utilisation * options.receiver_count / options.rate_hz)};
   LinkPlan links{
@@ -134,7 +135,8 @@ Scenario make_farm_scenario(const FarmOptions& options) {
       .fault_period = convert_seconds(options.duration_s)};
   Duration start_time = kFirstFaultTime;
   for (const FarmFault fault : options.faults) {
-    scenario.faults.push_back(make_fault(fault, start_time, scenario));
+    scenario.faults.push_back(
+        make_fault(fault, start_time, convert_seconds(options.sender_outage_s), scenario));
     start_time += convert_seconds(options.fault_interval_s);
   }
   return scenario;

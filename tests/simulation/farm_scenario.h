@@ -18,6 +18,7 @@ struct FarmOptions {
   std::uint32_t replica_count = 3;
   std::uint32_t sender_count = 240;
   std::uint32_t receiver_count = 1400;
+  std::uint32_t slot_count = 6;
   double rate_hz = 1 / 2.8e-3;
   double utilisation = 0.893;  // Of reconstruction.
   double piece_bytes = 9e6;    // The mean. Sizes are uniform within 20% of it.
@@ -35,6 +36,7 @@ struct FarmOptions {
   double duration_s = 18;
   std::vector<FarmFault> faults;  // The first begins 6 s after the first frame.
   double fault_interval_s = 3;
+  double sender_outage_s = 0.5;  // Of a pause or restart.
 };
 
 Scenario make_farm_scenario(const FarmOptions& options);

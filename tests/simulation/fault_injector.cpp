@@ -28,8 +28,10 @@ void reset_connections(const Host& host, const HostSet& peers) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(ClusterContext& context, Detector& detector)
-    : context_(context), detector_(detector), replica_conditions_(context.scenario.replica_count) {}
+FaultInjector::FaultInjector(ClusterContext& context, std::deque<Detector>& detectors)
+    : context_(context),
+      detectors_(detectors),
+      replica_conditions_(context.scenario.replica_count) {}
 
 void FaultInjector::schedule_faults() {
   for (const Fault& fault : context_.scenario.faults) {
@@ -172,31 +174,33 @@ FaultInjector::Undo FaultInjector::begin_network_fault(const Fault& fault,
 }
 
 FaultInjector::Undo FaultInjector::begin_readout_fault(FaultKind kind, std::size_t sender_index) {
+  Detector& detector = detectors_[sender_index % detectors_.size()];
   if (kind == FaultKind::kStrayPiece) {
-    detector_.publish_stray_piece(sender_index);
+    detector.publish_stray_piece(sender_index);
     return nullptr;
   }
   Random& random = context_.get_random();
   const bool must_arrive = context_.scenario.is_tolerated() && kind == FaultKind::kDelayPieces;
-  const auto fault = detector_.readout_faults.insert(
-      detector_.readout_faults.end(), {kind, sender_index, random.draw_element({0.1, 0.5, 1.0}),
-                                       random.draw_log_duration(5ms, must_arrive ? 400ms : 4s)});
-  return [this, fault] { detector_.readout_faults.erase(fault); };
+  const auto fault = detector.readout_faults.insert(
+      detector.readout_faults.end(), {kind, sender_index, random.draw_element({0.1, 0.5, 1.0}),
+                                      random.draw_log_duration(5ms, must_arrive ? 400ms : 4s)});
+  return [&detector, fault] { detector.readout_faults.erase(fault); };
 }
 
 FaultInjector::Undo FaultInjector::begin_detector_fault(const Fault& fault) {
+  Detector& detector =
+      detectors_[static_cast<std::size_t>(fault.start_time.count()) % detectors_.size()];
   if (fault.kind == FaultKind::kSilence || fault.kind == FaultKind::kOverload) {
     std::uint32_t& count =
-        fault.kind == FaultKind::kSilence ? detector_.silence_count : detector_.overload_count;
+        fault.kind == FaultKind::kSilence ? detector.silence_count : detector.overload_count;
     ++count;
     return [&count] { --count; };
   }
-  if (!detector_.is_running()) return nullptr;
-  if (fault.kind == FaultKind::kPoisonFrame) detector_.poison_next_frame();
-  if (fault.kind == FaultKind::kRestartRun) detector_.restart_run(fault.duration / 4);
+  if (!detector.is_running()) return nullptr;
+  if (fault.kind == FaultKind::kPoisonFrame) detector.poison_next_frame();
+  if (fault.kind == FaultKind::kRestartRun) detector.restart_run(fault.duration / 4);
   if (fault.kind == FaultKind::kFrameIdGap) {
-    detector_.skip_frame_ids(
-        context_.get_random().draw_element<std::uint64_t>({1, 30, 1ULL << 40}));
+    detector.skip_frame_ids(context_.get_random().draw_element<std::uint64_t>({1, 30, 1ULL << 40}));
   }
   return nullptr;
 }

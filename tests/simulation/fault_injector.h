@@ -1,6 +1,8 @@
 // Begins each fault of the scenario at its time, and undoes it after its duration.
 #pragma once
 
+#include <deque>
+
 #include "detector.h"
 #include "receiver_host.h"
 #include "sender_host.h"
@@ -9,7 +11,7 @@ namespace tfb::simulation {
 
 class FaultInjector {
  public:
-  FaultInjector(ClusterContext& context, Detector& detector);
+  FaultInjector(ClusterContext& context, std::deque<Detector>& detectors);
 
   // The faults' start times count from now.
   void schedule_faults();
@@ -54,7 +56,7 @@ class FaultInjector {
   Undo begin_detector_fault(const Fault& fault);
 
   ClusterContext& context_;
-  Detector& detector_;
+  std::deque<Detector>& detectors_;
   std::size_t pending_fault_count_ = 0;  // Including their commands that are still in progress.
   std::vector<ReplicaCondition> replica_conditions_;
   std::vector<std::unique_ptr<Host>> duplicate_hosts_;

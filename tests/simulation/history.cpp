@@ -20,8 +20,16 @@ const RunInfo& History::get_run(FrameKey key) const {
   return part->second;
 }
 
+const std::vector<SenderId>& History::get_senders(FrameKey key) const {
+  const auto frame = frames.find(key);
+  if (frame != frames.end() && !frame->second.saved_senders.empty())
+    return frame->second.saved_senders;
+  const auto& sets = runs.at(key.run_id).sender_sets.at(get_run(key).run_id);
+  return std::prev(sets.upper_bound(key.frame_id))->second;
+}
+
 bool History::is_run_sender(FrameKey key, SenderId sender_id) const {
-  return runs.contains(key.run_id) && std::ranges::binary_search(get_run(key).senders, sender_id);
+  return runs.contains(key.run_id) && std::ranges::binary_search(get_senders(key), sender_id);
 }
 
 bool History::is_in_run(FrameKey key) const {

@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "protocol/ledger_record.h"
+#include "protocol/outcome_ranges.h"
 #include "scenario.h"
 
 namespace tfb::simulation {
@@ -51,9 +52,14 @@ struct FrameHistory {
   AttemptId current_attempt{};             // Assigned, and neither revoked nor saved.
   std::optional<std::size_t> owner_index;  // The receiver that saved the frame.
   Duration save_time{};
-  bool is_owner_retired = false;
-  bool is_moving = false;  // current_attempt fetches it from its owner.
+  std::vector<SenderId> saved_senders;  // Of the attempt that has saved it.
+  bool is_owner_retired = false;        // Or it has given the frame up for lack of a slot.
+  bool is_requeued = false;             // owner_index is then its former owner.
+  bool is_slot_given_up = false;        // From a requeue until the next owner has saved the frame.
+  bool is_moving = false;               // current_attempt fetches it from its owner.
+  bool is_move_of_exhausted_frame = false;
   bool is_released = false;
+  bool is_lost = false;
   bool are_pieces_released = false;
   std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
 
@@ -70,7 +76,8 @@ struct FrameHistory {
   // From reconstruction.
   std::uint32_t delivery_count = 0;
   std::uint32_t holder_count = 0;
-  std::map<std::size_t, DeliveryHistory> deliveries;  // By receiver index.
+  DeliveryHistory counted_deliveries;       // On all receivers, since its last move as exhausted.
+  std::set<std::size_t> exhausted_indexes;  // The receivers that it has left as exhausted.
   bool has_unmarked_delivery = false;
   bool is_reconstructed = false;
   bool is_quarantined = false;
@@ -94,11 +101,15 @@ struct ReceiverHistory {
   std::set<FrameKey> frames;           // Assigned to the receiver, or saved and not released.
   bool is_retired = false;
   bool has_been_retired = false;
+  bool has_left = false;
   bool has_been_drained = false;
+  bool may_have_moved = false;                  // From the runs of its first detector.
+  std::optional<RunId> assigned_series_id;      // By the latest assignment; 0 for none.
   bool has_had_worker_fault = false;            // One that did not hit the whole farm.
   bool has_had_duplicate = false;               // Two machines have run a receiver with this name.
   std::optional<Duration> free_slot_time = 0s;  // Since when a slot has been free.
   std::vector<TimeInterval> fault_intervals;
+  std::vector<TimeInterval> absence_intervals;   // A job has not started, or has been ended.
   std::vector<TimeInterval> takeover_intervals;  // It waits for the name of a killed duplicate.
   std::vector<TimeInterval> full_intervals;
   std::vector<Duration> save_times;
@@ -107,17 +118,24 @@ struct ReceiverHistory {
 struct RunHistory {
   RunInfo info;  // Spans the series.
   std::map<RunId, RunInfo> parts;
-  std::vector<FrameId> saved_stray_ids;          // They are not in the other figures of the saves.
-  std::map<FrameId, FramesDropped> drops;        // By the first frame id.
-  std::map<FrameId, FramesDropped> stray_drops;  // Beyond a boundary, unless they are inherited.
+  // Of each part, by boundary. The checkers do not read RunInfo::sender_sets, but check it.
+  std::map<RunId, std::map<FrameId, std::vector<SenderId>>> sender_sets;
+  std::map<FrameId, FramesDropped> drops;  // By the first frame id.
+  // Under run id 0: the drops that lay beyond a boundary. `drops` has them only once inherited.
+  OutcomeRanges earlier_drops;
+  std::uint64_t unordered_count = 0;  // The frames that a provisional end has added as unknown.
   bool is_end_provisional = false;
-  std::uint64_t saved_count = 0;
-  FrameId saved_end_frame_id = 0;  // One past the highest saved frame id.
+  Duration stop_time = Duration::max();  // When its latest run began to stop.
+  bool is_end_final = false;             // By a logged command.
 };
 
 struct History {
   std::map<FrameKey, FrameHistory, SeriesOrder> frames;
   std::unordered_map<AttemptId, FrameAssigned> attempts;
+  std::unordered_map<AttemptId, std::vector<SenderId>> attempt_senders;
+  // Without Scenario::has_piece_transport: how many senders have started each attempt.
+  std::unordered_map<AttemptId, std::size_t> modelled_transfer_counts;
+  std::set<std::pair<std::size_t, FrameKey>> synced_claims;  // With the receiver's index.
   std::unordered_set<AttemptId> completed_attempts;  // Complete and synced on their receiver.
   std::unordered_set<AttemptId> destroyed_backups;   // By a fault.
   std::unordered_map<Incarnation, std::uint64_t> credit_limits;  // The highest that was sent.
@@ -135,6 +153,8 @@ struct History {
   }
   // The run of the series that has the frame. Requires that the series has started.
   const RunInfo& get_run(FrameKey key) const;
+  // Those of which the frame has a piece, or needs one. It has the same requirement.
+  const std::vector<SenderId>& get_senders(FrameKey key) const;
   bool is_run_sender(FrameKey key, SenderId sender_id) const;
   // False for a frame id before the run's first, or after the last that its stop committed.
   bool is_in_run(FrameKey key) const;

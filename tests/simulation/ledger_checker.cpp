@@ -17,6 +17,19 @@ constexpr std::string_view kReleaseNames[] = {"reconstructed", "failed", "lost"}
 constexpr std::string_view kRunStateNames[] = {"stopped", "running", "stopping"};
 static_assert(std::size(kRevocationNames) == to_integer(RevocationCause::kCount));
 
+// True if an adjacent attempt has the same receiver.
+bool is_in_group(const History& history, AttemptId attempt) {
+  const auto find_receiver = [&](LogPosition position) -> std::optional<ReceiverId> {
+    const auto entry = history.attempts.find(AttemptId{position});
+    return entry == history.attempts.end() ? std::nullopt
+                                           : std::optional(entry->second.receiver_id);
+  };
+  const LogPosition position = to_integer(attempt);
+  const auto receiver_id = find_receiver(position);
+  return receiver_id &&
+         (find_receiver(position - 1) == receiver_id || find_receiver(position + 1) == receiver_id);
+}
+
 }  // namespace
 
 void LedgerChecker::check_records(const Host& replica, std::uint64_t first_record_index,
@@ -62,6 +75,11 @@ void LedgerChecker::check_event(const ReceiverRegistered& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: {} registered as id {}, incarnation {}",
                            name, to_integer(event.receiver_id), to_integer(event.incarnation));
   const std::size_t index = std::stoul(name.substr(name.find('-') + 1));
+  const bool is_reused = vacant_ids_.erase(event.receiver_id) > 0;
+  if (is_reused) {
+    history_.receiver_indexes.erase(event.receiver_id);
+    ++history_.event_counts["job.id_reused"];
+  }
   require_property(
       history_.receiver_indexes.emplace(event.receiver_id, index).first->second == index,
       "ledger: {} has the id of another receiver", name);
@@ -70,7 +88,7 @@ void LedgerChecker::check_event(const ReceiverRegistered& event) {
                    name);
   receiver.incarnation = event.incarnation;
   receiver.assignment_count = 0;
-  receiver.is_retired = false;
+  receiver.is_retired = receiver.has_left = false;
 }
 
 void LedgerChecker::check_event(const RunChanged& event) {
@@ -78,9 +96,13 @@ void LedgerChecker::check_event(const RunChanged& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: run {} is {}, frame ids [{}, {})",
                            info.run_id, kRunStateNames[to_integer(info.state)], info.first_frame_id,
                            info.end_frame_id.value_or(UINT64_MAX));
-  if (info.state == RunState::kRunning) is_end_final_ = false;
   RunHistory& run = history_.runs[info.run_id];
+  if (info.state == RunState::kRunning) run.is_end_final = false;
   run.parts[info.run_id] = info;
+  if (info.state == RunState::kRunning) run.stop_time = Duration::max();
+  if (info.state == RunState::kStopping)
+    run.stop_time = std::min(run.stop_time, environment_.get_time());
+  run.sender_sets[info.run_id].try_emplace(0, info.senders);
   run.info = run.parts.rbegin()->second;
   // A run without frames passes its open start on.
   auto first = run.parts.begin();
@@ -94,6 +116,34 @@ void LedgerChecker::check_event(const RunChanged& event) {
   if (run.info.state == RunState::kStopped) check_stopped_run(run);
 }
 
+// A real frame without a neighbour gives the same messages as a stray id of every readout. It must
+// be delivered, but may lie outside its run. A dropped frame is a neighbour too, unless faults of
+// the readouts or senders may have hidden it from the leader, or its report may have followed the
+// stop.
+bool LedgerChecker::is_isolated_save(FrameKey key) const {
+  const FrameId first = key.frame_id - std::min(key.frame_id, kMaxFrameIdStep);
+  const FrameId last = key.frame_id + std::min(kMaxFrameId - key.frame_id, kMaxFrameIdStep);
+  const auto is_neighbour = [&](const auto& entry) {
+    const FrameHistory& frame = entry.second;
+    return frame.owner_index || !frame.assignments.empty() ||
+           (scenario_.is_tolerated() && frame.is_generated && !frame.is_drop_forced &&
+            frame.publish_time <
+                history_.runs.at(key.run_id).stop_time - Timing{}.get_lag_timeout());
+  };
+  return history_.frames.at(key).owner_index &&
+         std::count_if(history_.frames.lower_bound({key.run_id, first}),
+                       history_.frames.upper_bound({key.run_id, last}), is_neighbour) == 1;
+}
+
+bool LedgerChecker::has_saved_frame_from(FrameKey first) const {
+  return std::any_of(history_.frames.lower_bound(first),
+                     history_.frames.upper_bound({first.run_id, UINT64_MAX}),
+                     [&](const auto& entry) {
+                       return entry.second.is_generated && entry.second.owner_index &&
+                              !is_isolated_save(entry.first);
+                     });
+}
+
 void LedgerChecker::check_stopped_run(const RunHistory& run) const {
   const RunInfo& info = run.info;
   require_property(
@@ -103,21 +153,21 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
        entry != history_.frames.lower_bound({info.run_id, info.first_frame_id}); ++entry) {
     const FrameHistory& frame = entry->second;
     const bool is_healthy = scenario_.is_tolerated() && frame.is_generated && !frame.is_drop_forced;
-    require_property(!frame.owner_index && !is_healthy, "P1: the run starts after {}",
-                     entry->first);
+    require_property((!frame.owner_index && !is_healthy) || is_isolated_save(entry->first),
+                     "P1: the run starts after {}", entry->first);
   }
   // A stray piece may have left a drop outside the run.
   const FrameId end_frame_id = info.end_frame_id.value();
-  // The stray piece of a run's only sender is a whole frame, which must not move the end.
   std::uint64_t outcome_count =
-      run.saved_count + std::ranges::count_if(run.saved_stray_ids, [&](FrameId id) {
-        return info.first_frame_id <= id && id < end_frame_id;
-      });
+      run.unordered_count +
+      std::count_if(history_.frames.lower_bound({info.run_id, info.first_frame_id}),
+                    history_.frames.lower_bound({info.run_id, end_frame_id}),
+                    [](const auto& entry) { return entry.second.owner_index.has_value(); });
   for (const auto& [first, drop] : run.drops) {
     outcome_count += std::clamp(drop.range.last + 1, info.first_frame_id, end_frame_id) -
                      std::clamp(first, info.first_frame_id, end_frame_id);
   }
-  require_property(run.saved_end_frame_id <= end_frame_id,
+  require_property(!has_saved_frame_from({info.run_id, end_frame_id}),
                    "P1: run {} ends at frame id {}, before a saved frame", info.run_id,
                    end_frame_id);
   require_property(outcome_count == end_frame_id - info.first_frame_id,
@@ -128,29 +178,58 @@ void LedgerChecker::check_stopped_run(const RunHistory& run) const {
 void LedgerChecker::check_event(const RunContinued& event) {
   ++history_.event_counts[event.is_automatic ? "run_continued.automatic" : "run_continued.manual"];
   RunHistory& run = history_.runs.at(event.previous_run_id);
-  // A drop far beyond the boundary is outside its run, as after a stop: the leader cannot always
-  // tell a jump of the ids from a stray piece. FrameHistory::dropping_senders still forbids a save.
-  // So is the drop of a nearer id that only a stray piece has had, which must not move the
-  // boundary.
+  // A drop beyond the boundary is outside its run. The next run may build the frame from other
+  // pieces, or inherit the drop, but may not repeat it.
   const FrameId boundary = event.run.first_frame_id;
-  std::erase_if(run.drops, [&](const auto& entry) {
-    const auto [first, last] = entry.second.range;
-    const auto frame = history_.frames.find({event.previous_run_id, first});
-    const bool is_stray = first == last && frame != history_.frames.end() &&
-                          frame->second.has_stray_piece && !frame->second.is_generated;
-    const bool is_outside = first > boundary + 1024 || (first >= boundary && is_stray);
-    if (is_outside) run.stray_drops.insert_or_assign(first, entry.second);
-    return is_outside;
-  });
-  const bool is_before_planned_end =
-      run.info.state == RunState::kStopping && !is_end_final_ && boundary < run.info.end_frame_id;
+  for (auto& [first, drop] : run.drops) {
+    if (drop.range.last < boundary) continue;
+    const FrameRange range{std::max(first, boundary), drop.range.last};
+    run.earlier_drops.fill_range(0, range, drop.reason);
+    drop.range.last = boundary - 1;
+  }
+  run.drops.erase(run.drops.lower_bound(boundary), run.drops.end());
+  const bool is_before_planned_end = run.info.state == RunState::kStopping && !run.is_end_final &&
+                                     boundary < run.info.end_frame_id;
 
   require_property(
       (run.info.state == RunState::kRunning || is_before_planned_end) &&
           run.info.run_id == event.previous_run_id && !run.parts.contains(event.run.run_id) &&
           boundary >= run.parts.at(event.previous_run_id).first_frame_id &&
-          !event.run.senders.empty() && run.saved_end_frame_id <= boundary,
+          !event.run.senders.empty() && !has_saved_frame_from({event.previous_run_id, boundary}),
       "ledger: run {} cannot continue run {}", event.run.run_id, event.previous_run_id);
+}
+
+void LedgerChecker::check_event(const SendersChanged& event) {
+  const RunInfo& info = event.run;
+  const FrameId boundary = event.first_frame_id;
+  environment_.write_trace(TraceLevel::kFaults, "ledger: run {} has {} senders from frame {}",
+                           info.run_id, info.senders.size(), boundary);
+  RunHistory& run = history_.runs.at(info.run_id);
+  auto& sets = run.sender_sets.at(info.run_id);
+  if (boundary > kMaxFrameId) {
+    return require_property(info.senders == sets.rbegin()->second,
+                            "ledger: run {} changes its senders without a boundary", info.run_id);
+  }
+  ++history_.event_counts[!event.is_automatic              ? "senders_changed.manual"
+                          : event.included_senders.empty() ? "senders_changed.auto_excluded"
+                                                           : "senders_changed.auto_included"];
+  const RunInfo& previous = run.parts.at(info.run_id);
+  require_property(run.info.run_id == info.run_id && previous.is_active() && !run.is_end_final &&
+                       boundary >= std::max(previous.first_frame_id, sets.rbegin()->first) &&
+                       boundary < previous.end_frame_id.value_or(UINT64_MAX) &&
+                       !info.senders.empty() && !has_saved_frame_from({info.run_id, boundary}),
+                   "ledger: run {} cannot change its senders at frame id {}", info.run_id,
+                   boundary);
+  sets[boundary] = run.info.senders = run.parts.at(info.run_id).senders = info.senders;
+  for (auto entry = history_.frames.lower_bound({info.run_id, previous.first_frame_id});
+       entry != history_.frames.upper_bound({info.run_id, UINT64_MAX}); ++entry) {
+    const auto& [key, frame] = *entry;
+    require_property(
+        key.frame_id < boundary || frame.owner_index || frame.current_attempt == AttemptId{},
+        "P2: {} keeps an attempt with the previous senders", key);
+    require_property(info.get_senders(key.frame_id) == history_.get_senders(key),
+                     "P2: the run's sets have other senders for {} than its ledger", key);
+  }
 }
 
 void LedgerChecker::check_event(const FramesInherited& event) {
@@ -159,13 +238,18 @@ void LedgerChecker::check_event(const FramesInherited& event) {
                            get_name(event.outcome));
   ++history_.event_counts["inherited"];
   RunHistory& run = history_.runs.at(event.run_id);
+  if (is_drop_reason(event.outcome)) {
+    require_property(run.earlier_drops.find_holes(0, event.range).empty() &&
+                         run.earlier_drops.find_outcome({0, event.range.first}) == event.outcome,
+                     "P1: frames {}..{} inherit a drop that they do not have", event.range.first,
+                     event.range.last);
+    return record_drop({event.run_id, event.range, event.outcome});
+  }
   for (FrameId id = event.range.first; id <= event.range.last; ++id) {
     const FrameKey key{event.run_id, id};
-    if (!history_.is_dropped(key)) run.drops.insert(run.stray_drops.extract(id));
     const auto frame = history_.frames.find(key);
     const bool is_saved = frame != history_.frames.end() && frame->second.owner_index;
-    require_property(is_drop_reason(event.outcome) ? history_.is_dropped(key)
-                                                   : is_saved || event.outcome == Outcome::kUnknown,
+    require_property(is_saved || event.outcome == Outcome::kUnknown,
                      "P1: {} is inherited with an outcome that it does not have", key);
   }
 }
@@ -202,25 +286,50 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
                    "P2: {} is assigned, but belongs to run {}", event.key, run_id);
   require_property(event.incarnation == receiver.incarnation && !receiver.is_retired,
                    "P4: {} is assigned to a superseded incarnation", event.key);
-  if (frame.owner_index != index || frame.is_owner_retired || event.number != 0) {
+  const bool is_ownerless = frame.is_owner_retired || frame.is_requeued;
+  if (frame.owner_index != index || is_ownerless || event.number != 0) {
     ++receiver.assignment_count;
     require_property(event.number == receiver.assignment_count, "P4: {} has number {}, expected {}",
                      event.key, event.number, receiver.assignment_count);
     const std::uint64_t credit_limit = history_.credit_limits[event.incarnation];
-    require_property(event.number <= credit_limit,
+    // A copy that the receiver has claimed is in its slot already.
+    const bool is_claimed = event.is_saved && history_.synced_claims.contains({index, event.key});
+    require_property(event.number <= credit_limit || is_claimed,
                      "P4: {} has number {}, but receiver-{} advertised credit_limit {}", event.key,
                      event.number, index, credit_limit);
   }
   require_property(
-      !frame.owner_index || frame.owner_index == index || frame.is_owner_retired || frame.is_moving,
+      !frame.owner_index || frame.owner_index == index || is_ownerless || frame.is_moving,
       "P2: {} moves from receiver-{}, which was not retired", event.key,
       frame.owner_index.value_or(0));
+  if (!event.is_saved) check_receiver_of_run(index, event.key);
   frame.current_attempt = event.attempt;
   if (event.payload_bytes == kUnknownBytes) ++history_.event_counts["assigned_early"];
-  if (std::exchange(frame.is_owner_retired, false)) frame.owner_index = index;
+  if (is_ownerless) frame.owner_index = index;
+  frame.is_owner_retired = frame.is_requeued = false;
   history_.attempts.emplace(event.attempt, event);
+  if (is_in_group(history_, event.attempt)) ++history_.event_counts["joined_group"];
+  history_.attempt_senders.emplace(event.attempt, history_.get_senders(event.key));
   set_slot_used(index, event.key, true);
   on_assignment(index, event);
+}
+
+// Until a receiver may have moved, it is in the runs of its first detector.
+void LedgerChecker::check_receiver_of_run(std::size_t receiver_index, FrameKey key) const {
+  const ReceiverHistory& receiver = history_.receivers[receiver_index];
+  const RunId series_id = get_series_id(key.run_id);
+  const std::uint32_t detector_index = scenario_.get_detector_index(series_id);
+  const bool is_assigned =
+      receiver.assigned_series_id.value_or(0) != 0 &&
+      scenario_.get_detector_index(*receiver.assigned_series_id) == detector_index;
+  require_property(is_assigned || receiver_index % scenario_.detector_count == detector_index,
+                   "runs: {} is assigned to receiver-{}, which is not in its run", key,
+                   receiver_index);
+  for (const FrameKey other : receiver.frames) {
+    require_property(
+        get_series_id(other.run_id) == series_id || history_.frames.at(other).owner_index,
+        "runs: receiver-{} builds {} and {} at once", receiver_index, key, other);
+  }
 }
 
 void LedgerChecker::check_event(const AttemptRevoked& event) {
@@ -229,6 +338,8 @@ void LedgerChecker::check_event(const AttemptRevoked& event) {
   environment_.write_trace(TraceLevel::kFrames, "ledger: {} revoked from receiver-{}: {}",
                            event.key, index, cause);
   ++history_.event_counts[fmt::format("revoked.{}", cause)];
+  if (is_in_group(history_, event.attempt))
+    ++history_.event_counts[fmt::format("revoked_from_group.{}", cause)];
   FrameHistory& frame = history_.frames[event.key];
   require_property(std::exchange(frame.current_attempt, {}) == event.attempt,
                    "ledger: the revoked attempt of {} is not current", event.key);
@@ -245,29 +356,29 @@ void LedgerChecker::check_event(const FrameSaved& event) {
   require_property(std::exchange(frame.current_attempt, {}) == event.attempt &&
                        history_.attempts.at(event.attempt).receiver_id == event.receiver_id,
                    "P2: {} is saved by an attempt that is not current", event.key);
-  require_property(history_.completed_attempts.contains(event.attempt),
+  require_property(history_.completed_attempts.contains(event.attempt) ||
+                       (event.is_copy && history_.synced_claims.erase({index, event.key}) > 0),
                    "P2: {} is saved, but its receiver has not synced every piece", event.key);
   require_property(event.is_copy == frame.owner_index.has_value(), "P1: {} is saved twice",
                    event.key);
   const RunInfo& frame_run = history_.get_run(event.key);
   require_property(frame_run.run_id == event.key.run_id, "P2: {} is saved, but belongs to run {}",
                    event.key, frame_run.run_id);
-  require_property(std::ranges::none_of(frame.dropping_senders,
-                                        std::bind_front(&RunInfo::contains_sender, &frame_run)),
-                   "P1: {} is saved, but a readout was told otherwise", event.key);
+  const std::vector<SenderId>& senders = history_.attempt_senders.at(event.attempt);
+  require_property(senders == history_.get_senders(event.key),
+                   "P2: {} is saved with other senders than its set", event.key);
+  frame.saved_senders = senders;
+  require_property(
+      std::ranges::find_first_of(frame.dropping_senders, senders) == frame.dropping_senders.end(),
+      "P1: {} is saved, but a readout was told otherwise", event.key);
   if (!event.is_copy) {
     check_first_outcome(event.key.run_id, {event.key.frame_id, event.key.frame_id});
-    RunHistory& run = history_.runs[event.key.run_id];
-    const bool is_stray = !frame.is_generated;
-    if (is_stray) run.saved_stray_ids.push_back(event.key.frame_id);
-    run.saved_count += !is_stray;
     frame.save_time = environment_.get_time();
-    if (!is_stray)
-      run.saved_end_frame_id = std::max(run.saved_end_frame_id, event.key.frame_id + 1);
     history_.receivers[index].save_times.push_back(environment_.get_time());
   }
   check_move_end(event.key, index, /*is_saved=*/true);
   frame.owner_index = index;
+  frame.is_slot_given_up = false;
   frame.is_copy_destroyed |= history_.receivers[index].has_had_duplicate;
 }
 
@@ -280,6 +391,17 @@ void LedgerChecker::check_event(const FramesDropped& event) {
       event.reason == Outcome::kMissingPiece || event.reason == Outcome::kSenderOverflow;
   require_property(is_drop_reason(event.reason) && (!names_senders || !event.senders.empty()),
                    "P1: the drop of frame {} lacks its reason or its senders", event.range.first);
+  const bool needs_attribution =
+      event.reason == Outcome::kNoBandwidth || event.reason == Outcome::kTransferTimeout;
+  const bool names_node = !event.senders.empty() || event.receiver_id;
+  require_property(
+      !needs_attribution || names_node != (event.attribution == Attribution::kUndetermined),
+      "P1: the drop of frame {} must either name a node or be undetermined", event.range.first);
+  record_drop(event);
+  on_drop(event);
+}
+
+void LedgerChecker::record_drop(const FramesDropped& event) {
   check_first_outcome(event.run_id, event.range);
   const auto end = history_.frames.upper_bound({event.run_id, event.range.last});
   for (auto frame = history_.frames.lower_bound({event.run_id, event.range.first}); frame != end;
@@ -288,10 +410,28 @@ void LedgerChecker::check_event(const FramesDropped& event) {
                      "P1: {} is dropped, but it is saved or has an attempt", frame->first);
   }
   history_.runs[event.run_id].drops.emplace(event.range.first, event);
-  on_drop(event);
+}
+
+// Only the frames that raise a provisional end may be unknown.
+void LedgerChecker::check_event(const FrameRecordsLost& event) {
+  RunHistory& run = history_.runs.at(event.run_id);
+  require_property(run.is_end_provisional && event.range.first >= run.info.end_frame_id &&
+                       event.outcome == Outcome::kUnknown,
+                   "the records of frame {} are lost", event.range.first);
+  check_first_outcome(event.run_id, event.range);
+  run.unordered_count += event.range.last - event.range.first + 1;
+}
+
+// Without lost decisions, the log can account for every copy of a saved frame, unless a disk
+// returns with one that the log has given up as lost.
+void LedgerChecker::check_event(const CopyQuarantined& event) {
+  const FrameHistory& frame = history_.frames[event.key];
+  require_property(!frame.owner_index || frame.is_lost,
+                   "P7: a copy of {} is quarantined, although the ledger has its save", event.key);
 }
 
 void LedgerChecker::check_event(const FrameReleased& event) {
+  releases_.push_back(event);
   const std::string_view result = kReleaseNames[to_integer(event.result)];
   environment_.write_trace(TraceLevel::kFrames, "ledger: {} released: {}", event.key, result);
   ++history_.event_counts[fmt::format("released.{}", result)];
@@ -301,9 +441,10 @@ void LedgerChecker::check_event(const FrameReleased& event) {
   const bool is_sender_copy_gone =
       frame.is_piece_destroyed || frame.are_pieces_released || scenario_.release_on_saved;
   if (event.result == ReleaseResult::kFailed) check_failure(event.key);
-  const bool is_justified[] = {
-      frame.is_reconstructed, frame.is_quarantined,
-      frame.is_copy_destroyed && is_sender_copy_gone && frame.backups.empty()};
+  frame.is_lost = event.result == ReleaseResult::kLost;
+  const bool is_justified[] = {frame.is_reconstructed, frame.is_quarantined,
+                               (frame.is_copy_destroyed || frame.is_slot_given_up) &&
+                                   is_sender_copy_gone && frame.backups.empty()};
   require_property(is_justified[to_integer(event.result)],
                    "P7: {} is released as {}, against the evidence", event.key, result);
   frame.current_attempt = {};
@@ -316,6 +457,19 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
                            "ledger: receiver-{} is_draining={} is_retired={} capacity_hz={:.2f}",
                            index, event.is_draining, event.is_retired, event.capacity_hz);
   ReceiverHistory& receiver = history_.receivers[index];
+  if (event.assigned_run_id) {
+    ++history_
+          .event_counts[*event.assigned_run_id != 0 ? "receiver.assigned" : "receiver.unassigned"];
+    receiver.assigned_series_id = get_series_id(*event.assigned_run_id);
+    return;
+  }
+  if (event.has_left) {
+    require_property(receiver.frames.empty(), "P7: receiver-{} has left with a frame", index);
+    ++history_.event_counts[receiver.is_retired ? "job.left_after_retirement" : "job.left"];
+    vacant_ids_.insert(event.receiver_id);
+    receiver.has_left = receiver.is_retired = true;
+    return;
+  }
   receiver.is_retired = event.is_retired;
   receiver.has_been_drained |= event.is_draining;
   if (event.is_draining) ++history_.event_counts["drained"];
@@ -330,7 +484,8 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
 
 void LedgerChecker::check_event(const OperatorCommandLogged& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: command {}", event.description);
-  is_end_final_ |= event.description == kFinalStopDescription;
+  for (auto& [run_id, run] : history_.runs)
+    run.is_end_final |= event.description == describe_final_stop(get_series_id(run_id));
 }
 
 void LedgerChecker::check_event(const ConditionObserved& event) {
@@ -363,7 +518,9 @@ void LedgerChecker::set_slot_used(std::size_t receiver_index, FrameKey key, bool
     receiver.frames.erase(key);
   }
   const Duration time = environment_.get_time();
-  const bool is_full = receiver.frames.size() >= scenario_.receivers[receiver_index].slot_count;
+  // The ledger has no extents, so only an empty buffer is known to have space for any frame.
+  const ReceiverShape& shape = scenario_.receivers[receiver_index];
+  const bool is_full = receiver.frames.size() >= (shape.buffer_bytes == 0 ? shape.slot_count : 1);
   if (is_full && receiver.free_slot_time) {
     receiver.free_slot_time.reset();
     receiver.full_intervals.push_back({time, Duration::max()});

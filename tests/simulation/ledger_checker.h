@@ -8,7 +8,9 @@
 namespace tfb::simulation {
 
 // Of a stop command after which the end is not merely planned.
-inline constexpr const char* kFinalStopDescription = "stop run";
+inline std::string describe_final_stop(RunId series_id) {
+  return "stop run " + std::to_string(series_id);
+}
 
 class LedgerChecker {
  public:
@@ -18,6 +20,7 @@ class LedgerChecker {
   void check_records(const Host& replica, std::uint64_t first_record_index,
                      std::span<const LedgerRecord> records);
   std::uint64_t get_record_count() const { return record_hashes_.size(); }
+  const std::vector<FrameReleased>& get_releases() const { return releases_; }
   // Identifies the whole ledger.
   std::uint64_t get_digest() const;
 
@@ -31,6 +34,7 @@ class LedgerChecker {
   void check_event(const ReceiverRegistered& event);
   void check_event(const RunChanged& event);
   void check_event(const RunContinued& event);
+  void check_event(const SendersChanged& event);
   void check_event(const FramesInherited& event);
   void check_event(const RunEndChanged& event);
   void check_event(const SendersListed& event);
@@ -45,16 +49,22 @@ class LedgerChecker {
   void check_event(const BackupAssigned& event);
   void check_event(const BackupSaved& event);
   void check_event(const BackupDiscarded& event);
-  static void check_event(const FrameRecordsLost& event) {
-    require_property(false, "the records of frame {} are lost", event.range.first);
-  }
+  static void check_event(const OutageObserved& /*event*/) {}
+  void check_event(const FrameRecordsLost& event);
   static void check_event(const PiecesDiscarded& /*event*/) {}
   void check_event(const PiecesReleased& event);
   void check_event(const FrameReturned& event);
+  void check_event(const CopyQuarantined& event);
 
+  void check_requeue(FrameKey key, std::size_t owner_index);
   void check_move_end(FrameKey key, std::size_t target_index, bool is_saved);
   void check_failure(FrameKey key);
+  void check_receiver_of_run(std::size_t receiver_index, FrameKey key) const;
   void check_stopped_run(const RunHistory& run) const;
+  bool is_isolated_save(FrameKey key) const;
+  // Stray ids and isolated saves do not count.
+  bool has_saved_frame_from(FrameKey first) const;
+  void record_drop(const FramesDropped& event);
   void check_first_outcome(RunId run_id, FrameRange range) const;
   void set_slot_used(std::size_t receiver_index, FrameKey key, bool is_used);
   std::size_t get_receiver_index(ReceiverId receiver_id) const;
@@ -63,7 +73,8 @@ class LedgerChecker {
   const Scenario& scenario_;
   History& history_;
   std::vector<std::uint64_t> record_hashes_;
-  bool is_end_final_ = false;  // Of the latest run, by a logged command.
+  std::vector<FrameReleased> releases_;
+  std::set<ReceiverId> vacant_ids_;  // Of the jobs that have left.
   std::uint64_t term_ = 0;
   AttemptId last_attempt_{};
 };

@@ -37,6 +37,7 @@ void LedgerChecker::check_event(const BackupAssigned& event) {
   require_property(event.incarnation == holder.incarnation && !holder.is_retired,
                    "P7: the backup of {} is assigned to a superseded incarnation", event.key);
   frame.backups[event.attempt] = {index, event.incarnation};
+  history_.attempt_senders[event.attempt] = history_.get_senders(event.key);
   history_.attempts[event.attempt] = {event.key, event.attempt, event.receiver_id,
                                       event.incarnation};
 }

@@ -8,6 +8,10 @@ namespace tfb::simulation {
 
 namespace {
 
+constexpr std::string_view kReturnNames[] = {"queued", "exhausted", "records_lost", "fetch_stalled",
+                                             "requeued"};
+static_assert(std::size(kReturnNames) == to_integer(ReturnCause::kCount));
+
 // The documented time for which a frame waits for a second receiver.
 constexpr Duration kSecondReceiverWait = 30s;
 
@@ -22,22 +26,46 @@ void LedgerChecker::check_event(const FrameReturned& event) {
   const std::size_t index = get_receiver_index(event.receiver_id);
   const bool is_queued = event.cause == ReturnCause::kQueued;
   const bool is_stalled = event.cause == ReturnCause::kFetchStalled;
-  const std::string_view cause = is_queued ? "queued" : is_stalled ? "fetch_stalled" : "exhausted";
+  const std::string_view cause = kReturnNames[to_integer(event.cause)];
   environment_.write_trace(TraceLevel::kFrames, "ledger: {} returned by receiver-{}: {}", event.key,
                            index, cause);
   ++history_.event_counts[fmt::format("returned.{}", cause)];
   FrameHistory& frame = history_.frames[event.key];
-  require_property(frame.owner_index == index && !std::exchange(frame.is_moving, true),
+  require_property(frame.owner_index == index && !frame.is_moving && !frame.is_requeued,
                    "P2: {} is returned twice, or not by its owner", event.key);
+  if (event.cause == ReturnCause::kRequeued) return check_requeue(event.key, index);
+  if (event.cause == ReturnCause::kRecordsLost) {
+    require_property(frame.is_copy_destroyed, "P2: receiver-{} gives up {}, but has its copy",
+                     index, event.key);
+    frame.is_owner_retired = true;
+    return set_slot_used(index, event.key, false);
+  }
+  frame.is_moving = true;
+  frame.is_move_of_exhausted_frame = event.cause == ReturnCause::kExhausted;
   if (is_stalled) {
     return require_property(frame.is_copy_destroyed,
                             "P2: receiver-{} returns {} as missing, but has its copy", index,
                             event.key);
   }
   require_property(is_queued ? history_.receivers[index].has_had_worker_fault
-                             : is_exhausted(frame.deliveries[index]),
+                             : is_exhausted(frame.counted_deliveries),
                    "P2: receiver-{} returns {} as {}, against the evidence", index, event.key,
                    cause);
+}
+
+void LedgerChecker::check_requeue(FrameKey key, std::size_t owner_index) {
+  FrameHistory& frame = history_.frames[key];
+  const auto is_own_backup = [&](const auto& entry) {
+    return entry.second.holder_index == owner_index && entry.second.is_saved;
+  };
+  require_property(std::ranges::any_of(frame.backups, is_own_backup),
+                   "P7: receiver-{} requeues {} without a saved backup", owner_index, key);
+  require_property(
+      frame.counted_deliveries.delivery_count > 0 &&
+          (frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed)),
+      "P2: {} is requeued, but its last delivery is not lost", key);
+  frame.is_requeued = frame.is_slot_given_up = true;
+  set_slot_used(owner_index, key, false);
 }
 
 void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool is_saved) {
@@ -46,26 +74,35 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
   set_slot_used(is_saved ? *frame.owner_index : target_index, key, false);
   if (!is_saved) return;
   ++history_.event_counts["moved"];
+  if (frame.is_move_of_exhausted_frame) {
+    frame.exhausted_indexes.insert(*frame.owner_index);
+    frame.counted_deliveries = {};
+  }
   require_property(frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed),
                    "P2: {} moves, but a worker holds it or has released it", key);
 }
 
 void LedgerChecker::check_failure(FrameKey key) {
   const FrameHistory& frame = history_.frames[key];
-  std::size_t exhausted_count = 0;
-  TimeInterval wait{environment_.get_time(), environment_.get_time()};
-  for (const auto& [index, deliveries] : frame.deliveries) {
-    if (!is_exhausted(deliveries)) continue;
-    ++exhausted_count;
-    wait.begin = deliveries.first_time;
-    // A superseded process has no scheduler that could move its last copy.
-    if (history_.receivers[index].has_had_duplicate) return;
+  const TimeInterval wait{frame.counted_deliveries.first_time, environment_.get_time()};
+  require_property(is_exhausted(frame.counted_deliveries), "P7: {} fails, but is not exhausted",
+                   key);
+  // A superseded process has no scheduler that could move its last copy.
+  if (history_.receivers[*frame.owner_index].has_had_duplicate ||
+      frame.exhausted_indexes.size() > frame.exhausted_indexes.count(*frame.owner_index) ||
+      wait.end - wait.begin >= kSecondReceiverWait) {
+    return;
   }
-  require_property(exhausted_count > 0, "P7: {} fails, but has exhausted no receiver", key);
-  if (exhausted_count > 1 || wait.end - wait.begin >= kSecondReceiverWait) return;
   for (std::size_t index = 0; index < history_.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history_.receivers[index];
-    require_property(index == frame.owner_index || receiver.has_been_retired ||
+    const bool is_absent_job =
+        scenario_.receivers[index].job && (receiver.incarnation == Incarnation{} ||
+                                           overlaps_any_interval(receiver.absence_intervals, wait));
+    const bool is_of_other_run =
+        receiver.may_have_moved ||
+        index % scenario_.detector_count != scenario_.get_detector_index(get_series_id(key.run_id));
+    require_property(index == frame.owner_index || is_of_other_run || receiver.has_been_retired ||
+                         is_absent_job ||
                          (receiver.has_been_drained && receiver.has_had_worker_fault) ||
                          overlaps_any_interval(receiver.full_intervals, wait),
                      "P7: {} fails on one receiver, although receiver-{} could try it", key, index);

@@ -151,6 +151,10 @@ std::optional<Duration> Flow::find_remote_queue_delay() const {
   return delay;
 }
 
+bool Flow::is_in_host_queue() const {
+  return !hops_.empty() && hops_.front().entry && hops_.front().link->shape_.has_back_pressure;
+}
+
 double Flow::get_remaining_fraction(const Hop& hop) const {
   return hop.get_remaining_bytes() / hop.link->get_cost_bytes(size_bytes_);
 }

@@ -87,6 +87,8 @@ class Flow {
   double get_transferred_fraction() const;
   // The time in the queues of its path, if a link that does not block its writers is the slowest.
   std::optional<Duration> find_remote_queue_delay() const;
+  // True while the source's own link serves it.
+  bool is_in_host_queue() const;
   // The highest overflow fraction that the flow met when it entered a link.
   double get_loss_probability() const { return loss_probability_; }
 

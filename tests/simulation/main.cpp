@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "farm_command.h"
+#include "recovery/recovery_simulation.h"
 #include "simulation.h"
 
 namespace tfb::simulation {
@@ -60,6 +61,11 @@ class SeedRunner {
       if (index >= options_.seed_count) return;
       const std::uint64_t seed = options_.first_seed + index;
       *fmt::format_to(abort_message.data(), "seed {} failed: fatal signal\n", seed) = '\0';
+      const Profile profile = options_.profile.value_or(Profile::kCustom);
+      if (profile >= Profile::kRecovery && profile <= Profile::kRecoveryExtents) {
+        add_result(seed, run_recovery_simulation(seed, options_.trace_level, profile));
+        continue;
+      }
       const Scenario scenario = options_.farm
                                     ? make_farm_scenario(*options_.farm)
                                     : draw_scenario(seed, options_.profile, options_.is_high_rate);

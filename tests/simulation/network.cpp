@@ -45,8 +45,11 @@ SocketBacklog Socket::read_backlog() const {
   for (const Payload& payload : payloads_) {
     byte_count += payload.message.size() + payload.get_remaining_bytes();
   }
-  if (payloads_.empty() || byte_count <= kInitialWindowBytes) return {byte_count};
-  return {byte_count, payloads_.front().flow->find_remote_queue_delay()};
+  if (payloads_.empty()) return {byte_count};
+  const Flow& flow = *payloads_.front().flow;
+  return {byte_count,
+          byte_count > kInitialWindowBytes ? flow.find_remote_queue_delay() : std::nullopt,
+          flow.is_in_host_queue()};
 }
 
 const Socket::Payload* Socket::get_incoming_payload() const {

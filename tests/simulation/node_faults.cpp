@@ -1,7 +1,7 @@
 // The faults of FaultInjector that hit one node.
 #include "fault_injector.h"
 #include "operator_client.h"
-#include "scheduler/supervision/takeover_guard.h"
+#include "scheduler/health/takeover_guard.h"
 
 namespace tfb::simulation {
 
@@ -31,6 +31,18 @@ Callback stop_process(Host& host, const std::function<void(Process&)>& stop) {
 }
 
 NodeSelector select_receiver(const ReceiverHost& receiver) { return {{receiver.get_name()}}; }
+
+// The undrain of a retired receiver is refused until its restart, which a destroyed one never has.
+void undrain_receiver(ClusterContext& context, ReceiverHost& receiver, const Callback& on_done) {
+  execute_command(context, {"undrain", DrainRequest{select_receiver(receiver), false}},
+                  [=, &context, &receiver](const CommandResult& result) {
+                    if (result.status == CommandStatus::kDone || receiver.is_destroyed())
+                      return on_done();
+                    context.environment.schedule_after(20ms, [=, &context, &receiver] {
+                      undrain_receiver(context, receiver, on_done);
+                    });
+                  });
+}
 
 }  // namespace
 
@@ -148,14 +160,13 @@ FaultInjector::Undo FaultInjector::begin_receiver_fault(const Fault& fault,
       receiver.record_worker_fault();
       return add_temporarily(receiver.extra_processing_time, fault.duration);
     case FaultKind::kDrain:
-      run_command(
-          {"drain", DrainRequest{select_receiver(receiver), true, true}}, [=, this, &receiver] {
-            ++pending_fault_count_;
-            context_.environment.schedule_after(fault.duration, [=, this, &receiver] {
-              --pending_fault_count_;
-              run_command({"undrain", DrainRequest{select_receiver(receiver), false}}, [] {});
-            });
-          });
+      run_command({"drain", DrainRequest{select_receiver(receiver), true, true}},
+                  [=, this, &receiver] {
+                    ++pending_fault_count_;
+                    context_.environment.schedule_after(fault.duration, [=, this, &receiver] {
+                      undrain_receiver(context_, receiver, [this] { --pending_fault_count_; });
+                    });
+                  });
       return nullptr;
     case FaultKind::kSetCapacity:
       run_command({"set capacity", SetCapacityRequest{select_receiver(receiver),

@@ -49,7 +49,37 @@ bool has_farm_stalled(const History& history, TimeInterval period) {
   return std::ranges::adjacent_find(times, is_stall) != times.end();
 }
 
+void check_first_backups(const ClusterContext& context, Target owners) {
+  for (const auto& [key, frame] : context.history.frames) {
+    if (!frame.owner_index || frame.is_released || *frame.owner_index < owners.first_index ||
+        *frame.owner_index >= owners.first_index + owners.count) {
+      continue;
+    }
+    require_property(
+        std::ranges::any_of(frame.backups, [](const auto& entry) { return entry.second.is_saved; }),
+        "P7: {} has no backup 10 s after the loss of receiver-{}", key, *frame.owner_index);
+    ++context.history.event_counts["backup.first_checked"];
+  }
+}
+
 }  // namespace
+
+void schedule_first_backup_checks(const ClusterContext& context) {
+  constexpr FaultKind kAbsences[] = {FaultKind::kKill,      FaultKind::kPause,
+                                     FaultKind::kPowerLoss, FaultKind::kWipe,
+                                     FaultKind::kIsolate,   FaultKind::kLoseMachine};
+  const Scenario& scenario = context.scenario;
+  if (!scenario.is_tolerated() || scenario.release_on_saved) return;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.target.role != TargetRole::kReceivers || fault.duration <= kBackupDeadline ||
+        std::ranges::count(kAbsences, fault.kind) == 0) {
+      continue;
+    }
+    context.environment.schedule_after(
+        fault.start_time + kBackupDeadline,
+        [&context, owners = fault.target] { check_first_backups(context, owners); });
+  }
+}
 
 // Each phase begins lasting faults, which end with a later phase, and ends with a check.
 void draw_permanent_faults(Scenario& scenario, Random& random) {

@@ -1,7 +1,9 @@
 #include "piece_assembler.h"
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/transport_tuning.h"
+#include "protocol/frame_digest.h"
 #include "sender_host.h"
 
 namespace tfb::simulation {
@@ -49,7 +51,15 @@ void PieceAssembler::connect_to_senders(DataGreeting greeting) {
       set_sender_connected(sender_id, is_connected);
     };
     const auto handle_message = [this, sender_id](ByteView message) {
-      unread_chunks_.emplace_back(sender_id, decode<ChunkMessage>(message).value());
+      const auto chunk = decode<ChunkMessage>(message).value();
+      if (chunk.echo_timestamp)
+        return send_feedback(sender_id, {FeedbackKind::kEcho, {}, *chunk.echo_timestamp});
+      if (chunk.packed_pieces.empty()) unread_chunks_.emplace_back(sender_id, chunk);
+      LogPosition position = to_integer(chunk.attempt);
+      for (const auto& [key, size_bytes] : chunk.packed_pieces) {
+        unread_chunks_.emplace_back(
+            sender_id, ChunkMessage{AttemptId{position++}, key, 0, size_bytes, size_bytes});
+      }
       process_chunks();
     };
     dialers_.emplace_back(context_.network, process_, *context_.senders[index], encode(greeting),
@@ -60,8 +70,8 @@ void PieceAssembler::connect_to_senders(DataGreeting greeting) {
 // The chunks are processed in a later step, because the methods of ReceiverOutput never call back.
 void PieceAssembler::begin_assembly(const Assembly& assembly) {
   if (!context_.scenario.has_piece_transport) {
-    return process_.post_input_after(1ms,
-                                     [this, assembly] { handlers_.handle_complete(assembly); });
+    modelled_attempts_.insert(assembly.attempt);
+    return poll_modelled_assembly(assembly);
   }
   std::erase_if(frames_, [&](const auto& entry) {
     return entry.second.get_assembly().slot_index == assembly.slot_index &&
@@ -86,7 +96,20 @@ AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) {
   return grants_->get_progress(entry->second, process_.get_local_time());
 }
 
+void PieceAssembler::poll_modelled_assembly(const Assembly& assembly) {
+  process_.post_input_after(1ms, [this, assembly] {
+    if (!modelled_attempts_.contains(assembly.attempt)) return;
+    if (context_.history.modelled_transfer_counts[assembly.attempt] < assembly.senders.size()) {
+      return poll_modelled_assembly(assembly);
+    }
+    modelled_attempts_.erase(assembly.attempt);
+    handlers_.handle_complete(assembly,
+                              compute_frame_digest(assembly.key, std::span<const PieceEntry>()));
+  });
+}
+
 void PieceAssembler::cancel_assembly(AttemptId attempt) {
+  modelled_attempts_.erase(attempt);
   const auto entry = frames_.find(attempt);
   if (entry == frames_.end()) return;
   for (const SenderId sender_id : entry->second.get_missing_senders()) {
@@ -125,7 +148,7 @@ bool PieceAssembler::receive_chunk(SenderId sender_id, const ChunkMessage& chunk
   const auto entry = frames_.find(chunk.attempt);
   if (entry == frames_.end()) return to_integer(chunk.attempt) <= log_position_;
   if (record_chunk(entry->second, sender_id, chunk) && chunk.end_bytes == chunk.piece_bytes) {
-    complete_piece(entry->second, sender_id);
+    complete_piece(entry->second, sender_id, compute_checksum(encode(chunk.payload_key)));
   }
   return true;
 }
@@ -161,6 +184,7 @@ void PieceAssembler::poll_partial_chunks(FrameAssembly& frame) {
     const Socket::Payload* payload = socket != nullptr ? socket->get_incoming_payload() : nullptr;
     if (payload == nullptr) continue;
     auto chunk = decode<ChunkMessage>(payload->message).value();
+    if (!chunk.packed_pieces.empty()) continue;
     chunk.end_bytes -= payload->get_remaining_bytes();
     if (chunk.attempt == assembly.attempt && chunk.end_bytes > progress.received_bytes) {
       record_chunk(frame, assembly.senders[index], chunk);
@@ -168,9 +192,10 @@ void PieceAssembler::poll_partial_chunks(FrameAssembly& frame) {
   }
 }
 
-void PieceAssembler::complete_piece(FrameAssembly& frame, SenderId sender_id) {
+void PieceAssembler::complete_piece(FrameAssembly& frame, SenderId sender_id,
+                                    std::uint64_t checksum) {
   const Assembly& assembly = frame.get_assembly();
-  frame.complete_piece(sender_id, 0);
+  frame.complete_piece(sender_id, checksum);
   Socket* socket = get_dialer(sender_id).get_socket();
   if (socket != nullptr && socket->take_loss_flag()) {
     grants_->record_loss(assembly.attempt, process_.get_local_time());
@@ -181,7 +206,7 @@ void PieceAssembler::complete_piece(FrameAssembly& frame, SenderId sender_id) {
                    frame.get_received_bytes(), assembly.frame_bytes);
   if (requires_grants_) ++context_.history.event_counts["built_under_grants"];
   grants_->remove_frame(assembly.attempt, process_.get_local_time());
-  handlers_.handle_complete(assembly);
+  handlers_.handle_complete(assembly, compute_frame_digest(assembly.key, frame.get_locations()));
 }
 
 bool PieceAssembler::has_known_size(const Assembly& assembly) const {

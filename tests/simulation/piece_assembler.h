@@ -12,7 +12,7 @@ class PieceAssembler {
  public:
   struct Handlers {
     std::function<void(SenderId, bool)> set_sender_connected;
-    std::function<void(const Assembly&)> handle_complete;
+    std::function<void(const Assembly&, FrameDigest)> handle_complete;
   };
 
   PieceAssembler(ClusterContext& context, Process& process, Handlers handlers);
@@ -25,6 +25,7 @@ class PieceAssembler {
   void cancel_assembly(AttemptId attempt);
 
  private:
+  void poll_modelled_assembly(const Assembly& assembly);
   Dialer& get_dialer(SenderId sender_id) { return dialers_.at(to_integer(sender_id)); }
   void set_sender_connected(SenderId sender_id, bool is_connected);
   void process_chunks();
@@ -33,13 +34,14 @@ class PieceAssembler {
   // Returns false if the transport discards the chunk.
   bool record_chunk(FrameAssembly& frame, SenderId sender_id, const ChunkMessage& chunk) const;
   void poll_partial_chunks(FrameAssembly& frame);
-  void complete_piece(FrameAssembly& frame, SenderId sender_id);
+  void complete_piece(FrameAssembly& frame, SenderId sender_id, std::uint64_t checksum);
   bool has_known_size(const Assembly& assembly) const;
   void send_grants();
   void send_feedback(SenderId sender_id, const Feedback& feedback);
 
   ClusterContext& context_;
   Process& process_;
+  std::set<AttemptId> modelled_attempts_;  // Open ones, without Scenario::has_piece_transport.
   Handlers handlers_;
   std::deque<Dialer> dialers_;
   std::map<AttemptId, FrameAssembly> frames_;

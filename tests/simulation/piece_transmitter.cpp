@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "base/transport_tuning.h"
-#include "piece_message.h"
 
 namespace tfb::simulation {
 
@@ -49,19 +48,21 @@ void PieceTransmitter::accept_connection(Socket& socket, ByteView hello) {
 
 void PieceTransmitter::start_transfer(const Transfer& transfer, FrameKey payload_key,
                                       std::uint64_t size_bytes) {
-  payload_keys_.emplace(transfer.attempt, payload_key);
+  pieces_.emplace(transfer.attempt, PieceContent{payload_key, size_bytes});
   scheduler_.add_piece(transfer, size_bytes, process_.get_local_time());
 }
 
 // What the socket has taken is still sent.
 void PieceTransmitter::end_transfer(const Transfer& transfer) {
-  payload_keys_.erase(transfer.attempt);
+  pieces_.erase(transfer.attempt);
   scheduler_.remove_piece(transfer.receiver_id, transfer.attempt, process_.get_local_time());
 }
 
 TimePoint PieceTransmitter::flush_transfers() {
   while (const auto write = scheduler_.begin_write(process_.get_local_time())) send_chunk(*write);
   scheduler_.take_probe_targets();  // A simulated loss always costs a retransmission timeout.
+  for (const auto [id, timestamp] : scheduler_.take_echo_requests(process_.get_local_time()))
+    get_socket(id).send_message(encode(ChunkMessage{.echo_timestamp = timestamp}));
   return scheduler_.get_next_deadline();
 }
 
@@ -71,9 +72,11 @@ Socket& PieceTransmitter::get_socket(ReceiverId receiver_id) const {
 
 void PieceTransmitter::send_chunk(const PieceWrite& write) {
   Socket& socket = get_socket(write.receiver_id);
-  socket.send_payload(write.end_bytes - write.offset_bytes,
-                      encode(ChunkMessage{write.attempt, payload_keys_.at(write.attempt),
-                                          write.offset_bytes, write.end_bytes, write.piece_bytes}));
+  ChunkMessage chunk{write.attempt, pieces_.at(write.attempt).payload_key, write.offset_bytes,
+                     write.end_bytes, write.piece_bytes};
+  for (std::uint32_t index = 0; index < write.packed_count; ++index)
+    chunk.packed_pieces.push_back(pieces_.at(AttemptId{to_integer(write.attempt) + index}));
+  socket.send_payload(write.end_bytes - write.offset_bytes, encode(chunk));
   if (socket.is_writable()) {
     scheduler_.end_write(write.receiver_id, process_.get_local_time());
   } else {

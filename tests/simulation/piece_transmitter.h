@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "piece_message.h"
 #include "scenario.h"
 #include "transfer/pacing/send_scheduler.h"
 
@@ -19,6 +20,9 @@ class PieceTransmitter {
   // Call it at the end of every step. Returns the deadline of the next call.
   TimePoint flush_transfers();
   SendBacklog get_backlog() const { return scheduler_.get_backlog(process_.get_local_time()); }
+  QueueReport create_queue_report() const {
+    return scheduler_.create_queue_report(process_.get_local_time());
+  }
 
  private:
   Socket& get_socket(ReceiverId receiver_id) const;
@@ -32,7 +36,7 @@ class PieceTransmitter {
   Process& process_;
   SendScheduler scheduler_;
   std::vector<Connection> connections_;  // Indexed by ReceiverId.
-  std::unordered_map<AttemptId, FrameKey> payload_keys_;
+  std::unordered_map<AttemptId, PieceContent> pieces_;
 };
 
 }  // namespace tfb::simulation

@@ -36,15 +36,17 @@ def build_and_run(program: Path, arguments: list[str], job_count: int) -> str:
 
 
 def find_first_failure(
-    tree: Path, test: str | None, seed_count: int, job_count: int
+    tree: Path, bug: dict[str, str], seed_count: int, job_count: int
 ) -> tuple[int, str] | None:
-    """Returns the lowest failing seed of `test`, or of the random plans, and its violation."""
-    if test:
+    """Returns the lowest failing seed of the bug's `test` or `profile`, and its violation."""
+    if test := bug.get("test"):
         program, arguments = "test-bin/simulator_test", [f"--gtest_filter={test}"]
         pattern = r'Which is: "(?P<violation>.+)"(?s:.*?)^seed=(?P<seed>\d+)'
     else:
         program = "bin/tfb-simulate"
         arguments = [f"--seed-count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+        if "profile" in bug:
+            arguments.append(f"--profile={bug['profile']}")
         pattern = r"^seed (?P<seed>\d+) failed: (?P<violation>.*)$"
     output = build_and_run(tree / "build" / program, arguments, job_count)
     failures = re.finditer(pattern, output, re.MULTILINE)
@@ -76,9 +78,7 @@ def main() -> int:
             path = tree / bugs[name]["file"]
             text = path.read_text()
             path.write_text(replace_code(text, bugs[name]["original"], bugs[name]["replacement"]))
-            failure = find_first_failure(
-                tree, bugs[name].get("test"), options.seed_count, options.jobs
-            )
+            failure = find_first_failure(tree, bugs[name], options.seed_count, options.jobs)
             path.write_text(text)
             missed_count += failure is None
             verdict = f"seed {failure[0]}: {failure[1]}" if failure else "NOT FOUND"

@@ -79,7 +79,7 @@ void Process::handle_timer() {
   if (is_paused()) return;
   step_time_ = std::max(step_time_, busy_until_);
   if (step_time_ <= time) {
-    host_.cpu_seconds ? run_measured_step() : run_step();
+    host_.cpu_factor > 0 ? run_measured_step() : run_step();
   } else if (step_time_ != Duration::max()) {
     request_step(step_time_);
   }
@@ -88,10 +88,11 @@ void Process::handle_timer() {
 void Process::run_measured_step() {
   const Duration start_time = get_thread_cpu_time();
   run_step();
-  const Duration step_time = get_thread_cpu_time() - start_time;
+  const Duration step_time = scale_duration(get_thread_cpu_time() - start_time, host_.cpu_factor);
+  add_busy_time(step_time);
   busy_until_ = get_environment().get_time() + step_time;
-  host_.cpu_seconds->resize(get_environment().get_time() / 1s + 1);
-  CpuUse& use = host_.cpu_seconds->back();
+  host_.cpu_seconds.resize(get_environment().get_time() / 1s + 1);
+  CpuUse& use = host_.cpu_seconds.back();
   use = {use.total_time + step_time, std::max(use.max_step_time, step_time)};
 }
 

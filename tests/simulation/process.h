@@ -54,6 +54,8 @@ class Process {
   // Returns the state machine's next deadline.
   virtual TimePoint advance_state_machine() = 0;
   virtual void handle_exit() {}
+  // After a step whose CPU time has passed as simulated time.
+  virtual void add_busy_time(Duration /*duration*/) {}
 
  private:
   void request_step(Duration time);
@@ -107,8 +109,9 @@ class Host {
   Duration wall_clock_offset{};
   HostLinks links;
   std::uint64_t message_count = 0;  // Sent and received, without payloads.
-  // If present, the real CPU time of each step is added to it, and delays the next step.
-  std::optional<std::vector<CpuUse>> cpu_seconds;
+  // This multiple of each step's real CPU time delays the next step, and is added to cpu_seconds.
+  double cpu_factor = 0;
+  std::vector<CpuUse> cpu_seconds;
 
  protected:
   virtual std::unique_ptr<Process> create_process() = 0;

@@ -1,5 +1,6 @@
 #include "receiver_host.h"
 
+#include "protocol/uplink.h"
 #include "receiver_process.h"
 
 namespace tfb::simulation {
@@ -13,6 +14,7 @@ ReceiverHost::ReceiverHost(ClusterContext& context, std::size_t index, std::stri
       slots_(shape_.slot_count),
       slots_copy_(slots_) {
   context.receivers_by_address[get_address()] = this;
+  if (shape_.job && shape_.job->start_time) destroy_machine();
 }
 
 std::string ReceiverHost::get_address() const {
@@ -22,10 +24,25 @@ std::string ReceiverHost::get_address() const {
 }
 
 ReceiverProfile ReceiverHost::get_profile() const {
+  Labels labels;
+  if (const auto& links = context_.scenario.links; links && !links->has_separate_hosts)
+    labels[kUplinkLabel] = std::to_string(index_ / links->receivers_per_rack);
   return {.name = make_receiver_name(index_),
+          .labels = labels,
           .slot_count = shape_.slot_count,
-          .slot_bytes = context_.scenario.get_slot_bytes(),
-          .capacity_hz = shape_.get_capacity_hz()};
+          .slot_bytes = buffer_bytes_ == 0 ? context_.scenario.get_slot_bytes() : buffer_bytes_,
+          .capacity_hz = shape_.get_capacity_hz(),
+          .worker_count = shape_.worker_count,
+          .is_job = shape_.job.has_value(),
+          .retire_after = shape_.job ? kJobRetirementDelay : 0ms,
+          .buffer_bytes = buffer_bytes_};
+}
+
+// The log may still list frames for this receiver, which then do not all fit.
+void ReceiverHost::resize_buffer() {
+  if (shape_.buffer_bytes == 0) return;
+  buffer_bytes_ = context_.get_random().draw_element<std::uint64_t>(
+      {shape_.buffer_bytes, shape_.buffer_bytes, context_.scenario.get_slot_bytes(), 0});
 }
 
 bool ReceiverHost::is_ready() const {
@@ -51,8 +68,33 @@ void ReceiverHost::destroy_machine() {
   is_destroyed_ = true;
   cut_power();
   wipe_disk();
-  context_.history.receivers[index_].fault_intervals.push_back(
-      {context_.environment.get_time(), Duration::max()});
+  begin_absence();
+}
+
+void ReceiverHost::begin_absence() {
+  ReceiverHistory& history = context_.history.receivers[index_];
+  history.fault_intervals.push_back({context_.environment.get_time(), Duration::max()});
+  if (shape_.job) history.absence_intervals.push_back(history.fault_intervals.back());
+}
+
+void ReceiverHost::start_job() {
+  is_destroyed_ = false;
+  ReceiverHistory& history = context_.history.receivers[index_];
+  history.fault_intervals.front().end = context_.environment.get_time();
+  history.absence_intervals.front().end = context_.environment.get_time();
+  restore_power();
+}
+
+// The job's workers end with it.
+void ReceiverHost::finish_job() {
+  require_property(!run_ends_.has_open_run(), "run end: {} has left with an open run", get_name());
+  run_ends_ = {};
+  if (is_job_ending) context_.environment.schedule_after(0s, [this] { destroy_machine(); });
+}
+
+void ReceiverHost::set_offer_deadline(TimePoint deadline) {
+  if (std::exchange(offer_deadline_, deadline) == deadline) return;
+  context_.environment.schedule_after(draw_wake_latency(), [this] { acquire_offered_slots(); });
 }
 
 void ReceiverHost::stop_workers() {
@@ -85,6 +127,7 @@ void ReceiverHost::arm_fault_point(FaultPoint point, std::function<void(Process&
 
 std::unique_ptr<Process> ReceiverHost::create_process() {
   offered_slots_.clear();
+  offer_deadline_ = kNever;
   std::vector<StoredSlot> stored_slots;
   for (SlotIndex index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
@@ -94,6 +137,9 @@ std::unique_ptr<Process> ReceiverHost::create_process() {
     if (slot.state == SlotState::kEmpty) continue;
     StoredSlot stored{index, slot.key, StoredSlotState::kSealed, slot.delivery_count,
                       slot.lost_worker_count};
+    stored.frame_digest = slot.frame_digest;
+    stored.frame_bytes = slot.frame_bytes;
+    if (slot.state != SlotState::kReleased) stored.extent = slot.extent;
     if (slot.state == SlotState::kHeld) stored.state = StoredSlotState::kHeld;
     if (slot.state == SlotState::kReleased) stored.state = StoredSlotState::kReleased;
     stored_slots.push_back(stored);
@@ -106,8 +152,9 @@ void ReceiverHost::handle_power_loss() {
   std::vector<Slot> slots = slots_;
   const bool is_on_tmpfs = context_.get_random().draw_bool(0.5);
   for (Slot& slot : slots) {
-    if (is_on_tmpfs) slot = {};
-    if (slot.state > SlotState::kSealed) slot = {SlotState::kSealed, slot.key};
+    if (is_on_tmpfs || slot.is_overwritten) slot = {};
+    if (slot.state > SlotState::kSealed)
+      slot = {SlotState::kSealed, slot.key, slot.frame_digest, slot.frame_bytes, slot.extent};
   }
   replace_slots(std::move(slots));
 }
@@ -138,8 +185,13 @@ void ReceiverHost::check_offer(FrameKey key, bool is_possible_redelivery,
                    get_name(), key);
   // A superseded process may act on the last view that it received while it was current.
   if (receiver.has_had_duplicate && incarnation != receiver.incarnation) return;
+  // No worker can acquire this offer, or it is that of a last copy in a handover.
+  if (shape_.job && receiver.has_been_retired && (is_lease_expired() || offer_deadline_ == kNever))
+    return;
   require_property(frame.owner_index == index_, "P2: {} delivers {}, which receiver-{} saved",
                    get_name(), key, *frame.owner_index);
+  require_property(!frame.is_requeued, "P2: {} delivers {}, which it has requeued", get_name(),
+                   key);
   require_property(is_possible_redelivery || frame.delivery_count == 0,
                    "P2: {} delivers {} again without the redelivery mark", get_name(), key);
   require_property(!frame.is_released && (!frame.is_reconstructed || frame.is_copy_destroyed),
@@ -157,19 +209,27 @@ void ReceiverHost::offer_slot(SlotIndex slot_index, bool is_possible_redelivery)
 
 void ReceiverHost::acquire_offered_slots() {
   while (!offered_slots_.empty() && has_idle_worker()) {
+    if (is_lease_expired()) {
+      ++context_.history.event_counts["job.offer_suspended"];
+      return;
+    }
+    require_property(offer_deadline_ == kNever || !context_.history.receivers[index_].is_retired,
+                     "lease: a worker of {} acquires a frame after the retirement", get_name());
     const SlotIndex index = offered_slots_.front();
     offered_slots_.pop_front();
     Slot& slot = slots_[index];
     FrameHistory& frame = context_.history.frames[slot.key];
     context_.environment.write_trace(TraceLevel::kPieces, "{}: a worker acquires {}", get_name(),
                                      slot.key);
+    require_property(run_ends_.record_delivery(*this, slot.key),
+                     "run end: {} delivers {} after the end of its run", get_name(), slot.key);
     if (!slot.is_possible_redelivery) {
       require_property(!std::exchange(frame.has_unmarked_delivery, true),
                        "P2: {} is delivered twice without the redelivery mark", slot.key);
     }
     if (frame.delivery_count++ > 0) ++context_.history.event_counts["redelivery"];
     ++frame.holder_count;
-    DeliveryHistory& deliveries = frame.deliveries[index_];
+    DeliveryHistory& deliveries = frame.counted_deliveries;
     if (deliveries.delivery_count++ == 0) deliveries.first_time = context_.environment.get_time();
     ++slot.delivery_count;
     ++busy_worker_count_;
@@ -210,7 +270,7 @@ void ReceiverHost::finish_reconstruction(SlotIndex slot_index, bool is_worker_lo
                                    is_worker_lost ? "exits holding" : "releases", slot.key);
   --busy_worker_count_;
   --frame.holder_count;
-  frame.deliveries[index_].crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
+  frame.counted_deliveries.crash_count += is_worker_lost && get_process() != nullptr ? 1 : 0;
   frame.is_reconstructed |= !is_worker_lost;
   slot.state = is_worker_lost ? SlotState::kSealed : SlotState::kReleased;
   if (ReceiverProcess* process = get_receiver_process()) {

@@ -4,6 +4,7 @@
 #include "cluster_context.h"
 #include "protocol/node_knowledge.h"
 #include "receiver/receiver.h"
+#include "run_end_checker.h"
 
 namespace tfb::simulation {
 
@@ -12,10 +13,14 @@ enum class SlotState : std::uint8_t { kEmpty, kBuilding, kSealed, kOffered, kHel
 struct Slot {
   SlotState state = SlotState::kEmpty;
   FrameKey key;
+  FrameDigest frame_digest{};  // Once it is sealed, like the next.
+  std::uint64_t frame_bytes = 0;
+  Extent extent;
   std::uint32_t delivery_count = 0;
   std::uint32_t lost_worker_count = 0;
   bool is_possible_redelivery = false;
   bool is_quarantined = false;
+  bool is_overwritten = false;  // After its release.
 };
 
 class ReceiverProcess;
@@ -28,25 +33,35 @@ class ReceiverHost : public Host {
     replace_slots(std::vector<Slot>(slots_.size()));
     replace_backups({});
     std::ranges::fill(journal_, 0);
+    resize_buffer();
   }
   void restore_disk_copy() override {
     replace_slots(slots_copy_);
+    buffer_bytes_ = buffer_bytes_copy_;
     replace_backups(backups_copy_);
   }
   void save_disk_copy() override {
     slots_copy_ = slots_;
+    buffer_bytes_copy_ = buffer_bytes_;
     backups_copy_ = backups_;
   }
 
   // HOST:PORT. Receivers that share a link have one HOST, unless the plan has separate hosts.
   std::string get_address() const;
   void destroy_machine();
+  // Also true for a job that has not started.
   bool is_destroyed() const { return is_destroyed_; }
+  void start_job();
+  void begin_absence();
+  // The machine is destroyed once the job has left.
+  bool is_job_ending = false;
+  bool has_open_run() const { return run_ends_.has_open_run(); }
 
-  using Backups = std::map<AttemptId, FrameKey>;
+  using Backups = std::map<AttemptId, StoredBackup>;
   void replace_backups(Backups backups);
-  std::vector<AttemptKey> list_backups() const;
+  std::vector<StoredBackup> list_backups() const;
   bool has_backup(FrameKey key) const;
+  bool has_copy(FrameKey key, FrameDigest frame_digest) const;
   bool has_sealed_slot(FrameKey key) const;
   // While it is positive, no backup can be written.
   std::uint32_t full_disk_count = 0;
@@ -78,9 +93,13 @@ class ReceiverHost : public Host {
   std::unique_ptr<Process> create_process() override;
   void handle_power_loss() override;
   ReceiverProcess* get_receiver_process() const;
+  void resize_buffer();
   void replace_slots(std::vector<Slot> slots);
   void check_offer(FrameKey key, bool is_possible_redelivery, Incarnation incarnation) const;
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
+  void set_offer_deadline(TimePoint deadline);
+  bool is_lease_expired() const { return get_local_time() >= offer_deadline_; }
+  void finish_job();
   void acquire_offered_slots();
   WorkerStatus get_worker_status() const;
   bool has_idle_worker() const;
@@ -90,13 +109,17 @@ class ReceiverHost : public Host {
   ClusterContext& context_;
   std::size_t index_;
   const ReceiverShape& shape_;
+  std::uint64_t buffer_bytes_ = shape_.buffer_bytes;
+  std::uint64_t buffer_bytes_copy_ = buffer_bytes_;
   std::vector<Slot> slots_;
   std::vector<Slot> slots_copy_;
   Backups backups_;
   Backups backups_copy_;
-  Bytes journal_ = Bytes(kReceiverJournalBytes);
+  Bytes journal_ = Bytes(get_receiver_journal_bytes(shape_.slot_count));
   bool is_destroyed_ = false;
   std::deque<SlotIndex> offered_slots_;
+  TimePoint offer_deadline_ = kNever;
+  RunEndChecker run_ends_;
   std::uint32_t worker_stop_count_ = 0;
   std::uint32_t worker_hang_count_ = 0;
   std::vector<SlotIndex> hung_slots_;

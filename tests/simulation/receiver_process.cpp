@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "protocol/messages.h"
+#include "extent_checker.h"
 #include "sender_host.h"
 
 namespace tfb::simulation {
@@ -44,7 +44,7 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
                     }
                     receiver_.set_sender_reachable(sender_id, is_connected);
                   },
-                  [this](const Assembly& assembly) { complete_transfer(assembly); }}) {
+                  std::bind_front(&ReceiverProcess::complete_transfer, this)}) {
   receiver_.set_copy_address(host.get_address());
   dial_replicas(
       context_, *this, MessageKind::kToReceiver, dialers_,
@@ -52,8 +52,16 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
         receiver_.set_replica_connected(replica, is_connected);
       },
       [this](ReplicaIndex, ByteView message) {
+        if (host_.buffer_bytes_ != 0) check_view(message);
         return receiver_.receive_message(message, get_local_time());
       });
+}
+
+void ReceiverProcess::check_view(ByteView message) const {
+  const ReceiverMessage decoded = decode<ReceiverMessage>(message).value();
+  const auto* view = std::get_if<ReceiverView>(&decoded);
+  if (view == nullptr || view->incarnation != incarnation_) return;
+  check_listed_extents(*view, host_.buffer_bytes_);
 }
 
 bool ReceiverProcess::is_ready() const {
@@ -87,19 +95,25 @@ TimePoint ReceiverProcess::advance_state_machine() {
   } else if (is_alive() && is_shutting_down_ && receiver_.is_drained()) {
     require_property(history.frames.empty() || history.incarnation != incarnation_,
                      "{} is drained, but the ledger has frames on it", host_.get_name());
+    if (host_.shape_.job) host_.finish_job();
     exit_process();
   }
   return receiver_.get_next_deadline();
 }
 
-void ReceiverProcess::complete_transfer(const Assembly& assembly) {
-  if (assembly.slot_index >= kMaxSlotCount) return write_backup({assembly.key, assembly.attempt});
-  post_input_after(context_.draw_sync_time(host_), [this, attempt = assembly.attempt] {
+void ReceiverProcess::complete_transfer(const Assembly& assembly, FrameDigest frame_digest) {
+  if (assembly.slot_index >= kMaxSlotCount) {
+    return write_backup(
+        {assembly.key, assembly.attempt, assembly.run_uid, frame_digest, assembly.frame_bytes});
+  }
+  post_input_after(context_.draw_sync_time(host_), [this, attempt = assembly.attempt, frame_digest,
+                                                    frame_bytes = assembly.frame_bytes] {
     if (const auto building = building_slots_.extract(attempt)) {
-      get_slot(building.mapped(), {SlotState::kBuilding}, "seals").state = SlotState::kSealed;
+      Slot& slot = get_slot(building.mapped(), {SlotState::kBuilding}, "seals");
+      slot = {SlotState::kSealed, slot.key, frame_digest, frame_bytes, slot.extent};
       context_.history.completed_attempts.insert(attempt);
     }
-    receiver_.complete_assembly(attempt);
+    receiver_.complete_assembly(attempt, frame_digest);
   });
 }
 
@@ -124,6 +138,14 @@ void ReceiverProcess::record_report(ByteView message) {
   if (report == nullptr) return;
   std::uint64_t& credit_limit = context_.history.credit_limits[incarnation_];
   credit_limit = std::max(credit_limit, report->credit_limit);
+  if (!report->unlisted_extents.empty()) ++context_.history.event_counts["extent.unlisted"];
+  for (const CopyClaim& claim : report->claims) {
+    const auto is_synced = [&](const Slot& slot) {
+      return slot.key == claim.key && slot.state >= SlotState::kSealed;
+    };
+    if (claim.is_slot() && std::ranges::any_of(host_.get_slots(), is_synced))
+      context_.history.synced_claims.emplace(host_.index_, claim.key);
+  }
   // The fetch of a saved frame needs no transfer if a slot already has that frame synced.
   for (const SlotReport& reported : report->slots) {
     const auto is_synced = [&](const Slot& slot) {
@@ -155,8 +177,18 @@ void ReceiverProcess::connect_to_senders(ReceiverId receiver_id, Incarnation inc
 
 void ReceiverProcess::begin_assembly(const Assembly& assembly) {
   if (!begin_output()) return;
-  get_slot(assembly.slot_index, {SlotState::kEmpty}, "builds in") = {SlotState::kBuilding,
-                                                                     assembly.key};
+  if (host_.buffer_bytes_ != 0) {
+    std::vector<Extent> used_extents;
+    for (Slot& slot : host_.slots_) {
+      if (slot.state != SlotState::kReleased) used_extents.push_back(slot.extent);
+      // A power loss can undo a release, and the restart then finds the checksum wrong.
+      slot.is_overwritten |= slot.extent.overlaps_extent(assembly.extent);
+    }
+    check_built_extent(assembly, used_extents, host_.buffer_bytes_);
+    ++context_.history.event_counts[assembly.is_saved ? "extent.refetched" : "extent.built"];
+  }
+  get_slot(assembly.slot_index, {SlotState::kEmpty}, "builds in") = {
+      .state = SlotState::kBuilding, .key = assembly.key, .extent = assembly.extent};
   building_slots_.emplace(assembly.attempt, assembly.slot_index);
   begin_transfer(assembly);
 }
@@ -168,13 +200,12 @@ void ReceiverProcess::begin_transfer(const Assembly& assembly) {
                        assignment->second.incarnation == incarnation_,
                    "P2: {} builds {} without a committed assignment", host_.get_name(),
                    assembly.key);
-  // A continuation may have revoked the attempt since the receiver's view, and passed the frame id
-  // to the next run. LedgerChecker requires that the run has the id at the assignment and the save.
-  const RunInfo& run = history.runs.at(assembly.key.run_id).parts.at(assembly.key.run_id);
-  require_property(
-      assembly.senders == run.senders && assembly.frame_bytes <= context_.scenario.get_slot_bytes(),
-      "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
-      assembly.key);
+  // A change of the senders may have revoked the attempt since the receiver's view. LedgerChecker
+  // requires that the frame has the attempt's senders at the save.
+  require_property(assembly.senders == history.attempt_senders.at(assembly.attempt) &&
+                       assembly.frame_bytes <= context_.scenario.get_max_frame_bytes(),
+                   "P2: {} builds {} from the wrong senders, or beyond its slot", host_.get_name(),
+                   assembly.key);
   assembly.source ? copies_.begin_assembly(assembly) : assembler_.begin_assembly(assembly);
 }
 
@@ -213,16 +244,26 @@ bool ReceiverProcess::withdraw_slot(SlotIndex slot_index) {
   return true;
 }
 
+// These two do not count for an armed crash, so that a seed crashes at the same output without
+// them.
+void ReceiverProcess::set_offer_deadline(TimePoint deadline) {
+  if (is_alive()) host_.set_offer_deadline(deadline);
+}
+
+void ReceiverProcess::publish_runs(const RunTable& table) {
+  if (is_alive()) host_.run_ends_.record_table(table);
+}
+
 void ReceiverProcess::clear_slot(SlotIndex slot_index) {
   if (!begin_output()) return;
   Slot& slot =
       get_slot(slot_index, {SlotState::kEmpty, SlotState::kSealed, SlotState::kReleased}, "clears");
   if (slot.state != SlotState::kEmpty) {
     const FrameHistory& frame = context_.history.frames[slot.key];
-    require_property(
-        frame.owner_index != host_.index_ || frame.is_released || frame.is_copy_destroyed,
-        "P7: {} discards {}, which it saved, before the release is committed", host_.get_name(),
-        slot.key);
+    require_property(frame.owner_index != host_.index_ || frame.is_released ||
+                         frame.is_copy_destroyed || frame.is_slot_given_up,
+                     "P7: {} discards {}, which it saved, before the release is committed",
+                     host_.get_name(), slot.key);
   }
   slot = {};
 }

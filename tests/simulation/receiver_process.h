@@ -24,8 +24,9 @@ class ReceiverProcess : public Process, private ReceiverOutput {
  private:
   TimePoint advance_state_machine() override;
   void begin_transfer(const Assembly& assembly);
-  void complete_transfer(const Assembly& assembly);
-  void write_backup(const AttemptKey& backup);
+  void complete_transfer(const Assembly& assembly, FrameDigest frame_digest);
+  void write_backup(const StoredBackup& backup);
+  void check_view(ByteView message) const;
   void record_report(ByteView message);
   // Throws unless the slot's state is one of `expected_states`.
   Slot& get_slot(SlotIndex slot_index, std::initializer_list<SlotState> expected_states,
@@ -40,11 +41,13 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   void cancel_assembly(AttemptId attempt) override;
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery) override;
   bool withdraw_slot(SlotIndex slot_index) override;
+  void set_offer_deadline(TimePoint deadline) override;
+  void publish_runs(const RunTable& table) override;
   void clear_slot(SlotIndex slot_index) override;
   void quarantine_slot(SlotIndex slot_index) override;
   void begin_backup(const Assembly& assembly) override;
   void list_backups(std::uint64_t copy_token) override;
-  void find_backup(const AttemptKey& backup) override;
+  void find_backup(const StoredBackup& backup) override;
   void delete_backup(const AttemptKey& backup) override;
   void reach_fault_point(FaultPoint point) override;
 

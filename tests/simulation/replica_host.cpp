@@ -23,10 +23,14 @@ ReplicaOptions make_options(const ClusterContext& context, ReplicaIndex index,
   options.initial_record_count = context.replicas[index]->get_ledger_record_count();
   for (const SenderHost* sender : context.senders) options.senders.push_back(sender->get_profile());
   for (const SenderProfile& sender : options.senders) {
-    if (scenario.has_run_series) options.auto_exclusion_delays[sender.name] = kAutoExclusionDelay;
+    if (!scenario.has_run_series) continue;
+    options.auto_exclusion_delays[sender.name] = kAutoExclusionDelay;
+    options.auto_exclusion_loss_fractions[sender.name] = kAutoExclusionLossFraction;
+    options.auto_inclusion_delays[sender.name] = kAutoExclusionDelay;
   }
   for (const ReceiverHost* receiver : context.receivers) {
-    options.receivers.push_back(receiver->get_profile());
+    const ReceiverProfile profile = receiver->get_profile();
+    if (!profile.is_job) options.receivers.push_back(profile);
   }
   return options;
 }
@@ -102,8 +106,12 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     const Duration unix_time = 500000h + get_environment().get_time() + host_.wall_clock_offset;
     replica_.advance_time(get_local_time(),
                           std::chrono::duration_cast<std::chrono::microseconds>(unix_time));
+    require_property(replica_.get_state_check_counters().mismatch_count == 0,
+                     "the state of {} differs from that of a peer", get_host().get_name());
     return replica_.get_next_deadline();
   }
+
+  void add_busy_time(Duration duration) override { replica_.add_busy_time(duration); }
 
   // A random prefix of the writes that were not synced reaches the disk.
   void handle_exit() override {
@@ -164,6 +172,15 @@ class ReplicaProcess : public Process, private ReplicaOutput {
     begin_ledger_sync();
   }
 
+  void look_up_releases(const ReleaseLookup& request) override {
+    if (!begin_output()) return;
+    ReleaseLookup lookup = request;
+    for (const FrameReleased& release : context_.ledger_checker.get_releases())
+      lookup.add_event(release);
+    post_input_after(context_.draw_sync_time(host_),
+                     [=, this] { replica_.complete_release_lookup(lookup, get_local_time()); });
+  }
+
   void begin_ledger_sync() {
     if (is_ledger_syncing_ || host_.disk_.ledger_record_count >= applied_record_count_) return;
     is_ledger_syncing_ = true;
@@ -220,7 +237,7 @@ ReplicaHost::ReplicaHost(ClusterContext& context, ReplicaIndex index)
       index_(index),
       disk_{make_bootstrap_state()},
       disk_copy_(disk_) {
-  if (context.scenario.measures_replica_cpu) cpu_seconds.emplace();
+  cpu_factor = context.scenario.replica_cpu_factor;
 }
 
 std::unique_ptr<Process> ReplicaHost::create_process() {

@@ -1,6 +1,7 @@
 #include "scenario.h"
 
 #include "farm_scenario.h"
+#include "job_schedule.h"
 #include "permanent_faults.h"
 
 namespace tfb::simulation {
@@ -43,10 +44,12 @@ Scenario draw_small_shape(Profile profile, bool is_high_rate, Random& random) {
   scenario.max_wake_latency = random.draw_log_duration(5us, 1ms);
   scenario.max_sync_time = random.draw_log_duration(100us, 3ms);
   if (is_high_rate) {
-    // Turns cover several frames.
     scenario.frame_period = random.draw_duration(500us, 900us);
     scenario.fault_period = profile == Profile::kBalance ? 70s : random.draw_duration(1s, 3s);
     draw_receivers(scenario, random.draw_integer(200, 400), random.draw_real(0.5, 0.89), random);
+    // Groups have up to half of the slots, and about 12 frames by their shares.
+    const std::uint32_t slot_factor = random.draw_element({1U, 4U, 10U});
+    for (ReceiverShape& receiver : scenario.receivers) receiver.slot_count *= slot_factor;
   } else if (profile == Profile::kBalance) {
     scenario.frame_period = random.draw_log_duration(25ms, 250ms);
     scenario.fault_period = 70s;
@@ -68,6 +71,18 @@ Scenario make_full_shape() {
           .fault_period = 70s};
 }
 
+Scenario draw_concurrent_runs(std::uint64_t seed, bool is_high_rate, Random& random) {
+  Scenario scenario = draw_small_shape(seed % 2 == 0 ? Profile::kTolerated : Profile::kSevere,
+                                       is_high_rate, random);
+  scenario.detector_count = random.draw_integer(2, 3);
+  scenario.sender_count = std::min(scenario.sender_count, 3U) * scenario.detector_count;
+  for (const ReceiverShape& receiver : std::exchange(scenario.receivers, {}))
+    scenario.receivers.insert(scenario.receivers.end(), scenario.detector_count, receiver);
+  scenario.has_run_series = random.draw_bool(0.3);
+  scenario.faults = draw_faults(scenario, random);
+  return scenario;
+}
+
 // A tenth of the full shape's receivers at a tenth of its rate, so the shares are as small.
 Scenario draw_slow_hosts(Random& random) {
   Scenario scenario{.profile = Profile::kSlowHosts,
@@ -84,12 +99,36 @@ Scenario draw_slow_hosts(Random& random) {
   return scenario;
 }
 
+// A buffer holds one to four of the largest frames, so bytes are mostly scarcer than slots.
+void draw_buffers(Scenario& scenario, Random& random) {
+  const double shared_fraction = random.draw_element({1.0, 1.0, 0.6});
+  for (ReceiverShape& receiver : scenario.receivers) {
+    if (!random.draw_bool(shared_fraction)) continue;
+    const double factor = random.draw_real(1, std::max(4U, receiver.slot_count));
+    receiver.buffer_bytes =
+        get_aligned_size(static_cast<std::uint64_t>(factor * scenario.get_slot_bytes()));
+    receiver.slot_count *= random.draw_element({1U, 3U});
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool is_high_rate) {
   Random random(~seed);
   const Profile selected_profile = profile.value_or(draw_profile(random));
   if (selected_profile == Profile::kSlowHosts) return draw_slow_hosts(random);
+  if (selected_profile == Profile::kRuns) return draw_concurrent_runs(seed, is_high_rate, random);
+  if (selected_profile == Profile::kExtents) {
+    Scenario scenario = draw_scenario(seed, std::nullopt, is_high_rate);
+    draw_buffers(scenario, random);
+    return scenario;
+  }
+  if (selected_profile == Profile::kJobs) {
+    Scenario scenario = draw_small_shape(seed % 2 == 0 ? Profile::kTolerated : Profile::kSevere,
+                                         is_high_rate, random);
+    draw_jobs(scenario, random);
+    return scenario;
+  }
   if (selected_profile >= Profile::kRealSize) return draw_farm_scenario(selected_profile, random);
   Scenario scenario = selected_profile == Profile::kFullShape
                           ? make_full_shape()
@@ -103,9 +142,20 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<Profile> profile, bool 
       scenario.faults = draw_worker_faults(scenario, random);
       return scenario;
     }
-    scenario.faults = draw_faults(scenario, random);
     scenario.has_run_series =
         selected_profile != Profile::kFullShape && seed % 20 >= 13 && seed % 20 <= 15;
+    // Another one is long enough for an automatic exclusion, and the sender's return.
+    scenario.has_unreliable_sender = scenario.has_run_series && seed % 20 == 15 &&
+                                     !scenario.has_balance_check() && !is_high_rate;
+    if (scenario.has_unreliable_sender) scenario.fault_period = 10s;
+    scenario.faults = draw_faults(scenario, random);
+    if (scenario.has_unreliable_sender) {
+      scenario.faults.push_back(
+          {random.draw_element({FaultKind::kOmitPieces, FaultKind::kSkipPieces}),
+           random.draw_duration(0s, 1s),
+           random.draw_duration(2s, 5s),
+           {TargetRole::kSenders, random.draw_integer(0, scenario.sender_count - 1), 1}});
+    }
   }
   return scenario;
 }

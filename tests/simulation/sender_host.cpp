@@ -8,7 +8,10 @@ SenderHost::SenderHost(ClusterContext& context, SenderId sender_id, std::string_
     : Host(context.environment, fmt::format("sender-{}{}", to_integer(sender_id), name_suffix),
            context.scenario.max_wake_latency),
       context_(context),
-      sender_id_(sender_id) {}
+      sender_id_(sender_id) {
+  // The small default makes checkpoints frequent, which would take most of a benchmark's time.
+  if (!context.scenario.has_piece_transport) disk_.journal.resize(kSenderJournalBytes);
+}
 
 SenderProfile SenderHost::get_profile() const {
   return {.name = fmt::format("sender-{}", to_integer(sender_id_))};
@@ -34,8 +37,9 @@ void SenderHost::publish_piece(FrameKey key, PieceKind kind, std::uint64_t size_
     frame.last_publish_time = context_.environment.get_time();
     frame.payload_bytes += size_bytes;
   }
-  const PublishedPiece piece{allocate_handle(), stamp_key(key), kind, size_bytes, get_local_time()};
-  disk_.pieces.emplace(piece.handle, BufferedPiece{piece, ++published_count_, is_duplicate});
+  PublishedPiece piece{allocate_handle(), stamp_key(key), kind, size_bytes, get_local_time()};
+  piece.sequence = ++published_count_;
+  disk_.pieces.emplace(piece.handle, BufferedPiece{piece, is_duplicate});
   unread_handles_.push_back(piece.handle);
 }
 
@@ -63,7 +67,7 @@ std::unique_ptr<Process> SenderHost::create_process() {
   std::map<std::uint64_t, PieceHandle> handles_by_sequence;
   for (auto& [handle, buffered] : disk_.pieces) {
     buffered.piece.is_recovered = true;
-    handles_by_sequence.emplace(buffered.sequence, handle);
+    handles_by_sequence.emplace(buffered.piece.sequence, handle);
   }
   unread_handles_.clear();
   for (const auto& [sequence, handle] : handles_by_sequence) unread_handles_.push_back(handle);
@@ -74,14 +78,14 @@ std::unique_ptr<Process> SenderHost::create_process() {
 void SenderHost::handle_power_loss() {
   if (context_.get_random().draw_bool(0.5)) wipe_disk();
   for (SenderDisk* disk : {&disk_, &disk_copy_}) {
-    for (auto& [handle, buffered] : disk->pieces) buffered.piece.publish_time = TimePoint(-1h);
+    for (auto& [handle, buffered] : disk->pieces) buffered.piece.publish_time = kLongAgo;
   }
 }
 
 void SenderHost::replace_disk(SenderDisk disk) {
   for (const auto& [handle, buffered] : disk_.pieces) {
     const auto kept = disk.pieces.find(handle);
-    if (kept == disk.pieces.end() || kept->second.sequence != buffered.sequence) {
+    if (kept == disk.pieces.end() || kept->second.piece.sequence != buffered.piece.sequence) {
       context_.history.frames[buffered.piece.key].is_piece_destroyed = true;
     }
   }

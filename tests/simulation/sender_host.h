@@ -8,14 +8,14 @@ namespace tfb::simulation {
 
 struct BufferedPiece {
   PublishedPiece piece;
-  std::uint64_t sequence = 0;  // The order of publication.
-  bool is_duplicate = false;   // The readout published this frame id before.
+  bool is_duplicate = false;  // The readout published this frame id before.
 };
 
 struct SenderDisk {
   std::map<PieceHandle, BufferedPiece> pieces;
   Bytes stored_state;
   Bytes journal = Bytes(64 << 10);
+  Bytes outcome_journal = Bytes(16 << 10);
 };
 
 class SenderHost : public Host {

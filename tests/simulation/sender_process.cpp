@@ -13,7 +13,9 @@ SenderProcess::SenderProcess(SenderHost& host)
                .process_token = context_.get_random().draw_bits() | 1,
                .release_on_saved = context_.scenario.release_on_saved,
                .stored_state = host.disk_.stored_state,
-               .journal_memory = host.disk_.journal},
+               .journal_memory = host.disk_.journal,
+               .outcome_journal_memory = host.disk_.outcome_journal,
+               .is_included_automatically = context_.scenario.has_run_series},
               *this) {
   post_input([this] { read_published_pieces(); });
   dial_replicas(
@@ -63,7 +65,11 @@ void SenderProcess::send_to_replica(ReplicaIndex replica, ByteView message) {
 }
 
 void SenderProcess::start_transfer(const Transfer& transfer) {
-  if (!begin_output() || !context_.scenario.has_piece_transport) return;
+  if (!begin_output()) return;
+  if (!context_.scenario.has_piece_transport) {
+    ++context_.history.modelled_transfer_counts[transfer.attempt];
+    return;
+  }
   get_environment().write_trace(TraceLevel::kPieces, "{}: {} is sent for attempt {}",
                                 host_.get_name(), transfer.key, to_integer(transfer.attempt));
   const auto assignment = context_.history.attempts.find(transfer.attempt);

@@ -27,6 +27,7 @@ class SenderProcess : public Process, private SenderOutput {
   void send_to_replica(ReplicaIndex replica, ByteView message) override;
   void start_transfer(const Transfer& transfer) override;
   void end_transfer(AttemptId attempt) override;
+  QueueReport create_queue_report() const override { return transmitter_.create_queue_report(); }
   Duration get_queue_delay() const override { return transmitter_.get_backlog().longest_wait; }
   void report_outcome(PieceHandle piece, Outcome outcome) override;
   void release_piece(PieceHandle piece) override;

@@ -23,11 +23,16 @@ double count_saves(const ReceiverHistory& receiver, TimeInterval period) {
                              std::ranges::lower_bound(receiver.save_times, period.begin));
 }
 
-std::optional<std::size_t> find_healthy_free_receiver(const History& history, Duration time) {
+std::optional<std::size_t> find_healthy_free_receiver(const History& history,
+                                                      const Scenario& scenario, FrameKey key,
+                                                      Duration time) {
   const TimeInterval recovery_period{time - kRefusalRecoveryTime, time};
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history.receivers[index];
-    if (receiver.free_slot_time.value_or(time) + kCreditDelay <= time &&
+    const bool is_in_run =
+        !receiver.may_have_moved &&
+        index % scenario.detector_count == scenario.get_detector_index(get_series_id(key.run_id));
+    if (is_in_run && receiver.free_slot_time.value_or(time) + kCreditDelay <= time &&
         !overlaps_any_interval(receiver.fault_intervals, recovery_period) &&
         !overlaps_any_interval(receiver.takeover_intervals, recovery_period)) {
       return index;
@@ -37,11 +42,20 @@ std::optional<std::size_t> find_healthy_free_receiver(const History& history, Du
 }
 
 // True if a healthy receiver saved a newer frame when `key` still had time for another attempt.
-bool is_starved(const History& history, FrameKey key, Duration drop_time) {
+// With buffer_bytes, only a frame that is at least as large shows that `key` had space.
+bool is_starved(const History& history, const Scenario& scenario, FrameKey key,
+                Duration drop_time) {
   const TimeInterval period{drop_time - 500ms, drop_time - 250ms};
+  const std::uint64_t max_frame_bytes =
+      history.frames.at(key).payload_bytes + scenario.sender_count * kPieceAlignmentBytes;
   return std::any_of(history.frames.upper_bound(key), history.frames.end(), [&](const auto& entry) {
     const FrameHistory& frame = entry.second;
-    return frame.owner_index && frame.save_time >= period.begin && frame.save_time < period.end &&
+    const bool is_of_detector = scenario.get_detector_index(get_series_id(entry.first.run_id)) ==
+                                scenario.get_detector_index(get_series_id(key.run_id));
+    return is_of_detector && frame.owner_index && frame.save_time >= period.begin &&
+           frame.save_time < period.end &&
+           (scenario.receivers[*frame.owner_index].buffer_bytes == 0 ||
+            frame.payload_bytes >= max_frame_bytes) &&
            !overlaps_any_interval(history.receivers[*frame.owner_index].fault_intervals,
                                   {period.begin - kRefusalRecoveryTime, drop_time});
   });
@@ -94,9 +108,9 @@ void check_bursts(const History& history, const Scenario& scenario, TimeInterval
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const double saved_count = count_saves(history.receivers[index], window);
     const double share = healthy.get_share(scenario.receivers[index]);
-    // From 1 kHz, the last turn of the window can fill all slots but one.
+    // From 1 kHz, the last group of the window can fill half of the slots.
     const double extension_count =
-        scenario.frame_period < 1ms ? scenario.receivers[index].slot_count - 2.0 : 0;
+        scenario.frame_period < 1ms ? scenario.receivers[index].slot_count / 2.0 - 1 : 0;
     require_property(
         saved_count <= share + kMaxBurstFrameCount + std::max(extension_count, 0.0),
         "burst: receiver-{} saved {} frames in the window from {:.2f} s, expected {:.2f}", index,
@@ -106,7 +120,8 @@ void check_bursts(const History& history, const Scenario& scenario, TimeInterval
 
 }  // namespace
 
-void check_drop_is_unavoidable(const History& history, const FramesDropped& drop, Duration time) {
+void check_drop_is_unavoidable(const History& history, const Scenario& scenario,
+                               const FramesDropped& drop, Duration time) {
   const auto end = history.frames.upper_bound({drop.run_id, drop.range.last});
   for (auto entry = history.frames.lower_bound({drop.run_id, drop.range.first}); entry != end;
        ++entry) {
@@ -114,9 +129,10 @@ void check_drop_is_unavoidable(const History& history, const FramesDropped& drop
     if (frame.is_drop_forced || !frame.is_generated) continue;
     require_property(drop.reason == Outcome::kNoCredit || drop.reason == Outcome::kTransferTimeout,
                      "avoidable drop: {} is dropped as {}", key, get_name(drop.reason));
-    require_property(drop.reason == Outcome::kNoCredit || !is_starved(history, key, time),
+    require_property(drop.reason == Outcome::kNoCredit || !is_starved(history, scenario, key, time),
                      "P3: {} timed out, while healthy receivers took newer frames", key);
-    const std::optional<std::size_t> receiver_index = find_healthy_free_receiver(history, time);
+    const std::optional<std::size_t> receiver_index =
+        find_healthy_free_receiver(history, scenario, key, time);
     require_property(!receiver_index, "P6: {} is dropped as {}, but receiver-{} has a free slot",
                      key, get_name(drop.reason), receiver_index.value_or(0));
   }
@@ -131,7 +147,7 @@ Duration check_frame_deadlines(const History& history) {
       return pieces.publishing_senders[to_integer(id)] &&
              std::ranges::count(pieces.excluded_senders, id) == 0;
     };
-    if (std::ranges::none_of(history.get_run(key).senders, has_published)) continue;
+    if (std::ranges::none_of(history.get_senders(key), has_published)) continue;
     const Duration deadline = *frame.publish_time + Timing{}.frame_deadline;
     // No outcome can reach a readout through a sender that is down.
     const TimeInterval report_period{deadline - 1s, deadline};

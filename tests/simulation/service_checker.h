@@ -6,7 +6,8 @@
 namespace tfb::simulation {
 
 // Throws unless the faults force every drop of `drop`, or no healthy receiver has a free slot.
-void check_drop_is_unavoidable(const History& history, const FramesDropped& drop, Duration time);
+void check_drop_is_unavoidable(const History& history, const Scenario& scenario,
+                               const FramesDropped& drop, Duration time);
 
 // Returns the highest latency of a frame whose drop was not forced.
 Duration check_frame_deadlines(const History& history);

@@ -4,6 +4,7 @@
 
 #include "bandwidth_checker.h"
 #include "fault_injector.h"
+#include "job_schedule.h"
 #include "permanent_faults.h"
 #include "replica_host.h"
 #include "service_checker.h"
@@ -25,8 +26,9 @@ class Simulation {
         history_{.receivers = std::vector<ReceiverHistory>(scenario.receivers.size())},
         ledger_checker_(environment_, scenario, history_),
         context_{environment_, scenario, network_, history_, ledger_checker_},
-        detector_(context_),
-        injector_(context_, detector_) {
+        injector_(context_, detectors_) {
+    for (std::uint32_t index = 0; index < scenario.detector_count; ++index)
+      detectors_.emplace_back(context_, index);
     for (ReplicaIndex index = 0; index < scenario.replica_count; ++index) {
       add_host(context_.replicas, index);
     }
@@ -42,10 +44,14 @@ class Simulation {
       history_.frames[assignment.key].assignments.push_back({environment_.get_time(), index});
     };
     ledger_checker_.on_drop = [this](const FramesDropped& drop) {
+      // Only a replica whose steps take time can be saturated.
+      if (scenario_.replica_cpu_factor > 0 && drop.attribution == Attribution::kSchedulerLoad)
+        return;
       if (scenario_.links) {
+        count_attribution(history_, scenario_, drop, environment_.get_time());
         check_drop_and_continue(drop);
       } else if (scenario_.is_tolerated()) {
-        check_drop_is_unavoidable(history_, drop, environment_.get_time());
+        check_drop_is_unavoidable(history_, scenario_, drop, environment_.get_time());
       }
     };
   }
@@ -58,7 +64,7 @@ class Simulation {
       history_.load_start_time = environment_.get_time();
       for (Host* replica : context_.replicas) replica->message_count = 0;
       run_faults();
-      check_building_resumes();
+      for (const Detector& detector : detectors_) check_building_resumes(detector);
       const TimeInterval load_period{history_.load_start_time, environment_.get_time()};
       const std::uint64_t message_count =
           std::ranges::max(context_.replicas, {}, &Host::message_count)->message_count;
@@ -79,7 +85,7 @@ class Simulation {
     result.simulated_time = environment_.get_time();
     result.event_counts = std::move(history_.event_counts);
     for (const ReplicaHost* replica : context_.replicas) {
-      if (replica->cpu_seconds) result.replica_cpu.push_back(*replica->cpu_seconds);
+      if (replica->cpu_factor > 0) result.replica_cpu.push_back(replica->cpu_seconds);
     }
     return result;
   }
@@ -124,8 +130,10 @@ class Simulation {
                                   [this, &host] { supervise_host(*host); });
     }
     wait_until_resolved([this] { return find_unready_node(); });
-    detector_.start_run();
-    wait_until_resolved([this] { return detector_.is_running() ? "" : "the run does not start"; });
+    for (Detector& detector : detectors_) detector.start_run();
+    wait_until_resolved([this] {
+      return std::ranges::all_of(detectors_, &Detector::is_running) ? "" : "the run does not start";
+    });
   }
 
   // Restarts a process that exited because it was superseded.
@@ -136,33 +144,38 @@ class Simulation {
 
   void run_faults() {
     injector_.schedule_faults();
+    schedule_jobs(context_);
     for (const Duration time : scenario_.backup_check_times) {
       environment_.schedule_after(time, [this] { check_backups(context_); });
     }
+    schedule_first_backup_checks(context_);
     topology_.schedule_bottleneck();
     environment_.run_for(scenario_.fault_period);
     wait_until_resolved([this] {
       return injector_.has_pending_faults() ? "an operator command has no effect" : "";
     });
     environment_.write_trace(TraceLevel::kFaults, "all faults have ended");
+    wait_until_resolved([this] { return find_unfinished_job(context_); });
     wait_until_resolved([this] { return find_unready_node(); });
   }
 
-  void check_building_resumes() {
-    wait_until_resolved(
-        [this] { return detector_.is_running() ? "" : "the run does not restart"; });
-    const FrameKey first_frame = detector_.get_next_frame();
+  void check_building_resumes(const Detector& detector) {
+    wait_until_resolved([&] { return detector.is_running() ? "" : "the run does not restart"; });
+    const FrameKey first_frame = detector.get_next_frame();
     wait_until_resolved([&] {
       const auto saved_count =
-          std::count_if(history_.frames.lower_bound(first_frame), history_.frames.end(),
+          std::count_if(history_.frames.lower_bound(first_frame),
+                        history_.frames.upper_bound({first_frame.run_id, UINT64_MAX}),
                         [](const auto& entry) { return entry.second.owner_index.has_value(); });
       return saved_count >= kProbeFrameCount ? "" : "building does not resume";
     });
   }
 
   void stop_cluster() {
-    detector_.stop_run();
-    wait_until_resolved([this] { return detector_.is_stopped() ? "" : "the run does not stop"; });
+    for (Detector& detector : detectors_) detector.stop_run();
+    wait_until_resolved([this] {
+      return std::ranges::all_of(detectors_, &Detector::is_stopped) ? "" : "the run does not stop";
+    });
     wait_until_resolved([this] { return find_unreleased_resource(); });
     wait_until_resolved([this] { return find_unready_node(); });
   }
@@ -196,6 +209,7 @@ class Simulation {
     }
     for (const ReceiverHost* receiver : context_.receivers) {
       if (receiver->is_destroyed()) continue;
+      if (receiver->has_open_run()) return receiver->get_name() + " has not published a run's end";
       if (!receiver->list_backups().empty()) return receiver->get_name() + " has a backup";
       for (const Slot& slot : receiver->get_slots()) {
         if (slot.state == SlotState::kEmpty) continue;
@@ -218,7 +232,7 @@ class Simulation {
   LedgerChecker ledger_checker_;
   ClusterContext context_;
   std::vector<std::unique_ptr<Host>> hosts_;
-  Detector detector_;
+  std::deque<Detector> detectors_;
   FaultInjector injector_;
   std::optional<std::string> first_violation_;
 };

@@ -13,7 +13,7 @@ struct SimulationResult {
   Duration max_latency{};  // Only for a scenario that forbids drops.
   std::map<std::string, std::uint64_t> event_counts;
   Measurements measurements;                     // Only with Scenario::links.
-  std::vector<std::vector<CpuUse>> replica_cpu;  // See Scenario::measures_replica_cpu.
+  std::vector<std::vector<CpuUse>> replica_cpu;  // See Scenario::replica_cpu_factor.
 };
 
 // Starts a cluster, injects the faults under load, heals them, and stops the run. The result is a

@@ -1,4 +1,4 @@
-"""Enforces the layers of docs/architecture.md on the includes of src/."""
+"""Enforces the layers of docs/internals/architecture.md on the includes of src/."""
 
 import re
 from pathlib import Path
@@ -11,14 +11,19 @@ DIRECT_DEPENDENCIES = {
     "tfb": "",
     "base": "tfb",
     "protocol": "base",
-    "sender": "protocol",
-    "receiver": "protocol",
+    "upgrade": "protocol",
+    "sender": "upgrade",
+    "receiver": "upgrade",
     "consensus": "protocol",
-    "scheduler/state": "protocol",
-    "scheduler/policy": "scheduler/state",
-    "scheduler/distribution": "consensus scheduler/policy",
-    "scheduler/supervision": "consensus scheduler/policy",
-    "scheduler": "scheduler/distribution scheduler/supervision",
+    "scheduler/state": "upgrade",
+    "scheduler/health": "scheduler/state",
+    "scheduler/assignment": "scheduler/health",
+    "scheduler/copies": "scheduler/assignment",
+    "scheduler/runs": "scheduler/assignment",
+    "scheduler/distribution": "consensus scheduler/health",
+    "scheduler/leader": "scheduler/copies scheduler/distribution scheduler/runs",
+    "scheduler/recovery": "scheduler/leader",
+    "scheduler": "scheduler/recovery",
     "ledger": "protocol",
     "recording": "protocol",
     "shm": "recording",
@@ -32,11 +37,18 @@ DIRECT_DEPENDENCIES = {
     "transfer": "net transfer/pacing",
     "node": "config metrics",
     "preflight": "node shm",
-    "operator": "config ledger scheduler",
+    "operator/format": "config ledger",
+    "operator/client": "operator/format",
+    "operator/reports": "operator/client",
+    "operator/diagnosis": "consensus operator/reports",
+    "operator": "operator/diagnosis scheduler",
+    "operator/api": "operator",
+    "copies": "net shm",
     "node/sender": "node sender shm transfer",
-    "node/receiver": "node receiver shm transfer",
+    "node/receiver": "copies node receiver transfer",
     "node/scheduler": "node operator",
-    "cli": "node/receiver node/scheduler node/sender preflight recording/replay",
+    "api": "node operator/api",
+    "cli": "api node/receiver node/scheduler node/sender preflight recording/replay",
 }
 ROLES = {"scheduler/state", "sender", "receiver"}
 DIRECTORIES = sorted(

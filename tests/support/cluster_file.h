@@ -20,7 +20,7 @@ class ClusterFile {
   // Takes the first example of the manual's configuration page.
   ClusterFile& read_example(const std::filesystem::path& docs_directory) {
     std::ostringstream page;
-    page << std::ifstream(docs_directory / "configuration.md").rdbuf();
+    page << std::ifstream(docs_directory / "reference/configuration.md").rdbuf();
     text = page.str().substr(page.str().find("```toml") + 7);
     text.resize(text.find("```"));
     return *this;

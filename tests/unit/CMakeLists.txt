@@ -1,4 +1,4 @@
-file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt */*/CMakeLists.txt)
 foreach(list_file IN LISTS test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})

@@ -1,9 +1,19 @@
-"""Operations on byte columns that run at C speed: a run has tens of millions of pieces."""
+"""Vectorized operations on byte columns: a run has hundreds of millions of pieces."""
 
-import re
-from collections.abc import Container, Iterator
+import zlib
+from collections.abc import Container
 
-_NONZERO_RUN = re.compile(rb"[^\0]+")
+import numpy as np
+
+
+class PackedColumn:
+    """A compressed column. A readout's columns consist of long ranges of equal values."""
+
+    def __init__(self, column: bytes) -> None:
+        self._content = zlib.compress(column, 1)
+
+    def unpack_bytes(self) -> bytes:
+        return zlib.decompress(self._content)
 
 
 def select_values(column: bytes, values: Container[int]) -> bytes:
@@ -12,13 +22,10 @@ def select_values(column: bytes, values: Container[int]) -> bytes:
 
 
 def intersect_masks(left: bytes, right: bytes) -> bytes:
-    return (int.from_bytes(left) & int.from_bytes(right)).to_bytes(len(left))
+    return (np.frombuffer(left, np.uint8) & np.frombuffer(right, np.uint8)).tobytes()
 
 
-def find_ranges(mask: bytes) -> Iterator[range]:
-    """Yields the maximal ranges of rows in which the mask is not 0."""
-    return (range(*match.span()) for match in _NONZERO_RUN.finditer(mask))
-
-
-def find_rows(mask: bytes) -> Iterator[int]:
-    return (row for rows in find_ranges(mask) for row in rows)
+def find_rows(mask: bytes) -> list[int]:
+    """Returns the rows in which the mask is 1."""
+    rows: list[int] = np.flatnonzero(np.frombuffer(mask, np.bool_)).tolist()
+    return rows

@@ -21,7 +21,7 @@ from tfb_cluster.scenario import Action, ProcessId, Role
 _COMMIT_BLOCKING_ACTIONS = STOP_ACTIONS | {Action.ISOLATE, Action.PARTITION, Action.LOSS}
 
 
-def _convert_ledger_time(history: History, unix_time_us: int) -> float:
+def convert_ledger_time(history: History, unix_time_us: int) -> float:
     """Returns the seconds since time 0, within CLOCK_TOLERANCE_S."""
     return unix_time_us / 1e6 - history.manifests[0].start_unix_ns / 1e9
 
@@ -30,7 +30,7 @@ def _may_be_returned(history: History, frame_return: FrameReturn, slow_receivers
     """Returns whether the owner had a slow worker, or a fault before the return."""
     index = frame_return.receiver_index
     processes = {ProcessId(role, index) for role in (Role.RECEIVER, Role.RECONSTRUCTION)}
-    return_s = _convert_ledger_time(history, frame_return.unix_time_us) + CLOCK_TOLERANCE_S
+    return_s = convert_ledger_time(history, frame_return.unix_time_us) + CLOCK_TOLERANCE_S
     return index in slow_receivers or any(
         fault.start_s <= return_s and processes & (fault.targets | fault.peers)
         for fault in history.timeline.faults
@@ -73,7 +73,7 @@ def _may_be_redelivered(history: History, delivery: Delivery, until_s: float) ->
 def _find_delivery_defect(history: History, row: int, delivery: Delivery) -> str | None:
     frame = history.ledger.frames[row]
     sender_count = len(history.scenario.senders) - len(
-        history.ledger.series.get_excluded_senders(row)
+        history.ledger.runs.get_excluded_senders(row)
     )
     if frame.outcome != Outcome.SAVED:
         return f"delivered, but its outcome is {frame.outcome.name.lower()}"
@@ -113,7 +113,7 @@ def _list_losses(history: History, row: int, node: ProcessId) -> list[TimedFault
     ]
 
 
-def _is_sender_copy_lost(history: History, row: int, time_s: float) -> bool:
+def is_sender_copy_lost(history: History, row: int, time_s: float) -> bool:
     return any(
         fault.start_s <= time_s
         for sender in history.scenario.list_processes(Role.SENDER)
@@ -128,7 +128,7 @@ def _find_loss_defect(history: History, row: int) -> str | None:
     if not owner_losses:
         return "lost, though its owner's copy survived"
     if frame.had_backup_at_piece_release:
-        for index in sorted(frame.backup_holders):
+        for index in sorted(frame.backup_unix_us):
             losses = _list_losses(history, row, ProcessId(Role.RECEIVER, index))
             if not any(fault.event.action in DISK_LOSS_ACTIONS for fault in losses):
                 return f"lost, though its backup on receiver-{index} survived"
@@ -137,7 +137,7 @@ def _find_loss_defect(history: History, row: int) -> str | None:
     copy_deadline_s = max(
         min(fault.end_s + DEADLINE_S, fault.start_s + BACKUP_DEADLINE_S) for fault in owner_losses
     )
-    if _is_sender_copy_lost(history, row, copy_deadline_s):
+    if is_sender_copy_lost(history, row, copy_deadline_s):
         return None
     return f"lost, though the senders' copy survived until {copy_deadline_s:.3f} s"
 
@@ -147,8 +147,8 @@ def _is_unbacked_copy_released(history: History, row: int) -> bool:
     frame = history.ledger.frames[row]
     if frame.piece_release_unix_us is None or frame.had_backup_at_piece_release:
         return False
-    release_s = _convert_ledger_time(history, frame.piece_release_unix_us) + CLOCK_TOLERANCE_S
-    return not _is_sender_copy_lost(history, row, release_s)
+    release_s = convert_ledger_time(history, frame.piece_release_unix_us) + CLOCK_TOLERANCE_S
+    return not is_sender_copy_lost(history, row, release_s)
 
 
 def _find_earliest_piece_release_s(history: History, row: int, unix_time_us: int) -> float:
@@ -157,7 +157,7 @@ def _find_earliest_piece_release_s(history: History, row: int, unix_time_us: int
     That needs no wall clock. The wall clock also bounds it while no frames flow, less its steps.
     """
     tolerance_s = CLOCK_TOLERANCE_S + history.manifests[0].max_clock_step_s
-    earliest_s = _convert_ledger_time(history, unix_time_us) - tolerance_s
+    earliest_s = convert_ledger_time(history, unix_time_us) - tolerance_s
     saved_row = history.ledger.frames[row].saved_row_before_piece_release
     if saved_row is None:
         return earliest_s

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from tfb_cluster.checker.attribution import Verdict, check_attribution
 from tfb_cluster.checker.columns import find_rows, intersect_masks, select_values
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.goodput import OverloadResult, check_goodput
@@ -14,11 +15,6 @@ from tfb_cluster.checker.records import DROP_REASONS, Outcome, PieceKind
 from tfb_cluster.checker.timeline import STOP_ACTIONS
 from tfb_cluster.scenario import Action, ProcessId, Role
 
-_REASONS_THAT_NAME_NODES = (
-    Outcome.MISSING_PIECE,
-    Outcome.SENDER_OVERFLOW,
-    Outcome.TRANSFER_TIMEOUT,
-)
 _WITHHELD_KINDS = (PieceKind.NOT_PUBLISHED, PieceKind.OMITTED, PieceKind.SKIPPED)
 
 
@@ -27,22 +23,26 @@ class DropAnalysis:
     avoidable_rows: list[int] = field(default_factory=list)
     forced_count_by_cause: Counter[str] = field(default_factory=Counter)
     overloads: list[OverloadResult] = field(default_factory=list)
+    count_by_verdict: Counter[Verdict] = field(default_factory=Counter)
 
 
 def _find_withheld_pieces(history: History, dropped_mask: bytes) -> dict[int, set[int]]:
     """Returns, by row, the senders whose readout a fault kept from publishing in time."""
     senders_by_row: dict[int, set[int]] = defaultdict(set)
-    for readout in history.readouts:
+    for readout in history.readouts if 1 in dropped_mask else []:
         index = readout.sender_index
         client = ProcessId(Role.READOUT, index)
-        withheld = select_values(readout.kinds, _WITHHELD_KINDS)
+        withheld = select_values(readout.kinds.unpack_bytes(), _WITHHELD_KINDS)
         for row in find_rows(intersect_masks(withheld, dropped_mask)):
             if history.due_times_s[row] > history.timeline.get_record_loss_s(client):
                 senders_by_row[row].add(index)
         delays = history.timeline.get_intervals(client, STOP_ACTIONS | {Action.DELAY_PIECES})
         group = history.scenario.senders[index]
         is_always_late = group.delay_ms + group.jitter_ms > SEND_LIMIT_S * 1000
-        for row in find_rows(intersect_masks(readout.late_publication_mask, dropped_mask)):
+        if not is_always_late and not list(delays):
+            continue
+        late_mask = readout.late_publication_mask.unpack_bytes()
+        for row in find_rows(intersect_masks(late_mask, dropped_mask)):
             nominal_s = history.index.nominal_times_s[row]
             if is_always_late or delays.overlaps(nominal_s, nominal_s + SEND_LIMIT_S):
                 senders_by_row[row].add(index)
@@ -58,6 +58,8 @@ class _DropChecker:
         outcomes = bytes(frame.outcome for frame in history.ledger.frames)
         self.dropped_mask = select_values(outcomes, DROP_REASONS)
         self._withheld_pieces = _find_withheld_pieces(history, self.dropped_mask)
+        # By row: the senders of which the drop must name one.
+        self.blocked_senders: dict[int, set[str]] = {}
         self._outages = Outages(history.scenario, history.timeline)
         groups = history.scenario.sender_groups
         self._piece_spread_ms = max(group.delay_ms + group.jitter_ms for group in groups) - min(
@@ -93,50 +95,39 @@ class _DropChecker:
     def _find_free_receiver(self, row: int) -> int | None:
         decision_s = self._history.get_decision_time_s(row)
         start_s = min(self._history.due_times_s[row], decision_s - CREDIT_DELAY_S)
-        return self._occupancy.find_free_receiver(start_s, decision_s)
+        return self._occupancy.find_free_receiver(row, start_s, decision_s)
 
     def find_forcing_cause(self, row: int) -> str | None:
-        """Also checks that the drop names the responsible nodes, and that a refusal was due."""
+        """Also fills blocked_senders, and checks that a refusal was due."""
         history = self._history
         frame = history.ledger.frames[row]
-        reason = frame.outcome.name.lower()
         free_receiver = self._find_free_receiver(row)
         interval = (history.due_times_s[row], history.get_decision_time_s(row))
-        if (
-            frame.outcome in (*_REASONS_THAT_NAME_NODES, Outcome.NO_BANDWIDTH)
-            and not frame.responsible_nodes
-        ):
-            self._findings.add_violation(Promise.OUTCOME, f"{reason} names no node", row=row)
         times = self._get_drop_times(row)
         is_recovering = history.timeline.majority_outages.overlaps(*interval)
         if is_recovering and frame.outcome == Outcome.MISSING_PIECE:
-            self._check_named_senders(row, self._find_late_senders(row))
+            self._record_blocked_senders(row, self._find_late_senders(row))
         if self._outages.is_majority_lost(times):
             return "no_majority"
         if frame.outcome == Outcome.NO_CREDIT and free_receiver is not None:
-            message = "refused, though this healthy receiver had a free slot"
+            message = "refused, though this healthy receiver had a free slot for it"
             node = ProcessId(Role.RECEIVER, free_receiver).name
             self._findings.add_violation(Promise.REFUSAL, message, row=row, node=node)
         if row in self._stray_rows:
             return "stray_piece"
+        if frame.outcome == Outcome.FRAME_TOO_LARGE and self._occupancy.exceeds_every_buffer(row):
+            return "frame_too_large"
         if free_receiver is None and frame.outcome in (Outcome.NO_CREDIT, Outcome.TRANSFER_TIMEOUT):
             return "receivers_full"
         blocked_senders = self._outages.find_blocked_senders(times)
         if blocked_senders := blocked_senders.union(self._withheld_pieces.get(row, ())):
             if not is_recovering:
-                self._check_named_senders(row, blocked_senders)
+                self._record_blocked_senders(row, blocked_senders)
             return "piece_unavailable"
         return None
 
-    def _check_named_senders(self, row: int, blocked_senders: set[int]) -> None:
-        frame = self._history.ledger.frames[row]
-        if frame.outcome in _REASONS_THAT_NAME_NODES and not any(
-            ProcessId(Role.SENDER, index).name in frame.responsible_nodes
-            for index in blocked_senders
-        ):
-            expected = f"sender-{min(blocked_senders)}" if blocked_senders else "the schedulers"
-            message = f"the drop names {frame.responsible_nodes[:5]}: expected {expected}"
-            self._findings.add_violation(Promise.OUTCOME, message, row=row)
+    def _record_blocked_senders(self, row: int, indexes: set[int]) -> None:
+        self.blocked_senders[row] = {ProcessId(Role.SENDER, index).name for index in indexes}
 
     def attribute_avoidable_drop(self, row: int) -> None:
         """A drop during a fault that the system must survive breaks that fault's promise."""
@@ -164,6 +155,10 @@ def check_drops(history: History, occupancy: Occupancy, findings: Findings) -> D
     analysis = DropAnalysis()
     causes = {row: checker.find_forcing_cause(row) for row in find_rows(checker.dropped_mask)}
     analysis.overloads = check_goodput(history, causes, findings)
+    overloads = [result.overload for result in analysis.overloads]
+    analysis.count_by_verdict = check_attribution(
+        history, causes, checker.blocked_senders, overloads, findings
+    )
     causes |= {row: "overload" for result in analysis.overloads for row in result.forced_rows}
     for row, cause in causes.items():
         if cause is None:

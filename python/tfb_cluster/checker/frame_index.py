@@ -4,18 +4,18 @@ from bisect import bisect_right
 from itertools import accumulate
 
 from tfb_cluster.manifest import plan_runs
-from tfb_cluster.scenario import Scenario
+from tfb_cluster.scenario import ConcurrentRun, Scenario
 
 
 class FrameIndex:
-    def __init__(self, scenario: Scenario) -> None:
-        self.runs = plan_runs(scenario)
+    def __init__(self, scenario: Scenario, run: ConcurrentRun | None = None) -> None:
+        """With `run`, it has only the frames of that run."""
+        self.runs = [
+            plan for plan in plan_runs(scenario) if run is None or plan.run_id == run.run_id
+        ]
+        self.other_run_ids = {other.run_id for other in scenario.runs if other != run}
         self._first_rows = [0, *accumulate(run.frame_count for run in self.runs)]
-        self._position_by_run_id = {
-            run.run_id + offset: position
-            for position, run in enumerate(self.runs)
-            for offset in range(run.run_id_count)
-        }
+        self._position_by_run_id = {run.run_id: position for position, run in enumerate(self.runs)}
         period_s = scenario.frame_period_ns / 1e9
         self.nominal_times_s = [
             run.start_s + index * period_s for run in self.runs for index in range(run.frame_count)

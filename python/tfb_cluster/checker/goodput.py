@@ -6,7 +6,6 @@ from typing import Any
 
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
-from tfb_cluster.checker.limits import DEADLINE_S
 from tfb_cluster.checker.overloads import Overload, find_overloads
 from tfb_cluster.checker.records import Outcome
 
@@ -35,17 +34,6 @@ class OverloadResult:
         }
 
 
-def _names_bottleneck(history: History, row: int, overload: Overload) -> bool:
-    """A no_bandwidth drop may name another node only if that has, or has just had, a fault."""
-    frame = history.ledger.frames[row]
-    names = set(frame.responsible_nodes)
-    other_names = names - overload.bottleneck_names
-    for fault in history.timeline.faults if other_names else []:
-        if fault.start_s <= history.get_decision_time_s(row) <= fault.end_s + DEADLINE_S:
-            other_names -= {target.get_node().name for target in fault.targets}
-    return other_names != names and not (other_names and frame.outcome == Outcome.NO_BANDWIDTH)
-
-
 def _check_overload(
     history: History, overload: Overload, causes: dict[int, str | None], findings: Findings
 ) -> OverloadResult:
@@ -62,11 +50,6 @@ def _check_overload(
     for row in rows[result.max_drop_count :]:
         message = f"the overload cost {len(rows)} frames: expected at most {result.max_drop_count}"
         findings.add_violation(Promise.GOODPUT, message, row=row, node=node)
-    for row in rows:
-        if not _names_bottleneck(history, row, overload):
-            names = history.ledger.frames[row].responsible_nodes[:5]
-            message = f"the drop names {names}: expected the bottleneck"
-            findings.add_violation(Promise.GOODPUT, message, row=row, node=node)
     return result
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from itertools import chain
 
+from tfb_cluster.checker.concurrent_runs import list_memberships, select_faults, select_processes
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.intervals import IntervalSet, find_saturation
@@ -21,9 +22,11 @@ from tfb_cluster.checker.summary import HostSummary, ReadoutSummary, summarize_h
 from tfb_cluster.checker.summary_file import load_summary
 from tfb_cluster.checker.timeline import DISK_LOSS_ACTIONS, STOP_ACTIONS, TimedFault, Timeline
 from tfb_cluster.manifest import Fault, Manifest, OutputDirectory
-from tfb_cluster.scenario import Action, ProcessId, Role, Scenario
+from tfb_cluster.scenario import Action, ConcurrentRun, ProcessId, Role, Scenario
 
-SUMMARY_FILE_NAME = "summary.zip"
+
+def get_summary_name(run: ConcurrentRun | None) -> str:
+    return "summary.zip" if run is None else f"summary_{run.run_id}.zip"
 
 
 @dataclass
@@ -43,6 +46,11 @@ class History:
     deliveries: list[list[Delivery]]  # In order of acquisition.
     readouts: list[ReadoutSummary] = field(default_factory=list)  # One per sender with a record.
     piece_count_by_lateness_us: Counter[int] = field(default_factory=Counter)
+    # With [[run]] tables: the run that all of this is about, when each receiver may be in it, and
+    # the faults of all runs.
+    run: ConcurrentRun | None = None
+    memberships: list[IntervalSet] = field(default_factory=list)
+    all_faults: list[TimedFault] = field(default_factory=list)
 
     def get_decision_time_s(self, row: int) -> float:
         """Returns when the outcome was first seen or, if it never was, when it was due."""
@@ -123,16 +131,16 @@ def _add_readouts(history: History, summary: HostSummary) -> None:
     history.readouts += summary.readouts
     history.piece_count_by_lateness_us.update(summary.piece_count_by_lateness_us)
     tick_s = summary.tick_ns / 1e9
-    due_times_s = [ticks * tick_s for ticks in summary.due_times]
+    due_times_s = [ticks * tick_s for ticks in summary.due_times.tolist()]
     outcome_times_s = [
-        math.inf if ticks == NEVER else ticks * tick_s for ticks in summary.outcome_times
+        math.inf if ticks == NEVER else ticks * tick_s for ticks in summary.outcome_times.tolist()
     ]
     latencies_s = [
         -math.inf if outcome_s == math.inf else outcome_s - due_s
         for due_s, outcome_s in zip(due_times_s, outcome_times_s, strict=True)
     ]
     if history.manifests[0].host_count == 1:
-        history.release_times_s = [ticks * tick_s for ticks in summary.release_times]
+        history.release_times_s = [ticks * tick_s for ticks in summary.release_times.tolist()]
     elif list(interruptions := _get_interruptions(history, summary)):
         for row, (due_s, outcome_s) in enumerate(zip(due_times_s, outcome_times_s, strict=True)):
             if interruptions.overlaps(due_s - DEADLINE_S, outcome_s):
@@ -154,7 +162,7 @@ def _add_deliveries(history: History, summary: HostSummary, findings: Findings) 
             row = history.index.find_row(delivery.run_id, delivery.frame_id)
             if row is not None:
                 history.deliveries[row].append(delivery)
-            else:
+            elif delivery.run_id not in history.index.other_run_ids:
                 message = f"delivered a frame that was not offered: {delivery}"
                 findings.add_violation(Promise.EXACTLY_ONCE, message, node=name)
 
@@ -163,12 +171,14 @@ def _add_hosts(history: History, directories: list[OutputDirectory], findings: F
     covered: set[ProcessId] = set()
     for directory, manifest in zip(directories, history.manifests, strict=True):
         findings.errors += manifest.errors
-        summary_file = directory.path / SUMMARY_FILE_NAME
+        summary_file = directory.path / get_summary_name(history.run)
         try:
             summary = (
                 load_summary(summary_file, history.index)
                 if summary_file.exists()
-                else summarize_host(directory, history.index, manifest.processes)
+                else summarize_host(
+                    directory, history.index, select_processes(manifest.processes, history.run)
+                )
             )
         except EvidenceError as error:
             summary = HostSummary(errors=[str(error)])
@@ -198,7 +208,10 @@ def _replay_ledger(ledger: Ledger, directories: list[OutputDirectory], findings:
 
 
 def load_history(
-    directories: list[OutputDirectory], external_faults: list[Fault], findings: Findings
+    directories: list[OutputDirectory],
+    external_faults: list[Fault],
+    findings: Findings,
+    run: ConcurrentRun | None,
 ) -> History:
     """Raises InputError if a scenario or manifest is unreadable; other defects become findings."""
     scenario = directories[0].load_scenario()
@@ -208,12 +221,13 @@ def load_history(
         replace(_convert_fault(fault, math.inf, tolerance_s), is_external=True)
         for fault in external_faults
     ]
-    index = FrameIndex(scenario)
+    index = FrameIndex(scenario, run)
+    memberships = list_memberships(scenario, faults, run) if run else []
     history = History(
         scenario,
         index,
         manifests,
-        Timeline(scenario, faults),
+        Timeline(scenario, select_faults(faults, run, memberships) if run else faults),
         Ledger(scenario, index, findings),
         tolerance_s,
         due_times_s=[math.inf] * len(index),
@@ -221,6 +235,9 @@ def load_history(
         latencies_s=[-math.inf] * len(index),
         release_times_s=[],
         deliveries=[[] for _ in range(len(index))],
+        run=run,
+        memberships=memberships,
+        all_faults=faults,
     )
     _add_hosts(history, directories, findings)
     _replay_ledger(history.ledger, directories, findings)

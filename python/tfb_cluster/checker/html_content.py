@@ -63,6 +63,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         "Frames saved": f"{report['frames_saved']:,} of {report['frames_offered']:,}",
         "Drops": format_counts(report["frames_dropped"]),
         "Avoidable drops": f"{report['avoidable_drop_count']:,}",
+        "Drop attribution": format_counts(report["drop_attribution"]),
         "Violations": format_counts(report["violations"]),
         "Median latency": f"{report['latency_ms']['p50']:.1f} ms",
         "Maximum latency": f"{report['latency_ms']['max']:.1f} ms",

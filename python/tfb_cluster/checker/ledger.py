@@ -9,7 +9,7 @@ from typing import Any
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.records import DROP_REASONS, EvidenceError, Outcome
-from tfb_cluster.checker.run_series import RunSeries
+from tfb_cluster.checker.run_records import RunRecords
 from tfb_cluster.scenario import Action, Scenario
 
 Record = dict[str, Any]
@@ -23,6 +23,7 @@ class Attempt:
     receiver_index: int
     age_ms: float
     revocation_cause: str | None = None
+    frame_bytes: int = 0  # For an early assignment, the estimate.
 
 
 @dataclass(slots=True)
@@ -31,11 +32,15 @@ class LedgerFrame:
     attempts: list[Attempt] = field(default_factory=list)  # Up to the outcome.
     # The receiver that saved the frame, then those to which it moved.
     owners: list[int] = field(default_factory=list)
+    # When each owner saved it, and then when it was released.
+    ownership_unix_us: list[int] = field(default_factory=list)
     responsible_nodes: list[str] = field(default_factory=list)
+    attribution: str | None = None
     release_result: str | None = None
     has_owner_restarted: bool = False  # Between the save and the release.
     is_returned: bool = False  # Its owner has given it back.
-    backup_holders: set[int] = field(default_factory=set)  # Every receiver that saved a backup.
+    backup_unix_us: dict[int, int] = field(default_factory=dict)  # Of each holder's first backup.
+    is_requeued: bool = False  # It has no owner until its next assignment.
     piece_release_unix_us: int | None = None  # Of the first pieces_released record.
     saved_row_before_piece_release: int | None = None  # The latest, in log order.
     had_backup_at_piece_release: bool = False  # On another receiver than its owner.
@@ -63,8 +68,17 @@ class FrameReturn:
 class Ledger:
     def __init__(self, scenario: Scenario, index: FrameIndex, findings: Findings) -> None:
         self.frames = [LedgerFrame() for _ in range(len(index))]
-        self.election_count = 0
-        self.series = RunSeries(index)
+        self.election_unix_times_us: list[int] = []
+        self.runs = RunRecords(
+            index,
+            len(scenario.senders),
+            frozenset(
+                sender
+                for run in scenario.runs
+                if run.run_id in index.other_run_ids
+                for sender in run.senders
+            ),
+        )
         self.drop_records: list[tuple[int, int]] = []  # The index and the unix_time_us of each.
         self.frame_returns: list[FrameReturn] = []
         self._latest_saved_row: int | None = None
@@ -83,8 +97,8 @@ class Ledger:
             "leader_elected": self._apply_election,
             "receiver_registered": self._apply_registration,
             "receiver_changed": self._apply_receiver_change,
-            "run_changed": self.series.apply_change,
-            "run_continued": self.series.apply_continuation,
+            "run_changed": self.runs.apply_change,
+            "senders_changed": self._apply_sender_change,
             "frames_dropped": self._apply_drop,
             "pieces_released": self._apply_piece_release,
             "records_missing": self._report_gap,
@@ -100,7 +114,9 @@ class Ledger:
         for line_number, line in enumerate(lines, 1):
             try:
                 record = json.loads(line)
-                if record["type"] in handlers:
+                if record.get("run_id") in self._index.other_run_ids:
+                    self._apply_other_run(record)
+                elif record["type"] in handlers:
                     handlers[record["type"]](record)
                 elif record["type"] in frame_handlers:
                     row = self._find_offered_row(record)
@@ -109,7 +125,7 @@ class Ledger:
                         frame_handlers[record["type"]](record, row, receiver_index)
             except (ValueError, LookupError, TypeError, AttributeError) as error:
                 raise EvidenceError(f"ledger line {line_number}: {error!r}") from error
-        self.series.check_ranges(self._findings)
+        self.runs.check_ranges(self._findings)
 
     def _add_violation(self, promise: Promise, message: str, record: Record, row: int) -> None:
         message = f"ledger record {record['index']}: {message}"
@@ -121,13 +137,27 @@ class Ledger:
             self._findings.add_violation(Promise.EXACTLY_ONCE, f"frame was not offered: {record}")
         return row
 
+    def _apply_other_run(self, record: Record) -> None:
+        """The runs share each receiver's credit, and a receiver holds the frames of only one."""
+        if record["type"] != "frame_assigned" or record["number"] == 0:
+            return
+        receiver = self._receivers[_get_node_index(record["receiver"])]
+        receiver.assignment_number = record["number"]
+        if receiver.held_rows:
+            message = f"assigned a frame of run_id={record['run_id']} while it holds this one"
+            self._add_violation(Promise.CREDIT, message, record, min(receiver.held_rows))
+
     def _report_gap(self, record: Record) -> None:
         self._findings.errors.append(
             f"the ledger lacks {record['count']} records from index {record['index']}"
         )
 
-    def _apply_election(self, _: Record) -> None:
-        self.election_count += 1
+    def _apply_election(self, record: Record) -> None:
+        self.election_unix_times_us.append(record["unix_time_us"])
+
+    def _apply_sender_change(self, record: Record) -> None:
+        saved_rows = {row for row, frame in enumerate(self.frames) if frame.owners}
+        self.runs.apply_sender_change(record, saved_rows)
 
     def _apply_receiver_change(self, record: Record) -> None:
         self._receivers[_get_node_index(record["receiver"])].is_retired = record["is_retired"]
@@ -151,15 +181,25 @@ class Ledger:
                 message = "assigned while an earlier attempt is current"
                 self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
             frame.attempts.append(
-                Attempt(record["attempt"], receiver_index, record["age_us"] / 1000)
+                Attempt(
+                    record["attempt"],
+                    receiver_index,
+                    record["age_us"] / 1000,
+                    frame_bytes=record.get("frame_bytes", 0),
+                )
             )
         elif not frame.owners or not (
             frame.is_returned
+            or frame.is_requeued
             or frame.owners[-1] == receiver_index
             or self._receivers[frame.owners[-1]].is_retired
         ):
             self._add_violation(Promise.EXACTLY_ONCE, "assigned after its outcome", record, row)
         is_refetch = record["number"] == 0 and frame.owners[-1:] == [receiver_index]
+        if frame.is_requeued:
+            frame.is_requeued = is_refetch = False
+            frame.owners.append(receiver_index)
+            frame.ownership_unix_us.append(record["unix_time_us"])
         if not is_refetch and (defect := self._spend_credit(record, row, receiver_index)):
             self._add_violation(Promise.CREDIT, defect, record, row)
 
@@ -200,6 +240,7 @@ class Ledger:
             if frame.owners[-1] != receiver_index:
                 self._receivers[frame.owners[-1]].held_rows.discard(row)
                 frame.owners.append(receiver_index)
+                frame.ownership_unix_us.append(record["unix_time_us"])
                 frame.has_owner_restarted = True
                 frame.is_returned = False
             return
@@ -207,7 +248,7 @@ class Ledger:
             promise = Promise.EXACTLY_ONCE if frame.owners else Promise.OUTCOME
             self._add_violation(promise, f"saved after {frame.outcome.name.lower()}", record, row)
             return
-        if row not in self.series.get_rows(record["run_id"]):
+        if row not in self.runs.get_rows(record["run_id"]):
             self._add_violation(Promise.OUTCOME, "saved outside the range of its run", record, row)
         current = frame.attempts[-1] if frame.attempts else None
         if not current or current.attempt_id != record["attempt"] or current.revocation_cause:
@@ -217,6 +258,7 @@ class Ledger:
         if record["frame_id"] not in self._stray_frame_ids:
             self._latest_saved_row = row
         frame.owners.append(receiver_index)
+        frame.ownership_unix_us.append(record["unix_time_us"])
 
     def _apply_drop(self, record: Record) -> None:
         self.drop_records.append((record["index"], record["unix_time_us"]))
@@ -236,6 +278,7 @@ class Ledger:
                 continue
             frame.outcome = _REASON_BY_NAME[record["reason"]]
             frame.responsible_nodes = nodes
+            frame.attribution = record.get("attribution")
             if frame.attempts:
                 self._revoke_attempt(row, frame.attempts[-1].receiver_index, "frame_dropped")
 
@@ -245,24 +288,33 @@ class Ledger:
             message = "released twice, or by a receiver that does not own it"
             self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
         frame.release_result = record["result"]
+        frame.ownership_unix_us.append(record["unix_time_us"])
         self._receivers[receiver_index].held_rows.discard(row)
 
     def _apply_return(self, record: Record, row: int, receiver_index: int) -> None:
         frame = self.frames[row]
-        if frame.owners[-1:] != [receiver_index]:
+        if frame.owners[-1:] != [receiver_index] or frame.is_requeued:
             message = "returned by a receiver that does not own it"
             self._add_violation(Promise.EXACTLY_ONCE, message, record, row)
-        frame.is_returned = True
+        if record["cause"] == "requeued":
+            if receiver_index not in frame.backup_unix_us:
+                self._add_violation(Promise.DURABILITY, "requeued without a backup", record, row)
+            frame.is_requeued = True
+            self._receivers[receiver_index].held_rows.discard(row)
+        else:
+            frame.is_returned = True
         self.frame_returns.append(FrameReturn(row, receiver_index, record["unix_time_us"]))
 
-    def _apply_backup(self, _: Record, row: int, receiver_index: int) -> None:
-        self.frames[row].backup_holders.add(receiver_index)
+    def _apply_backup(self, record: Record, row: int, receiver_index: int) -> None:
+        self.frames[row].backup_unix_us.setdefault(receiver_index, record["unix_time_us"])
 
     def _apply_piece_release(self, record: Record) -> None:
         if (row := self._find_offered_row(record)) is None:
             return
         frame = self.frames[row]
         if frame.piece_release_unix_us is None:
-            frame.had_backup_at_piece_release = bool(frame.backup_holders - set(frame.owners[-1:]))
+            frame.had_backup_at_piece_release = bool(
+                frame.backup_unix_us.keys() - set(frame.owners[-1:])
+            )
             frame.piece_release_unix_us = record["unix_time_us"]
             frame.saved_row_before_piece_release = self._latest_saved_row

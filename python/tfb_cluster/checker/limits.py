@@ -1,4 +1,4 @@
-"""The numbers of the promises, and the checker's own allowances. See docs/checker.md."""
+"""The promised numbers, and the checker's allowances. See docs/development/checker.md."""
 
 DEADLINE_S = 2.0  # From a piece's publication to its outcome.
 SEND_LIMIT_S = 1.2  # A piece that cannot be sent this soon after its frame's first forces a drop.

@@ -38,6 +38,7 @@ def describe_frame(history: History, row: int) -> dict[str, Any]:
         "latency_ms": round(latency_s * 1000, 3) if latency_s > -math.inf else None,
         "outcome": frame.outcome.name.lower(),
         "responsible_nodes": frame.responsible_nodes[:10],
+        "attribution": frame.attribution,
         "attempts": [
             {
                 "receiver": f"receiver-{attempt.receiver_index}",
@@ -47,6 +48,15 @@ def describe_frame(history: History, row: int) -> dict[str, Any]:
             for attempt in frame.attempts
         ],
     }
+
+
+def count_elections(history: History) -> int:
+    """Returns those that completed while the load was offered."""
+    start_s = history.manifests[0].start_unix_ns / 1e9
+    return sum(
+        0 <= time_us / 1e6 - start_s <= history.scenario.duration_s
+        for time_us in history.ledger.election_unix_times_us
+    )
 
 
 def measure_latency(history: History) -> dict[str, Any]:
@@ -116,6 +126,7 @@ def measure_resources(history: History) -> dict[str, Any]:
         for sample in manifest.samples:
             max_private_bytes |= Counter(sample.max_private_bytes)
     duration_s = history.scenario.duration_s
+    # Concurrent runs have equally many frames, so this covers all of them.
     pieces_per_s = len(history.index) * len(history.scenario.senders) / duration_s
     payload_bytes = sum(entries[0].frame_bytes for entries in history.deliveries if entries)
     return {

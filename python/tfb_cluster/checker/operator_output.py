@@ -1,6 +1,7 @@
 """Compares what the operator commands said with the checker's own results."""
 
 import json
+import math
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from tfb_cluster.checker.limits import INJECTION_DELAY_S
 from tfb_cluster.checker.records import DROP_REASONS, Outcome
 from tfb_cluster.checker.timeline import TimedFault
 from tfb_cluster.manifest import OutputDirectory
-from tfb_cluster.scenario import Event
+from tfb_cluster.scenario import Event, ProcessId, Role
 
 
 def _load_first_document(paths: list[Path]) -> Any:
@@ -25,7 +26,7 @@ def _load_first_document(paths: list[Path]) -> Any:
 
 
 def _count_run_totals(history: History, run_id: int) -> dict[str, Any]:
-    rows = history.ledger.series.get_rows(run_id)
+    rows = history.ledger.runs.get_rows(run_id)
     frames = history.ledger.frames[rows.start : rows.stop]
     outcomes = Counter(frame.outcome for frame in frames)
     results = Counter(frame.release_result for frame in frames if frame.owners)
@@ -40,12 +41,30 @@ def _count_run_totals(history: History, run_id: int) -> dict[str, Any]:
     }
 
 
+def _compute_live_shares(history: History, run_id: int) -> dict[str, float]:
+    """Returns the shares of the run's live frames, for the senders that any set excludes."""
+    runs = history.ledger.runs
+    live_rows = [
+        row
+        for row in runs.get_rows(run_id)
+        if (frame := history.ledger.frames[row]).owners
+        and frame.release_result in (None, "reconstructed")
+    ]
+    return {
+        ProcessId(Role.SENDER, index).name: (
+            sum(index not in runs.get_excluded_senders(row) for row in live_rows) / len(live_rows)
+        )
+        for index in {change.sender_index for change in runs.sender_changes}
+        if live_rows
+    }
+
+
 def compare_run_reports(
     history: History, directories: list[OutputDirectory], findings: Findings
 ) -> bool:
     """Returns whether `tfb run report` gave the checker's totals for every run."""
     are_equal = True
-    for run_id in history.ledger.series.list_run_ids():
+    for run_id in history.ledger.runs.list_run_ids():
         document = _load_first_document(
             [directory.get_run_report_file(run_id) for directory in directories]
         )
@@ -61,6 +80,15 @@ def compare_run_reports(
                 findings.errors.append(
                     f"`tfb run report` has {key}={document.get(key)} for run_id={run_id}: "
                     f"expected {expected}"
+                )
+        for name, share in _compute_live_shares(history, run_id).items():
+            expected = share * document.get("live_fraction", 1)
+            fraction = document.get("sender_live_fractions", {}).get(name)
+            if fraction is None or not math.isclose(fraction, expected):
+                are_equal = False
+                findings.errors.append(
+                    f"`tfb run report` has the live fraction {fraction} for {name} in "
+                    f"run_id={run_id}: expected {expected}"
                 )
     return are_equal
 

@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from tfb_cluster.checker.columns import find_rows, intersect_masks, select_values
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
@@ -19,13 +21,23 @@ from tfb_cluster.scenario import ProcessId, Role
 
 
 class _ReadoutChecker:
-    def __init__(self, history: History, readout: ReadoutSummary, findings: Findings) -> None:
+    def __init__(
+        self,
+        history: History,
+        readout: ReadoutSummary,
+        findings: Findings,
+        unreported_mask: bytearray,
+    ) -> None:
+        """`unreported_mask` is 1 for the rows in which no readout has a violation of P1 so far."""
+        self._unreported_mask = unreported_mask
+        self._kinds = readout.kinds.unpack_bytes()
+        self._outcomes = readout.outcomes.unpack_bytes()
         self._history = history
         self._readout = readout
         self._findings = findings
         self._client = ProcessId(Role.READOUT, readout.sender_index)
         self._stray_rows = history.list_stray_rows()
-        self._member_mask = history.ledger.series.get_member_mask(readout.sender_index)
+        self._member_mask = history.ledger.runs.get_member_mask(readout.sender_index)
         timeline = history.timeline
         self._client_exits = timeline.get_intervals(self._client, EXIT_ACTIONS)
         self._client_stops = timeline.get_intervals(self._client, STOP_ACTIONS)
@@ -39,6 +51,11 @@ class _ReadoutChecker:
 
     def _add_violation(self, promise: Promise, message: str, row: int) -> None:
         self._findings.add_violation(promise, message, row=row, node=self._client.name)
+        if promise == Promise.OUTCOME:
+            self._unreported_mask[row] = 0
+
+    def _find_unreported_rows(self, mask: bytes) -> list[int]:
+        return find_rows(intersect_masks(mask, bytes(self._unreported_mask)))
 
     def _get_deadline_s(self, row: int, publish_s: float) -> float:
         """Returns when the outcome is due at this readout.
@@ -58,7 +75,10 @@ class _ReadoutChecker:
         return deadline_s
 
     def check_deadlines(self) -> None:
-        for row, publish_s, outcome_s in self._readout.late_outcomes:
+        late_outcomes = self._readout.unpack_late_outcomes()
+        is_unreported = np.array(self._unreported_mask, np.bool_)[late_outcomes[:, 0].astype(int)]
+        for row_value, publish_s, outcome_s in late_outcomes[is_unreported].tolist():
+            row = int(row_value)
             if outcome_s > self._get_deadline_s(row, publish_s):
                 message = f"outcome arrived {outcome_s - publish_s:.3f} s after the publication"
                 self._add_violation(Promise.OUTCOME, message, row)
@@ -66,12 +86,13 @@ class _ReadoutChecker:
     def check_completeness(self) -> None:
         """Every published piece has an outcome of its frame, unless the client exited first."""
         readout = self._readout
-        published = select_values(readout.kinds, PUBLISHED_KINDS)
-        unanswered = select_values(readout.outcomes, (*REJECTIONS, Outcome.NONE))
-        for row in find_rows(intersect_masks(published, unanswered)):
+        published = select_values(self._kinds, PUBLISHED_KINDS)
+        unanswered = select_values(self._outcomes, (*REJECTIONS, Outcome.NONE))
+        late_mask = readout.late_publication_mask.unpack_bytes()
+        for row in self._find_unreported_rows(intersect_masks(published, unanswered)):
             due_s = self._history.due_times_s[row]
             deadline_s = self._get_deadline_s(row, due_s)
-            outcome = Outcome(readout.outcomes[row])
+            outcome = Outcome(self._outcomes[row])
             if outcome == Outcome.NONE:
                 is_exempt = deadline_s == math.inf or self._client_exits.overlaps(due_s, deadline_s)
             elif not self._member_mask[row]:
@@ -79,7 +100,7 @@ class _ReadoutChecker:
             elif outcome == Outcome.DUPLICATE_PIECE:
                 is_exempt = row in self._stray_rows
             else:  # The scheduler no longer remembers the frame or its run.
-                is_late = bool(readout.late_publication_mask[row])
+                is_late = bool(late_mask[row])
                 is_exempt = is_late or deadline_s > due_s + DEADLINE_S
             if not is_exempt:
                 message = f"the piece's outcome is {outcome.name.lower()}: expected saved or a drop"
@@ -96,9 +117,11 @@ class _ReadoutChecker:
         saved_mask = intersect_masks(saved_mask, self._member_mask)
         if 0 in self._member_mask:
             dropped_mask = select_values(saved_mask, [0])
-        for outcomes in (self._readout.outcomes, self._readout.duplicate_outcomes):
+        for outcomes in (self._outcomes, self._readout.duplicate_outcomes.unpack_bytes()):
             for own, other_mask in (([Outcome.SAVED], dropped_mask), (DROP_REASONS, saved_mask)):
-                for row in find_rows(intersect_masks(select_values(outcomes, own), other_mask)):
+                for row in self._find_unreported_rows(
+                    intersect_masks(select_values(outcomes, own), other_mask)
+                ):
                     message = (
                         f"the readout received {Outcome(outcomes[row]).name.lower()}, but the "
                         f"ledger has {self._history.ledger.frames[row].outcome.name.lower()}"
@@ -107,7 +130,7 @@ class _ReadoutChecker:
 
     def check_publications(self, saved_mask: bytes) -> None:
         """A saved frame has a piece of this readout, and a gap in the record has a cause."""
-        kinds = self._readout.kinds
+        kinds = self._kinds
         withheld = select_values(kinds, set(PieceKind) - set(PUBLISHED_KINDS))
         withheld = intersect_masks(withheld, self._member_mask)
         for row in find_rows(intersect_masks(withheld, saved_mask)):
@@ -127,7 +150,7 @@ class _ReadoutChecker:
             )
 
     def check_retention(self) -> None:
-        for row in find_rows(self._readout.early_release_mask):
+        for row in find_rows(self._readout.early_release_mask.unpack_bytes()):
             self._add_violation(Promise.RETENTION, "piece released before its outcome", row)
 
 
@@ -137,8 +160,9 @@ def check_pieces(history: History, findings: Findings) -> None:
         findings.add_violation(Promise.OUTCOME, "the ledger has no outcome", row=row)
     saved_mask = select_values(outcomes, [Outcome.SAVED])
     dropped_mask = select_values(outcomes, DROP_REASONS)
+    unreported_mask = bytearray([1]) * len(outcomes)
     for readout in history.readouts:
-        checker = _ReadoutChecker(history, readout, findings)
+        checker = _ReadoutChecker(history, readout, findings, unreported_mask)
         checker.check_agreement(saved_mask, dropped_mask)
         checker.check_deadlines()
         checker.check_completeness()

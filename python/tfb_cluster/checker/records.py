@@ -1,15 +1,19 @@
-"""Reads the emulators' record files. The formats are in docs/emulators.md."""
+"""Reads the emulators' record files. The formats are in docs/development/emulators.md."""
 
 import struct
-from array import array
 from dataclasses import dataclass
 from enum import IntEnum
+
+import numpy as np
+import numpy.typing as npt
+
+TimeColumn = npt.NDArray[np.uint32]
 
 NEVER = 0xFFFFFFFF  # In a time column.
 
 READOUT_HEADER = struct.Struct("<8sIIQQQQ16x")
 RECONSTRUCTION_HEADER = struct.Struct("<8sII")
-RECONSTRUCTION_ENTRY = struct.Struct("<qQQQIIIBBxx")
+RECONSTRUCTION_ENTRY = struct.Struct("<qQQQIIIBBxxQQ")
 
 
 class EvidenceError(Exception):
@@ -63,16 +67,16 @@ class ReadoutRecord:
 
     tick_ns: int
     error_count: int
-    due_times: "array[int]"
-    publish_times: "array[int]"
-    outcome_times: "array[int]"
-    release_times: "array[int]"
+    due_times: TimeColumn
+    publish_times: TimeColumn
+    outcome_times: TimeColumn
+    release_times: TimeColumn
     kinds: bytes
     outcomes: bytes
     duplicate_outcomes: bytes
 
 
-@dataclass
+@dataclass(slots=True)
 class Delivery:
     """One acquisition of a frame by reconstruction. Times are on the receiver's host."""
 
@@ -85,32 +89,35 @@ class Delivery:
     acquire_s: float
     invalid_piece_count: int = 0
     done_s: float | None = None  # None if the process exited first.
+    extent: tuple[int, int] | None = None  # Its first and end offset in the region.
 
 
-def _unpack_header(header: struct.Struct, content: bytes, magic: bytes, index: int) -> list[int]:
+def _unpack_header(
+    header: struct.Struct, content: bytes, expected: tuple[bytes, int, int]
+) -> list[int]:
     """Validates magic, version and index, and returns the other fields."""
     if len(content) < header.size:
         raise EvidenceError(f"the record has {len(content)} bytes: expected {header.size} or more")
     fields = header.unpack_from(content)
-    if fields[:3] != (magic, 1, index):
-        raise EvidenceError(f"the record's header is {fields[:3]}: expected {(magic, 1, index)}")
+    if fields[:3] != expected:
+        raise EvidenceError(f"the record's header is {fields[:3]}: expected {expected}")
     return list(fields[3:])
 
 
 def parse_readout_record(content: bytes, sender_index: int, frame_count: int) -> ReadoutRecord:
     row_count, tick_ns, _, error_count = _unpack_header(
-        READOUT_HEADER, content, b"TFBRDOUT", sender_index
+        READOUT_HEADER, content, (b"TFBRDOUT", 2, sender_index)
     )
-    byte_column_offset = READOUT_HEADER.size + 5 * 4 * row_count
+    byte_column_offset = READOUT_HEADER.size + 4 * 4 * row_count
     if row_count < frame_count or len(content) < byte_column_offset + 3 * row_count:
         raise EvidenceError(
             f"the record has row_count={row_count} in {len(content)} bytes: "
             f"expected {frame_count} complete rows"
         )
 
-    def get_times(column: int) -> "array[int]":
+    def get_times(column: int) -> TimeColumn:
         offset = READOUT_HEADER.size + column * 4 * row_count
-        return array("I", content[offset : offset + 4 * frame_count])
+        return np.frombuffer(content, np.uint32, frame_count, offset)
 
     def get_bytes(column: int) -> bytes:
         offset = byte_column_offset + column * row_count
@@ -130,13 +137,15 @@ def parse_readout_record(content: bytes, sender_index: int, frame_count: int) ->
 
 
 def parse_reconstruction_record(content: bytes, receiver_index: int) -> list[Delivery]:
-    _unpack_header(RECONSTRUCTION_HEADER, content, b"TFBRECON", receiver_index)
+    _unpack_header(RECONSTRUCTION_HEADER, content, (b"TFBRECON", 2, receiver_index))
     body = content[RECONSTRUCTION_HEADER.size :]
     if len(body) % RECONSTRUCTION_ENTRY.size != 0:
         raise EvidenceError(f"the record's {len(body)} bytes end within an entry")
     deliveries: list[Delivery] = []
+    latest_deliveries: dict[tuple[int, int], Delivery] = {}
     for entry in RECONSTRUCTION_ENTRY.iter_unpack(body):
-        time_ns, run_id, frame_id, frame_bytes, piece_count, invalid_count, _, kind, mark = entry
+        time_ns, run_id, frame_id, frame_bytes, piece_count, invalid_count = entry[:6]
+        kind, mark, extent_offset, extent_bytes = entry[7:]
         if kind == EntryKind.ACQUIRED:
             deliveries.append(
                 Delivery(
@@ -147,11 +156,13 @@ def parse_reconstruction_record(content: bytes, receiver_index: int) -> list[Del
                     piece_count,
                     is_possible_redelivery=bool(mark),
                     acquire_s=time_ns / 1e9,
+                    extent=(extent_offset, extent_offset + extent_bytes) if extent_bytes else None,
                 )
             )
+            latest_deliveries[run_id, frame_id] = deliveries[-1]
         elif kind != EntryKind.PROCESS_STARTED:
-            last = deliveries[-1] if deliveries else None
-            if last is None or (last.run_id, last.frame_id) != (run_id, frame_id):
+            last = latest_deliveries.get((run_id, frame_id))
+            if last is None or last.done_s is not None:
                 raise EvidenceError(f"entry of kind {kind} for unacquired frame_id={frame_id}")
             last.invalid_piece_count = max(last.invalid_piece_count, invalid_count)
             if kind == EntryKind.DONE:

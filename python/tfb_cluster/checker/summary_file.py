@@ -2,13 +2,15 @@
 
 import json
 import lzma
-import math
 import zipfile
-from array import array
+import zlib
 from collections import Counter
-from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+import numpy.typing as npt
+
+from tfb_cluster.checker.columns import PackedColumn
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.records import NEVER, EvidenceError
 from tfb_cluster.checker.summary import HostSummary, ReadoutSummary
@@ -17,6 +19,8 @@ FORMAT = ["tfb-cluster-summary", 1]
 # Stored times are coarser than recorded ones. Rounding never shortens a latency.
 DUE_RESOLUTION_NS = 250_000
 LATENCY_RESOLUTION_NS = 250_000
+# LZMA gives the smallest file, but would take minutes for a host with more pieces than this.
+_MAX_LZMA_PIECE_COUNT = 10_000_000
 _READOUT_COLUMNS = (
     "kinds",
     "outcomes",
@@ -26,22 +30,22 @@ _READOUT_COLUMNS = (
 )
 
 
-def _pack_integers(values: list[int]) -> bytes:
+Integers = npt.NDArray[np.int64]
+
+
+def _pack_integers(values: Integers) -> bytes:
     """Stores each byte position contiguously, which compresses to little more than the entropy."""
-    content = array("I", values).tobytes()
-    return b"".join(content[position::4] for position in range(4))
+    return values.astype(np.uint32).view(np.uint8).reshape(-1, 4).T.tobytes()
 
 
-def _unpack_integers(planes: bytes) -> Sequence[int]:
-    count = len(planes) // 4
-    content = bytearray(len(planes))
-    for position in range(4):
-        content[position::4] = planes[position * count : (position + 1) * count]
-    return array("I", content)
+def _unpack_integers(planes: bytes, count: int) -> Integers:
+    content = np.frombuffer(planes, np.uint8).reshape(4, count).T.tobytes()
+    return np.frombuffer(content, np.uint32).astype(np.int64)
 
 
-def _get_nominal_ticks(frames: FrameIndex, tick_ns: int) -> list[int]:
-    return [round(time_s * 1e9) // tick_ns for time_s in frames.nominal_times_s]
+def _get_nominal_ticks(frames: FrameIndex, tick_ns: int) -> Integers:
+    ticks: Integers = np.rint(np.array(frames.nominal_times_s) * 1e9).astype(np.int64) // tick_ns
+    return ticks
 
 
 def save_summary(summary: HostSummary, frames: FrameIndex, path: Path) -> None:
@@ -49,30 +53,30 @@ def save_summary(summary: HostSummary, frames: FrameIndex, path: Path) -> None:
         "format": FORMAT,
         "tick_ns": summary.tick_ns,
         "readouts": [
-            [readout.sender_index, readout.error_count, readout.late_outcomes]
+            [readout.sender_index, readout.error_count, readout.unpack_late_outcomes().tolist()]
             for readout in summary.readouts
         ],
         "lateness": sorted(summary.piece_count_by_lateness_us.items()),
         "receivers": list(summary.reconstruction_records),
         "errors": summary.errors,
     }
-    nominal_times = _get_nominal_ticks(frames, summary.tick_ns) if summary.readouts else []
-    delays = [
-        max(0, due - nominal) * summary.tick_ns // DUE_RESOLUTION_NS
-        for due, nominal in zip(summary.due_times, nominal_times, strict=True)
-    ]
-    latencies = [
-        NEVER
-        if outcome == NEVER
-        else math.ceil(max(0, outcome - due) * summary.tick_ns / LATENCY_RESOLUTION_NS)
-        for outcome, due in zip(summary.outcome_times, summary.due_times, strict=True)
-    ]
-    with zipfile.ZipFile(path, "w", zipfile.ZIP_LZMA) as archive:
+    tick_ns = summary.tick_ns
+    due_times = summary.due_times.astype(np.int64)
+    nominal_times = _get_nominal_ticks(frames, tick_ns) if summary.readouts else due_times
+    delays = np.maximum(0, due_times - nominal_times) * tick_ns // DUE_RESOLUTION_NS
+    latencies_ns = np.maximum(0, summary.outcome_times - due_times) * tick_ns
+    latencies = -(-latencies_ns // LATENCY_RESOLUTION_NS)
+    latencies[summary.outcome_times == NEVER] = NEVER
+    is_small = len(summary.readouts) * len(frames) <= _MAX_LZMA_PIECE_COUNT
+    compression = zipfile.ZIP_LZMA if is_small else zipfile.ZIP_DEFLATED
+    with zipfile.ZipFile(path, "w", compression, compresslevel=1) as archive:
         archive.writestr("header.json", json.dumps(header))
         archive.writestr("delays", _pack_integers(delays))
         archive.writestr("latencies", _pack_integers(latencies))
         for name in _READOUT_COLUMNS:
-            archive.writestr(name, b"".join(getattr(readout, name) for readout in summary.readouts))
+            with archive.open(name, "w", force_zip64=True) as file:
+                for readout in summary.readouts:
+                    file.write(getattr(readout, name).unpack_bytes())
         for receiver_index, content in summary.reconstruction_records.items():
             archive.writestr(f"reconstruction-{receiver_index}", content)
 
@@ -92,29 +96,20 @@ def _read_summary(archive: zipfile.ZipFile, frames: FrameIndex) -> HostSummary:
     )
     if not header["readouts"]:
         return summary
-    delays = _unpack_integers(archive.read("delays"))
-    summary.due_times = array(
-        "I",
-        (
-            nominal + delay * DUE_RESOLUTION_NS // tick_ns
-            for nominal, delay in zip(_get_nominal_ticks(frames, tick_ns), delays, strict=True)
-        ),
-    )
-    latencies = _unpack_integers(archive.read("latencies"))
-    summary.outcome_times = array(
-        "I",
-        (
-            NEVER if latency == NEVER else due + latency * LATENCY_RESOLUTION_NS // tick_ns
-            for due, latency in zip(summary.due_times, latencies, strict=True)
-        ),
-    )
-    columns = {name: archive.read(name) for name in _READOUT_COLUMNS}
+    delays = _unpack_integers(archive.read("delays"), len(frames))
+    due_times = _get_nominal_ticks(frames, tick_ns) + delays * DUE_RESOLUTION_NS // tick_ns
+    summary.due_times = due_times.astype(np.uint32)
+    latencies = _unpack_integers(archive.read("latencies"), len(frames))
+    outcome_times = due_times + latencies * LATENCY_RESOLUTION_NS // tick_ns
+    summary.outcome_times = np.where(latencies == NEVER, NEVER, outcome_times).astype(np.uint32)
+    columns = {}
+    for name in _READOUT_COLUMNS:
+        with archive.open(name) as file:
+            columns[name] = [PackedColumn(file.read(len(frames))) for _ in header["readouts"]]
     for position, (sender_index, error_count, late_outcomes) in enumerate(header["readouts"]):
-        section = slice(position * len(frames), (position + 1) * len(frames))
-        own_columns = {name: column[section] for name, column in columns.items()}
-        summary.readouts.append(
-            ReadoutSummary(sender_index, error_count, late_outcomes=late_outcomes, **own_columns)
-        )
+        own_columns = {name: column[position] for name, column in columns.items()}
+        own_columns["late_outcomes"] = PackedColumn(np.array(late_outcomes, np.float64).tobytes())
+        summary.readouts.append(ReadoutSummary(sender_index, error_count, **own_columns))
     return summary
 
 
@@ -122,5 +117,5 @@ def load_summary(path: Path, frames: FrameIndex) -> HostSummary:
     try:
         with zipfile.ZipFile(path) as archive:
             return _read_summary(archive, frames)
-    except (OSError, ValueError, KeyError, zipfile.BadZipFile, lzma.LZMAError) as error:
+    except (OSError, ValueError, KeyError, zipfile.BadZipFile, lzma.LZMAError, zlib.error) as error:
         raise EvidenceError(f"{path}: {error}") from error

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import pairwise
 
 from tfb_cluster.checker import limits
@@ -34,6 +35,15 @@ class TimedFault:
     start_s: float
     end_s: float
     is_external: bool = False  # It hit whole hosts, and not through the launcher.
+
+    @cached_property
+    def target_names(self) -> frozenset[str]:
+        """A client has the name of its node here, as in peer_names."""
+        return frozenset(process.get_node().name for process in self.targets)
+
+    @cached_property
+    def peer_names(self) -> frozenset[str]:
+        return frozenset(process.get_node().name for process in self.peers)
 
     def describe(self) -> str:
         text = f"{self.event.action} {_format_processes(self.targets)}".strip()

@@ -4,10 +4,12 @@ from collections import Counter
 from typing import Any
 
 from tfb_cluster.checker.analysis import Analysis
+from tfb_cluster.checker.attribution import Verdict
 from tfb_cluster.checker.findings import MAX_DETAIL_COUNT, Promise, Violation
 from tfb_cluster.checker.history import History
 from tfb_cluster.checker.limits import BALANCE_WINDOW_S
 from tfb_cluster.checker.measurements import (
+    count_elections,
     describe_frame,
     measure_latency,
     measure_links,
@@ -62,15 +64,20 @@ def build_report(analysis: Analysis) -> Report:
             for deliveries in history.deliveries
         ),
         "frames_lost": sum(frame.release_result == "lost" for frame in frames),
-        "frames_backed_up": sum(bool(frame.backup_holders) for frame in frames),
+        "frames_backed_up": sum(bool(frame.backup_unix_us) for frame in frames),
+        "max_backup_delay_s": round(analysis.max_backup_delay_s, 3),
         "redelivery_count": sum(len(deliveries[1:]) for deliveries in history.deliveries),
         "avoidable_drop_count": len(avoidable_rows),
         "forced_drop_counts": dict(analysis.drops.forced_count_by_cause),
+        "drop_attribution": {
+            verdict.value: analysis.drops.count_by_verdict[verdict] for verdict in Verdict
+        },
         "overloads": [result.build_summary() for result in analysis.drops.overloads],
         "violations": {promise.value: findings.counts[promise] for promise in Promise},
         "errors": findings.errors,
         "balance": _describe_balance(analysis),
-        "election_count": history.ledger.election_count,
+        "election_count": count_elections(history),
+        "run_count": history.ledger.runs.count_recorded_runs(),
         "revocation_counts": dict(
             Counter(
                 attempt.revocation_cause
@@ -145,6 +152,7 @@ def format_verdict(report: Report) -> str:
             f"{report['frames_reconstructed']} reconstructed",
             f"drops       {format_counts(report['frames_dropped'])}; "
             f"{report['avoidable_drop_count']} avoidable",
+            f"attribution {format_counts(report['drop_attribution'])}",
             *(
                 f"overload    {entry['start_s']:.1f} to {entry['end_s']:.1f} s: "
                 f"{entry['drop_count']} drops, of at most {entry['max_drop_count']}"

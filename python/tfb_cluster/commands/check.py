@@ -20,7 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--host-faults",
         type=Path,
         metavar="FILE",
-        help="the faults that hit whole hosts from outside; see docs/multi-host.md",
+        help="the faults that hit whole hosts from outside; see docs/development/multi-host.md",
     )
 
 

@@ -17,6 +17,7 @@ from tfb_cluster.commands.scenario_source import (
 from tfb_cluster.launch.host_run import run_host
 from tfb_cluster.launch.isolation import mount_tmpfs, run_isolated
 from tfb_cluster.launch.layout import Layout
+from tfb_cluster.launch.live_page import DEFAULT_PAGE_PORT, WorkloadWithPage
 from tfb_cluster.launch.placement import Placement
 from tfb_cluster.launch.timeline import Timeline
 from tfb_cluster.launch.workload import EmulatorWorkload, Workload
@@ -29,6 +30,18 @@ from tfb_cluster.random_faults import RANDOM_ACTIONS
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_scenario_arguments(parser)
     add_output_arguments(parser)
+    add_page_argument(parser)
+
+
+def add_page_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--page",
+        type=int,
+        nargs="?",
+        const=DEFAULT_PAGE_PORT,
+        metavar="PORT",
+        help="serve the live page and the API on 127.0.0.1 (default port: %(const)s)",
+    )
 
 
 def add_output_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,7 +58,7 @@ def add_output_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--keep-records",
         action="store_true",
-        help="keep the emulators' raw records (23 bytes per piece) also if the run passes",
+        help="keep the emulators' raw records (19 bytes per piece) also if the run passes",
     )
 
 
@@ -54,7 +67,7 @@ def execute_command(arguments: argparse.Namespace) -> int:
 
 
 def run_scenario(source: ScenarioSource, arguments: argparse.Namespace) -> int:
-    """`arguments` has the values of add_output_arguments()."""
+    """`arguments` has the values of add_output_arguments() and add_page_argument()."""
 
     def check_records(layout: Layout, _: Manifest) -> int:
         exit_code = checker.check_run([layout.output.path], [])
@@ -62,7 +75,12 @@ def run_scenario(source: ScenarioSource, arguments: argparse.Namespace) -> int:
             checker.compact_records(layout.output.path)
         return exit_code
 
-    return launch_cluster(source, arguments, EmulatorWorkload(source.scenario), check_records)
+    workload = (
+        EmulatorWorkload(source.scenario)
+        if arguments.page is None
+        else WorkloadWithPage(source.scenario, arguments.page)
+    )
+    return launch_cluster(source, arguments, workload, check_records)
 
 
 def launch_cluster(

@@ -17,9 +17,13 @@ from tfb_cluster.scenario import NODE_ROLES, Role
 
 
 @dataclass(frozen=True)
-class _Node:
+class _Process:
     role: Role
     name: str
+
+
+@dataclass(frozen=True)
+class _Node(_Process):
     host: str
     data_directory: Path
 
@@ -30,6 +34,13 @@ class _Node:
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("config", type=Path, metavar="CONFIG", help="the cluster file")
     parser.add_argument("--host", metavar="NAME", help="start only the nodes of this host")
+    parser.add_argument(
+        "--job",
+        nargs="+",
+        default=[],
+        metavar="NAME",
+        help="also start receivers with these job names",
+    )
     parser.add_argument(
         "--bootstrap",
         action="store_true",
@@ -49,7 +60,8 @@ async def _run_nodes(arguments: argparse.Namespace) -> int:
         for node in json.loads(await operator.run_command("config", "nodes", "--json"))
     ]
     nodes = [node for node in all_nodes if arguments.host in (None, node.host)]
-    if not nodes:
+    jobs = [_Process(Role.RECEIVER, name) for name in arguments.job]
+    if not nodes and not jobs:
         raise InputError(
             f"--host {arguments.host} has no node in {arguments.config}: "
             f"expected a host such as {all_nodes[0].host}"
@@ -58,8 +70,10 @@ async def _run_nodes(arguments: argparse.Namespace) -> int:
     supervisor = _Supervisor(operator)
     try:
         for role in NODE_ROLES:
-            await asyncio.gather(*(supervisor.start_node(n) for n in nodes if n.role == role))
-        print(f"{len(nodes)} nodes started; Ctrl-C stops them", flush=True)
+            await asyncio.gather(
+                *(supervisor.start_node(n) for n in (*nodes, *jobs) if n.role == role)
+            )
+        print(f"{len(nodes) + len(jobs)} nodes started; Ctrl-C stops them", flush=True)
         return await supervisor.wait_for_stop()
     finally:
         await operator.children.kill_children()
@@ -85,13 +99,13 @@ class _Supervisor:
 
     def __init__(self, operator: OperatorClient) -> None:
         self._operator = operator
-        self._children: dict[_Node, Child] = {}
+        self._children: dict[_Process, Child] = {}
         self._stop_request: asyncio.Future[None] = asyncio.Future()
         self._has_failure = False
         for number in STOP_SIGNALS:
             asyncio.get_running_loop().add_signal_handler(number, self._handle_signal)
 
-    async def start_node(self, node: _Node) -> None:
+    async def start_node(self, node: _Process) -> None:
         arguments = self._operator.build_arguments(node.role, "--name", node.name)
         child = await self._operator.children.spawn_child(arguments, 1, 2)
         child.exit_future.add_done_callback(lambda f: self._report_exit(node, f.result().exit_code))
@@ -115,7 +129,7 @@ class _Supervisor:
         else:
             self._stop_request.set_result(None)
 
-    def _report_exit(self, node: _Node, exit_code: int) -> None:
+    def _report_exit(self, node: _Process, exit_code: int) -> None:
         if not self._stop_request.done():
             self._has_failure |= exit_code != 0
             print(f"tfb-cluster: {node.name} {describe_exit(exit_code)}", file=sys.stderr)

@@ -1,4 +1,4 @@
-"""The action `drain`."""
+"""The actions `drain` and `assign_receivers`."""
 
 import asyncio
 import signal
@@ -8,6 +8,15 @@ from tfb_cluster.launch.managed_process import ManagedProcess
 
 COMMAND_OPTIONS = ("--timeout", 600)  # A command outlasts an interval without a majority.
 _POLL_PERIOD_S = 0.25
+
+
+async def assign_receivers(fault: ActiveFault) -> None:
+    """Ends when the receivers have released the frames of their former runs."""
+    run = fault.cluster.scenario.runs[fault.record.event.run_index]
+    names = [target.name for target in fault.record.targets]
+    await fault.cluster.operator.run_command(
+        "run", "assign", "--run-id", run.run_id, "--force", "--wait", *COMMAND_OPTIONS, *names
+    )
 
 
 async def drain_receivers(fault: ActiveFault) -> None:

@@ -8,7 +8,7 @@ from tfb_cluster.errors import SetupError
 from tfb_cluster.faults import audit_faults, process_faults
 from tfb_cluster.faults.active_fault import ActiveFault
 from tfb_cluster.faults.cpu_limit import limit_cpus
-from tfb_cluster.faults.drain import drain_receivers
+from tfb_cluster.faults.drain import assign_receivers, drain_receivers
 from tfb_cluster.faults.targets import TargetResolver
 from tfb_cluster.faults.trigger_file import TriggerFile
 from tfb_cluster.launch.cluster import Cluster
@@ -40,10 +40,12 @@ class Injector:
             Action.WIPE: process_faults.replace_data_directories,
             Action.ROLLBACK: process_faults.replace_data_directories,
             Action.DRAIN: drain_receivers,
+            Action.ASSIGN_RECEIVERS: assign_receivers,
             Action.ISOLATE: self._isolate_nodes,
             Action.PARTITION: self._packet_faults.apply_fault,
             Action.DELAY: self._packet_faults.apply_fault,
             Action.LOSS: self._packet_faults.apply_fault,
+            Action.REORDER: self._packet_faults.apply_fault,
             Action.LIMIT_LINK: self._packet_faults.apply_fault,
             Action.LIMIT_PACKET_RATE: self._packet_faults.apply_fault,
             Action.LIMIT_CPU: limit_cpus,

@@ -1,4 +1,4 @@
-"""Arms the receivers' fault-injection points. The layout is in docs/emulators.md."""
+"""Arms the receivers' fault-injection points. The layout is in docs/development/emulators.md."""
 
 import mmap
 import signal

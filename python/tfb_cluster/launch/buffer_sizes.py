@@ -2,14 +2,19 @@
 
 import math
 
-from tfb_cluster.scenario import Action, Scenario, SenderGroup
+from tfb_cluster.scenario import (
+    MIN_BUFFER_BYTES,
+    PIECE_ALIGNMENT_BYTES,
+    Action,
+    Scenario,
+    SenderGroup,
+)
 
 # The emulators clamp the normal variate of a log-normal factor to this many standard deviations.
 _MAX_VARIATE = 4
-_PIECE_ALIGNMENT_BYTES = 64
-_MIN_BUFFER_BYTES = 4096
 # A piece without a slot is held until its deadline of 2 s. The rest is slack for readout stalls.
 _UNASSIGNED_HOLD_S = 10
+_MIN_MAX_PIECE_COUNT = 16  # The lowest max_piece_count that a cluster file may have.
 
 
 def compute_slot_bytes(scenario: Scenario) -> int:
@@ -29,12 +34,12 @@ def compute_slot_bytes(scenario: Scenario) -> int:
         mean_bytes + 6 * math.sqrt(variance) + max_excess_bytes,
         sum(group.count * _compute_max_piece_bytes(group) for group in groups),
     )
-    padding_bytes = len(scenario.senders) * _PIECE_ALIGNMENT_BYTES
+    padding_bytes = len(scenario.senders) * PIECE_ALIGNMENT_BYTES
     return math.ceil(payload_bytes * _compute_max_shared_factor(scenario)) + padding_bytes
 
 
 def compute_sender_buffer_bytes(scenario: Scenario, group: SenderGroup) -> int:
-    """Returns the size that the readout emulator needs, as given in docs/emulators.md."""
+    """Returns the size that the readout emulator needs; see docs/development/emulators.md."""
     if ring_bytes := compute_ring_bytes(scenario, group):
         return ring_bytes
     max_piece_bytes = _compute_max_piece_bytes(group) * _compute_max_shared_factor(scenario)
@@ -47,13 +52,13 @@ def compute_ring_bytes(scenario: Scenario, group: SenderGroup) -> int:
     if group.ring_duration_s is None:
         return 0
     ring_bytes = group.mean_piece_bytes * scenario.count_frames(group.ring_duration_s)
-    return max(math.ceil(ring_bytes), _MIN_BUFFER_BYTES)
+    return max(math.ceil(ring_bytes), MIN_BUFFER_BYTES)
 
 
 def compute_max_piece_count(scenario: Scenario) -> int:
     """Returns the number of pieces that a sender holds while every slot of the farm is in use."""
     slot_count = sum(group.slot_count for group in scenario.receivers)
-    return slot_count + scenario.count_frames(_UNASSIGNED_HOLD_S)
+    return max(slot_count + scenario.count_frames(_UNASSIGNED_HOLD_S), _MIN_MAX_PIECE_COUNT)
 
 
 def _compute_max_piece_bytes(group: SenderGroup) -> float:

@@ -1,13 +1,14 @@
 """Generates the cluster file of a scenario. It sets hardware and sizes, and no tuning."""
 
 import hmac
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 
 from tfb_cluster.launch import buffer_sizes
 from tfb_cluster.launch.layout import CLUSTER_ID, Layout
 from tfb_cluster.launch.placement import Placement, get_loopback_address
 from tfb_cluster.launch.workload import Workload
-from tfb_cluster.scenario import ProcessId, Role, number_groups
+from tfb_cluster.scenario import ProcessId, ReceiverGroup, Role, number_groups
 from tfb_cluster.toml_table import format_table
 
 _SCHEDULER_METRICS_PORT = 7450
@@ -48,21 +49,35 @@ def format_cluster_file(placement: Placement, layout: Layout, workload: Workload
             piece_bytes=senders.piece_bytes or None,
             buffer_bytes=workload.compute_sender_buffer_bytes(senders),
             max_piece_count=buffer_sizes.compute_max_piece_count(scenario),
+            ring_duration_s=senders.ring_duration_s,
             auto_exclude_after_s=senders.auto_exclude_after_s,
+            auto_exclude_loss_fraction=senders.auto_exclude_loss_fraction,
+            auto_include_after_s=senders.auto_include_after_s,
             link_mbit_s=senders.get_declared_link_mbit_s(),
         )
-    for indexes, receivers in number_groups(scenario.receiver_groups):
+    for indexes, receivers in _split_by_uplink(scenario.receiver_groups):
         link_mbit_s = receivers.get_declared_link_mbit_s()
+        buffer_bytes = scenario.compute_buffer_bytes(receivers)
         add_group(
             Role.RECEIVER,
             indexes,
             slot_count=receivers.slot_count,
-            slot_bytes=workload.compute_slot_bytes(),
+            slot_bytes=None if buffer_bytes else workload.compute_slot_bytes(),
+            buffer_bytes=buffer_bytes,
             capacity_hz=receivers.capacity_hz,
+            worker_count=receivers.worker_count if receivers.worker_count > 1 else None,
             link_mbit_s=link_mbit_s,
             link_queue_kib=receivers.link_queue_kib if link_mbit_s else None,
+            uplink=f"uplink-{indexes.start}" if receivers.nodes_per_uplink else None,
         )
     return "\n".join(tables)
+
+
+def _split_by_uplink(groups: Sequence[ReceiverGroup]) -> Iterator[tuple[range, ReceiverGroup]]:
+    for indexes, group in number_groups(groups):
+        node_count = group.nodes_per_uplink or group.count
+        for offset in range(0, group.count, node_count):
+            yield indexes[offset : offset + node_count], group
 
 
 def _describe_location(placement: Placement, nodes: list[ProcessId]) -> dict[str, object]:

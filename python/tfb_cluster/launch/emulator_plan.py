@@ -1,4 +1,4 @@
-"""Generates the emulators' plan from a scenario. See docs/emulators.md."""
+"""Generates the emulators' plan from a scenario. See docs/development/emulators.md."""
 
 import json
 from collections.abc import Iterator
@@ -6,8 +6,8 @@ from dataclasses import asdict
 
 from tfb_cluster.index_ranges import merge_indexes
 from tfb_cluster.launch.buffer_sizes import compute_ring_bytes
-from tfb_cluster.manifest import plan_runs
-from tfb_cluster.scenario import EMULATOR_ROLE_BY_ACTION, Action, Event, Scenario
+from tfb_cluster.manifest import RunPlan, plan_runs
+from tfb_cluster.scenario import EMULATOR_ROLE_BY_ACTION, Action, ConcurrentRun, Event, Scenario
 
 # After the load, reconstruction is sped up so that a frame takes at most this long on average.
 _FINAL_PROCESSING_TIME_S = 0.02
@@ -25,7 +25,8 @@ _EVENT_KEYS = (
 )
 
 
-def format_emulator_plan(scenario: Scenario) -> str:
+def format_emulator_plan(scenario: Scenario, run: ConcurrentRun | None = None) -> str:
+    """With `run`, it is the plan of that run's readouts."""
     events = [
         entry
         for event in scenario.events
@@ -43,7 +44,11 @@ def format_emulator_plan(scenario: Scenario) -> str:
             "seed": scenario.seed,
             "frame_period_ms": scenario.frame_period_ms,
             "frame_size_sigma": scenario.frame_size_sigma,
-            "runs": [asdict(run) for run in plan_runs(scenario)],
+            "runs": [
+                _describe_run(scenario, plan)
+                for plan in plan_runs(scenario)
+                if run is None or plan.run_id == run.run_id
+            ],
             "sender_groups": [
                 {**asdict(group), "ring_bytes": compute_ring_bytes(scenario, group)}
                 for group in scenario.sender_groups
@@ -52,6 +57,11 @@ def format_emulator_plan(scenario: Scenario) -> str:
             "events": [*events, final_speedup],
         }
     )
+
+
+def _describe_run(scenario: Scenario, plan: RunPlan) -> dict[str, object]:
+    others = [run for run in scenario.runs if run.run_id != plan.run_id]
+    return {**asdict(plan), "excluded_senders": [index for run in others for index in run.senders]}
 
 
 def _describe_event(scenario: Scenario, event: Event) -> Iterator[dict[str, object]]:

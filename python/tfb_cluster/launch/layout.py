@@ -56,6 +56,10 @@ class Layout:
     def backup_directory(self) -> Path:
         return self.disk_directory / "backups"
 
+    def get_run_plan_file(self, run_id: int) -> Path:
+        """The plan of the readouts of one [[run]]."""
+        return self.memory_directory / f"plan_{run_id}.json"
+
     def get_backup_directory(self, node: ProcessId) -> Path:
         """Returns the subdirectory of `backup_directory` that a receiver uses."""
         return self.backup_directory / CLUSTER_ID / node.name

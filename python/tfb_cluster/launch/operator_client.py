@@ -1,4 +1,4 @@
-"""Runs the operator commands of `tfb` for one cluster. See docs/operations.md."""
+"""Runs the operator commands of `tfb` for one cluster. See docs/operations/operations.md."""
 
 import asyncio
 import json
@@ -53,10 +53,13 @@ class OperatorClient:
                 await asyncio.sleep(_POLL_PERIOD_S)
             await self.run_command("retire", "--timeout", _RETIRE_TIMEOUT_S, *sorted(names))
 
-    async def start_run(self, run: RunPlan, timeout_s: float, requires_all_nodes: bool) -> None:
+    async def start_run(
+        self, run: RunPlan, timeout_s: float, requires_all_nodes: bool, *selection: str
+    ) -> None:
         await self.run_command(
             *("run", "start", "--run-id", run.run_id, "--first-frame-id", run.first_frame_id),
             *("--wait", "--timeout", timeout_s),
+            *selection,
             *([] if requires_all_nodes else ["--allow-unready-receivers"]),
         )
 
@@ -69,11 +72,11 @@ class OperatorClient:
             *(["--readout-ended"] if may_lack_last_frames else []),
         )
 
-    async def try_include_senders(self, names: Iterable[str]) -> None:
+    async def try_include_senders(self, names: Iterable[str], run_id: int) -> None:
         """Does nothing if a sender or its connections are not ready."""
         await self.children.run_command(
             *self.build_arguments(
-                "run", "restart", "--include", *names, "--timeout", _STATUS_TIMEOUT_S
+                "run", "include", *names, "--run-id", run_id, "--timeout", _STATUS_TIMEOUT_S
             )
         )
 

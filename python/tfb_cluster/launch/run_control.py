@@ -1,7 +1,6 @@
 """Acts as the operator of a scenario: starts and stops its runs, and saves what `tfb` reports."""
 
 import asyncio
-from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import pairwise
 from typing import Any
@@ -29,22 +28,31 @@ class RunControl:
         self._operator = cluster.operator
         self._timeline = cluster.timeline
         self._runs = plan_runs(cluster.scenario)
-        self._run_ids = {run.run_id for run in self._runs}
         self._inclusion_lock = asyncio.Lock()
 
     async def start_first_run(self, timeout_s: float, requires_all_nodes: bool = True) -> None:
-        await self._operator.start_run(self._runs[0], timeout_s, requires_all_nodes)
+        """Starts every [[run]], if the scenario has any."""
+        if not self._cluster.scenario.runs:
+            await self._operator.start_run(self._runs[0], timeout_s, requires_all_nodes)
+        for plan, run in zip(self._runs, self._cluster.scenario.runs, strict=False):
+            await self._operator.start_run(
+                plan,
+                timeout_s,
+                requires_all_nodes,
+                *("--senders", f"{Role.SENDER}-[{run.senders[0]}-{run.senders[-1]}]"),
+                *("--receivers", f"{Role.RECEIVER}-[{run.receivers[0]}-{run.receivers[-1]}]"),
+            )
 
     async def restart_runs(self) -> None:
         """Applies the `restart_run` events that are still ahead."""
-        for run, next_run in pairwise(self._runs):
+        for run, next_run in pairwise([] if self._cluster.scenario.runs else self._runs):
             if self._timeline.get_time() < next_run.start_s:
-                await self._stop_run(run)
+                await self._stop_runs([run])
                 await self._timeline.sleep_until(next_run.start_s - _START_LEAD_S)
                 await self._operator.start_run(next_run, _COMMAND_TIMEOUT_S, False)
 
     async def stop_last_run(self) -> None:
-        await self._stop_run(self._runs[-1])
+        await self._stop_runs(self._runs if self._cluster.scenario.runs else self._runs[-1:])
 
     async def retire_down_receivers(self, time_s: float) -> None:
         """Retires the receivers whose host has not returned by `time_s`."""
@@ -57,8 +65,13 @@ class RunControl:
             await asyncio.sleep(_RELEASE_POLL_PERIOD_S)
 
     async def include_repaired_senders(self) -> None:
-        """Includes each excluded sender again once its faults have ended."""
-        while self._runs[0].run_id_count > 1:
+        """Includes each excluded sender once its faults have ended, unless it returns by itself."""
+        manual_names = {
+            ProcessId(Role.SENDER, index).name
+            for index, group in enumerate(self._cluster.scenario.senders)
+            if group.auto_exclude_after_s and not group.auto_include_after_s
+        }
+        while manual_names:
             await asyncio.sleep(_PROGRESS_PERIOD_S)
             faulty_names = {
                 ProcessId(Role.SENDER, index).name
@@ -70,10 +83,21 @@ class RunControl:
             }
             async with self._inclusion_lock:
                 status = await self._operator.get_status()
-                if status is None or status["run"]["state"] != "running":
+                if status is None:
                     continue
-                if names := set(status["senders"]["excluded_nodes"]) - faulty_names:
-                    await self._operator.try_include_senders(names)
+                excluded_names = manual_names.intersection(status["senders"]["excluded_nodes"])
+                for run in status["runs"]:
+                    names = (excluded_names - faulty_names) & self._list_sender_names(run["run_id"])
+                    if names and run["state"] == "running":
+                        await self._operator.try_include_senders(names, run["run_id"])
+
+    def _list_sender_names(self, run_id: int) -> set[str]:
+        scenario = self._cluster.scenario
+        return {
+            sender.name
+            for sender in scenario.list_processes(Role.SENDER)
+            if (run := scenario.find_run(sender.index)) is None or run.run_id == run_id
+        }
 
     async def show_progress(self) -> None:
         sampler = DropSampler(self._operator, self._cluster.layout.output.drop_sample_file)
@@ -95,10 +119,10 @@ class RunControl:
             save_output(output.diagnose_file, "diagnose", "--json"),
             *(
                 save_output(
-                    output.get_run_report_file(run_id),
-                    *("run", "report", "--json", "--run-id", run_id),
+                    output.get_run_report_file(run.run_id),
+                    *("run", "report", "--json", "--run-id", run.run_id),
                 )
-                for run_id in self._run_ids
+                for run in self._runs
             ),
         )
         if exit_code != 0:
@@ -128,31 +152,25 @@ class RunControl:
                 *("diagnose", "--json", "--limit", 1, "--until", f"{until:%Y-%m-%dT%H:%M:%S.%f}Z"),
             )
 
-    async def _stop_run(self, run: RunPlan) -> None:
+    async def _stop_runs(self, runs: list[RunPlan]) -> None:
+        """All of `runs` have their last frame at the same time."""
         period_s = self._cluster.scenario.frame_period_ns / 1e9
-        await self._timeline.sleep_until(run.start_s + (run.frame_count - 1) * period_s)
+        await self._timeline.sleep_until(runs[0].start_s + (runs[0].frame_count - 1) * period_s)
         async with self._inclusion_lock:
-            last_run_id = await self._find_last_run_id(run)
-            await self._operator.stop_run(
-                replace(run, run_id=last_run_id), _COMMAND_TIMEOUT_S, self._has_readout_faults()
+            await asyncio.gather(
+                *(
+                    self._operator.stop_run(run, _COMMAND_TIMEOUT_S, self._has_readout_faults())
+                    for run in runs
+                )
             )
-        self._run_ids.update(range(run.run_id, await self._find_last_run_id(run) + 1))
 
     def _has_readout_faults(self) -> bool:
         """True if an event can keep the last frame ids of a run from the schedulers."""
-        return len(self._runs) > 1 or any(
+        return self._runs[-1].start_s > 0 or any(
             isinstance(target, RangeTarget) and target.role in (Role.READOUT, Role.SENDER)
             for event in self._cluster.scenario.events
             for target in (*event.target, *event.peer)
         )
-
-    async def _find_last_run_id(self, run: RunPlan) -> int:
-        """Returns the id of the latest run that continues `run`, or else its own."""
-        while run.run_id_count > 1:
-            if (status := await self._operator.get_status()) is not None:
-                run_id: int = status["run"]["run_id"]
-                return run_id if 0 <= run_id - run.run_id < run.run_id_count else run.run_id
-        return run.run_id
 
 
 def _has_data(status: dict[str, Any]) -> bool:
@@ -162,7 +180,9 @@ def _has_data(status: dict[str, Any]) -> bool:
 
 def _describe_status(status: dict[str, Any]) -> str:
     frames, receivers = status["frames"], status["receivers"]
+    totals = [run["frames"] for run in status["runs"]] or [frames]
+    saved_count, dropped_count = (sum(run[key] for run in totals) for key in ("saved", "dropped"))
     return (
-        f"saved {frames['saved']}  dropped {frames['dropped']}  retries {frames['retries']}  "
+        f"saved {saved_count}  dropped {dropped_count}  retries {frames['retries']}  "
         f"receivers {receivers['ready']}/{receivers['total']}  leader {status['leader']}"
     )

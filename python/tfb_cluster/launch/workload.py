@@ -6,7 +6,7 @@ from typing import Protocol
 from tfb_cluster.launch import buffer_sizes
 from tfb_cluster.launch.emulator_plan import format_emulator_plan
 from tfb_cluster.launch.layout import Layout
-from tfb_cluster.scenario import ProcessId, Scenario, SenderGroup
+from tfb_cluster.scenario import ProcessId, Role, Scenario, SenderGroup
 
 
 class Workload(Protocol):
@@ -36,11 +36,16 @@ class EmulatorWorkload:
 
     def prepare_clients(self, layout: Layout) -> None:
         layout.plan_file.write_text(format_emulator_plan(self.scenario))
+        for run in self.scenario.runs:
+            layout.get_run_plan_file(run.run_id).write_text(
+                format_emulator_plan(self.scenario, run)
+            )
 
     def build_client_arguments(self, layout: Layout, client: ProcessId) -> list[object]:
+        run = self.scenario.find_run(client.index) if client.role == Role.READOUT else None
         return [
             layout.program_directory / f"tfb-{client.role}-emulator",
-            layout.plan_file,
+            layout.plan_file if run is None else layout.get_run_plan_file(run.run_id),
             layout.start_file,
             client.index,
             layout.get_data_directory(client),

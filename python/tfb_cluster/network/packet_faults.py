@@ -1,4 +1,4 @@
-"""The actions that discard, delay or rate-limit packets.
+"""The actions that discard, delay, reorder or rate-limit packets.
 
 Rules are on the input hook, so a sender sees no local error. Each event has one chain, which is
 empty until the event starts. Delay and rate limits divert packets to a TUN device, whose
@@ -14,10 +14,10 @@ from tfb_cluster.network.nftables import Nftables
 from tfb_cluster.scenario import NETWORK_ACTIONS, Action, Event, ProcessId
 
 _TABLE = "ip tfb"
-_DIVERTED_ACTIONS = (Action.DELAY, Action.LIMIT_LINK, Action.LIMIT_PACKET_RATE)
+_DIVERTED_ACTIONS = (Action.DELAY, Action.REORDER, Action.LIMIT_LINK, Action.LIMIT_PACKET_RATE)
 # The address of a packet that belongs to the target, for packets from it and packets to it.
 _TARGET_SIDES = ("source", "destination")
-_LOSS_RESOLUTION = 1_000_000
+_SAMPLE_RESOLUTION = 1_000_000
 _DEVICE_QUEUE_LENGTH = 16384
 _NEXT_HOP = "127.255.0.1"  # Selects the route to a TUN device. No packet carries this address.
 
@@ -113,10 +113,11 @@ def _format_match(field: str, nodes: list[ProcessId]) -> str:
 
 def _format_statement(fault: ActiveFault, side: str) -> str:
     event = fault.record.event
+    percents = {Action.LOSS: event.loss_percent, Action.REORDER: event.reorder_percent}
+    threshold = round(percents.get(event.action, 100) / 100 * _SAMPLE_RESOLUTION)
+    is_sampled = threshold < _SAMPLE_RESOLUTION
+    match = f"numgen random mod {_SAMPLE_RESOLUTION} < {threshold} " if is_sampled else ""
     if event.action in _DIVERTED_ACTIONS:
         device = _get_device_name(fault.event_index, event, side)
-        return f'dup to {_NEXT_HOP} device "{device}" drop'
-    if event.action == Action.LOSS and event.loss_percent < 100:
-        threshold = round(event.loss_percent / 100 * _LOSS_RESOLUTION)
-        return f"numgen random mod {_LOSS_RESOLUTION} < {threshold} drop"
-    return "drop"
+        return f'{match}dup to {_NEXT_HOP} device "{device}" drop'
+    return f"{match}drop"

@@ -1,4 +1,4 @@
-"""The self-contained HTML report of a scenario or of a production run. See docs/checker.md."""
+"""The HTML report of a scenario or a production run. See docs/development/checker.md."""
 
 from pathlib import Path
 

@@ -48,11 +48,24 @@ struct tfb_consumer {
   tfb::FrameConsumer consumer;
   std::list<HeldFrame> frames;
 
-  tfb::AcquiredFrame take_frame(const tfb_frame* frame) {
+  template <typename Frames>
+  static auto find_frame(Frames& frames, const tfb_frame* frame) {
     const auto held = std::ranges::find(frames, frame, [](const HeldFrame& candidate) {
       return candidate.converted.get_address();
     });
     if (held == frames.end()) throw std::invalid_argument("this consumer does not hold the frame");
+    return held;
+  }
+
+  tfb_status hold_frame(tfb::AcquiredFrame acquired, const tfb_frame** frame) {
+    frames.push_back({std::move(acquired)});
+    HeldFrame& held = frames.back();
+    return held.converted.convert_view(held.acquired.get_view(), frame,
+                                       held.acquired.is_possible_redelivery());
+  }
+
+  tfb::AcquiredFrame take_frame(const tfb_frame* frame) {
+    const auto held = find_frame(frames, frame);
     tfb::AcquiredFrame acquired = std::move(held->acquired);
     frames.erase(held);
     return acquired;
@@ -106,11 +119,33 @@ tfb_status tfb_prefault_consumer_region(tfb_consumer* consumer) {
 tfb_status tfb_acquire_frame(tfb_consumer* consumer, int64_t timeout_ns, const tfb_frame** frame) {
   return call_with_status([&] {
     auto acquired = consumer->consumer.acquire_frame(tfb::Duration(timeout_ns));
-    if (!acquired) return TFB_UNAVAILABLE;
-    consumer->frames.push_back({std::move(*acquired)});
-    tfb_consumer::HeldFrame& held = consumer->frames.back();
-    return held.converted.convert_view(held.acquired.get_view(), frame,
-                                       held.acquired.is_possible_redelivery());
+    return acquired ? consumer->hold_frame(std::move(*acquired), frame) : TFB_UNAVAILABLE;
+  });
+}
+
+tfb_status tfb_acquire_event(tfb_consumer* consumer, int64_t timeout_ns, const tfb_frame** frame,
+                             uint64_t* ended_run_id) {
+  return call_with_status([&] {
+    auto event = consumer->consumer.acquire_event(tfb::Duration(timeout_ns));
+    if (!event) return TFB_UNAVAILABLE;
+    if (auto* acquired = std::get_if<tfb::AcquiredFrame>(&*event)) {
+      return consumer->hold_frame(std::move(*acquired), frame);
+    }
+    *frame = nullptr;
+    *ended_run_id = std::get<tfb::RunEnd>(*event).run_id;
+    return TFB_OK;
+  });
+}
+
+tfb_status tfb_get_sender_name(const tfb_consumer* consumer, const tfb_frame* frame,
+                               uint64_t sender_id, const char** name) {
+  return call_with_status([&] {
+    if (sender_id > UINT32_MAX)
+      throw std::invalid_argument("sender_id=" + std::to_string(sender_id) + " is out of range");
+    *name = tfb_consumer::find_frame(consumer->frames, frame)
+                ->acquired.get_sender_name(sender_id)
+                .data();
+    return TFB_OK;
   });
 }
 

@@ -50,6 +50,28 @@ tfb_status convert_result(tfb::PublishResult result) {
   return result == tfb::PublishResult::kQueued ? TFB_OK : TFB_OVERFLOW;
 }
 
+tfb_status publish_piece(tfb_producer* producer, const tfb_piece_id* id,
+                         std::span<const tfb_segment> segments, std::optional<uint64_t> checksum) {
+  return call_with_status([&] {
+    producer->segments.clear();
+    for (const auto& [offset_bytes, size_bytes] : segments) {
+      producer->segments.push_back({offset_bytes, size_bytes});
+    }
+    return convert_result(
+        producer->producer.publish_piece(convert_id(id), producer->segments, checksum));
+  });
+}
+
+tfb_status publish_loan(tfb_producer* producer, const tfb_piece_id* id, const uint8_t* payload,
+                        size_t size_bytes, std::optional<uint64_t> checksum) {
+  return call_with_status([&] {
+    tfb::PieceLoan loan = producer->take_loan(payload);
+    loan.shrink_payload(size_bytes);
+    return convert_result(
+        producer->producer.publish_loan(convert_id(id), std::move(loan), checksum));
+  });
+}
+
 }  // namespace
 
 tfb_status tfb_open_producer(const char* data_directory, int64_t timeout_ns,
@@ -97,13 +119,13 @@ tfb_status tfb_get_held_pieces(tfb_producer* producer, const tfb_held_piece** pi
 
 tfb_status tfb_publish_piece(tfb_producer* producer, const tfb_piece_id* id,
                              const tfb_segment* segments, size_t segment_count) {
-  return call_with_status([&] {
-    producer->segments.clear();
-    for (const auto& [offset_bytes, size_bytes] : std::span(segments, segment_count)) {
-      producer->segments.push_back({offset_bytes, size_bytes});
-    }
-    return convert_result(producer->producer.publish_piece(convert_id(id), producer->segments));
-  });
+  return publish_piece(producer, id, {segments, segment_count}, std::nullopt);
+}
+
+tfb_status tfb_publish_piece_with_checksum(tfb_producer* producer, const tfb_piece_id* id,
+                                           const tfb_segment* segments, size_t segment_count,
+                                           uint64_t checksum) {
+  return publish_piece(producer, id, {segments, segment_count}, checksum);
 }
 
 tfb_status tfb_loan_buffer(tfb_producer* producer, size_t size_bytes, uint8_t** payload) {
@@ -118,11 +140,17 @@ tfb_status tfb_loan_buffer(tfb_producer* producer, size_t size_bytes, uint8_t** 
 
 tfb_status tfb_publish_loan(tfb_producer* producer, const tfb_piece_id* id, const uint8_t* payload,
                             size_t size_bytes) {
-  return call_with_status([&] {
-    tfb::PieceLoan loan = producer->take_loan(payload);
-    loan.shrink_payload(size_bytes);
-    return convert_result(producer->producer.publish_loan(convert_id(id), std::move(loan)));
-  });
+  return publish_loan(producer, id, payload, size_bytes, std::nullopt);
+}
+
+tfb_status tfb_publish_loan_with_checksum(tfb_producer* producer, const tfb_piece_id* id,
+                                          const uint8_t* payload, size_t size_bytes,
+                                          uint64_t checksum) {
+  return publish_loan(producer, id, payload, size_bytes, checksum);
+}
+
+uint64_t tfb_compute_piece_checksum(const uint8_t* payload, size_t size_bytes) {
+  return tfb::compute_piece_checksum({payload, size_bytes});
 }
 
 tfb_status tfb_cancel_loan(tfb_producer* producer, const uint8_t* payload) {
@@ -140,6 +168,13 @@ tfb_status tfb_skip_frame(tfb_producer* producer, const tfb_piece_id* id) {
 tfb_status tfb_report_overflow(tfb_producer* producer, const tfb_piece_id* id) {
   return call_with_status(
       [&] { return convert_result(producer->producer.report_overflow(convert_id(id))); });
+}
+
+tfb_status tfb_finish_run(tfb_producer* producer, uint64_t run_id, uint64_t last_frame_id) {
+  return call_with_status([&] {
+    producer->producer.finish_run(run_id, last_frame_id);
+    return TFB_OK;
+  });
 }
 
 tfb_status tfb_poll_event(tfb_producer* producer, tfb_piece_event* event) {

@@ -1,1 +1,1 @@
-tfb_add_library(receiver_node tfb_node tfb_receiver tfb_shm tfb_transfer)
+tfb_add_library(receiver_node tfb_copies tfb_node tfb_receiver tfb_shm tfb_transfer)

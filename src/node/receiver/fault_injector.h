@@ -1,4 +1,5 @@
-// Lets a test stop a receiver at an exact point. docs/emulators.md has the file's layout.
+// Lets a test stop a receiver at an exact point. docs/development/emulators.md has the file's
+// layout.
 #pragma once
 
 #include <array>

@@ -2,19 +2,19 @@
 
 #include "base/log.h"
 #include "node/receiver/copy_address.h"
+#include "protocol/frame_digest.h"
 
 namespace tfb {
 
 FrameCopier::FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
-                         std::filesystem::path backup_directory, Callbacks callbacks)
+                         BackupDirectories backup_directories, Callbacks callbacks)
     : context_(context),
       slots_(slots),
       transport_(transport),
       on_slot_complete_(std::move(callbacks.on_slot_complete)),
       on_slot_damage_(std::move(callbacks.on_slot_damage)),
       find_backup_(std::move(callbacks.find_backup)),
-      has_conflicting_frame_(std::move(callbacks.has_conflicting_frame)),
-      backups_(context.loop, std::move(backup_directory), std::move(callbacks.backups)),
+      backups_(context.loop, std::move(backup_directories), std::move(callbacks.backups)),
       fetcher_(context.loop, context.credentials, context.node.data_source_address,
                std::bind_front(&FrameCopier::complete_assembly, this)) {}
 
@@ -25,7 +25,7 @@ const std::string& FrameCopier::start_server(ReplicaIndex replica, const std::st
   const Endpoint endpoint{hosts.listen_host, context_.node.endpoint.port};
   if (!server_) {
     server_.emplace(context_.loop, context_.credentials, endpoint, slots_, backups_,
-                    on_slot_damage_, find_backup_, has_conflicting_frame_);
+                    on_slot_damage_, find_backup_);
   } else if (hosts.listen_host == "0.0.0.0" || is_foreign_address(hosts.listen_host)) {
     return server_address_;  // The network is down, and the former address may return.
   } else {
@@ -62,8 +62,19 @@ void FrameCopier::delete_backup(const AttemptKey& backup) {
 
 void FrameCopier::complete_assembly(const Assembly& assembly,
                                     const std::vector<PieceLocation>& pieces) {
+  if (assembly.frame_digest != FrameDigest{} &&
+      compute_frame_digest(assembly.key, pieces) != assembly.frame_digest) {
+    log_error("frame_digest_differs",
+              {{"run_id", assembly.key.run_id}, {"frame_id", assembly.key.frame_id}});
+  }
   if (assembly.slot_index < kMaxSlotCount) return on_slot_complete_(assembly, pieces);
-  backups_.write_backup({assembly.key, assembly.attempt}, pieces);
+  backups_.write_backup({.key = assembly.key,
+                         .attempt = assembly.attempt,
+                         .run_uid = assembly.run_uid,
+                         .frame_digest = compute_frame_digest(assembly.key, pieces),
+                         .frame_bytes = assembly.frame_bytes,
+                         .origin = assembly.origin},
+                        pieces);
 }
 
 void FrameCopier::add_metrics(MetricsPage& page) const {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "copies/copy_fetcher.h"
+#include "copies/copy_server.h"
 #include "node/node_context.h"
-#include "node/receiver/copy_fetcher.h"
-#include "node/receiver/copy_server.h"
 #include "transfer/piece_receiver.h"
 
 namespace tfb {
@@ -15,12 +15,11 @@ class FrameCopier {
     BackupStore::Callbacks backups;
     CopyServer::DamageCallback on_slot_damage;
     CopyServer::BackupFinder find_backup;
-    CopyServer::ConflictPredicate has_conflicting_frame;
   };
 
   // `transport` must call complete_assembly, and be destroyed first: it writes to backups' memory.
   FrameCopier(NodeContext& context, const FrameStore& slots, PieceReceiver& transport,
-              std::filesystem::path backup_directory, Callbacks callbacks);
+              BackupDirectories backup_directories, Callbacks callbacks);
 
   // Listens, from the first call on, on the address of choose_copy_hosts. A later call chooses
   // again if the machine has lost that address. Returns HOST:PORT. Throws like Listener.
@@ -31,7 +30,7 @@ class FrameCopier {
   AssemblyProgress get_progress(AttemptId attempt) const;
   void cancel_assembly(AttemptId attempt);
   void list_backups(std::uint64_t copy_token) { backups_.list_backups(copy_token); }
-  void find_backup(const AttemptKey& backup) { backups_.find_backup(backup); }
+  void find_backup(const StoredBackup& backup) { backups_.find_backup(backup); }
   void begin_backup(const Assembly& assembly);
   void delete_backup(const AttemptKey& backup);
 
@@ -48,7 +47,6 @@ class FrameCopier {
   CopyFetcher::Callback on_slot_complete_;
   CopyServer::DamageCallback on_slot_damage_;
   CopyServer::BackupFinder find_backup_;
-  CopyServer::ConflictPredicate has_conflicting_frame_;
   BackupStore backups_;
   CopyFetcher fetcher_;
   std::optional<CopyServer> server_;

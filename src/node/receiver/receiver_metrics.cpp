@@ -1,5 +1,7 @@
 #include "node/receiver/receiver_metrics.h"
 
+#include <limits>
+
 #include "node/node_metrics.h"
 
 namespace tfb {
@@ -24,6 +26,10 @@ void add_receiver_metrics(const NodeSettings& settings, const Receiver& receiver
   const ReceiverCounters counters = receiver.get_counters();
   page.add_gauge("receiver_slots", "slot_count.", settings.slot_count);
   page.add_gauge("receiver_free_slots", "Slots without a frame.", counters.free_slot_count);
+  page.add_gauge("receiver_buffer_bytes", "buffer_bytes, or 0 with slot_bytes.",
+                 settings.buffer_bytes);
+  page.add_gauge("receiver_used_bytes", "The part of buffer_bytes that frames occupy.",
+                 counters.used_bytes);
   page.add_counter("receiver_saved_frames_total", "Frames saved here.", counters.saved_count);
   page.add_counter("receiver_revoked_attempts_total", "Attempts revoked.", counters.revoked_count);
   page.add_counter("receiver_refetched_frames_total", "Saved frames fetched again.",
@@ -34,6 +40,10 @@ void add_receiver_metrics(const NodeSettings& settings, const Receiver& receiver
                    counters.worker_lost_count);
   page.add_counter("receiver_failed_frames_total", "Frames written to the quarantine directory.",
                    counters.failed_count);
+  page.add_gauge(
+      "receiver_measured_capacity_hz", "worker_count over the mean processing time.",
+      receiver.get_measured_capacity_hz().value_or(std::numeric_limits<double>::quiet_NaN()));
+  add_queue_metrics(receiver.get_queue_report(), page);
   const auto transport_counters = transport.get_counters();
   add_transport_metrics(transport_counters, page);
   add_data_node_metrics(receiver.is_registered(), transport_counters.closed_connection_count,

@@ -1,15 +1,15 @@
 #include "node/receiver/receiver_node.h"
 
-#include <climits>
-
-#include "base/checksum.h"
 #include "base/log.h"
 #include "node/receiver/fault_injector.h"
+#include "node/receiver/file_directories.h"
 #include "node/receiver/frame_copier.h"
 #include "node/receiver/receiver_metrics.h"
 #include "node/receiver/slot_writer.h"
 #include "node/replica_links.h"
 #include "protocol/buffer_limits.h"
+#include "protocol/frame_digest.h"
+#include "receiver/pause_meter.h"
 #include "shm/journal_file.h"
 
 namespace tfb {
@@ -24,7 +24,7 @@ PieceReceiverOptions make_transport_options(const NodeContext& context) {
   const NodeSettings& settings = context.node.settings;
   PieceReceiverOptions options{
       .source_address = context.node.data_source_address,
-      .idle_redial_delay = kIdleDialGap * count_nodes(context.config, NodeRole::kReceiver),
+      .idle_redial_delay = kIdleDialGap * count_expected_nodes(context.config, NodeRole::kReceiver),
       .link_bytes_per_s = settings.link_mbit_s * 1e6 / 8,
       .link_queue_bytes = settings.link_queue_kib * 1024};
   if (settings.io_thread_count != 0) options.max_thread_count = settings.io_thread_count;
@@ -43,48 +43,6 @@ std::vector<std::string> list_sender_names(const ClusterConfig& config) {
   return names;
 }
 
-// The user's state directory of the XDG specification, or the system's for a process without one.
-std::filesystem::path get_state_directory() {
-  const auto read_path = [](const char* name) {
-    const char* value = std::getenv(name);
-    return std::filesystem::path(value != nullptr ? value : "");
-  };
-  if (auto path = read_path("XDG_STATE_HOME"); path.is_absolute()) return path;
-  if (const auto home = read_path("HOME"); home.is_absolute()) return home / ".local/state";
-  return "/var/lib";
-}
-
-// A cluster_id that is too long for a file name or a path is replaced by its checksum.
-std::filesystem::path get_node_subdirectory(const NodeContext& context) {
-  const std::string& cluster_id = context.config.cluster_id;
-  std::filesystem::path path = cluster_id;
-  const auto is_too_long = [](const auto& name) { return name.native().size() > NAME_MAX; };
-  if (cluster_id.size() >= PATH_MAX || std::any_of(path.begin(), path.end(), is_too_long)) {
-    path = fmt::format("{:016x}", compute_checksum(get_array_bytes<char>(cluster_id)));
-  }
-  return path / context.node.name;
-}
-
-// A file may become its frame's only copy, so this is never in a data_directory on tmpfs.
-std::filesystem::path get_disk_directory(const NodeContext& context, const FrameStore& store) {
-  if (store.is_sync_required()) return context.node.data_directory;
-  return get_state_directory() / "tfb" / get_node_subdirectory(context);
-}
-
-std::filesystem::path choose_quarantine_directory(const NodeContext& context,
-                                                  const ReceiverNodeOptions& options,
-                                                  const FrameStore& store) {
-  if (!options.quarantine_directory.empty()) return options.quarantine_directory;
-  return get_disk_directory(context, store) / "quarantine";
-}
-
-std::filesystem::path choose_backup_directory(const NodeContext& context,
-                                              const ReceiverNodeOptions& options,
-                                              const FrameStore& store) {
-  if (options.backup_directory.empty()) return get_disk_directory(context, store) / "backups";
-  return options.backup_directory / get_node_subdirectory(context);
-}
-
 class ReceiverNode final : ReceiverOutput {
  public:
   ReceiverNode(NodeContext& context, const ReceiverNodeOptions& options)
@@ -98,12 +56,14 @@ class ReceiverNode final : ReceiverOutput {
              .sender_count = count_nodes(context.config, NodeRole::kSender),
              .prefaults_small_slots = context.node.settings.capacity_hz >= kMinPrefaultCapacityHz,
              .spare_piece_count =
-                 count_spare_pieces(count_nodes(context.config, NodeRole::kSender))}),
+                 count_spare_pieces(count_nodes(context.config, NodeRole::kSender)),
+             .buffer_bytes = context.node.settings.buffer_bytes}),
         store_watch_(loop_, store_.get_event_descriptor(), EPOLLIN,
                      [this](std::uint32_t) { poll_workers(); }),
         slot_writer_(loop_, store_, context.node.settings.slot_count,
-                     choose_quarantine_directory(context, options, store_)),
-        copier_(context, store_, transport_, choose_backup_directory(context, options, store_),
+                     choose_quarantine_directory(context, options, store_.is_sync_required())),
+        copier_(context, store_, transport_,
+                choose_backup_directories(context, options, store_.is_sync_required()),
                 make_copier_callbacks()),
         transport_(loop_, context.credentials, make_transport_options(context),
                    make_transport_callbacks()),
@@ -128,14 +88,23 @@ class ReceiverNode final : ReceiverOutput {
     while (context_.stop_signal.get_signal_count() == 0 && !receiver_.is_handed_over()) {
       run_iteration(kNever);
     }
-    // A process that never registered has been assigned no frame.
-    if (receiver_.is_registered() || receiver_.is_superseded()) drain_slots(drain_timeout);
+    // A process that never registered has been assigned no frame. A job's registration may be on
+    // its way, and would stay in the log.
+    if (receiver_.is_registered() || receiver_.is_superseded() || is_job())
+      drain_slots(drain_timeout);
     return receiver_.is_superseded() ? StopCause::kSuperseded : StopCause::kSignal;
   }
 
  private:
+  bool is_job() const { return context_.node.settings.is_job; }
+
   void run_iteration(TimePoint deadline) {
-    loop_.run_once(std::min({deadline, receiver_.get_next_deadline(), worker_check_time_}));
+    const TimePoint start_time = loop_.get_time();
+    deadline = std::min({deadline, receiver_.get_next_deadline(), worker_check_time_,
+                         pause_meter_.get_next_deadline(start_time)});
+    loop_.run_once(deadline);
+    const Duration pause = PauseMeter::measure_pause(start_time, deadline, loop_.get_time());
+    if (pause > 0s && receiver_.is_registered()) receiver_.record_pause(pause, loop_.get_time());
     // Half a period early, the check shares a wake-up that happens anyway.
     if (loop_.get_time() >= worker_check_time_ - FrameStore::kWorkerCheckPeriod / 2) poll_workers();
     receiver_.advance_time(loop_.get_time());
@@ -159,8 +128,9 @@ class ReceiverNode final : ReceiverOutput {
     while (!receiver_.is_drained() && !receiver_.is_handed_over()) {
       const std::uint32_t frame_count =
           context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
-      const bool is_idle =
-          frame_count == 0 || (has_deleted_file_ && store_.get_worker_status().held_slots.empty());
+      const bool awaits_removal = is_job() && receiver_.is_registered();
+      const bool is_idle = (frame_count == 0 && !awaits_removal) ||
+                           (has_deleted_file_ && store_.get_worker_status().held_slots.empty());
       const TimePoint deadline =
           start_time + (is_idle ? std::min(timeout, kEmptyDrainTimeout) : timeout);
       if (loop_.get_time() >= deadline || context_.stop_signal.get_signal_count() > 1) {
@@ -179,6 +149,9 @@ class ReceiverNode final : ReceiverOutput {
     for (const SlotEvent& event : store_.poll_events()) {
       if (event.kind == SlotEvent::Kind::kWorkerLost) {
         log_warning("worker_lost", {{"slot_index", event.slot_index}});
+      }
+      if (const auto interval = store_.find_processing_interval(event.slot_index)) {
+        receiver_.record_processing(*interval);
       }
       event.apply_to(receiver_);
     }
@@ -203,16 +176,17 @@ class ReceiverNode final : ReceiverOutput {
 
   FrameCopier::Callbacks make_copier_callbacks() {
     return {[this](const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
-              // Only an orphaned backup can have so many pieces. Its load times out.
+              // The log lacks the senders of this frame's run. The attempt stalls.
               if (pieces.size() > store_.get_max_piece_count()) {
                 return log_error("backup_not_loaded", {{"piece_count", pieces.size()}});
               }
               store_.seal_slot(assembly.slot_index, assembly.key, pieces);
               // The offer of a refetched frame depends on a current WorkerStatus::is_absent.
               if (assembly.is_saved) worker_check_time_ = loop_.get_time();
-              slot_writer_.sync_slot(assembly.slot_index, [this, attempt = assembly.attempt] {
-                receiver_.complete_assembly(attempt);
-              });
+              slot_writer_.sync_slot(
+                  assembly.slot_index,
+                  std::bind_front(&Receiver::complete_assembly, &receiver_, assembly.attempt,
+                                  compute_frame_digest(assembly.key, pieces)));
             },
             {std::bind_front(&Receiver::set_backup_status, &receiver_),
              std::bind_front(&Receiver::add_stored_backup, &receiver_)},
@@ -220,13 +194,13 @@ class ReceiverNode final : ReceiverOutput {
               if (!receiver_.discard_corrupt_frame(key)) return;
               log_error("frame_corrupt", {{"run_id", key.run_id}, {"frame_id", key.frame_id}});
             },
-            std::bind_front(&Receiver::find_listed_backup, &receiver_),
-            std::bind_front(&Receiver::has_conflicting_frame, &receiver_)};
+            std::bind_front(&Receiver::find_listed_backup, &receiver_)};
   }
 
   ReplicaLinks::Callbacks make_link_callbacks() {
     return {[this](ReplicaIndex replica, bool is_connected) {
               receiver_.set_copy_address(copier_.start_server(replica, links_.get_local_host()));
+              pause_meter_.record_link_change(loop_.get_time());
               receiver_.set_replica_connected(replica, is_connected);
             },
             [this](ReplicaIndex, ByteView message) {
@@ -260,7 +234,10 @@ class ReceiverNode final : ReceiverOutput {
     log_info("registered", {{"incarnation", to_integer(incarnation)}});
     transport_.connect_to_senders(receiver_id, incarnation);
   }
-  void begin_assembly(const Assembly& assembly) override { copier_.begin_assembly(assembly); }
+  void begin_assembly(const Assembly& assembly) override {
+    store_.reserve_extent(assembly.slot_index, assembly.extent);
+    copier_.begin_assembly(assembly);
+  }
   void set_log_position(LogPosition position) override { transport_.set_log_position(position); }
   AssemblyProgress get_progress(AttemptId attempt) override {
     return copier_.get_progress(attempt);
@@ -278,6 +255,8 @@ class ReceiverNode final : ReceiverOutput {
     slot_writer_.cancel_verification(slot_index);
     return store_.withdraw_slot(slot_index);
   }
+  void set_offer_deadline(TimePoint deadline) override { store_.set_offer_deadline(deadline); }
+  void publish_runs(const RunTable& table) override { store_.publish_runs(table); }
   void clear_slot(SlotIndex slot_index) override {
     slot_writer_.cancel_quarantine(slot_index);
     store_.clear_slot(slot_index);
@@ -288,7 +267,7 @@ class ReceiverNode final : ReceiverOutput {
         std::bind_front(&ReceiverNode::discard_corrupt_slot, this, slot_index));
   }
   void list_backups(std::uint64_t copy_token) override { copier_.list_backups(copy_token); }
-  void find_backup(const AttemptKey& backup) override { copier_.find_backup(backup); }
+  void find_backup(const StoredBackup& backup) override { copier_.find_backup(backup); }
   void begin_backup(const Assembly& assembly) override { copier_.begin_backup(assembly); }
   void delete_backup(const AttemptKey& backup) override { copier_.delete_backup(backup); }
   void reach_fault_point(FaultPoint point) override { fault_injector_.reach_point(point); }
@@ -301,10 +280,12 @@ class ReceiverNode final : ReceiverOutput {
   TimePoint worker_check_time_;
   TimePoint file_check_time_;
   bool has_deleted_file_ = false;
+  PauseMeter pause_meter_;
   SlotWriter slot_writer_;
   FrameCopier copier_;
   PieceReceiver transport_;
-  JournalFile journal_file_{context_.node.data_directory, kReceiverJournalBytes};
+  JournalFile journal_file_{context_.node.data_directory,
+                            get_receiver_journal_bytes(context_.node.settings.slot_count)};
   ReplicaLinks links_;
   Receiver receiver_;
   std::unique_ptr<MetricsServer> metrics_server_;

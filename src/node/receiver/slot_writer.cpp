@@ -4,6 +4,12 @@
 
 namespace tfb {
 
+namespace {
+
+constexpr std::uint32_t kMaxThreadCount = 64;
+
+}  // namespace
+
 SlotWriter::Quarantine::Quarantine(SlotWriter& writer, SlotIndex slot_index, Callback callback)
     : on_written(std::move(callback)),
       retry_timer(writer.loop_,
@@ -17,7 +23,7 @@ SlotWriter::SlotWriter(EventLoop& loop, const FrameStore& store, std::uint32_t s
       retry_period_(retry_period),
       quarantines_(slot_count),
       verifications_(slot_count),
-      jobs_(slot_count) {}
+      jobs_(std::min(slot_count, kMaxThreadCount)) {}
 
 void SlotWriter::sync_slot(SlotIndex slot_index, Callback on_synced) {
   if (!store_.is_sync_required()) return on_synced();

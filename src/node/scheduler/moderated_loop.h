@@ -21,15 +21,24 @@ class ModeratedLoop {
   // Call it after each iteration of the parent. Before busy_time, polls may be three periods apart.
   void poll_if_due(TimePoint busy_time = kLongAgo) {
     if (parent_.get_time() < get_next_deadline()) return;
-    const std::size_t event_count = loop_.run_once(parent_.get_time());
-    const bool has_backlog = event_count == EventLoop::kMaxEventCount;
+    std::size_t event_count = loop_.run_once(parent_.get_time(), kSliceEventCount);
     const TimePoint now = loop_.get_time();
+    bool has_backlog = event_count == kSliceEventCount;
+    while (has_backlog && event_count < EventLoop::kMaxEventCount &&
+           std::chrono::steady_clock::now() - now < 2 * period_) {
+      const std::size_t slice_count = loop_.run_once(now, kSliceEventCount);
+      event_count += slice_count;
+      has_backlog = slice_count == kSliceEventCount;
+    }
     poll_time_ = has_backlog ? now : std::clamp(busy_time, now + period_, now + 3 * period_);
     if (event_count == 0) poll_time_ = kNever;
     watch_.set_events(event_count == 0 ? std::uint32_t{EPOLLIN} : 0);
   }
 
  private:
+  // A poll takes such slices for at most two periods, so that the parent's timers are not late.
+  static constexpr std::size_t kSliceEventCount = 32;
+
   EventLoop& parent_;
   Duration period_;
   EventLoop loop_;

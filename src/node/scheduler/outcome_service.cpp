@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "operator/ledger_session.h"
+#include "operator/client/ledger_session.h"
 
 namespace tfb {
 namespace {

@@ -14,8 +14,11 @@ void raise_priority() {
   log_warning("priority_not_raised", {{"cause", std::generic_category().message(errno)}});
 }
 
-// This is glibc's initial threshold. Unless it is set, it rises to the largest block ever freed,
-// and each thread's arena then keeps twice as much.
-void release_large_blocks_on_free() { mallopt(M_MMAP_THRESHOLD, 128 << 10); }
+// Unless the thresholds are set, they rise with the largest block ever freed. With glibc's initial
+// 128 KiB, the temporaries of each log entry would be mapped and unmapped at a high frame rate.
+void release_large_blocks_on_free() {
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+}
 
 }  // namespace tfb

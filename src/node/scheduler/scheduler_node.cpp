@@ -6,17 +6,21 @@
 #include "base/log.h"
 #include "consensus/disk_store.h"
 #include "net/listener.h"
+#include "node/data_directory.h"
+#include "node/scheduler/block_cache.h"
+#include "node/scheduler/busy_meter.h"
 #include "node/scheduler/moderated_loop.h"
 #include "node/scheduler/node_connections.h"
 #include "node/scheduler/outcome_service.h"
 #include "node/scheduler/process_tuning.h"
+#include "node/scheduler/release_service.h"
 #include "node/scheduler/replica_index_file.h"
 #include "node/scheduler/replica_mesh.h"
 #include "node/scheduler/restart_record_store.h"
 #include "node/scheduler/scheduler_metrics.h"
-#include "operator/ledger_peers.h"
+#include "operator/client/ledger_peers.h"
 #include "operator/service.h"
-#include "scheduler/committed_prefix.h"
+#include "scheduler/recovery/committed_prefix.h"
 
 namespace tfb {
 namespace {
@@ -44,6 +48,12 @@ ReplicaOptions make_replica_options(const NodeContext& context, const Ledger& le
     options.senders.push_back({sender.name, sender.settings.labels});
     if (const double delay_s = sender.settings.auto_exclude_after_s; delay_s > 0) {
       options.auto_exclusion_delays[sender.name] = convert_seconds(delay_s);
+    }
+    if (const double fraction = sender.settings.auto_exclude_loss_fraction; fraction > 0) {
+      options.auto_exclusion_loss_fractions[sender.name] = fraction;
+    }
+    if (const double delay_s = sender.settings.auto_include_after_s; delay_s > 0) {
+      options.auto_inclusion_delays[sender.name] = convert_seconds(delay_s);
     }
   }
   for (const NodeConfig& receiver : list_nodes(context.config, NodeRole::kReceiver)) {
@@ -91,6 +101,7 @@ class SchedulerNode final : ReplicaOutput {
             context.start_metrics_server(node_loop_.get_loop(), [this](MetricsPage& page) {
               add_scheduler_metrics(context_, replica_.get_status(get_time()), ledger_.get_state(),
                                     page);
+              add_state_check_metrics(replica_.get_state_check_counters(), page);
               add_scrub_metrics(ledger_.get_scrub_counters(), page);
             })) {
     context.replica_directory.set_change_callback([this] {
@@ -137,6 +148,8 @@ class SchedulerNode final : ReplicaOutput {
         std::min({deadline, replica_.get_next_deadline(), node_loop_.get_next_deadline()}));
     mesh_.flush_messages();
     node_loop_.poll_if_due(replica_.get_sender_status_time());
+    update_time();
+    replica_.add_busy_time(busy_meter_.take_busy_time());
     replica_.set_durable_record_count(ledger_.get_durable_record_count());
     replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
                                           std::chrono::system_clock::now().time_since_epoch()));
@@ -163,6 +176,10 @@ class SchedulerNode final : ReplicaOutput {
       log_info("caught_up");
       // A slow disk must not stall the replica. After an error, the next start repeats the write.
       index_write_ = std::async(std::launch::async, store_replica_index, context_.node);
+    }
+    const std::uint64_t mismatch_count = replica_.get_state_check_counters().mismatch_count;
+    if (std::exchange(logged_mismatch_count_, mismatch_count) != mismatch_count) {
+      log_error("state_mismatch", {{"cause", "another replica has a different state"}});
     }
     const RecoveryWaitReason wait_reason = replica_.get_recovery_wait_reason();
     if (std::exchange(logged_wait_reason_, wait_reason) != wait_reason &&
@@ -241,6 +258,11 @@ class SchedulerNode final : ReplicaOutput {
                         std::uint64_t record_count) override {
     outcome_service_.add_request(connection, request, record_count);
   }
+  void look_up_releases(const ReleaseLookup& lookup) override {
+    release_service_.add_lookup(lookup, [this](const ReleaseLookup& result) {
+      replica_.complete_release_lookup(result, context_.loop.get_time());
+    });
+  }
   void complete_command(std::uint64_t request_id, const CommandResult& result) override {
     operator_service_.complete_command(request_id, result);
   }
@@ -259,10 +281,13 @@ class SchedulerNode final : ReplicaOutput {
   Replica replica_;
   OperatorService operator_service_;
   OutcomeService outcome_service_{context_.loop, ledger_, *this};
+  ReleaseService release_service_{context_.loop, ledger_};
   Listener listener_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  BusyMeter busy_meter_{context_.loop};
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
+  std::uint64_t logged_mismatch_count_ = 0;
   RecoveryWaitReason logged_wait_reason_{};
   std::future<void> index_write_;
   bool has_heard_peer_ = false;
@@ -273,10 +298,20 @@ class SchedulerNode final : ReplicaOutput {
 
 StopCause run_scheduler_node(ClusterConfig config, const std::string& name) {
   release_large_blocks_on_free();
+  enable_block_cache();
   NodeContext context(std::move(config), NodeRole::kScheduler, name, kExitTimeout);
+  // A restart would serve the same state until the next comparison.
+  const std::filesystem::path divergence_path = context.node.data_directory / "diverged";
+  if (exists(divergence_path)) throw std::runtime_error(read_small_file(divergence_path));
   Ledger ledger(make_ledger_options(context));
   raise_priority();  // After the ledger's threads have started.
-  return SchedulerNode(context, ledger).run_until_stopped();
+  try {
+    return SchedulerNode(context, ledger).run_until_stopped();
+  } catch (const StateDivergedError& error) {
+    log_error("state_diverged", {{"cause", error.what()}});
+    replace_small_file(divergence_path, error.what());
+    throw;
+  }
 }
 
 }  // namespace tfb

@@ -42,6 +42,12 @@ void add_sender_metrics(const NodeSettings& settings, const Sender& sender, cons
                      counters.discard_counts[index],
                      {{"cause", std::string(get_name(static_cast<DiscardCause>(index)))}});
   }
+  const QueueReport queues = transport.create_queue_report();
+  add_queue_metrics(queues, page);
+  page.add_gauge("sender_link_bytes_per_second", "Payload delivered per second of a busy link.",
+                 queues.link_bytes_per_s);
+  page.add_gauge("sender_data_path_delay_seconds", "Least queue delay of the recent echoes.",
+                 to_seconds(queues.data_path_delay.value_or(DataPathDelay{}).minimum));
   const auto transport_counters = transport.get_counters();
   add_transport_metrics(transport_counters, page);
   add_data_node_metrics(sender.is_registered(), transport_counters.closed_connection_count,

@@ -4,14 +4,24 @@
 
 #include "base/log.h"
 #include "node/replica_links.h"
+#include "node/sender/piece_quarantine.h"
 #include "node/sender/sender_metrics.h"
-#include "sender/ring_monitor.h"
+#include "sender/buffer_monitor.h"
 #include "shm/journal_file.h"
+#include "shm/machine_clock.h"
+#include "shm/piece_layout.h"
 
 namespace tfb {
 namespace {
 
 constexpr Duration kFileCheckPeriod = 100ms;
+
+BufferLimits make_buffer_limits(const NodeSettings& settings) {
+  return {.region_bytes = settings.buffer_bytes,
+          .piece_count = settings.max_piece_count,
+          .segment_count = settings.max_piece_count * kSegmentsPerDescriptor,
+          .ring_duration = convert_seconds(settings.ring_duration_s)};
+}
 
 class SenderNode final : SenderOutput {
  public:
@@ -38,6 +48,7 @@ class SenderNode final : SenderOutput {
         restore_deleted_files();
         return std::nullopt;
       }
+      check_readout();
       add_published_pieces();
       discard_corrupt_pieces();
       sender_.advance_time(loop_.get_time());
@@ -83,12 +94,13 @@ class SenderNode final : SenderOutput {
             .process_token = create_process_token(),
             .release_on_saved = context_.config.release_on_saved,
             .timing = context_.config.timing,
+            .clock_id = MachineClock().compute_id(),
             .stored_state = store_.load_state(),
             .may_have_lost_state = store_.may_have_lost_state(),
-            .restored_key = store_.get_restored_key(),
-            .released_keys = store_.get_released_keys(),
             .journal_memory = journal_file_.get_memory(),
-            .sender_names = std::move(sender_names)};
+            .sender_names = std::move(sender_names),
+            .outcome_journal_memory = outcome_file_.get_memory(),
+            .is_included_automatically = context_.node.settings.auto_include_after_s > 0};
   }
 
   // Two checks must agree, so that a recursive deletion can finish first.
@@ -96,6 +108,12 @@ class SenderNode final : SenderOutput {
     if (loop_.get_time() - file_check_time_ < kFileCheckPeriod) return false;
     file_check_time_ = loop_.get_time();
     return std::exchange(had_deleted_files_, store_.has_deleted_files()) && had_deleted_files_;
+  }
+
+  void check_readout() {
+    if (loop_.get_time() - readout_check_time_ < kFileCheckPeriod) return;
+    readout_check_time_ = loop_.get_time();
+    has_readout_ = store_.has_producer();
   }
 
   void restore_deleted_files() {
@@ -115,11 +133,12 @@ class SenderNode final : SenderOutput {
     const TimePoint now = loop_.get_time();
     for (std::uint32_t count = 0; count <= context_.node.settings.max_piece_count; ++count) {
       if (const auto piece = store_.poll_piece(now)) {
-        ring_.add_piece(*piece);
+        buffer_monitor_.add_piece(*piece);
         sender_.add_piece(*piece, now);
       } else if (const auto range = store_.poll_overflow_range()) {
         sender_.add_overflow_range(range->run_id, range->frames);
       } else {
+        sender_.set_last_frame(store_.find_last_frame());
         return;
       }
     }
@@ -134,32 +153,51 @@ class SenderNode final : SenderOutput {
                               &store_.get_checksum_record(transfer.piece));
   }
   void end_transfer(AttemptId attempt) override { transport_.end_transfer(attempt); }
+  QueueReport create_queue_report() const override { return transport_.create_queue_report(); }
   Duration get_queue_delay() const override { return transport_.get_backlog().longest_wait; }
-  bool is_ring_nearly_full() const override { return ring_.is_nearly_full(); }
+  bool is_ring_nearly_full() const override { return buffer_monitor_.is_nearly_full(); }
+  bool has_readout() const override { return has_readout_; }
+  void prefetch_piece(PieceHandle piece) const override {
+    buffer_monitor_.prefetch_piece(piece);
+    store_.prefetch_piece(piece);
+  }
   void report_outcome(PieceHandle piece, Outcome outcome) override {
     store_.report_outcome(piece, outcome);
   }
   void release_piece(PieceHandle piece) override {
-    ring_.remove_piece(piece);
+    buffer_monitor_.remove_piece(piece);
     store_.release_piece(piece);
   }
   void announce_run(const RunInfo& run) override {
-    ring_.set_run_id(run.run_id);
     store_.announce_run(run, static_cast<SenderId>(context_.node.index));
+  }
+  // A failure ends the process, which keeps the piece and its journal for the next one.
+  void quarantine_piece(PieceHandle piece, const FrameIdentity& frame) override {
+    const auto path =
+        write_quarantined_piece(context_.node.data_directory, frame, store_.get_segments(piece));
+    log_error(
+        "piece_quarantined",
+        {{"run_id", frame.key.run_id}, {"frame_id", frame.key.frame_id}, {"path", path.string()}});
+    release_piece(piece);
   }
   void store_state(ByteView state) override { store_.store_state(state); }
 
   NodeContext& context_;
   EventLoop& loop_;
   PieceStore store_;
-  RingMonitor ring_{context_.node.settings.buffer_bytes};
+  BufferMonitor buffer_monitor_{make_buffer_limits(context_.node.settings)};
   PieceSender transport_;
-  JournalFile journal_file_{context_.node.data_directory, kSenderJournalBytes};
+  JournalFile journal_file_{context_.node.data_directory,
+                            get_sender_journal_bytes(count_farm_slots(context_.config))};
+  JournalFile outcome_file_{context_.node.data_directory, kOutcomeJournalBytes,
+                            JournalFile::kOutcomesName};
   ReplicaLinks links_;
   Sender sender_;
   std::unique_ptr<MetricsServer> metrics_server_;
   TimePoint file_check_time_ = kLongAgo;
+  TimePoint readout_check_time_ = kLongAgo;
   bool had_deleted_files_ = false;
+  bool has_readout_ = false;
 };
 
 }  // namespace
@@ -167,6 +205,7 @@ class SenderNode final : SenderOutput {
 StopCause run_sender_node(const ClusterConfig& config, const std::string& name) {
   while (true) {
     NodeContext context(config, NodeRole::kSender, name, kExitTimeout);
+    log_info("opening_buffer", {{"buffer_bytes", context.node.settings.buffer_bytes}});
     if (const auto cause = SenderNode(context).run_until_stopped()) return *cause;
   }
 }

@@ -6,6 +6,7 @@
 #include "base/mapped_file.h"
 #include "receiver/standalone_receiver.h"
 #include "receiver/worker_watchdog.h"
+#include "recording/replay/payload_copy.h"
 #include "recording/replay/replay.h"
 #include "shm/frame_layout.h"
 #include "shm/frame_store.h"
@@ -76,7 +77,8 @@ class LocalReplay : public StandaloneReceiver {
  public:
   LocalReplay(const LoadedRecording& recording, FrameStore& store, Duration timeout)
       : StandaloneReceiver(kSlotCount, get_capacity_hz(timeout), kMaxDeliveryCount,
-                           list_held_slots(store)),
+                           list_held_slots(store),
+                           /*max_stop_duration=*/WorkerWatchdog::kMinTimeout / 2),
         recording_(recording),
         store_(store),
         timeout_(timeout) {}
@@ -117,13 +119,15 @@ class LocalReplay : public StandaloneReceiver {
   void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
     const FrameView& frame = recording_.get_frame(frame_index);
     std::vector<PieceLocation> locations;
+    std::vector<PayloadCopy> copies;
     std::uint64_t offset_bytes = 0;
     for (const PieceView& piece : frame.pieces) {
-      std::ranges::copy(piece.payload, store_.get_slot_memory(index).data() + offset_bytes);
+      copies.push_back({piece.payload, store_.get_slot_memory(index).data() + offset_bytes});
       locations.push_back({static_cast<SenderId>(piece.sender_id), offset_bytes,
                            piece.payload.size(), piece.checksum});
       offset_bytes += get_aligned_size(piece.payload.size());
     }
+    copy_payloads(copies);
     store_.seal_slot(index, {frame.run_id, frame.frame_id}, locations);
   }
 
@@ -150,6 +154,7 @@ LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
   const FileDescriptor lock = lock_replay_directory(data_directory);
   discard_earlier_frames(data_directory / kFrameBufferName);
   FrameStore store(make_store_options(recording, data_directory));
+  store.publish_runs({});  // An incomplete table ends no run, and has no sender names.
   LocalReplay replay(recording, store, options.timeout);
   TimePoint due_time = std::chrono::steady_clock::now();
   for (std::uint64_t index = 0; index < options.frame_count; ++index) {
@@ -157,10 +162,11 @@ LocalReplayResult replay_to_consumers(const LoadedRecording& recording,
     replay.add_frame(index, std::chrono::steady_clock::now());
     due_time = std::max(due_time + options.frame_period, std::chrono::steady_clock::now());
   }
-  replay.wait_until([&] {
+  const bool is_finished = replay.wait_until([&] {
     return replay.result.released_frame_count + replay.result.failed_frame_count ==
            options.frame_count;
   });
+  if (is_finished) store.publish_runs({.is_complete = true});
   return replay.result;
 }
 

@@ -1,5 +1,5 @@
-// Replays a recording; see docs/recordings.md. Every function throws std::runtime_error, which is
-// a std::system_error with std::errc::timed_out if a node or a run did not appear in time.
+// Replays a recording; see docs/guide/recordings.md. Every function throws std::runtime_error,
+// which is a std::system_error with std::errc::timed_out if a node or a run did not appear in time.
 #pragma once
 
 #include <array>

@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "recording/replay/payload_copy.h"
 #include "recording/replay/replay.h"
 #include "shm/buffer_file.h"
 #include "tfb/piece_producer.h"
@@ -41,14 +42,19 @@ class ReplayReadout {
     }
   }
 
-  void publish_piece(const FrameView& frame, std::uint64_t frame_id) {
+  // Returns what has to be copied before publish_piece, which is nothing if the buffer is full.
+  PayloadCopy loan_buffer(const FrameView& frame) {
     count_outcomes();
-    const PieceId id{result_->run_id, frame_id, tag_};
     const auto payload = frame.find_piece(sender_.sender_id)->payload;
-    auto loan = producer_.loan_buffer(payload.size());
-    if (loan) std::ranges::copy(payload, loan->get_payload().begin());
-    const PublishResult result =
-        loan ? producer_.publish_loan(id, std::move(*loan)) : producer_.report_overflow(id);
+    loan_ = producer_.loan_buffer(payload.size());
+    return loan_ ? PayloadCopy{payload, loan_->get_payload().data()} : PayloadCopy{};
+  }
+
+  void publish_piece(const FrameView& frame, std::uint64_t frame_id) {
+    const PieceId id{result_->run_id, frame_id, tag_};
+    const std::uint64_t checksum = frame.find_piece(sender_.sender_id)->checksum;
+    const PublishResult result = loan_ ? producer_.publish_loan(id, std::move(*loan_), checksum)
+                                       : producer_.report_overflow(id);
     if (result == PublishResult::kQueued) {
       ++pending_count_;
     } else {
@@ -83,6 +89,7 @@ class ReplayReadout {
 
   ReplaySender sender_;
   PieceProducer producer_;
+  std::optional<PieceLoan> loan_;
   SenderReplayResult* result_;
   // Tells this replay's pieces from inherited ones.
   std::uint64_t tag_ = std::mt19937_64(std::random_device()())();
@@ -122,8 +129,13 @@ SenderReplayResult replay_through_senders(const LoadedRecording& recording,
   for (std::uint64_t index = 0; index < options.frame_count; ++index) {
     std::this_thread::sleep_until(due_time);
     due_time += options.frame_period;
+    const FrameView& frame = recording.get_frame(index);
+    std::vector<PayloadCopy> copies;
+    copies.reserve(readouts.size());
+    for (ReplayReadout& readout : readouts) copies.push_back(readout.loan_buffer(frame));
+    copy_payloads(copies);
     for (ReplayReadout& readout : readouts) {
-      readout.publish_piece(recording.get_frame(index), result.first_frame_id + index);
+      readout.publish_piece(frame, result.first_frame_id + index);
     }
   }
   const TimePoint outcome_deadline = get_deadline_after(options.timeout);

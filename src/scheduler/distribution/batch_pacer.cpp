@@ -46,7 +46,11 @@ Duration BatchPacer::get_collection_duration(std::size_t sender_count) const {
 
 Duration BatchPacer::get_period(std::size_t sender_count) const {
   const Duration scaled_period = kBatchPeriodPerSender * static_cast<std::int64_t>(sender_count);
-  const Duration min_period = std::min(std::max(scaled_period, kMinBatchPeriod), batch_period_);
+  // With few senders, a round beyond batch_period would save less than its extra milestones cost.
+  const Duration max_load_period = std::clamp(4 * scaled_period, batch_period_, 2 * batch_period_);
+  const Duration min_period =
+      std::max(std::min(std::max(scaled_period, kMinBatchPeriod), batch_period_),
+               std::min(load_period_, max_load_period));
   // A round trip fits into the first half of the period, in which the leader collects statuses.
   return std::clamp(2 * round_trip_time_, std::max(min_period, wire_period_), 2 * batch_period_);
 }

@@ -19,6 +19,8 @@ class BatchPacer {
   // `timestamp` is from create_timestamp, and a sender has just echoed it.
   void record_echo(std::uint16_t timestamp, TimePoint now);
   // Call for each assignment, with the frame's time on its receiver's declared link, or 0.
+  // See LoadLimiter::get_min_batch_period.
+  void set_load_period(Duration period) { load_period_ = period; }
   void record_wire_time(Duration wire_time);
   Duration get_period(std::size_t sender_count) const;
   // The part of the period that the wire time adds, in whole milliseconds. Senders wait this long
@@ -30,7 +32,8 @@ class BatchPacer {
  private:
   Duration batch_period_;
   Duration round_trip_time_{};  // Smoothed over all senders.
-  Duration wire_period_{};      // What the wire times allow, smoothed over the assignments.
+  Duration load_period_{};
+  Duration wire_period_{};  // What the wire times allow, smoothed over the assignments.
 };
 
 }  // namespace tfb

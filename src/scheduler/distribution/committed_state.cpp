@@ -15,13 +15,19 @@ Stored decode_stored(ByteView bytes, const char* description) {
   std::uint32_t version = 0;
   const bool is_supported =
       Decoder(bytes).read_value(version) && version >= 1 && version <= kStateFormatVersion;
-  auto stored = is_supported ? decode<Stored>(bytes, version) : std::nullopt;
+  std::optional<Stored> stored;
+  if constexpr (std::is_same_v<Stored, ClusterState>) {
+    if (is_supported && version <= kPositionalVersion)
+      stored = decode_version3_state(bytes, version);
+    if (version == kStateFormatVersion) stored = decode<Stored>(bytes);
+  } else if (is_supported) {
+    stored = decode<Stored>(bytes, version);
+  }
   if (!stored) {
     throw std::runtime_error(
         fmt::format("cannot decode {} with format_version={}: expected version 1 to {}",
                     description, version, kStateFormatVersion));
   }
-  stored->format_version = kStateFormatVersion;
   return std::move(*stored);
 }
 
@@ -31,15 +37,20 @@ CommittedState::CommittedState(FarmMonitor& farm, const Timing& timing, ReplicaO
     : farm_(farm), output_(output), stream_(state_, timing, output), views_(state_, output) {}
 
 void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now) {
-  const auto entry = decode_stored<CommandBatch>(bytes, "a log entry");
+  const auto entry = decode_entry(bytes);
   const std::uint64_t first_record_index = state_.record_count;
   Effects effects;
+  std::vector<bool> are_releases;  // For each of effects.changed_receivers.
   for (const Command& command : entry.commands) {
-    apply_command(state_, command, effects);
+    apply_command(state_, command, effects, entry.format_version);
+    are_releases.resize(effects.changed_receivers.size(),
+                        std::holds_alternative<ReleaseFrame>(command) ||
+                            std::holds_alternative<ReleaseFrameRange>(command));
     if (const auto* probe = std::get_if<ProbeReceiver>(&command); probe != nullptr && is_serving) {
       farm_.record_probe(probe->receiver_id, now);
     }
   }
+  state_.operator_state.record_entry_time(entry.unix_time);
   stream_.append_events(effects.events);
   // A snapshot tells each sender whether its id is still its own.
   const auto is_sender_list = [](const Command& command) {
@@ -55,8 +66,16 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     return std::holds_alternative<BeginTerm>(command);
   });
   farm_.get_save_history().record_entry(entry.unix_time, is_new_term, now);
-  for (const ReceiverId receiver_id : effects.changed_receivers) views_.mark_changed(receiver_id);
+  for (const LedgerEvent& event : effects.events) {
+    const auto* change = std::get_if<ReceiverChanged>(&event);
+    if (change != nullptr && change->has_left) forget_receiver(change->receiver_id);
+  }
+  for (std::size_t index = 0; index < are_releases.size(); ++index) {
+    const ReceiverId id = effects.changed_receivers[index];
+    if (!view_filter_.withhold_change(id, are_releases[index], now)) views_.mark_changed(id);
+  }
   std::vector<LedgerRecord> records;
+  records.reserve(effects.events.size());
   for (LedgerEvent& event : effects.events) {
     meter_.record_event(event);
     if (const auto* registration = std::get_if<SenderRegistered>(&event)) {
@@ -64,6 +83,7 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     }
     if (const auto* save = std::get_if<FrameSaved>(&event); save != nullptr && !save->is_copy) {
       farm_.get_save_history().record_save(save->receiver_id);
+      if (is_serving) add_saved_frame(*save, histograms_);
     }
     if (const auto* assigned = std::get_if<FrameAssigned>(&event)) {
       stream_.record_wire_time(
@@ -73,20 +93,46 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
         drop != nullptr && is_serving && !has_sender_list) {
       drops_.record_drop(*drop, state_, farm_, now);
     }
+    has_unmetered_drops_ |= !is_serving && std::holds_alternative<FramesDropped>(event);
     records.push_back({entry.unix_time, std::move(event)});
   }
   if (!records.empty()) output_.append_to_ledger(first_record_index, records);
 }
 
+void CommittedState::record_report(const ReceiverReport& report, TimePoint now) {
+  if (view_filter_.record_report(report, now)) views_.mark_changed(report.receiver_id);
+}
+
+void CommittedState::forget_receiver(ReceiverId receiver_id) {
+  farm_.forget_receiver(receiver_id, state_.get_receiver(receiver_id).removal_position);
+  drops_.forget_receiver(receiver_id);
+  views_.forget_receiver(receiver_id);
+}
+
+void CommittedState::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
+  meter_.advance_time(now);
+  while (const auto id = view_filter_.take_unanswered_receiver(now)) views_.mark_changed(*id);
+  if (std::exchange(has_unmetered_drops_, false))
+    drops_.restore_drops(state_, farm_, now, unix_time);
+}
+
 ClusterState decode_snapshot(ByteView snapshot) {
-  return decode_stored<ClusterState>(snapshot, "the snapshot");
+  auto state = decode_stored<ClusterState>(snapshot, "the snapshot");
+  state.format_version = kStateFormatVersion;
+  return state;
+}
+
+CommandBatch decode_entry(ByteView entry) {
+  return decode_stored<CommandBatch>(entry, "a log entry");
 }
 
 Effects apply_to_copy(ClusterState& state, ByteView entry) {
   Effects effects;
-  for (const Command& command : decode_stored<CommandBatch>(entry, "a log entry").commands) {
-    apply_command(state, command, effects);
+  const auto batch = decode_entry(entry);
+  for (const Command& command : batch.commands) {
+    apply_command(state, command, effects, batch.format_version);
   }
+  state.operator_state.record_entry_time(batch.unix_time);
   return effects;
 }
 
@@ -102,7 +148,15 @@ void CommittedState::restore_snapshot(ByteView snapshot) {
   if (!std::ranges::equal(previous.senders, state_.senders, {}, get_name, get_name)) drops_ = {};
   stream_.clear_backlog();
   farm_.get_save_history().clear_saves();
+  has_unmetered_drops_ = true;
+  view_filter_.forget_changes();
   views_.mark_all_changed();
+  for (std::uint32_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverId id{index};
+    if (state_.get_receiver(id).removal_position != farm_.get_receiver(id).removal_position) {
+      forget_receiver(id);
+    }
+  }
   output_.append_to_ledger(state_.record_count, {});
 }
 

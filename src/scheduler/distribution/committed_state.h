@@ -2,9 +2,11 @@
 
 #include "scheduler/distribution/decision_stream.h"
 #include "scheduler/distribution/drop_meter.h"
+#include "scheduler/distribution/frame_histograms.h"
 #include "scheduler/distribution/rate_meter.h"
+#include "scheduler/distribution/view_filter.h"
 #include "scheduler/distribution/view_publisher.h"
-#include "scheduler/policy/farm_monitor.h"
+#include "scheduler/health/farm_monitor.h"
 
 namespace tfb {
 
@@ -23,27 +25,38 @@ class CommittedState {
   Duration estimate_copy_time() const {
     return 3us * (state_.receivers.size() + state_.frames.size());
   }
-  void advance_time(TimePoint now) { meter_.advance_time(now); }
+  void advance_time(TimePoint now, std::chrono::microseconds unix_time);
+  // Call for each report that the FarmMonitor has stored.
+  void record_report(const ReceiverReport& report, TimePoint now);
 
   const ClusterState& get_state() const { return state_; }
   DecisionStream& get_stream() { return stream_; }
   const DecisionStream& get_stream() const { return stream_; }
+  ViewFilter& get_view_filter() { return view_filter_; }
+  const ViewFilter& get_view_filter() const { return view_filter_; }
   ViewPublisher& get_views() { return views_; }
   const ViewPublisher& get_views() const { return views_; }
   const DropMeter& get_drops() const { return drops_; }
   const RateMeter::Reading& get_rates() const { return meter_.get_reading(); }
+  const FrameHistograms& get_histograms() const { return histograms_; }
 
  private:
+  void forget_receiver(ReceiverId receiver_id);
+
   FarmMonitor& farm_;
   ReplicaOutput& output_;
   ClusterState state_;
   DecisionStream stream_;
+  ViewFilter view_filter_{state_, farm_};
   ViewPublisher views_;
   RateMeter meter_;
+  FrameHistograms histograms_ = create_frame_histograms();
   DropMeter drops_;
+  bool has_unmetered_drops_ = false;
 };
 
 ClusterState decode_snapshot(ByteView snapshot);
+CommandBatch decode_entry(ByteView entry);
 // Advances a copy of the state by log entries that may be uncommitted.
 Effects apply_to_copy(ClusterState& state, ByteView entry);
 void apply_without_effects(ClusterState& state, std::span<const ByteView> entries);

@@ -5,6 +5,7 @@
 
 #include "scheduler/distribution/batch_pacer.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/health/retry_tracker.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -29,10 +30,12 @@ class DecisionStream {
   void record_status(const SenderStatus& status, TimePoint now);
   // On a follower: what its own round trip to the leader adds to that of each sender.
   void set_forwarding_delay(Duration delay) { forwarding_delay_ = delay; }
+  void set_load_period(Duration period) { pacer_.set_load_period(period); }
   void record_wire_time(Duration wire_time) { pacer_.record_wire_time(wire_time); }
 
   // The provisional stop at `position` was committed no later than `time`.
-  void record_provisional_stop(LogPosition position, TimePoint time);
+  void record_provisional_stop(PartitionIndex index, LogPosition position, TimePoint time,
+                               bool is_exact);
   // See DecisionBatch::report_gap_count.
   void set_report_gap_count(std::uint64_t count) { report_gap_count_ = count; }
 
@@ -43,7 +46,8 @@ class DecisionStream {
   // still reaches the senders with the next round.
   TimePoint get_collection_end_time() const;
   // The earliest time for the log entry that follows one submitted at previous_time.
-  TimePoint get_submission_time(TimePoint previous_time) const;
+  // `has_retry` is true if it has a decision that the RetryTracker recognizes.
+  TimePoint get_submission_time(TimePoint previous_time, bool has_retry) const;
   // When the senders answer the latest round.
   TimePoint get_status_time() const { return batch_time_ + get_status_delay(); }
 
@@ -51,19 +55,30 @@ class DecisionStream {
   struct Chunk {
     LogPosition position = 0;
     Bytes decisions;
+    TimePoint batch_time;  // Of the latest round before it.
   };
+  struct StopTime {
+    LogPosition position = 0;
+    TimePoint time = kNever;
+    bool is_exact = false;  // Otherwise `time` may be too late.
+  };
+
   struct Subscriber {
     SenderId sender_id{};
     LogPosition position = 0;
-    LogPosition known_position = 0;  // The sender is served once the log has it.
+    LogPoint known_point;
+    bool has_lost_point = false;
     bool is_new = true;
     TimePoint notice_time = kLongAgo;  // Of its first batch or its latest StatusOverdue.
   };
 
+  // Returns false until the log has the known_point, or has merged its summary.
+  bool admit_subscriber(Subscriber& subscriber) const;
   void check_round_trip(ConnectionId connection, Subscriber& subscriber, TimePoint now);
   Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
-  Bytes encode_snapshot(SenderId sender_id) const;
+  Bytes encode_snapshot(const Subscriber& subscriber) const;
   TimePoint get_batch_time() const;
+  TimePoint get_retry_time(TimePoint previous_time) const;
   Duration get_status_delay() const { return pacer_.get_status_delay(state_.senders.size()); }
 
   const ClusterState& state_;
@@ -74,16 +89,19 @@ class DecisionStream {
   // By SenderId: when the batch was sent that its latest status answers.
   std::vector<TimePoint> echo_times_ = std::vector(kMaxSenderCount, kLongAgo);
   Duration forwarding_delay_{};
-  LogPosition stop_position_ = 0;
-  TimePoint stop_time_ = kNever;
+  std::map<PartitionIndex, StopTime> stop_times_;
   std::deque<Chunk> backlog_;  // Every decision after backlog_position_.
   LogPosition backlog_position_ = 0;
-  RunId open_run_id_ = 0;
+  std::vector<RunId> open_run_ids_;
+  EpochId epoch_id_{};
   std::uint64_t loss_command_count_ = 0;
   std::uint64_t report_gap_count_ = 0;
   std::size_t backlog_bytes_ = 0;
   TimePoint batch_time_ = kLongAgo;  // Of the latest round.
   TimePoint leader_round_time_ = kLongAgo;
+  RetryTracker retries_;
+  TimePoint retry_batch_time_ = kNever;  // When a retry's decisions leave between two rounds.
+  TimePoint send_time_ = kLongAgo;       // Of the latest round or such a batch.
   bool has_new_decisions_ = false;
   bool has_new_subscriber_ = false;
 };

@@ -1,5 +1,6 @@
 #include "scheduler/distribution/leader_link.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
@@ -11,8 +12,35 @@ void LeaderLink::forward_report(NodeReport report) {
     ++sequence_;
     return;
   }
-  if (!std::holds_alternative<ReceiverReport>(report)) has_urgent_report_ = true;
   reports_.push_back(std::move(report));
+}
+
+void LeaderLink::announce_report(const ReceiverReport& report) {
+  if (leader_) notices_.push_back({report.receiver_id, report.incarnation, report.sequence});
+}
+
+std::vector<ReceiverId> LeaderLink::list_missing_reports(ReplicaIndex follower,
+                                                         const std::vector<ReportNotice>& notices,
+                                                         const FarmMonitor& farm) {
+  const auto is_missing = [&](const ReportNotice& notice) {
+    const ReceiverReport& report = farm.get_receiver(notice.receiver_id).report;
+    return report.incarnation != notice.incarnation || report.sequence < notice.sequence;
+  };
+  std::vector<ReportNotice>& awaited = followers_[follower].awaited_reports;
+  std::vector<ReceiverId> receiver_ids;
+  for (const ReportNotice& notice : std::exchange(awaited, {})) {
+    if (is_missing(notice)) receiver_ids.push_back(notice.receiver_id);
+  }
+  for (const ReportNotice& notice : notices) {
+    if (!is_missing(notice)) continue;
+    const ReceiverHealth& health = farm.get_receiver(notice.receiver_id);
+    const bool has_direct_path = health.direct_report_time != kLongAgo && !health.is_disconnected &&
+                                 health.direct_report_time >= health.report_time;
+    has_direct_path ? awaited.push_back(notice) : receiver_ids.push_back(notice.receiver_id);
+  }
+  std::ranges::sort(receiver_ids);
+  receiver_ids.erase(std::unique(receiver_ids.begin(), receiver_ids.end()), receiver_ids.end());
+  return receiver_ids;
 }
 
 void LeaderLink::receive_receipt(const ForwardReceipt& receipt, LogPosition applied_position,
@@ -41,8 +69,9 @@ void LeaderLink::advance_time(std::optional<ReplicaIndex> leader, TimePoint now)
   const Duration period =
       is_working(now) ? timing_.replica_timeout / (kMissedPeriodCount + 1) : kMinBatchPeriod;
   const bool needs_receipt = now - request_time_ >= period;
-  if (!std::exchange(has_urgent_report_, false) && !needs_receipt) return;
+  if (reports_.empty() && !needs_receipt) return;
   ForwardedReports message{std::exchange(reports_, {}), needs_receipt, ++sequence_};
+  if (needs_receipt) message.notices = std::exchange(notices_, {});
   if (!leader_) return;
   if (needs_receipt) request_time_ = now;
   if (needs_receipt && get_round_trip_time(now) <= timing_.get_sender_timeout())

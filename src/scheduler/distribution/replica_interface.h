@@ -4,6 +4,7 @@
 #include "consensus/consensus.h"
 #include "protocol/messages.h"
 #include "protocol/operator_command.h"
+#include "protocol/release_lookup.h"
 #include "protocol/replica_address.h"
 
 namespace tfb {
@@ -32,6 +33,9 @@ class ReplicaOutput {
   // message, the request may be lost, as it is in an environment without a ledger.
   virtual void look_up_outcomes(ConnectionId /*connection*/, const OutcomeRequest& /*request*/,
                                 std::uint64_t /*record_count*/) {}
+  // Adds the first `lookup.record_count` records of the ledger, and later passes the result to
+  // Replica::complete_release_lookup. Without a ledger, the claims that need it get no verdict.
+  virtual void look_up_releases(const ReleaseLookup& /*lookup*/) {}
   virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
 };
 
@@ -41,7 +45,10 @@ struct ReplicaOptions {
   // From the cluster file: the receivers that a run start expects. Others may register too.
   std::vector<ReceiverProfile> receivers;
   std::uint64_t initial_record_count = 0;  // In the ledger when this process started.
-  std::map<std::string, Duration> auto_exclusion_delays;  // By sender name.
+  // By sender name: auto_exclude_after_s, auto_exclude_loss_fraction and auto_include_after_s.
+  std::map<std::string, Duration> auto_exclusion_delays;
+  std::map<std::string, double> auto_exclusion_loss_fractions;
+  std::map<std::string, Duration> auto_inclusion_delays;
 };
 
 }  // namespace tfb

@@ -13,15 +13,11 @@ struct AssignBackup {
 };
 
 struct SaveBackup {
-  FrameKey key;
-  AttemptId attempt{};
-};
+  static constexpr std::size_t kVersion3FieldCount = 2;
 
-// Records a backup that its holder saved under decisions which a recovery has lost.
-struct RestoreBackup {
   FrameKey key;
   AttemptId attempt{};
-  ReceiverId holder_id{};
+  FrameDigest frame_digest{};
 };
 
 struct DiscardBackup {

@@ -6,7 +6,8 @@ bool Transition::operator()(const AssignBackup& command) {
   FrameRecord* frame = find_saved_frame(command.key);
   if (frame == nullptr || !has_receiver(command.holder_id) ||
       (command.source_id ? !has_receiver(*command.source_id) : frame->copies.are_pieces_released) ||
-      frame->receiver_id == command.holder_id || !frame->copies.can_add_backup(command.holder_id) ||
+      (frame->receiver_id == command.holder_id && command.source_id != command.holder_id) ||
+      !frame->copies.can_add_backup(command.holder_id) ||
       get_receiver(command.holder_id).is_retired ||
       (frame->copies.find_backup(command.holder_id) == nullptr &&
        get_receiver(command.holder_id).backups.size() >= kMaxBackupCount)) {
@@ -27,26 +28,13 @@ bool Transition::add_backup(FrameKey key, const BackupRecord& backup) {
 
 bool Transition::operator()(const SaveBackup& command) {
   FrameRecord* frame = find_saved_frame(command.key);
-  if (frame == nullptr) return false;
+  if (frame == nullptr || !matches_digest(command.frame_digest, frame->frame_digest)) return false;
   auto& backups = frame->copies.backups;
   const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
   if (backup == backups.end() || backup->is_saved) return false;
   backup->is_saved = true;
   change_receiver(backup->holder_id);
   return emit_event(BackupSaved{command.key, command.attempt, backup->holder_id});
-}
-
-// The recovery may also have lost the holder's name. It reports only files with its own token.
-bool Transition::operator()(const RestoreBackup& command) {
-  const auto [key, attempt, holder_id] = command;
-  FrameRecord* frame = find_saved_frame(key);
-  if (frame == nullptr || to_integer(attempt) >= state_.decision_loss.command_position ||
-      !has_receiver(holder_id) || !frame->copies.can_add_backup(holder_id) ||
-      frame->copies.find_backup(attempt) != nullptr || get_receiver(holder_id).is_retired) {
-    return false;
-  }
-  add_backup(key, {holder_id, attempt, false, holder_id});
-  return (*this)(SaveBackup{key, attempt});
 }
 
 bool Transition::operator()(const DiscardBackup& command) {
@@ -102,6 +90,10 @@ bool Transition::operator()(const ChangeSource& command) {
   if (frame == nullptr || !frame->is_saved ||
       (command.source_id && !has_receiver(*command.source_id))) {
     return false;
+  }
+  if (!command.source_id && state_.get_senders(command.key).empty()) {
+    remove_owner(command.key);
+    return true;
   }
   end_attempt(command.key, RevocationCause::kSourceChanged, {});
   return begin_refetch(command.key, *frame, command.source_id);

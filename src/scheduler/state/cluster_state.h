@@ -2,18 +2,22 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "protocol/operator_command.h"
 #include "protocol/path_test.h"
 #include "protocol/replica_address.h"
 #include "scheduler/state/command.h"
+#include "scheduler/state/extent_list.h"
 #include "scheduler/state/frame_copies.h"
+#include "scheduler/state/sender_save_counts.h"
 
 namespace tfb {
 
 struct SenderRecord {
   static constexpr std::size_t kVersion1FieldCount = 4;
+  static constexpr std::size_t kVersion3FieldCount = 6;
 
   SenderProfile profile;
   Incarnation incarnation{};
@@ -26,6 +30,8 @@ struct SenderRecord {
 struct ReceiverRecord {
   static constexpr std::size_t kVersion1FieldCount = 13;
   static constexpr std::size_t kVersion2FieldCount = 17;
+  static constexpr std::size_t kVersion3FieldCount = 20;
+
   VirtualTime get_stride() const { return static_cast<VirtualTime>(1e9 / capacity_hz); }
   bool is_in_service() const { return !is_draining && !is_shutting_down && !is_retired; }
   bool is_presumed_up() const {
@@ -33,12 +39,27 @@ struct ReceiverRecord {
            condition != NodeCondition::kDisconnected;
   }
   bool accepts_frames() const { return is_in_service() && worker_fault == WorkerFault::kNone; }
+  // With slot_bytes, `extent_offset` has no meaning.
+  bool has_free_bytes(std::uint64_t frame_bytes, std::uint64_t extent_offset) const {
+    return frame_bytes <= profile.slot_bytes &&
+           (profile.buffer_bytes == 0 ||
+            extents.is_free({extent_offset, get_extent_bytes(frame_bytes)}, profile.buffer_bytes));
+  }
+  void add_extent(FrameKey key, std::uint64_t frame_bytes, std::uint64_t extent_offset,
+                  LogPosition position) {
+    if (profile.buffer_bytes == 0) return;
+    extents.add_extent({key, {extent_offset, get_extent_bytes(frame_bytes)}, position});
+  }
+  void remove_frame(FrameKey key) {
+    std::erase(frames, key);
+    extents.remove_extent(key);
+  }
 
   ReceiverProfile profile;
   Incarnation incarnation{};
   std::uint64_t process_token = 0;
   double capacity_hz = 0;    // profile.capacity_hz, unless an operator has changed it.
-  bool is_selected = true;   // By the latest run.
+  bool is_selected = true;   // By the latest run of its partition.
   bool is_draining = false;  // Until an operator undrains it.
   bool is_shutting_down = false;
   bool is_retired = false;
@@ -57,12 +78,35 @@ struct ReceiverRecord {
   // Lost decisions may have returned it to service. A snapshot of version 2 lacks this, so no rule
   // may depend on it.
   bool is_retirement_uncertain = false;
+  std::vector<CopyVerdict> verdicts;  // Use get_verdicts.
+  LogPosition verdict_position = 0;
+  std::vector<FrameKey> requeued_frames;  // They have left its slots, and have no owner yet.
+  // How long the leaders together have awaited its reconnection since one has last heard it.
+  std::chrono::milliseconds unheard_duration{};
+  std::optional<LeaseToken> lease_token;
+  // The job is retired and not in receiver_ids. The next new name takes over its id.
+  bool has_left = false;
+  LogPosition removal_position = 0;  // The incarnations below it are of former names with this id.
+  PartitionIndex partition_index = 0;  // is_selected is about its latest run.
+  bool is_assigned = false;  // AssignReceivers overrides the selectors while that run is active.
+  // It is selected there once it has released the frames of its present partition.
+  std::optional<PartitionIndex> next_partition_index;
+  // With buffer_bytes: of `frames`, and of the moves to it. A frame that a claim has attached, or
+  // that precedes a change of buffer_bytes, has none: its receiver places it, and reports where.
+  ExtentList extents;
 };
 
 // A frame from its first assignment to its release or drop.
 struct FrameRecord {
   static constexpr std::size_t kVersion1FieldCount = 6;
+  static constexpr std::size_t kVersion3FieldCount = 7;
+
   bool is_incomplete() const { return payload_bytes == kUnknownBytes; }
+  bool is_requeued() const { return copies.requeue_position != 0; }
+  // The receiver whose loss the backups insure against: the owner, or the one that has requeued it.
+  std::optional<ReceiverId> get_primary_id() const {
+    return is_requeued() ? copies.retired_owner_id : receiver_id;
+  }
 
   std::optional<ReceiverId> receiver_id;  // Empty while the frame waits for a reassignment.
   AttemptId attempt{};                    // The open attempt, or 0.
@@ -71,29 +115,94 @@ struct FrameRecord {
   std::uint64_t payload_bytes = 0;
   std::chrono::microseconds assignment_age{};
   FrameCopies copies;
+  FrameDigest frame_digest{};  // Set by the first save.
 };
 
 // A run whose end is provisional.
 struct ProvisionalRun {
+  static constexpr std::size_t kVersion3FieldCount = 5;
+
   RunInfo run;
   FrameId max_end_frame_id = 0;  // The next run's start, or a planned end.
   std::vector<SenderId> down_senders;
   LogPosition stop_position = 0;
   bool was_start_open = false;  // At the stop.
+  std::uint64_t stop_term = 0;  // Only a replica that served in it knows the time of the stop.
+};
+
+// One series of runs at a time, with its senders and receivers. See journal/concurrent-runs.md.
+struct PartitionState {
+  PartitionIndex get_index() const { return run.partition_index; }
+  bool has_receiver(const ReceiverRecord& receiver) const {
+    return receiver.is_selected && receiver.partition_index == get_index();
+  }
+  // True while no other partition may take its senders or receivers.
+  bool is_in_use() const { return run.is_active() || pending_run; }
+
+  RunInfo run;  // The latest.
+  RunCounters counters;
+  SenderSaveCounts sender_save_counts;
+  VirtualTime virtual_time = 0;
+  FrameKey newest_frame;            // The latest to get its first assignment.
+  bool is_run_start_open = false;   // run.first_frame_id is only a lower bound.
+  bool is_run_end_reached = false;  // Until then, the end of a stopping run is only planned.
+  std::vector<ProvisionalRun> provisional_runs;  // Of the latest series, oldest first.
+  // Decisions that no node knows may have decided the frames of this run below this id.
+  FrameKey uncertain_end;
+  // These are like OperatorState.
+  std::optional<PendingRun> pending_run;
+  RunInfo stopped_run;              // The latest to stop.
+  std::uint64_t outcome_count = 0;  // The saves and drops of all its runs.
 };
 
 struct ClusterState {
-  static constexpr std::size_t kVersion1FieldCount = 14;
-  static constexpr std::size_t kVersion2FieldCount = 22;
+  static constexpr bool kIsPositional = true;  // Every release finds format_version first.
 
   const ReceiverRecord& get_receiver(ReceiverId id) const { return receivers.at(to_integer(id)); }
-  // The active run that has `frame_id`: the latest, or one that it continues.
-  const RunInfo& get_run(FrameId frame_id) const { return run_catalog.get_run(run, frame_id); }
-  FrameKey get_frame_key(FrameId frame_id) const { return {get_run(frame_id).run_id, frame_id}; }
-  // For Assembly::piece_ids.
-  std::vector<SenderId> get_piece_ids(RunId run_id) const {
-    return run_piece_ids.contains(run_id) ? run_piece_ids.at(run_id) : std::vector<SenderId>{};
+  // That of the latest start.
+  const PartitionState& get_latest_partition() const { return partitions[latest_partition_index]; }
+  const PartitionState& get_partition(ReceiverId id) const {
+    return partitions[get_receiver(id).partition_index];
   }
+  // Returns nullptr unless `run_id` is in the series of a partition's latest run.
+  const PartitionState* find_partition(RunId run_id) const;
+  // The partition that a sender follows: the one that owns it, or the latest that has had it.
+  const PartitionState& get_partition(SenderId id) const;
+  // The partition whose receivers take the frames of `run_id`. That of a stopped run may have none.
+  const PartitionState& get_serving_partition(RunId run_id) const;
+  // True if the partition's runs need the sender, or may include it automatically.
+  bool owns_sender(const PartitionState& partition, SenderId id) const;
+  // The partition whose run has or awaits the receiver, if that is in use.
+  const PartitionState* find_owner(const ReceiverRecord& receiver) const;
+  // Like that of RunCatalog, but it also skips the pending runs.
+  RunId find_unused_run_id(RunId previous_run_id) const;
+  // For requests without a run id: that of the latest start among those in use, or else of all.
+  const PartitionState& get_default_partition() const;
+  bool has_active_run() const {
+    return std::ranges::any_of(partitions, &RunInfo::is_active, &PartitionState::run);
+  }
+  // The runs that the partition's latest run continues and that are still active, oldest first.
+  std::vector<RunInfo> list_stopping_runs(const PartitionState& partition) const;
+  // Searches every partition.
+  const RunInfo* find_active_run(RunId run_id) const;
+  // The latest sender sets of all partitions, ascending.
+  std::vector<SenderId> list_run_senders() const;
+  // The active run that has `frame_id`: the latest, or one that it continues.
+  const RunInfo& get_run(const PartitionState& partition, FrameId frame_id) const {
+    return run_catalog.get_run(partition.run, frame_id);
+  }
+  FrameKey get_frame_key(const PartitionState& partition, FrameId frame_id) const {
+    return {get_run(partition, frame_id).run_id, frame_id};
+  }
+  // Of a frame of an active run.
+  const std::vector<SenderId>& get_senders(const PartitionState& partition,
+                                           FrameId frame_id) const {
+    return get_run(partition, frame_id).get_senders(frame_id);
+  }
+  // Of a frame in `frames`. Empty if they are unknown.
+  const std::vector<SenderId>& get_senders(FrameKey key) const;
+  // For Assembly::piece_ids.
+  std::vector<SenderId> get_piece_ids(FrameKey key) const;
   const FrameRecord* find_frame(FrameKey key) const {
     const auto entry = frames.find(key);
     return entry == frames.end() ? nullptr : &entry->second;
@@ -109,21 +218,31 @@ struct ClusterState {
     }
     return source;
   }
-  // False if the log has not reached `known_position`, or has skipped it.
-  bool has_position(LogPosition known_position) const {
-    return known_position <= position && decision_loss.find_gap(known_position) == nullptr;
+  LogPoint get_point() const { return {lineage.epoch_id, position}; }
+  bool has_point(LogPoint point) const {
+    return lineage.contains_point(point, position) &&
+           (point.epoch_id != EpochId{} || decision_loss.find_gap(point.position) == nullptr);
   }
+  // For a `point` that the log lacks: true if the log continues above it, and will never have it.
+  bool is_loss_recorded(LogPoint point) const;
+  std::vector<std::string> list_sender_names() const;
+  // True if the id is unused, or reserved for this run_uid.
+  bool can_use_run_id(const RunInfo& next) const;
   // True if a frame with `key` has an outcome, or will get one.
   bool is_frame_key_used(FrameKey key) const {
-    const RunInfo& key_run = get_run(key.frame_id);
-    return history.find_outcome(key) || (key_run.is_active() && key_run.contains_frame(key));
+    const RunInfo* run = find_active_run(key.run_id);
+    return history.find_outcome(key) || (run != nullptr && run->contains_frame(key));
   }
   // True if the run has stopped and released its frames, so that its report may not change.
   bool is_run_final(RunId run_id) const {
     const auto frame = frames.lower_bound({run_id, 0});
-    return !(run.run_id == run_id && run.is_active()) &&
-           std::ranges::count(run_catalog.stopping_runs, run_id, &RunInfo::run_id) == 0 &&
+    return find_active_run(run_id) == nullptr &&
            (frame == frames.end() || frame->first.run_id != run_id);
+  }
+  // False for a saved frame without a backup, if a recovery has lost the names of its senders.
+  bool has_known_source(FrameKey key) const {
+    return !get_senders(key).empty() ||
+           std::ranges::any_of(frames.at(key).copies.backups, &BackupRecord::is_saved);
   }
   bool has_unsaved_frame(ReceiverId id) const {
     return std::ranges::any_of(get_receiver(id).frames,
@@ -133,19 +252,18 @@ struct ClusterState {
   std::uint32_t format_version = kStateFormatVersion;
   LogPosition position = 0;
   std::uint64_t record_count = 0;  // In the ledger.
-  VirtualTime virtual_time = 0;
-  RunInfo run;
-  RunCounters counters;
-  FrameKey newest_frame;  // The latest to get its first assignment.
+  // It only grows, and references to its elements stay valid.
+  std::deque<PartitionState> partitions = std::deque<PartitionState>(1);
+  PartitionIndex latest_partition_index = 0;
   std::vector<SenderRecord> senders;
   std::vector<ReceiverRecord> receivers;
   std::map<std::string, ReceiverId> receiver_ids;
   std::map<FrameKey, FrameRecord> frames;
-  std::map<RunId, std::vector<SenderId>> run_senders;  // Of each run that may have frames.
+  // For each run that may have frames: the senders of all its sets.
+  std::map<RunId, std::vector<SenderId>> run_senders;
   OutcomeHistory history;
   ReplicaAddresses replica_addresses;
   RunCatalog run_catalog;
-  bool is_run_start_open = false;  // run.first_frame_id is only a lower bound.
   // The senders of the cluster file. After them, `senders` has the removed ones of `run_senders`.
   std::size_t listed_sender_count = 0;
   // The id that each of `run_senders` had in its run, if a change of the list has moved any.
@@ -154,13 +272,18 @@ struct ClusterState {
   std::map<FrameKey, FrameFailures> failures;
   std::map<FrameKey, AttemptId> deferrals;  // The position of each DeferDelivery in force.
   DecisionLoss decision_loss;
-  bool is_run_end_reached = false;       // Until then, the end of a stopping run is only planned.
   ReleaseCounts total_release_counts{};  // Of all runs: a frame can be lost after its run.
-  std::vector<ProvisionalRun> provisional_runs;  // Of the latest series, oldest first.
   PathTest path_test;
-  // The catalog's runs that have started since the latest change of the sender list. A snapshot of
-  // version 2 has none, so no rule may depend on them.
-  std::vector<RunId> listed_run_ids;
+  Lineage lineage;
+  RunHistory run_history;  // Of the catalog's runs, and of those with frames.
+  ReleaseRanges releases;  // The latest ones with a known result, except those of late frames.
+  // Until BeginTerm::base_state has set it, replicas may differ in the fields that an earlier
+  // format lacks, because their snapshots are of different entries.
+  bool has_common_base = false;
+  OperatorState operator_state;
+  LogPosition run_reservation_position = 0;  // Of the latest AdoptFrame that has added a run.
+  // Of the runs in run_senders that have several sets. They have the present sender ids.
+  std::map<RunId, SenderSets> run_sender_sets;
 };
 
 struct Effects {
@@ -170,7 +293,12 @@ struct Effects {
 
 // Checks every rule against `state`, whatever the leader that proposed `command` believed. Returns
 // false, and changes nothing, if a rule forbids the command or if it would have no effect.
-bool apply_command(ClusterState& state, const Command& command, Effects& effects);
+// `format_version` is that of the command's batch, whose rules apply.
+bool apply_command(ClusterState& state, const Command& command, Effects& effects,
+                   std::uint32_t format_version = kStateFormatVersion);
+
+// Returns nullopt unless `snapshot` is a state of `format_version` 1 to 3.
+std::optional<ClusterState> decode_version3_state(ByteView snapshot, std::uint32_t format_version);
 
 bool is_valid_capacity(double capacity_hz);
 bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names);

@@ -2,20 +2,20 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
 #include <optional>
 #include <vector>
 
+#include "protocol/backup_origin.h"
+#include "protocol/history_summary.h"
 #include "protocol/outcome_ranges.h"
 
 namespace tfb {
 
-// A term starts above the positions of any earlier log, even one that a recovery cut short.
-inline constexpr unsigned kTermPositionShift = 36;
 // Exclusive. It leaves a term at least half of its positions.
 inline constexpr LogPosition kMaxPositionOffset = LogPosition{1} << (kTermPositionShift - 1);
 
-// Positions that this log has skipped. A node that knows one has acted on lost decisions.
+// Positions of epoch 0 that this log has skipped. A node that knows one has acted on lost
+// decisions.
 struct PositionGap {
   static constexpr std::size_t kVersion2FieldCount = 5;
 
@@ -23,92 +23,114 @@ struct PositionGap {
   LogPosition last = 0;
   std::size_t receiver_count = 0;  // Registered before the gap.
   bool is_loss_recorded = false;
-  LogPosition kept_position = 0;  // The value of `before` without any restoration.
-  // Of an earlier recovery, or 0. That recovery has lost the gap's decisions, although their
-  // positions are above those of this log's decisions since then.
-  LogPosition recovery_position = 0;
-  LogPosition position_offset = 0;  // Of `last`, before it wraps, or 0. See get_position_offset.
+  LogPosition kept_position = 0;      // The value of `before` without any restoration.
+  LogPosition recovery_position = 0;  // Unused, like the next.
+  LogPosition position_offset = 0;
 };
 
 struct DecisionLoss {
   static constexpr std::size_t kVersion2FieldCount = 6;
+  static constexpr std::size_t kVersion3FieldCount = 14;
+  static constexpr std::size_t kMaxFrameCount =
+      16384;  // In released_digests and conflicting_frames.
 
-  // Also finds a position whose decisions have been restored.
-  const PositionGap* find_original_gap(LogPosition position) const {
+  const PositionGap* find_gap(LogPosition position) const {
     const auto gap = std::ranges::lower_bound(gaps, position, {}, &PositionGap::last);
     return gap != gaps.end() && position > gap->kept_position ? &*gap : nullptr;
   }
-  const PositionGap* find_gap(LogPosition position) const {
-    const PositionGap* gap = find_original_gap(position);
-    return gap != nullptr && position > gap->before ? gap : nullptr;
+  bool is_unsettled(RunId run_id) const {
+    return std::ranges::count(unsettled_run_ids, run_id) > 0;
   }
-  // Only the result orders a lost `position` among those of this log.
-  LogPosition get_ordered_position(LogPosition position) const;
-  // The last position of this log that precedes a lost `position`. Any other is returned unchanged.
-  LogPosition get_preceding_position(LogPosition position) const;
-  // The timestamp at which the positions after a new gap start, modulo kMaxPositionOffset. It is
-  // above that of every earlier gap, even if `unix_time` is behind.
-  LogPosition get_position_offset(std::chrono::microseconds unix_time) const;
-  // True if the run began after `position`, so a run with its id at that position was another one.
-  bool has_started_after(RunId run_id, LogPosition position) const;
-  // True if the run has gone on in this log since the lost decisions at `position`.
-  bool has_saved_after(RunId run_id, LogPosition position) const {
-    return run_id == latest_save_run_id && latest_save_position > get_ordered_position(position);
-  }
-  // Between the two RecordLoss of one entry.
   bool is_restoring() const { return command_count % 2 == 1; }
-  // Every sender has its piece, so the lost decisions ended before it.
-  void record_new_frame(FrameKey key) {
-    if (key.run_id == uncertain_end.run_id) uncertain_end = std::min(uncertain_end, key);
-  }
 
   // The latest ones, ascending. A snapshot of version 1 has none, so no rule may depend on them.
   std::vector<PositionGap> gaps;
-  // Decisions that no node knows may have released the frames that were saved before this position,
-  // and decided those of this run below this id.
+  // Decisions that no node knows may have released the frames that were saved before this position.
   LogPosition uncertain_position = 0;
-  FrameKey uncertain_end;
-  std::uint64_t command_count = 0;   // Of RecordLoss.
-  LogPosition command_position = 0;  // Of the latest RecordLoss.
+  FrameKey version3_uncertain_end;   // Unused. PartitionState has it.
+  std::uint64_t command_count = 0;   // Of BeginRestoration and EndRestoration.
+  LogPosition command_position = 0;  // Of the latest of them.
   std::size_t receiver_count = 0;    // Unused. Version 2 has it.
   // Frames that have ended without a known release, so they may never have been delivered. A
   // snapshot of version 2 has none, so no rule may depend on them.
   OutcomeRanges unrecorded_frames;
-  // The runs of the catalog of which only the id is known.
+  // For entries of version 3: the runs of the catalog of which only the id is known.
   std::vector<RunId> lost_run_ids;
-  // Of the catalog's runs. That of a restored one is a lost position, or a lower bound outside the
-  // gaps if no journal had the start. It is like unrecorded_frames.
+  // Of the catalog's runs, except the restored ones. It is like unrecorded_frames.
   std::map<RunId, LogPosition> run_start_positions;
-  // One above the highest known frame of each lost run, of each restored run whose stop is lost,
-  // and of each run that has saved no frame between an election or a restoration and its stop.
+  // For entries of version 3: the ends that RecordLostRun can raise.
   std::map<RunId, FrameId> presumed_ends;
   // From the log's first term, so a receiver whose registration is lost gets it again. See
   // CopySource.
   std::uint64_t copy_token = 0;
-  // Of the latest frame that was saved, and not restored. They are like unrecorded_frames.
-  RunId latest_save_run_id = 0;
+  RunId latest_save_run_id = 0;  // Unused, like the next.
   LogPosition latest_save_position = 0;
   // Set if a recovery was forced while copy_token was 0, so the lost decisions may have had one.
   // The value is as in RecordLoss.
   std::optional<std::uint64_t> recovered_copy_token;
+  PointSet lost_points;  // Nodes have presented them, or this log has ended their epochs by force.
+  PointSet merged_points;  // Lost points whose senders have nothing to add.
+  LogPoint
+      progress_point;  // Of the latest first save, run start, or summary that has extended the log.
+  // Of the latest released frames with is_save_restored. No summary restores them again.
+  std::vector<FrameDigest> released_digests;
+  // The latest unreleased frames of summaries that the log cannot list, because another run has the
+  // id or another frame the key. Their senders quarantine the pieces.
+  std::vector<FrameIdentity> conflicting_frames;
+  // The stopped runs that this restoration has added. Their frames have outcomes after its end.
+  std::vector<RunId> unsettled_run_ids;
+  ClusterUid cluster_uid{};  // The log's copy_token, or else the id of its first epoch.
 };
 
-// Precedes and follows the commands that restore lost decisions.
-struct RecordLoss {
-  static constexpr std::size_t kVersion2FieldCount = 4;
+// Starts an epoch. No node is served until EndRestoration, which may be several entries later.
+struct BeginRestoration {
+  EpochId epoch_id{};
+  LogPosition min_position = 0;     // The log continues above it.
+  LogPosition position_offset = 0;  // As in BeginTerm.
+  PointSet lost_points;
+  Bytes base_state;  // As in BeginTerm.
+};
 
-  LogPosition min_position = 0;       // The log continues above it.
-  LogPosition known_position = 0;     // The highest of any node.
-  LogPosition restored_position = 0;  // The highest of a sender's journal.
-  bool is_uncertain = false;          // There may have been decisions that no node knows.
-  std::vector<RunId> used_run_ids;    // Of runs of which nothing else is known.
-  // Of the restored runs, as in DecisionLoss.
-  std::map<RunId, LogPosition> run_start_positions;
-  std::map<RunId, FrameId> presumed_ends;
-  LogPosition recovery_position = 0;  // The log's decisions since its latest recovery are above it.
-  LogPosition position_offset = 0;    // As in BeginTerm. It is added to min_position.
-  // Only for a forced recovery: the token in the receivers' journals, or 0 unless it is unique.
-  std::optional<std::uint64_t> recovered_copy_token;
+// Precedes the parts of a summary that contains DecisionLoss::progress_point.
+struct ExtendLineage {
+  LogPoint point;   // Of the summary.
+  PointSet points;  // Those that it contains, and the log lacks.
+};
+
+// One part of a HistorySummary, about one run. It changes no outcome, and has no effect if the
+// run's id has another run_uid. A run that the log lacks is added as stopped.
+struct MergeSummary {
+  static constexpr std::size_t kMaxItemCount = 1024;  // Of each list.
+
+  // Of a frame that the log has.
+  struct Release {
+    FrameId frame_id = 0;
+    FrameDigest frame_digest{};
+    ReleaseResult result{};
+  };
+  struct Span {
+    FrameRange range;
+    Outcome outcome = Outcome::kUnknown;
+    ReleaseResult result = ReleaseResult::kUnknown;  // With kSaved.
+    bool is_beyond_end = false;                      // Of a run that the log has stopped.
+  };
+
+  RunDescriptor descriptor;
+  bool extends_log = false;
+  std::vector<Release> releases;
+  std::vector<std::pair<FrameId, UnreleasedFrame>> frames;
+  std::vector<Span> spans;
+  RunId series_id = 0;  // For RunCatalog::Entry::lost_series_id.
+};
+
+// Adds to DecisionLoss::conflicting_frames.
+struct RecordConflicts {
+  std::vector<FrameIdentity> frames;
+};
+
+struct EndRestoration {
+  PointSet merged_points;
+  std::vector<RunId> used_run_ids;  // Of runs of which nothing else is known.
 };
 
 // Ends the frames in `range` that have no outcome, because their records are lost.
@@ -116,26 +138,6 @@ struct SettleFrames {
   RunId run_id = 0;
   FrameRange range;
   bool is_saved = false;  // Otherwise nobody knows.
-};
-
-// Lost decisions have saved a frame, and no known receiver can own it yet. It waits for a slot.
-struct RestoreFrame {
-  FrameKey key;
-  std::uint64_t frame_bytes = 0;
-  std::uint64_t payload_bytes = 0;
-};
-
-// A node's frame or file shows that lost decisions have started this run.
-struct RecordLostRun {
-  RunId run_id = 0;
-  bool is_lost = true;  // False frees the id again, so that a restoration can start the run.
-  FrameId min_end_frame_id = 0;  // Raises the run's presumed end, by frames that end as unknown.
-};
-
-// Lost decisions have copied a saved frame into a slot of `receiver_id`.
-struct RestoreOwner {
-  FrameKey key;
-  ReceiverId receiver_id{};
 };
 
 }  // namespace tfb

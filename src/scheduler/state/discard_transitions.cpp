@@ -7,9 +7,9 @@ bool Transition::operator()(const DiscardReport& command) {
   if (to_integer(command.sender_id) >= state_.senders.size()) return false;
   SenderRecord& sender = state_.senders[to_integer(command.sender_id)];
   DiscardReport& recorded = sender.discards;
-  const bool is_latest_run = command.run_id == state_.run.run_id;
+  PartitionState* partition = find_partition(command.run_id);
   const bool is_first_report = command.run_id != recorded.run_id;
-  if (sender.incarnation != command.incarnation || (is_first_report && !is_latest_run))
+  if (sender.incarnation != command.incarnation || (is_first_report && partition == nullptr))
     return false;
   if (is_first_report) recorded = {.run_id = command.run_id};
   bool has_changed = is_first_report || recorded.is_discarding != command.is_discarding;
@@ -19,7 +19,7 @@ bool Transition::operator()(const DiscardReport& command) {
     if (total.piece_count <= recorded.totals[index].piece_count) continue;
     const std::uint64_t increase =
         total.piece_count - std::exchange(recorded.totals[index], total).piece_count;
-    if (is_latest_run) state_.counters.discard_counts[index] += increase;
+    if (partition != nullptr) partition->counters.discard_counts[index] += increase;
     has_changed =
         emit_event(PiecesDiscarded{command.run_id, command.sender_id,
                                    static_cast<DiscardCause>(index), increase, total.latest_key});

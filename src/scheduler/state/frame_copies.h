@@ -22,6 +22,7 @@ struct BackupRecord {
 
 struct FrameCopies {
   static constexpr std::size_t kVersion2FieldCount = 6;
+  static constexpr std::size_t kVersion3FieldCount = 7;
   // A holder that cannot find its file writes another, and either directory may be mounted later.
   static constexpr std::ptrdiff_t kMaxCountPerHolder = 4;
 
@@ -47,7 +48,10 @@ struct FrameCopies {
   bool are_pieces_released = false;
   std::optional<ReceiverId> source_id;  // Of the owner's open attempt. Empty: the senders.
   std::vector<BackupRecord> backups;    // Oldest first. Only a holder's newest can be open.
-  bool is_save_restored = false;        // Lost decisions have saved the frame before save_position.
+  // The save is of lost decisions, and a summary that extends this log may not know it.
+  bool is_save_restored = false;
+  bool is_late = false;              // As in FrameSaved.
+  LogPosition requeue_position = 0;  // Of the RequeueFrame by retired_owner_id in force, or 0.
 };
 
 }  // namespace tfb

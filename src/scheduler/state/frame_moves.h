@@ -13,6 +13,7 @@ struct MoveSource {
 // Opens an attempt by which `receiver_id` fetches a saved frame. It needs credit.
 struct BeginMove {
   static constexpr std::size_t kVersion2FieldCount = 5;
+  static constexpr std::size_t kVersion3FieldCount = 6;
 
   FrameKey key;
   ReceiverId receiver_id{};
@@ -20,12 +21,16 @@ struct BeginMove {
   std::uint64_t credit_limit = 0;
   ReturnCause cause{};
   std::optional<MoveSource> source;  // With kFetchStalled, that of the owner's attempt applies.
+  std::uint64_t extent_offset = 0;   // As in AssignFrame.
 };
 
 // The attempt is complete, and the owner has confirmed it: the frame changes its owner.
 struct FinishMove {
+  static constexpr std::size_t kVersion3FieldCount = 2;
+
   FrameKey key;
   AttemptId attempt{};
+  FrameDigest frame_digest{};
 };
 
 struct CancelMove {
@@ -43,6 +48,16 @@ struct RecordDeliveries {
   FrameKey key;
   Incarnation incarnation{};
   DeliveryCounts counts;
+};
+
+// Frees the slot of a frame that waits for a redelivery, on its owner's request. The owner has
+// written the frame as its own backup. AssignFrame gives it the next owner.
+struct RequeueFrame {
+  FrameKey key;
+  Incarnation incarnation{};
+  LogPosition view_position = 0;  // Of the request.
+  AttemptId backup_attempt{};
+  bool are_workers_failing = false;  // See FrameFailures::requeuing_receivers.
 };
 
 // While a worker of a superseded process holds the frame, its owner does not offer it.
@@ -72,10 +87,13 @@ struct FrameMove {
 // Of an unreleased frame whose deliveries have failed.
 struct FrameFailures {
   static constexpr std::size_t kVersion2FieldCount = 2;
+  static constexpr std::size_t kVersion3FieldCount = 3;
 
   std::vector<ReceiverId> receivers;  // Former owners that it has left as exhausted.
   bool is_quarantine_allowed = false;
   DeliveryCounts counts;
+  // Former owners that have requeued it while they lost every delivery.
+  std::vector<ReceiverId> requeuing_receivers;
 };
 
 }  // namespace tfb

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -15,11 +17,13 @@ bool Transition::operator()(const BeginMove& command) {
   const ReceiverRecord& target = get_receiver(command.receiver_id);
   if (!target.accepts_frames() || target.assignment_count >= command.credit_limit ||
       target.frames.size() >= target.profile.slot_count ||
-      frame->frame_bytes > target.profile.slot_bytes) {
+      !target.has_free_bytes(frame->frame_bytes, command.extent_offset)) {
     return false;
   }
   end_attempt(command.key, RevocationCause::kSourceChanged, {});
-  const std::uint64_t number = ++change_receiver(command.receiver_id).assignment_count;
+  ReceiverRecord& receiver = change_receiver(command.receiver_id);
+  const std::uint64_t number = ++receiver.assignment_count;
+  receiver.add_extent(command.key, frame->frame_bytes, command.extent_offset, position_);
   change_receiver(*frame->receiver_id);
   state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause,
                                is_fetching ? MoveSource{frame->copies.source_id} : command.source};
@@ -33,18 +37,25 @@ bool Transition::operator()(const FinishMove& command) {
   const auto entry = state_.moves.find(command.key);
   if (entry == state_.moves.end() || entry->second.attempt != command.attempt) return false;
   FrameRecord& frame = state_.frames.at(command.key);
-  if (frame.attempt != AttemptId{}) return false;
+  if (frame.attempt != AttemptId{} || !matches_digest(command.frame_digest, frame.frame_digest)) {
+    return false;
+  }
   const FrameMove move = state_.moves.extract(entry).mapped();
   if (move.cause == ReturnCause::kExhausted) {
     state_.failures[command.key].receivers.push_back(*frame.receiver_id);
   }
   if (move.cause != ReturnCause::kQueued) reset_delivery_counts(command.key);
-  std::erase(change_receiver(*frame.receiver_id).frames, command.key);
+  change_receiver(*frame.receiver_id).remove_frame(command.key);
   change_receiver(move.receiver_id).frames.push_back(command.key);
   frame.receiver_id = move.receiver_id;
   frame.copies.slot_position = position_;
-  return emit_event(FrameSaved{command.key, move.attempt, move.receiver_id, frame.payload_bytes,
-                               /*is_copy=*/true});
+  return emit_event(FrameSaved{command.key,
+                               move.attempt,
+                               move.receiver_id,
+                               frame.payload_bytes,
+                               /*is_copy=*/true,
+                               {},
+                               frame.frame_digest});
 }
 
 bool Transition::operator()(const CancelMove& command) {
@@ -70,8 +81,7 @@ bool Transition::operator()(const RecordDeliveries& command) {
   const auto failures = state_.failures.find(command.key);
   const DeliveryCounts stored =
       failures == state_.failures.end() ? DeliveryCounts{} : failures->second.counts;
-  const DeliveryCounts counts{std::max(stored.lost_worker_count, command.counts.lost_worker_count),
-                              std::max(stored.refetch_count, command.counts.refetch_count)};
+  const DeliveryCounts counts = merge_counts(stored, command.counts);
   if (counts == stored) return false;
   state_.failures[command.key].counts = counts;
   change_receiver(*frame->receiver_id);
@@ -117,7 +127,7 @@ void Transition::cancel_move(FrameKey key) {
   const auto node = state_.moves.extract(key);
   if (!node) return;
   const FrameMove& move = node.mapped();
-  change_receiver(move.receiver_id);
+  change_receiver(move.receiver_id).extents.remove_extent(key);
   change_receiver(*state_.frames.at(key).receiver_id);
   emit_event(AttemptRevoked{key, move.attempt, move.receiver_id, RevocationCause::kMoveCancelled});
 }
@@ -140,10 +150,14 @@ void Transition::reset_delivery_counts(FrameKey key) {
 // A reconstruction proves that the frame was not the cause of its earlier failures.
 void Transition::attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
   const auto failures = state_.failures.extract(key);
-  if (result != ReleaseResult::kReconstructed) return;
+  if (result != ReleaseResult::kReconstructed || !has_receiver(owner_id)) return;
   if (failures) {
-    for (const ReceiverId receiver_id : failures.mapped().receivers) {
-      ++state_.receivers.at(to_integer(receiver_id)).failed_healthy_count;
+    const FrameFailures& record = failures.mapped();
+    std::set<ReceiverId> receiver_ids(record.receivers.begin(), record.receivers.end());
+    receiver_ids.insert(record.requeuing_receivers.begin(), record.requeuing_receivers.end());
+    for (const ReceiverId receiver_id : receiver_ids) {
+      if (has_receiver(receiver_id))
+        ++state_.receivers[to_integer(receiver_id)].failed_healthy_count;
     }
   }
   state_.receivers.at(to_integer(owner_id)).failed_healthy_count = 0;

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxProfileBytes = 4096;
 
 template <typename Profile>
 bool is_valid_profile(const Profile& profile) {
-  return !profile.name.empty() && encode(profile).size() <= kMaxProfileBytes;
+  return !profile.name.empty() && encode<Encoding::kPositional>(profile).size() <= kMaxProfileBytes;
 }
 
 template <typename Registration, typename Record>
@@ -35,17 +35,25 @@ std::uint64_t select_copy_token(const RegisterReceiver& registration, const Deci
 
 }  // namespace
 
-bool Transition::operator()(const BeginTerm& command) {
-  LogPosition base_position = command.term << kTermPositionShift;
-  // A restoration can leave the positions ahead of the terms. A new term needs its gap then too,
-  // but must not skip the first position of another term, which would pass for that term's start.
-  const LogPosition current_base = state_.position >> kTermPositionShift << kTermPositionShift;
-  if (command.position_offset != 0 && current_base >= base_position) {
-    const bool is_offset_used =
-        current_base + command.position_offset % kMaxPositionOffset <= state_.position;
-    base_position = current_base + (is_offset_used ? kMaxPositionOffset : 0);
+// Another position or record_count is a true divergence, which the state checksums must show.
+void Transition::adopt_base_state(const Bytes& encoded_state) {
+  if (encoded_state.empty() || state_.has_common_base) return;
+  if (encoded_state != encode(state_)) {
+    auto base = decode<ClusterState>(encoded_state);
+    if (base && base->position == state_.position && base->record_count == state_.record_count) {
+      state_ = std::move(*base);
+    }
   }
-  skip_positions(base_position, command.position_offset);
+  state_.has_common_base = true;
+}
+
+bool Transition::operator()(const BeginTerm& command) {
+  adopt_base_state(command.base_state);
+  if (format_version_ >= 4) {
+    begin_epoch(command.epoch_id, command.term << kTermPositionShift, command.position_offset);
+  } else {
+    begin_version3_term(command);
+  }
   if (state_.decision_loss.copy_token == 0 && command.copy_token != 0) {
     const std::uint64_t recovered_token = state_.decision_loss.recovered_copy_token.value_or(0);
     state_.decision_loss.copy_token = recovered_token != 0 ? recovered_token : command.copy_token;
@@ -68,8 +76,11 @@ bool Transition::operator()(const RegisterSender& command) {
   state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};
   state_.senders[index].excluded_run_ids = previous.excluded_run_ids;
   if (command.kind == RegistrationKind::kRepeat) {
-    emit_event(ConditionObserved{NodeRole::kSender, to_integer(command.sender_id),
-                                 NodeCondition::kRegistrationLost});
+    emit_event(ConditionObserved{NodeRole::kSender,
+                                 to_integer(command.sender_id),
+                                 NodeCondition::kRegistrationLost,
+                                 {},
+                                 command.restart_age});
   }
   return emit_event(SenderRegistered{command.sender_id, Incarnation{position_}, command.profile});
 }
@@ -78,26 +89,31 @@ bool Transition::operator()(const RegisterReceiver& command) {
   const ReceiverProfile& profile = command.profile;
   if (!is_valid_profile(profile) || !is_valid_capacity(profile.capacity_hz) ||
       profile.slot_count == 0 || profile.slot_count > kMaxSlotCount ||
+      (profile.buffer_bytes != 0 && profile.buffer_bytes != profile.slot_bytes) ||
+      profile.buffer_bytes > kMaxPieceBytes ||
       std::max(command.copy_address.size(), command.host.size()) > kMaxAddressBytes) {
     return false;
   }
   if (!state_.receiver_ids.contains(profile.name)) {
-    if (state_.receivers.size() == kMaxReceiverCount) return false;
-    add_receiver(profile);
+    if (!add_receiver(command)) return false;
   } else if (!is_successor(command, get_receiver(state_.receiver_ids.at(profile.name)))) {
     return false;
   }
   const ReceiverId receiver_id = state_.receiver_ids.at(profile.name);
   // No record has a receiver's id before its first registration.
   if (command.kind == RegistrationKind::kRepeat && command.previous_incarnation != Incarnation{}) {
-    emit_event(ConditionObserved{NodeRole::kReceiver, to_integer(receiver_id),
-                                 NodeCondition::kRegistrationLost});
+    emit_event(ConditionObserved{NodeRole::kReceiver,
+                                 to_integer(receiver_id),
+                                 NodeCondition::kRegistrationLost,
+                                 {},
+                                 command.restart_age});
   }
   end_attempts(receiver_id, RevocationCause::kReceiverRestarted);
   discard_backups(receiver_id, BackupDiscardCause::kHolderRestarted);
   ReceiverRecord& receiver = change_receiver(receiver_id);
   if (receiver.profile.capacity_hz != profile.capacity_hz)
     set_capacity(receiver, profile.capacity_hz);
+  if (receiver.profile.buffer_bytes != profile.buffer_bytes) receiver.extents = {};
   receiver.profile = profile;
   receiver.incarnation = Incarnation{position_};
   receiver.process_token = command.process_token;
@@ -106,9 +122,10 @@ bool Transition::operator()(const RegisterReceiver& command) {
   if (receiver.copy_token == 0) {
     receiver.copy_token = select_copy_token(command, state_.decision_loss);
   }
-  receiver.is_selected = matches_selector(state_.run.receivers, profile.name, profile.labels);
+  select_partition(receiver_id);
   receiver.is_shutting_down = receiver.is_retired = receiver.is_retirement_uncertain = false;
   receiver.assignment_count = receiver.failed_healthy_count = 0;
+  receiver.lease_token.reset();
   set_worker_fault(receiver_id, WorkerFault::kNone);
   return emit_event(ReceiverRegistered{receiver_id, receiver.incarnation, profile});
 }
@@ -137,7 +154,10 @@ bool Transition::operator()(const TestPaths& command) {
 }
 
 bool Transition::operator()(const ReceiverChanged& command) {
-  if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz)) return false;
+  if (!has_receiver(command.receiver_id) || !is_valid_capacity(command.capacity_hz) ||
+      command.has_left || command.assigned_run_id) {
+    return false;
+  }
   ReceiverRecord& receiver = change_receiver(command.receiver_id);
   // A repeated retirement changes no other field. A drain or a capacity change copies is_retired.
   if (command.is_retired && command.is_draining == receiver.is_draining &&
@@ -150,6 +170,7 @@ bool Transition::operator()(const ReceiverChanged& command) {
     receiver.is_retired = true;
     end_attempts(command.receiver_id, RevocationCause::kReceiverRetired);
     discard_backups(command.receiver_id, BackupDiscardCause::kHolderRetired);
+    receiver.extents = {};
     for (const FrameKey key : std::exchange(receiver.frames, {})) {
       state_.frames.at(key).receiver_id.reset();
       state_.frames.at(key).copies.retired_owner_id = command.receiver_id;
@@ -163,7 +184,20 @@ bool Transition::operator()(const MoveReplica& command) {
   return true;
 }
 
+bool Transition::operator()(const RecordSilence& command) {
+  bool has_effect = false;
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    auto& duration = state_.receivers[index].unheard_duration;
+    const bool is_unheard =
+        std::ranges::binary_search(command.receiver_ids, static_cast<ReceiverId>(index));
+    const auto next_duration = is_unheard ? duration + command.duration : 0ms;
+    has_effect |= std::exchange(duration, next_duration) != next_duration;
+  }
+  return has_effect;
+}
+
 bool Transition::operator()(const ConditionObserved& command) {
+  if (command.condition == NodeCondition::kPaused) return emit_event(command);  // It has ended.
   if (command.role == NodeRole::kSender && command.node_index < state_.senders.size()) {
     state_.senders[command.node_index].condition = command.condition;
   }
@@ -176,16 +210,30 @@ bool Transition::operator()(const ConditionObserved& command) {
 // The next turn may be a whole stride of the previous capacity ahead.
 void Transition::set_capacity(ReceiverRecord& receiver, double capacity_hz) const {
   receiver.capacity_hz = capacity_hz;
-  receiver.next_turn = std::min(receiver.next_turn, state_.virtual_time + receiver.get_stride());
+  receiver.next_turn =
+      std::min(receiver.next_turn,
+               state_.partitions[receiver.partition_index].virtual_time + receiver.get_stride());
 }
 
 // Multiples of the golden ratio spread the first turns evenly, however many receivers follow.
-void Transition::add_receiver(const ReceiverProfile& profile) {
-  const std::size_t index = state_.receivers.size();
+bool Transition::add_receiver(const RegisterReceiver& registration) {
+  const auto is_delayed_request = [&](const ReceiverRecord& receiver) {
+    return receiver.has_left && receiver.process_token == registration.process_token &&
+           registration.view_position < receiver.removal_position;
+  };
+  if (std::ranges::any_of(state_.receivers, is_delayed_request)) return false;
+  const std::optional<ReceiverId> reused_id = find_reusable_id();
+  const std::size_t index = reused_id ? to_integer(*reused_id) : state_.receivers.size();
+  if (index == kMaxReceiverCount) return false;
+  if (!reused_id) state_.receivers.emplace_back();
+  const ReceiverProfile& profile = registration.profile;
   state_.receiver_ids[profile.name] = static_cast<ReceiverId>(index);
   const double phase = std::fmod(static_cast<double>(index) * std::numbers::phi, 1.0);
-  state_.receivers.emplace_back().next_turn =
-      state_.virtual_time + static_cast<VirtualTime>(phase * 1e9 / profile.capacity_hz);
+  ReceiverRecord& receiver = state_.receivers[index];
+  receiver = {.next_turn = state_.partitions[0].virtual_time +
+                           static_cast<VirtualTime>(phase * 1e9 / profile.capacity_hz),
+              .removal_position = receiver.removal_position};
+  return true;
 }
 
 }  // namespace tfb

@@ -10,6 +10,10 @@ bool Transition::operator()(const RefetchFrame& command) {
   }
   const auto move = state_.moves.find(command.key);
   if (move != state_.moves.end() && move->second.cause == ReturnCause::kFetchStalled) return false;
+  if (!state_.has_known_source(command.key)) {
+    remove_owner(command.key);
+    return true;
+  }
   cancel_move(command.key);
   return begin_refetch(command.key, *frame, choose_source(*frame));
 }
@@ -27,6 +31,18 @@ bool Transition::begin_refetch(FrameKey key, FrameRecord& frame,
                                   .is_saved = true});
 }
 
+bool Transition::operator()(const RecordDigest& command) {
+  FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
+  if (frame == nullptr || frame->frame_digest != FrameDigest{} ||
+      command.frame_digest == FrameDigest{}) {
+    return false;
+  }
+  frame->frame_digest = command.frame_digest;
+  change_receiver(*frame->receiver_id);
+  for (const BackupRecord& backup : frame->copies.backups) change_receiver(backup.holder_id);
+  return true;
+}
+
 bool Transition::operator()(const ReleaseFrame& command) {
   const FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
   if (frame == nullptr) return false;
@@ -38,18 +54,27 @@ bool Transition::operator()(const ReleaseFrame& command) {
 void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result) {
   const FrameRecord& frame = state_.frames.at(key);
   cancel_move(key);
+  end_requeue(key);
   state_.deferrals.erase(key);
   attribute_failures(key, owner_id, result);
   if (result == ReleaseResult::kLost &&
       frame.copies.save_position < state_.decision_loss.uncertain_position) {
     result = ReleaseResult::kUnknown;
   }
-  if (result == ReleaseResult::kUnknown) {
-    add_unrecorded_frames({key.run_id, {key.frame_id, key.frame_id}});
+  if (!frame.copies.is_late) record_release({key.run_id, {key.frame_id, key.frame_id}}, result);
+  if (frame.copies.is_save_restored && result != ReleaseResult::kUnknown &&
+      frame.frame_digest != FrameDigest{}) {
+    std::vector<FrameDigest>& digests = state_.decision_loss.released_digests;
+    if (digests.size() == DecisionLoss::kMaxFrameCount) digests.erase(digests.begin());
+    digests.push_back(frame.frame_digest);
+    std::erase_if(state_.decision_loss.conflicting_frames, [&](const FrameIdentity& conflict) {
+      return conflict.frame_digest == frame.frame_digest;
+    });
   }
-  emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes});
-  count_releases(key.run_id, result, 1);
-  if (frame.receiver_id) std::erase(change_receiver(*frame.receiver_id).frames, key);
+  emit_event(FrameReleased{key, owner_id, result, frame.payload_bytes, frame.frame_digest,
+                           frame.copies.is_late});
+  count_releases(frame.copies.is_late ? std::nullopt : std::optional(key.run_id), result, 1);
+  if (frame.receiver_id) change_receiver(*frame.receiver_id).remove_frame(key);
   for (const BackupRecord& backup : frame.copies.backups) {
     std::erase(change_receiver(backup.holder_id).backups, key);
   }

@@ -28,6 +28,15 @@ class SenderRenumbering {
     return ids_.at(record.profile.name);
   }
 
+  void map_ids(std::vector<SenderId>& ids) {
+    for (SenderId& id : ids) id = map_id(id);
+    std::ranges::sort(ids);
+  }
+
+  void map_ids(SenderSets& sets) {
+    for (std::vector<SenderId>& list : sets.lists) map_ids(list);
+  }
+
   std::vector<SenderRecord> senders;
 
  private:
@@ -55,24 +64,39 @@ bool Transition::operator()(const ListSenders& command) {
     return index < names.size() && names[index] == state_.senders.at(index).profile.name;
   };
   const auto is_unaffected = [&](const RunInfo& run) {
-    return !run.is_active() || std::ranges::all_of(run.senders, keeps_id);
+    return !run.is_active() || std::ranges::all_of(state_.run_senders.at(run.run_id), keeps_id);
   };
   if (names.empty() || names.size() > kMaxSenderCount || has_sender_list(state_, names) ||
-      std::set(names.begin(), names.end()).size() != names.size() || !is_unaffected(state_.run) ||
+      std::set(names.begin(), names.end()).size() != names.size() ||
+      !std::ranges::all_of(state_.partitions, is_unaffected, &PartitionState::run) ||
       !std::ranges::all_of(state_.run_catalog.stopping_runs, is_unaffected)) {
     return false;
+  }
+  // A summary lacks the order of such a change among the sender changes of concurrent runs.
+  if (state_.partitions.size() > 1 && state_.has_active_run() &&
+      !state_.decision_loss.is_restoring()) {
+    for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+      if (!keeps_id(static_cast<SenderId>(index))) return false;
+    }
+  }
+  for (const PartitionState& partition : state_.partitions) {
+    const auto& pending_run = partition.pending_run;
+    if (pending_run && !std::ranges::all_of(pending_run->run.senders, keeps_id)) return false;
   }
   // The ledger could not name a removed sender in later records.
   const auto stays_listed = [&](SenderId id) {
     return std::ranges::count(names, state_.senders.at(to_integer(id)).profile.name) > 0;
   };
   const auto loses_sender = [&](const ProvisionalRun& provisional) {
-    return !std::ranges::all_of(provisional.run.senders, stays_listed);
+    return !std::ranges::all_of(provisional.run.list_all_senders(), stays_listed);
   };
-  if (std::ranges::any_of(state_.provisional_runs, loses_sender)) confirm_run_end();
+  for (PartitionState& partition : state_.partitions) {
+    if (std::ranges::any_of(partition.provisional_runs, loses_sender)) confirm_run_end(partition);
+  }
   // Version 1 had ascending run ids and no catalog. Its snapshots and its log must give equal
   // states.
-  if (state_.listed_sender_count == 0) state_.run_catalog = {.forgotten_run_id = state_.run.run_id};
+  if (state_.listed_sender_count == 0)
+    state_.run_catalog = {.forgotten_run_id = state_.partitions[0].run.run_id};
   SenderRenumbering renumbering(state_.senders, names);
   for (auto& [run_id, senders] : state_.run_senders) {
     const auto stored = state_.run_piece_ids.extract(run_id);
@@ -86,17 +110,22 @@ bool Transition::operator()(const ListSenders& command) {
       piece_ids[index++] = piece_id;
     }
     if (piece_ids != senders) state_.run_piece_ids[run_id] = std::move(piece_ids);
-    if (run_id == state_.run.run_id) state_.run.senders = senders;
+    if (PartitionState* partition = find_partition(run_id))
+      renumbering.map_ids(partition->run.senders);
   }
-  for (ProvisionalRun& provisional : state_.provisional_runs) {
-    for (auto* ids : {&provisional.run.senders, &provisional.down_senders}) {
-      for (SenderId& id : *ids) id = renumbering.map_id(id);
-      std::ranges::sort(*ids);
+  for (auto& [run_id, sets] : state_.run_sender_sets) renumbering.map_ids(sets);
+  for (PartitionState& partition : state_.partitions) {
+    renumbering.map_ids(partition.run.sender_sets);
+    for (ProvisionalRun& provisional : partition.provisional_runs) {
+      renumbering.map_ids(provisional.run.senders);
+      renumbering.map_ids(provisional.run.sender_sets);
+      renumbering.map_ids(provisional.down_senders);
     }
   }
   state_.senders = std::move(renumbering.senders);
   state_.listed_sender_count = names.size();
-  state_.listed_run_ids.clear();
+  state_.operator_state.latest_drops.clear();
+  state_.operator_state.sender_drop_counts.clear();
   return emit_sender_list();
 }
 

@@ -8,18 +8,16 @@ FrameAssembly::FrameAssembly(Assembly assembly)
     : assembly_(std::move(assembly)),
       locations_(assembly_.senders.size()),
       states_(assembly_.senders.size()),
-      missing_count_(assembly_.senders.size()) {}
+      missing_count_(assembly_.senders.size()),
+      are_ids_indexes_(!assembly_.senders.empty() &&
+                       std::size_t{to_integer(assembly_.senders.back())} + 1 == states_.size()) {}
 
-bool FrameAssembly::is_missing(SenderId sender_id) const {
-  const std::size_t index = find_index(sender_id);
-  return index < states_.size() && assembly_.senders[index] == sender_id &&
-         !states_[index].is_complete;
-}
-
-TimePoint FrameAssembly::get_input_time(SenderId sender_id) const {
-  const std::size_t index = find_index(sender_id);
-  return index < states_.size() && assembly_.senders[index] == sender_id ? states_[index].input_time
-                                                                         : kLongAgo;
+std::uint64_t FrameAssembly::prefetch_piece(SenderId sender_id) const {
+  if (const std::size_t index = find_index(sender_id); index < states_.size()) {
+    __builtin_prefetch(&states_[index], 1);
+    __builtin_prefetch(&locations_[index], 1);
+  }
+  return allocated_bytes_;
 }
 
 std::optional<std::uint64_t> FrameAssembly::allocate_piece(SenderId sender_id,
@@ -60,14 +58,16 @@ void FrameAssembly::complete_piece(SenderId sender_id, std::uint64_t checksum) {
 
 std::vector<SenderId> FrameAssembly::get_missing_senders() const {
   std::vector<SenderId> senders;
+  senders.reserve(missing_count_);
   for (std::size_t index = 0; index < states_.size(); ++index) {
     if (!states_[index].is_complete) senders.push_back(assembly_.senders[index]);
   }
   return senders;
 }
 
-std::size_t FrameAssembly::find_index(SenderId sender_id) const {
+std::size_t FrameAssembly::search_index(SenderId sender_id) const {
   const auto position = std::ranges::lower_bound(assembly_.senders, sender_id);
+  if (position == assembly_.senders.end() || *position != sender_id) return states_.size();
   return static_cast<std::size_t>(position - assembly_.senders.begin());
 }
 

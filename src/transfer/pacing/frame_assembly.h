@@ -21,9 +21,17 @@ class FrameAssembly {
 
   const Assembly& get_assembly() const { return assembly_; }
   // True if the sender belongs to the frame and its piece is not yet verified.
-  bool is_missing(SenderId sender_id) const;
+  bool is_missing(SenderId sender_id) const {
+    const std::size_t index = find_index(sender_id);
+    return index < states_.size() && !states_[index].is_complete;
+  }
   // Of the latest bytes of its piece; kLongAgo if the sender does not belong to the frame.
-  TimePoint get_input_time(SenderId sender_id) const;
+  TimePoint get_input_time(SenderId sender_id) const {
+    const std::size_t index = find_index(sender_id);
+    return index < states_.size() ? states_[index].input_time : kLongAgo;
+  }
+  // Starts to load the piece's state into the cache. Returns the offset of the next new piece.
+  std::uint64_t prefetch_piece(SenderId sender_id) const;
   std::size_t get_missing_count() const { return missing_count_; }
 
   // The next four require is_missing(sender_id). This one returns the piece's offset in the slot,
@@ -45,12 +53,17 @@ class FrameAssembly {
   const PieceProgress& get_piece_progress(std::size_t index) const { return states_[index]; }
 
  private:
-  std::size_t find_index(SenderId sender_id) const;
+  // At least the number of senders for one that does not belong to the frame.
+  std::size_t find_index(SenderId sender_id) const {
+    return are_ids_indexes_ ? to_integer(sender_id) : search_index(sender_id);
+  }
+  std::size_t search_index(SenderId sender_id) const;
 
   Assembly assembly_;
   std::vector<PieceLocation> locations_;  // Like states_, in the order of Assembly::senders.
   std::vector<PieceProgress> states_;
   std::size_t missing_count_;
+  bool are_ids_indexes_;  // No sender below the last is excluded.
   std::uint64_t allocated_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
 };

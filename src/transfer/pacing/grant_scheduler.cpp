@@ -4,100 +4,185 @@
 
 namespace tfb {
 
+void GrantScheduler::record_round_trip(SenderId sender_id, Duration round_trip) {
+  round_trips_.resize(std::max<std::size_t>(round_trips_.size(), to_integer(sender_id) + 1));
+  std::optional<Duration>& minimum = round_trips_[to_integer(sender_id)];
+  minimum = std::min(round_trip, minimum.value_or(round_trip));
+}
+
+Duration GrantScheduler::get_round_trip(SenderId sender_id) const {
+  return to_integer(sender_id) < round_trips_.size()
+             ? round_trips_[to_integer(sender_id)].value_or(0ns)
+             : 0ns;
+}
+
 void GrantScheduler::add_frame(const FrameAssembly& assembly, TimePoint now) {
-  if (frames_.empty()) {
+  if (groups_.empty()) {
     busy_time_ = now;
     removed_bytes_ = 0;
   }
   const Assembly& description = assembly.get_assembly();
   if (!description.is_incomplete) latest_frame_bytes_ = description.frame_bytes;
   estimator_.record_frame(
-      link_.get_wire_time(latest_frame_bytes_ > 0 ? latest_frame_bytes_ : description.frame_bytes));
-  Frame frame{&assembly, latest_frame_bytes_,
-              reserve_interval(frames_, link_.get_wire_time(latest_frame_bytes_), now)};
-  frame.pieces.reserve(description.senders.size());
+      link_.get_wire_time(latest_frame_bytes_ > 0 ? latest_frame_bytes_ : description.frame_bytes),
+      groups_.empty());
+  if (add_packed_frame(assembly, now)) return;
+  Group group{FrameGroup(description.attempt, latest_frame_bytes_, now),
+              {&assembly},
+              reserve_interval(groups_, link_.get_wire_time(latest_frame_bytes_), now)};
+  if (description.is_incomplete) group.extent.seal_group();
+  group.pieces.reserve(description.senders.size());
   for (const SenderId sender_id : description.senders) {
-    const PieceSchedule schedule(link_, sender_id, description.key.frame_id, frame.frame_bytes, 0);
-    frame.pieces.push_back({.first_delay = schedule.get_due_delay(0)});
+    const PieceSchedule schedule(link_, sender_id, description.key.frame_id, latest_frame_bytes_,
+                                 0);
+    group.pieces.push_back({.first_delay = schedule.get_due_delay(0)});
   }
-  frames_.push_back(std::move(frame));
+  groups_.push_back(std::move(group));
+  // Rounding up keeps the loss on one sender's path from counting as congestion of this link.
+  loss_allowances_[description.attempt] = {
+      description.attempt, static_cast<std::ptrdiff_t>(
+                               (description.senders.size() + kPiecesPerLoss - 1) / kPiecesPerLoss)};
+  while (loss_allowances_.size() > groups_.size() + kProbeBudget)
+    loss_allowances_.erase(loss_allowances_.begin());
+}
+
+bool GrantScheduler::add_packed_frame(const FrameAssembly& assembly, TimePoint now) {
+  const Assembly& description = assembly.get_assembly();
+  if (groups_.empty() || description.is_incomplete) return false;
+  Group& group = groups_.back();
+  const Assembly& previous = group.get_last_frame().get_assembly();
+  if (description.is_saved != previous.is_saved || description.senders != previous.senders ||
+      !group.extent.add_frame(link_, description.attempt, description.frame_bytes,
+                              description.payload_bytes, now)) {
+    return false;
+  }
+  group.frames.push_back(&assembly);
+  group.interval.end = group.interval.start + link_.get_wire_time(group.extent.get_wire_bytes());
+  if (auto allowance = loss_allowances_.extract(previous.attempt)) {
+    allowance.key() = description.attempt;
+    loss_allowances_.insert(std::move(allowance));
+  }
+  return true;
 }
 
 void GrantScheduler::remove_frame(AttemptId attempt, TimePoint now) {
-  const auto frame = frames_.begin() + static_cast<std::ptrdiff_t>(find_frame(attempt));
-  if (frame == frames_.end()) return;
+  const auto [group_index, frame] = find_frame(attempt);
+  if (frame == nullptr) return;
+  const auto group = groups_.begin() + static_cast<std::ptrdiff_t>(group_index);
+  check_timed_grant(now);
+  if (timed_grant_ && timed_grant_->attempt == attempt) timed_grant_.reset();
+  if (group->frames.size() > 1) {
+    removed_bytes_ += frame->get_received_bytes();
+    group->extent.seal_group();
+    group->frames.erase(std::ranges::find(group->frames, frame));
+    return;
+  }
   update_estimator(now);
-  if (frames_.size() == 1 && frame->assembly->get_missing_count() == 0) estimator_.record_idle();
-  removed_bytes_ += frame->assembly->get_received_bytes();
-  for (auto later = frame + 1; later != frames_.end(); ++later) {
-    const std::vector<SenderId>& senders = later->assembly->get_assembly().senders;
+  if (groups_.size() == 1 && frame->get_missing_count() == 0) estimator_.record_idle();
+  removed_bytes_ += frame->get_received_bytes();
+  for (auto later = group + 1; later != groups_.end(); ++later) {
+    const std::vector<SenderId>& senders = later->get_last_frame().get_assembly().senders;
     for (std::size_t index = 0; index < senders.size(); ++index) {
       TimePoint& input_time = later->pieces[index].earlier_input_time;
-      input_time = std::max(input_time, frame->assembly->get_input_time(senders[index]));
+      input_time = std::max(input_time, frame->get_input_time(senders[index]));
     }
   }
-  release_interval(frames_, frame, now);
+  release_interval(groups_, group, now);
 }
 
 void GrantScheduler::record_loss(AttemptId attempt, TimePoint now) {
-  const std::size_t index = find_frame(attempt);
-  if (index == frames_.size()) return;
-  Frame& frame = frames_[index];
-  // Rounding up keeps the loss on one sender's path from counting as congestion of this link.
-  const std::size_t tolerated_count = (frame.pieces.size() + kPiecesPerLoss - 1) / kPiecesPerLoss;
-  if (frame.loss_count++ != tolerated_count) return;
-  update_estimator(now);
+  const auto entry = loss_allowances_.lower_bound(attempt);
+  if (entry == loss_allowances_.end() || attempt < entry->second.first_attempt ||
+      entry->second.loss_count-- != 0) {
+    return;
+  }
+  if (!groups_.empty()) update_estimator(now);
   estimator_.record_congestion();
 }
 
 std::vector<Grant> GrantScheduler::issue_grants(TimePoint now) {
   std::vector<Grant> grants;
-  if (!requires_grants() || frames_.empty()) return grants;
+  if (!requires_grants() || groups_.empty()) return grants;
   update_estimator(now);
-  const std::uint64_t window_bytes = estimator_.get_window_bytes();
-  std::uint64_t in_flight_bytes = count_bytes_in_flight(now);
-  for (Frame& frame : frames_) {
-    const Assembly& description = frame.assembly->get_assembly();
-    const std::size_t flow_count =
-        std::clamp<std::size_t>(frame.assembly->get_missing_count(), 1, kParallelFlowCount);
-    const std::uint64_t share_bytes = std::max(window_bytes / flow_count, kInitialWindowBytes);
+  check_timed_grant(now);
+  const auto window_bytes = static_cast<double>(estimator_.get_window_bytes());
+  double in_flight_bytes = count_bytes_in_flight(now);
+  for (Group& group : groups_) {
+    const FrameAssembly& frame = group.get_last_frame();
+    const Assembly& description = frame.get_assembly();
     // If consecutive frames began with consecutive senders, they could all reach one sender at
     // once.
     const auto first_index = static_cast<std::size_t>(compute_phase({}, description.key.frame_id) *
-                                                      static_cast<double>(frame.pieces.size()));
-    for (std::size_t count = 0; count < frame.pieces.size(); ++count) {
+                                                      static_cast<double>(group.pieces.size()));
+    for (std::size_t count = 0; count < group.pieces.size(); ++count) {
       if (in_flight_bytes >= window_bytes) return grants;
-      const std::size_t index = (first_index + count) % frame.pieces.size();
-      const PieceProgress& progress = frame.assembly->get_piece_progress(index);
-      Piece& piece = frame.pieces[index];
-      // A grant is renewed before it is used up, which keeps its connection busy.
-      const bool is_sufficient =
-          piece.granted_bytes >= std::min(progress.size_bytes.value_or(UINT64_MAX),
-                                          progress.received_bytes + share_bytes / kQueueMargin);
+      const std::size_t index = (first_index + count) % group.pieces.size();
       const SenderId sender_id = description.senders[index];
-      if (progress.is_complete || is_sufficient || is_behind_earlier_piece(frame, sender_id, now)) {
-        continue;
-      }
-      const std::uint64_t earlier_bytes = get_outstanding_bytes(frame, index);
-      piece.granted_bytes = progress.received_bytes + share_bytes;
+      const auto limit_bytes = choose_grant_bytes(group, index);
+      if (!limit_bytes || is_behind_earlier_piece(group, sender_id, now)) continue;
+      Piece& piece = group.pieces[index];
+      const std::uint64_t earlier_bytes = get_outstanding_bytes(group, index);
+      if (!timed_grant_)
+        timed_grant_ = {
+            description.attempt, index,
+            std::max(piece.granted_bytes, frame.get_piece_progress(index).received_bytes), now,
+            count_received_bytes()};
+      piece.granted_bytes = *limit_bytes;
       piece.grant_time = now;
-      in_flight_bytes += get_outstanding_bytes(frame, index) - earlier_bytes;
+      group.extent.seal_group();
+      group.has_grant = true;
+      in_flight_bytes += static_cast<double>(get_outstanding_bytes(group, index) - earlier_bytes) /
+                         get_window_factor(group, index);
       grants.push_back({sender_id, description.attempt, piece.granted_bytes});
     }
   }
   return grants;
 }
 
+std::optional<std::uint64_t> GrantScheduler::choose_grant_bytes(const Group& group,
+                                                                std::size_t index) const {
+  const std::uint64_t granted_bytes = group.pieces[index].granted_bytes;
+  const auto has_piece = [&](const FrameAssembly* frame) {
+    return frame->get_piece_progress(index).is_complete;
+  };
+  if (granted_bytes == kWholePiece || std::ranges::all_of(group.frames, has_piece))
+    return std::nullopt;
+  if (group.extent.is_packed()) return kWholePiece;
+  const FrameAssembly& frame = group.get_last_frame();
+  const PieceProgress& progress = frame.get_piece_progress(index);
+  const auto flow_count = static_cast<double>(
+      std::clamp<std::size_t>(frame.get_missing_count(), 1, kParallelFlowCount));
+  const double window_bytes =
+      get_window_factor(group, index) * static_cast<double>(estimator_.get_window_bytes());
+  const std::uint64_t share_bytes =
+      std::max(static_cast<std::uint64_t>(window_bytes / flow_count), kInitialWindowBytes);
+  // A grant is renewed before it is used up, which keeps its connection busy.
+  if (granted_bytes >= std::min(progress.size_bytes.value_or(UINT64_MAX),
+                                progress.received_bytes + share_bytes / kQueueMargin)) {
+    return std::nullopt;
+  }
+  return progress.received_bytes + share_bytes;
+}
+
 std::vector<SenderId> GrantScheduler::list_overdue_senders(AttemptId attempt, TimePoint now) const {
   std::vector<SenderId> senders;
-  const std::size_t frame_index = find_frame(attempt);
-  if (frame_index == frames_.size()) return senders;
-  const Frame& frame = frames_[frame_index];
-  for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
-    if (get_overdue_time(frame, index) > now) continue;
-    senders.push_back(frame.assembly->get_assembly().senders[index]);
+  const auto [group_index, frame] = find_frame(attempt);
+  if (frame == nullptr) return senders;
+  const Group& group = groups_[group_index];
+  const TimePoint first_due_time =
+      group.extent.is_packed() && !group.has_grant ? group.interval.end : kLongAgo;
+  if (now < first_due_time + kOverdueDelay) return senders;
+  for (std::size_t index = 0; index < group.pieces.size(); ++index) {
+    if (get_overdue_time(group, *frame, index) > now) continue;
+    senders.push_back(frame->get_assembly().senders[index]);
   }
   return senders;
+}
+
+bool GrantScheduler::is_last_of_group(AttemptId attempt) const {
+  return std::ranges::any_of(groups_, [&](const Group& group) {
+    return group.get_last_frame().get_assembly().attempt == attempt;
+  });
 }
 
 AssemblyProgress GrantScheduler::get_progress(const FrameAssembly& assembly, TimePoint now) const {
@@ -117,98 +202,134 @@ AssemblyProgress GrantScheduler::get_progress(const FrameAssembly& assembly, Tim
 }
 
 PartialPiece GrantScheduler::find_partial_piece(SenderId sender_id) const {
-  for (const Frame& frame : frames_) {
-    const FrameAssembly& assembly = *frame.assembly;
-    if (assembly.is_missing(sender_id) && assembly.get_received_bytes(sender_id) > 0) {
-      return {assembly.get_assembly().attempt, assembly.get_received_bytes(sender_id)};
+  for (const Group& group : groups_) {
+    for (const FrameAssembly* frame : group.frames) {
+      if (frame->is_missing(sender_id) && frame->get_received_bytes(sender_id) > 0)
+        return {frame->get_assembly().attempt, frame->get_received_bytes(sender_id)};
     }
   }
   return {};
 }
 
 bool GrantScheduler::is_overdue(AttemptId attempt, SenderId sender_id, TimePoint now) const {
-  const std::size_t frame_index = find_frame(attempt);
-  if (frame_index == frames_.size()) return false;
-  const Frame& frame = frames_[frame_index];
-  const std::vector<SenderId>& senders = frame.assembly->get_assembly().senders;
+  const auto [group_index, frame] = find_frame(attempt);
+  if (frame == nullptr) return false;
+  const std::vector<SenderId>& senders = frame->get_assembly().senders;
   const std::size_t index = std::ranges::lower_bound(senders, sender_id) - senders.begin();
-  return frame.assembly->get_piece_progress(index).received_bytes > 0 ||
-         get_overdue_time(frame, index) <= now;
+  return frame->get_piece_progress(index).received_bytes > 0 ||
+         get_overdue_time(groups_[group_index], *frame, index) <= now;
 }
 
 Duration GrantScheduler::get_min_idle_time() const {
-  if (frames_.empty()) return {};
+  if (groups_.empty()) return {};
   std::uint64_t byte_count = requires_grants() ? estimator_.get_window_bytes() : UINT64_MAX;
-  for (const Frame& frame : frames_) {
-    const std::uint64_t received_bytes = frame.assembly->get_received_bytes();
-    byte_count = std::min(byte_count, std::max(frame.frame_bytes, received_bytes) - received_bytes);
+  for (const Group& group : groups_) {
+    std::uint64_t pending_bytes = 0;
+    for (const FrameAssembly* frame : group.frames) {
+      const std::uint64_t frame_bytes = group.extent.is_packed() ? frame->get_assembly().frame_bytes
+                                                                 : group.extent.get_wire_bytes();
+      pending_bytes += frame_bytes - std::min(frame_bytes, frame->get_received_bytes());
+    }
+    byte_count = std::min(byte_count, pending_bytes);
   }
   return compute_link_time(byte_count, estimator_.get_bytes_per_s());
 }
 
 TimePoint GrantScheduler::get_next_overdue_time(TimePoint now) const {
   TimePoint next_time = kNever;
-  for (const Frame& frame : frames_) {
-    for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
-      const TimePoint time = get_overdue_time(frame, index);
+  for (const Group& group : groups_) {
+    for (std::size_t index = 0; index < group.pieces.size(); ++index) {
+      const TimePoint time = get_overdue_time(group, group.get_last_frame(), index);
       if (time > now) next_time = std::min(next_time, time);
     }
   }
   return next_time;
 }
 
-// Returns frames_.size() for an unknown attempt.
-std::size_t GrantScheduler::find_frame(AttemptId attempt) const {
-  const auto get_attempt = [](const Frame& frame) {
-    return frame.assembly->get_assembly().attempt;
-  };
-  return std::ranges::find(frames_, attempt, get_attempt) - frames_.begin();
+std::pair<std::size_t, const FrameAssembly*> GrantScheduler::find_frame(AttemptId attempt) const {
+  for (std::size_t index = 0; index < groups_.size(); ++index) {
+    if (!groups_[index].extent.contains_attempt(attempt)) continue;
+    for (const FrameAssembly* frame : groups_[index].frames) {
+      if (frame->get_assembly().attempt == attempt) return {index, frame};
+    }
+  }
+  return {groups_.size(), nullptr};
 }
 
-TimePoint GrantScheduler::get_overdue_time(const Frame& frame, std::size_t index) const {
-  const PieceProgress& progress = frame.assembly->get_piece_progress(index);
+void GrantScheduler::check_timed_grant(TimePoint now) {
+  if (!timed_grant_) return;
+  const auto& [attempt, index, offset_bytes, time, earlier_bytes] = *timed_grant_;
+  const PieceProgress& progress = find_frame(attempt).second->get_piece_progress(index);
+  if (progress.received_bytes <= offset_bytes && !progress.is_complete) return;
+  if (progress.received_bytes > offset_bytes)
+    estimator_.record_answer(std::max(count_received_bytes(), earlier_bytes) - earlier_bytes,
+                             now - time);
+  timed_grant_.reset();
+}
+
+double GrantScheduler::get_window_factor(const Group& group, std::size_t index) const {
+  const Duration round_trip = estimator_.get_round_trip(
+      get_round_trip(group.get_last_frame().get_assembly().senders[index]));
+  return static_cast<double>(estimator_.get_window_bytes(round_trip)) /
+         static_cast<double>(estimator_.get_window_bytes());
+}
+
+// Of the piece's next byte. A sender may split a packed group, so only its end is certain.
+TimePoint GrantScheduler::get_scheduled_time(const Group& group, std::size_t index) const {
+  if (group.extent.is_packed()) return group.interval.end;
+  const PieceProgress& progress = group.get_last_frame().get_piece_progress(index);
+  if (!progress.size_bytes) return group.interval.start + group.pieces[index].first_delay;
+  const Assembly& description = group.get_last_frame().get_assembly();
+  const PieceSchedule schedule(link_, description.senders[index], description.key.frame_id,
+                               group.extent.get_wire_bytes(), *progress.size_bytes);
+  return group.interval.start + schedule.get_due_delay(progress.received_bytes);
+}
+
+TimePoint GrantScheduler::get_overdue_time(const Group& group, const FrameAssembly& frame,
+                                           std::size_t index) const {
+  const PieceProgress& progress = frame.get_piece_progress(index);
   if (progress.is_complete) return kNever;
-  const Piece& piece = frame.pieces[index];
-  TimePoint due_time = piece.grant_time;
-  if (piece.granted_bytes <= progress.received_bytes) {
-    if (requires_grants()) return kNever;
-    const Assembly& description = frame.assembly->get_assembly();
-    due_time = frame.interval.start +
-               (progress.size_bytes
-                    ? PieceSchedule(link_, description.senders[index], description.key.frame_id,
-                                    frame.frame_bytes, *progress.size_bytes)
-                          .get_due_delay(progress.received_bytes)
-                    : piece.first_delay);
-  }
-  return std::max(due_time, get_input_time(frame, index)) + kOverdueDelay;
+  const Piece& piece = group.pieces[index];
+  const bool is_granted = piece.granted_bytes > progress.received_bytes;
+  if (!is_granted && requires_grants()) return kNever;
+  const Duration round_trip = get_round_trip(frame.get_assembly().senders[index]);
+  const TimePoint due_time = is_granted ? piece.grant_time + estimator_.get_round_trip(round_trip)
+                                        : get_scheduled_time(group, index) + round_trip;
+  return std::max(due_time, get_input_time(group, index)) + kOverdueDelay;
 }
 
 // A connection carries its pieces one after another, so those of earlier frames count too.
-TimePoint GrantScheduler::get_input_time(const Frame& frame, std::size_t index) const {
-  const SenderId sender_id = frame.assembly->get_assembly().senders[index];
-  TimePoint input_time = frame.pieces[index].earlier_input_time;
-  for (const Frame* other = frames_.data(); other <= &frame; ++other)
-    input_time = std::max(input_time, other->assembly->get_input_time(sender_id));
+TimePoint GrantScheduler::get_input_time(const Group& group, std::size_t index) const {
+  const SenderId sender_id = group.get_last_frame().get_assembly().senders[index];
+  TimePoint input_time = group.pieces[index].earlier_input_time;
+  for (const Group* other = groups_.data(); other <= &group; ++other) {
+    input_time = std::max({input_time, other->frames.front()->get_input_time(sender_id),
+                           other->get_last_frame().get_input_time(sender_id)});
+  }
   return input_time;
 }
 
 // Granted and not yet received. Until its header arrives, a piece is taken to have the mean size.
-std::uint64_t GrantScheduler::get_outstanding_bytes(const Frame& frame, std::size_t index) {
-  const PieceProgress& progress = frame.assembly->get_piece_progress(index);
-  const std::uint64_t mean_bytes = frame.assembly->get_assembly().frame_bytes / frame.pieces.size();
+std::uint64_t GrantScheduler::get_outstanding_bytes(const Group& group, std::size_t index) {
+  const FrameAssembly& frame = group.get_last_frame();
+  const PieceProgress& progress = frame.get_piece_progress(index);
+  const std::uint64_t mean_bytes = (group.extent.is_packed() ? group.extent.get_wire_bytes()
+                                                             : frame.get_assembly().frame_bytes) /
+                                   group.pieces.size();
   const std::uint64_t end_bytes =
-      std::min(frame.pieces[index].granted_bytes, progress.size_bytes.value_or(mean_bytes));
+      std::min(group.pieces[index].granted_bytes, progress.size_bytes.value_or(mean_bytes));
   return end_bytes - std::min(end_bytes, progress.received_bytes);
 }
 
 // An overdue piece does not count, so that a paused sender does not hold the window.
-std::uint64_t GrantScheduler::count_bytes_in_flight(TimePoint now) const {
-  std::uint64_t byte_count = 0;
-  for (const Frame& frame : frames_) {
-    for (std::size_t index = 0; index < frame.pieces.size(); ++index) {
-      const TimePoint overdue_time = get_overdue_time(frame, index);
+double GrantScheduler::count_bytes_in_flight(TimePoint now) const {
+  double byte_count = 0;
+  for (const Group& group : groups_) {
+    for (std::size_t index = 0; index < group.pieces.size(); ++index) {
+      const TimePoint overdue_time = get_overdue_time(group, group.get_last_frame(), index);
       if (overdue_time > now && overdue_time != kNever) {
-        byte_count += get_outstanding_bytes(frame, index);
+        byte_count += static_cast<double>(get_outstanding_bytes(group, index)) /
+                      get_window_factor(group, index);
       }
     }
   }
@@ -217,20 +338,27 @@ std::uint64_t GrantScheduler::count_bytes_in_flight(TimePoint now) const {
 
 // A grant for this piece would release the whole earlier one. A sender that does not begin its
 // piece of a saved frame may lack it, and the attempt then stays open for seconds.
-bool GrantScheduler::is_behind_earlier_piece(const Frame& frame, SenderId sender_id,
+bool GrantScheduler::is_behind_earlier_piece(const Group& group, SenderId sender_id,
                                              TimePoint now) const {
-  return std::any_of(frames_.data(), &frame, [&](const Frame& earlier) {
-    const FrameAssembly& assembly = *earlier.assembly;
-    return assembly.is_missing(sender_id) &&
-           !(assembly.get_assembly().is_saved && assembly.get_received_bytes(sender_id) == 0 &&
-             is_overdue(assembly.get_assembly().attempt, sender_id, now));
+  return std::any_of(groups_.data(), &group, [&](const Group& earlier) {
+    const FrameAssembly& frame = earlier.get_last_frame();
+    return frame.is_missing(sender_id) &&
+           !(frame.get_assembly().is_saved && frame.get_received_bytes(sender_id) == 0 &&
+             is_overdue(frame.get_assembly().attempt, sender_id, now));
   });
 }
 
-void GrantScheduler::update_estimator(TimePoint now) {
+// Since busy_time_.
+std::uint64_t GrantScheduler::count_received_bytes() const {
   std::uint64_t byte_count = removed_bytes_;
-  for (const Frame& frame : frames_) byte_count += frame.assembly->get_received_bytes();
-  estimator_.record_delivery(byte_count, now - busy_time_);
+  for (const Group& group : groups_) {
+    for (const FrameAssembly* frame : group.frames) byte_count += frame->get_received_bytes();
+  }
+  return byte_count;
+}
+
+void GrantScheduler::update_estimator(TimePoint now) {
+  estimator_.record_delivery(count_received_bytes(), now - busy_time_);
 }
 
 }  // namespace tfb

@@ -38,14 +38,24 @@ Duration ReceiverLink::get_slack() const {
   return std::min(kQueueDelay, get_wire_time(share_bytes) / kQueueMargin);
 }
 
+// N sources whose periods differ drift through all phases, and then queue up to twice the square
+// root of N chunks.
+double ReceiverLink::get_chunk_bytes() const {
+  return get_queue_bytes() / kQueueMargin / (2 * std::sqrt(std::max(sender_count, 1U)));
+}
+
+std::uint64_t ReceiverLink::get_max_packed_bytes() const {
+  if (bytes_per_s == 0) return kInitialWindowBytes;
+  return std::clamp(static_cast<std::uint64_t>(get_chunk_bytes()), kPacketPayloadBytes,
+                    kInitialWindowBytes);
+}
+
 PieceSchedule::PieceSchedule(const ReceiverLink& link, SenderId sender_id, FrameId frame_id,
                              std::uint64_t frame_bytes, std::uint64_t piece_bytes)
     : piece_bytes_(piece_bytes), chunk_bytes_(std::max<std::uint64_t>(piece_bytes, 1)) {
   if (link.bytes_per_s == 0) return;
-  // N sources whose periods differ drift through all phases, and then queue up to twice the square
-  // root of N chunks. Phases stay apart during the first chunks, so those may be larger.
-  const double target_bytes =
-      link.get_queue_bytes() / kQueueMargin / (2 * std::sqrt(std::max(link.sender_count, 1U)));
+  // Phases stay apart during the first chunks, so those may be larger.
+  const double target_bytes = link.get_chunk_bytes();
   // A chunk below one packet would only add headers. One that just exceeds a packet would draw the
   // kernel's tail loss probe, which a single packet in flight does not.
   constexpr std::uint64_t kPacketBytes = kPacketPayloadBytes - sizeof(ChunkHeader);

@@ -25,6 +25,10 @@ struct ReceiverLink {
   double get_queue_bytes() const;
   // How long before its due time a chunk may be sent, so that several share one wake-up.
   Duration get_slack() const;
+  // The size of chunk whose coincidences fit in the queue.
+  double get_chunk_bytes() const;
+  // The largest piece that may share a chunk with others, and is then never cut.
+  std::uint64_t get_max_packed_bytes() const;
 
   std::uint64_t bytes_per_s = 0;  // Packet headers included. 0: not declared.
   std::uint64_t queue_bytes = 0;  // Of the switch port. 0: not declared.

@@ -1,8 +1,10 @@
 #include "transfer/pacing/send_scheduler.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/transport_tuning.h"
+#include "protocol/tuning.h"
 
 namespace tfb {
 
@@ -14,16 +16,25 @@ std::uint64_t compute_max_write_bytes(std::uint64_t bytes_per_s) {
   return std::min(kMaxJobBytes, 1 + static_cast<std::uint64_t>(byte_count));
 }
 
+// Every sender reaches every receiver, so four of each sixteen find a queue. More would only add to
+// the load of a farm whose frames are late.
+bool compares_echoes(SenderId sender_id) { return to_integer(sender_id) % 16 < 4; }
+
 }  // namespace
 
 SendScheduler::SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
                              SocketBacklogReader read_backlog)
-    : max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
+    : link_bytes_per_s_(link_bytes_per_s),
+      max_write_bytes_(compute_max_write_bytes(link_bytes_per_s)),
       max_write_count_(max_write_count),
       window_(std::move(read_backlog)) {}
 
-void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now) {
+void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now,
+                                     Duration round_trip) {
+  input_time_ = now;
+  prober_.record_connection(greeting.receiver_id, greeting.incarnation, round_trip);
   disconnect_receiver(greeting.receiver_id);
+  window_.set_round_trip(greeting.receiver_id, prober_.get_min_round_trip(greeting.receiver_id));
   Flow& flow = obtain_flow(greeting.receiver_id);
   flow = {FlowState::kIdle, false, greeting, {}, now, std::move(flow.pieces)};
   // Pieces that were added before the first connection have empty intervals.
@@ -32,7 +43,7 @@ void SendScheduler::connect_receiver(const DataGreeting& greeting, TimePoint now
     skip_received_bytes(flow, piece);
     piece.interval.start = std::max(piece.interval.start, end_time);
     end_time = piece.interval.end =
-        piece.interval.start + greeting.link.get_wire_time(piece.frame_bytes);
+        piece.interval.start + greeting.link.get_wire_time(piece.group.get_wire_bytes());
   }
   update_flow(flow, now);
 }
@@ -43,8 +54,8 @@ void SendScheduler::disconnect_receiver(ReceiverId receiver_id) {
   dequeue_flow(*flow);
   flow->state = FlowState::kDisconnected;
   for (Piece& piece : flow->pieces) {
-    piece.offset_bytes = 0;
-    piece.is_begun = piece.is_written = false;
+    piece.offset_bytes = piece.written_mask = 0;
+    piece.is_begun = false;
   }
   window_.discard_writes(receiver_id);
 }
@@ -52,21 +63,58 @@ void SendScheduler::disconnect_receiver(ReceiverId receiver_id) {
 void SendScheduler::add_piece(const Transfer& transfer, std::uint64_t size_bytes, TimePoint now) {
   Flow& flow = obtain_flow(transfer.receiver_id);
   if (transfer.frame_bytes > 0) latest_frame_bytes_ = transfer.frame_bytes;
+  if (add_packed_piece(flow, transfer, size_bytes, now)) return;
+  prober_.record_piece_age(now - transfer.publish_time, compares_echoes(flow.greeting.sender_id),
+                           now);
   const Duration wire_time = flow.greeting.link.get_wire_time(latest_frame_bytes_);
-  flow.pieces.push_back({transfer.attempt, transfer.receiver_incarnation, transfer.key.frame_id,
-                         latest_frame_bytes_, size_bytes, transfer.publish_time, now,
-                         reserve_interval(flow.pieces, wire_time, now)});
+  flow.pieces.push_back({FrameGroup(transfer.attempt, latest_frame_bytes_, now),
+                         transfer.receiver_incarnation, transfer.key.frame_id, size_bytes,
+                         transfer.publish_time, reserve_interval(flow.pieces, wire_time, now)});
+  if (transfer.frame_bytes == 0) flow.pieces.back().group.seal_group();
   if (flow.state != FlowState::kDisconnected) skip_received_bytes(flow, flow.pieces.back());
   update_flow(flow, now);
+}
+
+bool SendScheduler::add_packed_piece(Flow& flow, const Transfer& transfer, std::uint64_t size_bytes,
+                                     TimePoint now) {
+  if (flow.pieces.empty() || transfer.frame_bytes == 0) return false;
+  Piece& piece = flow.pieces.back();
+  const ReceiverLink& link = flow.greeting.link;
+  const bool was_packed = piece.group.is_packed();
+  if (std::max(size_bytes, was_packed ? 0 : piece.size_bytes) > link.get_max_packed_bytes() ||
+      piece.incarnation != transfer.receiver_incarnation || piece.offset_bytes > 0 ||
+      !piece.group.add_frame(link, transfer.attempt, transfer.frame_bytes, transfer.payload_bytes,
+                             now)) {
+    return false;
+  }
+  if (!was_packed) {
+    piece.size_bytes += kPackedHeaderBytes;
+    piece.end_offsets.reserve(kMaxPackedPieceCount);
+    piece.end_offsets.push_back(static_cast<std::uint32_t>(piece.size_bytes));
+  }
+  piece.open_mask |= std::uint64_t{1} << piece.end_offsets.size();
+  piece.size_bytes += kPackedHeaderBytes + size_bytes;
+  piece.end_offsets.push_back(static_cast<std::uint32_t>(piece.size_bytes));
+  piece.interval.end = piece.interval.start + link.get_wire_time(piece.group.get_wire_bytes());
+  if (!was_packed) grown_receivers_.push_back(transfer.receiver_id);
+  return true;
 }
 
 void SendScheduler::remove_piece(ReceiverId receiver_id, AttemptId attempt, TimePoint now) {
   Flow* const flow = find_flow(receiver_id);
   if (flow == nullptr) return;
-  const auto piece = std::ranges::find(flow->pieces, attempt, &Piece::attempt);
+  const auto piece = std::ranges::find_if(
+      flow->pieces, [&](const Piece& candidate) { return candidate.contains_attempt(attempt); });
   if (piece == flow->pieces.end()) return;
-  release_interval(flow->pieces, piece, now);
-  window_.settle_writes(attempt);
+  const bool was_written = piece->is_written();
+  piece->open_mask &= ~(std::uint64_t{1} << piece->group.find_index(attempt));
+  if (piece->open_mask == 0) {
+    prober_.record_piece_age(now - piece->publish_time, /*starts_comparisons=*/false, now);
+    window_.settle_writes(piece->get_attempt());
+    release_interval(flow->pieces, piece, now);
+  } else if (piece->is_written() == was_written) {
+    return;
+  }
   update_flow(*flow, now);
 }
 
@@ -74,6 +122,12 @@ bool SendScheduler::apply_feedback(ReceiverId receiver_id, const Feedback& feedb
                                    TimePoint now) {
   Flow* const flow = find_flow(receiver_id);
   if (flow == nullptr) return true;
+  input_time_ = now;
+  if (feedback.kind == FeedbackKind::kEcho) {
+    const std::chrono::milliseconds answer_delay(
+        static_cast<std::uint32_t>(feedback.answer_delay_ms));
+    return prober_.record_echo(receiver_id, feedback.bytes, answer_delay, now);
+  }
   if (feedback.kind == FeedbackKind::kGrantMode) {
     flow->requires_grants = feedback.bytes != 0;
   } else if (feedback.kind != FeedbackKind::kGrant && feedback.kind != FeedbackKind::kProbe) {
@@ -91,6 +145,12 @@ bool SendScheduler::apply_feedback(ReceiverId receiver_id, const Feedback& feedb
 }
 
 std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
+  for (const ReceiverId receiver_id : grown_receivers_) {
+    Flow& flow = *find_flow(receiver_id);
+    if (!flow.pieces.empty()) flow.pieces.back().group.seal_group();
+    update_flow(flow, now);
+  }
+  grown_receivers_.clear();
   Flow* const selected_flow = select_flow(now);
   if (selected_flow == nullptr) return std::nullopt;
   Flow& flow = *selected_flow;
@@ -104,16 +164,44 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
       {get_due_bytes(flow, piece, now) - piece.offset_bytes, max_write_bytes_,
        std::max(get_link_limit(flow), kInitialWindowBytes),
        std::max(window_.get_write_limit(receiver_id, ready_.size() + 1), kInitialWindowBytes)});
-  PieceWrite write{receiver_id,        piece.attempt,
-                   piece.offset_bytes, piece.offset_bytes + byte_count,
-                   piece.size_bytes,   !std::exchange(piece.is_begun, true)};
-  piece.offset_bytes = write.end_bytes;
-  piece.is_written = write.end_bytes == piece.size_bytes;
-  const Piece* const next = piece.is_written ? find_next_piece(flow) : nullptr;
+  piece.group.seal_group();
+  PieceWrite write = piece.group.is_packed() ? take_packed_pieces(piece, byte_count)
+                                             : take_chunk(piece, byte_count);
+  write.receiver_id = receiver_id;
+  const Piece* const next = piece.is_written() ? find_next_piece(flow) : nullptr;
   write.is_followed =
       next != nullptr && piece.size_bytes < kCacheBlockBytes && get_due_time(flow, *next) <= now;
   if (write.is_followed) follower_id_ = receiver_id;
-  window_.begin_write(receiver_id, piece.attempt, byte_count, now);
+  window_.begin_write(receiver_id, piece.get_attempt(), write.end_bytes - write.offset_bytes,
+                      write.is_first && flow.pieces.size() == 1, now);
+  return write;
+}
+
+PieceWrite SendScheduler::take_chunk(Piece& piece, std::uint64_t max_bytes) {
+  const PieceWrite write{.attempt = piece.get_attempt(),
+                         .offset_bytes = piece.offset_bytes,
+                         .end_bytes = piece.offset_bytes + max_bytes,
+                         .piece_bytes = piece.size_bytes,
+                         .is_first = !std::exchange(piece.is_begun, true)};
+  piece.offset_bytes = write.end_bytes;
+  piece.written_mask = write.end_bytes == piece.size_bytes;
+  return write;
+}
+
+// The attempts of a chunk are consecutive, so it ends before a piece that was removed.
+PieceWrite SendScheduler::take_packed_pieces(Piece& piece, std::uint64_t max_bytes) {
+  const std::uint64_t unwritten_mask = piece.get_unwritten_mask();
+  const int first_index = std::countr_zero(unwritten_mask);
+  const int end_index = first_index + std::countr_one(unwritten_mask >> first_index);
+  const std::uint64_t start_bytes = first_index == 0 ? 0 : piece.end_offsets[first_index - 1];
+  PieceWrite write{.attempt = piece.group.get_attempt(first_index),
+                   .is_first = !std::exchange(piece.is_begun, true)};
+  for (int index = first_index; index < end_index && write.end_bytes < max_bytes; ++index) {
+    piece.written_mask |= std::uint64_t{1} << index;
+    piece.offset_bytes = piece.end_offsets[index];
+    write.piece_bytes = write.end_bytes = piece.offset_bytes - start_bytes;
+    ++write.packed_count;
+  }
   return write;
 }
 
@@ -137,7 +225,8 @@ bool SendScheduler::is_writing(ReceiverId receiver_id) const {
 }
 
 TimePoint SendScheduler::get_next_deadline() const {
-  const TimePoint deadline = std::min(release_time_, window_.get_next_poll_time());
+  const TimePoint deadline =
+      std::min({release_time_, window_.get_next_poll_time(), prober_.get_next_deadline()});
   if (!find_writable_receiver()) return deadline;
   const TimePoint vacancy_time = writing_.size() < max_write_count_
                                      ? TimePoint()
@@ -145,14 +234,38 @@ TimePoint SendScheduler::get_next_deadline() const {
   return std::min(deadline, vacancy_time);
 }
 
+std::vector<EchoRequest> SendScheduler::take_echo_requests(TimePoint now) {
+  const auto is_idle = [this](ReceiverId receiver_id) {
+    const Flow& flow = flows_[to_integer(receiver_id)];
+    return flow.state == FlowState::kIdle && flow.pieces.empty();
+  };
+  const auto is_drained = [this](ReceiverId receiver_id) {
+    const FlowState state = flows_[to_integer(receiver_id)].state;
+    return state != FlowState::kDisconnected && !window_.has_unacknowledged_write(receiver_id);
+  };
+  return prober_.take_requests(is_idle, is_drained, now);
+}
+
+QueueReport SendScheduler::create_queue_report(TimePoint now) const {
+  QueueReport report = prober_.create_report(now);
+  report.link_bytes_per_s = window_.estimate_link_bytes_per_s(now);
+  report.link_busy_percent = window_.get_link_busy_percent(now);
+  report.unacknowledging_receivers = window_.list_unacknowledging_receivers();
+  report.declared_bytes_per_s = link_bytes_per_s_;
+  report.has_data_contact =
+      now - std::max(input_time_, window_.get_acknowledgement_time()) < kToleratedOutage;
+  return report;
+}
+
 SendBacklog SendScheduler::get_backlog(TimePoint now) const {
   SendBacklog backlog{.delivered_bytes = window_.get_delivered_bytes()};
   for (const Entry& entry : ready_) {
     const Flow& flow = flows_[to_integer(entry.receiver_id)];
     if (get_link_limit(flow) == 0) continue;
-    backlog.piece_count += std::ranges::count_if(flow.pieces, [&](const Piece& piece) {
-      return !piece.is_written && get_due_time(flow, piece) <= now;
-    });
+    for (const Piece& piece : flow.pieces) {
+      if (!piece.is_written() && get_due_time(flow, piece) <= now)
+        backlog.piece_count += std::popcount(piece.get_unwritten_mask());
+    }
     backlog.longest_wait = std::max(backlog.longest_wait, now - entry.due_time);
   }
   return backlog;
@@ -161,8 +274,10 @@ SendBacklog SendScheduler::get_backlog(TimePoint now) const {
 std::size_t SendScheduler::count_queued_pieces() const {
   std::size_t count = 0;
   for (const Flow& flow : flows_) {
-    count += std::max<std::size_t>(std::ranges::count(flow.pieces, false, &Piece::is_written),
-                                   flow.state == FlowState::kWriting);
+    std::size_t unwritten_count = 0;
+    for (const Piece& piece : flow.pieces)
+      unwritten_count += std::popcount(piece.get_unwritten_mask());
+    count += std::max<std::size_t>(unwritten_count, flow.state == FlowState::kWriting);
   }
   return count;
 }
@@ -178,35 +293,37 @@ SendScheduler::Flow& SendScheduler::obtain_flow(ReceiverId receiver_id) {
 
 SendScheduler::Piece* SendScheduler::find_next_piece(Flow& flow) {
   const auto next = std::ranges::find_if(flow.pieces, [&](const Piece& piece) {
-    return !piece.is_written && piece.incarnation == flow.greeting.incarnation;
+    return !piece.is_written() && piece.incarnation == flow.greeting.incarnation;
   });
   return next == flow.pieces.end() ? nullptr : &*next;
 }
 
 void SendScheduler::skip_received_bytes(const Flow& flow, Piece& piece) {
   const auto& [attempt, received_bytes] = flow.greeting.partial_piece;
-  if (attempt == piece.attempt && received_bytes < piece.size_bytes)
+  if (attempt == piece.get_attempt() && !piece.group.is_packed() &&
+      received_bytes < piece.size_bytes)
     piece.offset_bytes = received_bytes;
 }
 
 PieceSchedule SendScheduler::create_schedule(const Flow& flow, const Piece& piece) {
-  return {flow.greeting.link, flow.greeting.sender_id, piece.frame_id, piece.frame_bytes,
+  return {flow.greeting.link, flow.greeting.sender_id, piece.frame_id, piece.group.get_wire_bytes(),
           piece.size_bytes};
 }
 
 // A grant also covers earlier attempts, and every piece that is ahead of one that it covers.
 std::uint64_t SendScheduler::get_granted_bytes(const Flow& flow, const Piece& piece) {
   for (const Piece* other = &flow.pieces.back(); other != &piece; --other) {
-    if (other->attempt <= flow.grant.attempt) return kWholePiece;
+    if (other->get_attempt() <= flow.grant.attempt) return kWholePiece;
   }
-  if (piece.attempt == flow.grant.attempt) return flow.grant.bytes;
-  return piece.attempt < flow.grant.attempt ? kWholePiece : 0;
+  if (piece.get_attempt() == flow.grant.attempt && !piece.group.is_packed())
+    return flow.grant.bytes;
+  return piece.get_attempt() <= flow.grant.attempt ? kWholePiece : 0;
 }
 
 // Of the piece's next byte.
 TimePoint SendScheduler::get_due_time(const Flow& flow, const Piece& piece) {
   if (get_granted_bytes(flow, piece) > piece.offset_bytes)
-    return std::max(flow.permission_time, piece.add_time);
+    return std::max(flow.permission_time, piece.group.get_start_time());
   if (flow.requires_grants) return kNever;
   const Duration delay = create_schedule(flow, piece).get_due_delay(piece.offset_bytes);
   return std::max(flow.permission_time, piece.interval.start + delay);

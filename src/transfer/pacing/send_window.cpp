@@ -20,21 +20,27 @@ constexpr Duration kCongestedStallTime = kOverdueDelay * (1 << (kProbeBudget - 1
 SendWindow::SendWindow(SocketBacklogReader read_backlog)
     : read_backlog_(std::move(read_backlog)), probe_credit_(kMaxProbeCredit) {}
 
+void SendWindow::set_round_trip(ReceiverId receiver_id, Duration round_trip) {
+  round_trips_.resize(std::max<std::size_t>(round_trips_.size(), to_integer(receiver_id) + 1));
+  round_trips_[to_integer(receiver_id)] = round_trip;
+  presumption_time_ = kLongAgo;
+}
+
 void SendWindow::begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
-                             TimePoint now) {
+                             bool is_receiver_idle, TimePoint now) {
   update_rate(now);
   if (writes_.empty()) silence_time_ = poll_time_ = now;
   const auto next = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
   pending_count_ += next == writes_.end() || next->receiver_id != receiver_id;
-  writes_.insert(next, {receiver_id, attempt, payload_bytes, now, now});
-  pending_bytes_ += payload_bytes;
-  oldest_time_ = std::min(oldest_time_, now);
+  writes_.insert(next, {receiver_id, attempt, payload_bytes, now, now, is_receiver_idle});
+  pending_bytes_ += scale_bytes(receiver_id, payload_bytes);
+  oldest_time_ = std::min(oldest_time_, now + get_extra_delay(receiver_id));
 }
 
 void SendWindow::end_write(ReceiverId receiver_id, TimePoint now) {
   const auto write = std::ranges::lower_bound(writes_, receiver_id, {}, &Write::receiver_id);
   if (write == writes_.end() || write->receiver_id != receiver_id) return;
-  write->probe_time = now + get_period();
+  write->probe_time = now + get_period() + get_extra_delay(receiver_id);
   was_full_at_poll_ = false;
 }
 
@@ -42,6 +48,7 @@ void SendWindow::settle_writes(AttemptId attempt) {
   const std::size_t count = std::erase_if(writes_, [&](const Write& write) {
     if (write.attempt != attempt) return false;
     if (write.is_complete()) delivered_bytes_ += write.pending_bytes;
+    settled_write_time_ = std::max(settled_write_time_, write.begin_time);
     return true;
   });
   probe_credit_ += count;
@@ -58,6 +65,7 @@ void SendWindow::poll_acknowledgements(TimePoint now) {
   if (now + (is_full() ? Duration() : kOverdueDelay - kQueueDelay) < get_next_poll_time()) return;
   if (const TimePoint write_time = collect_acknowledgements(now); write_time != kLongAgo) {
     record_acknowledgement(write_time, now);
+    acknowledgement_time_ = now;
   } else if (now - get_stall_time() >= std::max(silence_time_, oldest_time_)) {
     overtaking_time_ = now;
   }
@@ -104,6 +112,8 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   const std::uint64_t window_bytes = get_window_bytes();
   // Smaller shares would gain no rate, and only delay the oldest pieces.
   flow_count = std::min<std::size_t>(flow_count, window_bytes / kCacheBlockBytes);
+  // Behind this host's own link, no connection is slow by itself, and TCP would share it equally.
+  if (was_link_busy_at_poll_) flow_count = std::min(flow_count, kParallelFlowCount);
   const auto own_writes = find_writes(receiver_id);
   const auto get_share = [&](std::size_t count) {
     return std::max(window_bytes / std::max<std::size_t>(count, kQueueMargin), kInitialWindowBytes);
@@ -111,7 +121,7 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
   // Beyond the window, min_write_count_ admits one write per connection.
   if (pending_bytes_ > window_bytes) return own_writes.empty() ? get_share(kQueueMargin) : 0;
   std::uint64_t own_bytes = 0;
-  for (const Write& write : own_writes) own_bytes += write.pending_bytes;
+  for (const Write& write : own_writes) own_bytes += scale_bytes(receiver_id, write.pending_bytes);
   const bool has_share = own_bytes > kInitialWindowBytes && own_bytes * flow_count > window_bytes;
   return has_share ? 0 : get_share(flow_count);
 }
@@ -119,8 +129,8 @@ std::uint64_t SendWindow::get_write_limit(ReceiverId receiver_id, std::size_t fl
 std::uint64_t SendWindow::get_link_limit(ReceiverId receiver_id,
                                          std::uint64_t link_bytes_per_s) const {
   if (link_bytes_per_s == 0) return UINT64_MAX;
-  const double period_bytes =
-      static_cast<double>(link_bytes_per_s) * to_seconds(get_period() + kQueueDelay);
+  const double period_bytes = static_cast<double>(link_bytes_per_s) *
+                              to_seconds(get_period() + get_extra_delay(receiver_id) + kQueueDelay);
   const std::uint64_t limit_bytes =
       std::max(static_cast<std::uint64_t>(period_bytes), kQueueMargin * kInitialWindowBytes);
   std::uint64_t free_bytes = limit_bytes;
@@ -176,8 +186,30 @@ void SendWindow::update_rate(TimePoint now) {
   if (!is_congested()) bytes_per_s_ = std::max(bytes_per_s_, sample);
 }
 
+std::uint64_t SendWindow::estimate_link_bytes_per_s(TimePoint now) const {
+  const double busy_percent = long_link_use_.get_percent(now);
+  if (busy_percent == 0) return 0;
+  return static_cast<std::uint64_t>(delivery_rate_.get_amount_per_s(now) * 100 / busy_percent);
+}
+
 std::vector<ReceiverId> SendWindow::take_probe_targets() {
   return std::exchange(probe_targets_, {});
+}
+
+std::vector<ReceiverId> SendWindow::list_unacknowledging_receivers() const {
+  std::vector<ReceiverId> receivers;
+  if (is_congested()) return receivers;
+  for (auto next = writes_.begin(); next != writes_.end(); ++next) {
+    const Write& write = *next;
+    // Only a connection's oldest write has progress.
+    if (next + 1 != writes_.end() && next[1].receiver_id == write.receiver_id) continue;
+    if (write.begin_time < std::max(acknowledged_write_time_, settled_write_time_) &&
+        !write.is_held_back &&
+        write.progress_time + get_period() + get_extra_delay(write.receiver_id) <= poll_time_) {
+      receivers.push_back(write.receiver_id);
+    }
+  }
+  return receivers;
 }
 
 // Behind a queue, gaps between acknowledgements are normal, and must not let more writes into it.
@@ -189,18 +221,55 @@ bool SendWindow::is_congested() const { return silence_time_ - congestion_time_ 
 
 Duration SendWindow::get_period() const { return kOverdueDelay + path_delay_; }
 
+Duration SendWindow::get_extra_delay(ReceiverId receiver_id) const {
+  const Duration presumed =
+      poll_time_ < presumption_time_ + kMaxBackoff ? presumed_round_trip_ : 0ns;
+  return std::max({round_trips_[to_integer(receiver_id)], presumed, path_delay_}) - path_delay_;
+}
+
+std::uint64_t SendWindow::scale_bytes(ReceiverId receiver_id, std::uint64_t byte_count) const {
+  const double factor =
+      to_seconds(get_period()) / to_seconds(get_period() + get_extra_delay(receiver_id));
+  return static_cast<std::uint64_t>(static_cast<double>(byte_count) * factor);
+}
+
+// `write` was acknowledged between poll_time_ and `now`.
+void SendWindow::update_round_trip(const Write& write, TimePoint now) {
+  Duration& round_trip = round_trips_[to_integer(write.receiver_id)];
+  round_trip = std::min(round_trip, now - write.begin_time);
+  if (write.begin_time >= acknowledged_write_time_) {
+    acknowledged_write_time_ = write.begin_time;
+    queue_delay_ = now - write.begin_time - std::max(round_trip, path_delay_);
+  } else if (write.is_receiver_idle) {
+    const Duration delay = poll_time_ - write.begin_time - std::max(queue_delay_, 0ns);
+    if (delay > round_trip + kQueueDelay && queue_delay_ < kOverdueDelay) {
+      presumed_round_trip_ = delay;
+      presumption_time_ = now;
+    }
+    round_trip = std::max(round_trip, delay);
+  }
+}
+
 // A socket's unacknowledged bytes are those of its newest writes.
 TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
   TimePoint latest_time = kLongAgo;
   std::optional<ReceiverId> receiver_id;
   std::uint64_t socket_bytes = 0;
   bool is_held_back = false;
+  // Of the newest writes to the sockets that have packets in this host's queue.
+  TimePoint first_queued_time = kNever;
+  TimePoint last_queued_time = kLongAgo;
   std::erase_if(writes_, [&](Write& write) {
     if (std::exchange(receiver_id, write.receiver_id) != write.receiver_id) {
       const SocketBacklog backlog = read_backlog_(write.receiver_id);
       socket_bytes = backlog.byte_count;
-      is_held_back =
-          backlog.remote_round_trip && *backlog.remote_round_trip < kQueueDelay + path_delay_;
+      if (backlog.is_in_host_queue) {
+        first_queued_time = std::min(first_queued_time, write.begin_time);
+        last_queued_time = std::max(last_queued_time, write.begin_time);
+      }
+      is_held_back = backlog.remote_round_trip &&
+                     *backlog.remote_round_trip <
+                         kQueueDelay + path_delay_ + get_extra_delay(write.receiver_id);
     }
     write.is_held_back = is_held_back && !is_congested();
     if (!write.is_complete()) return false;
@@ -212,15 +281,27 @@ TimePoint SendWindow::collect_acknowledgements(TimePoint now) {
       ++round_.progress_count;
       round_.byte_count += byte_count;
       write.progress_time = now;
-      write.probe_time = now + get_period();
+      write.probe_time = now + get_period() + get_extra_delay(write.receiver_id);
       latest_time = std::max(latest_time, write.begin_time);
     }
     socket_bytes -= std::min(socket_bytes, write.pending_bytes + sizeof(ChunkHeader));
     if (!is_acknowledged) return false;
     overtaking_time_ = std::max(overtaking_time_, write.begin_time);
+    update_round_trip(write, now);
     probe_credit_ += write.is_probed && !is_congested() ? kPiecesPerLoss : 1;
     return true;
   });
+  const std::uint64_t new_bytes = delivered_bytes_ - std::exchange(polled_bytes_, delivered_bytes_);
+  delivery_rate_.add_amount(static_cast<double>(new_bytes), now - poll_time_, now);
+  // An overtaken packet waits for its next hop's address. A late poll shows nothing of a pause.
+  was_link_busy_at_poll_ =
+      first_queued_time != kNever && last_queued_time >= acknowledged_write_time_;
+  if (was_link_busy_at_poll_) {
+    const Duration duration =
+        std::min(now - std::max(poll_time_, first_queued_time), kOverdueDelay + kQueueDelay);
+    link_use_.add_busy_time(duration, now);
+    long_link_use_.add_busy_time(duration, now);
+  }
   return latest_time;
 }
 
@@ -245,13 +326,15 @@ void SendWindow::count_pending_writes() {
   std::optional<ReceiverId> receiver_id;
   for (const Write& write : writes_) {
     if (write.is_held_back) continue;
+    const Duration extra_delay = get_extra_delay(write.receiver_id);
     if (write.begin_time < overtaking_time_ &&
-        (!write.is_complete() || write.progress_time + get_stall_time() <= poll_time_))
+        (!write.is_complete() ||
+         write.progress_time + get_stall_time() + extra_delay <= poll_time_))
       continue;
     // A second write to one socket adds nothing to the rate.
     pending_count_ += std::exchange(receiver_id, write.receiver_id) != write.receiver_id;
-    pending_bytes_ += write.pending_bytes;
-    oldest_time_ = std::min(oldest_time_, write.begin_time);
+    pending_bytes_ += scale_bytes(write.receiver_id, write.pending_bytes);
+    oldest_time_ = std::min(oldest_time_, write.begin_time + extra_delay);
   }
 }
 

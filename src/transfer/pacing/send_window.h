@@ -6,8 +6,9 @@
 #include <span>
 #include <vector>
 
+#include "base/sliding_windows.h"
 #include "base/transport_tuning.h"
-#include "protocol/ids.h"
+#include "protocol/queue_report.h"
 
 namespace tfb {
 
@@ -15,6 +16,7 @@ struct SocketBacklog {
   std::uint64_t byte_count = 0;  // Unsent or unacknowledged, headers included.
   // Set if unsent bytes wait for the receiver or a remote link, and none for this host's own link.
   std::optional<Duration> remote_round_trip;
+  bool is_in_host_queue = false;  // Some of its packets wait for this host's own link.
 };
 
 using SocketBacklogReader = std::function<SocketBacklog(ReceiverId receiver_id)>;
@@ -27,12 +29,20 @@ using SocketBacklogReader = std::function<SocketBacklog(ReceiverId receiver_id)>
 // without any acknowledgement. It then waits for its own receiver or path, and does not count.
 // Neither does a write that TCP holds back without a long queue: it would block the other
 // receivers.
+//
+// path_delay_ is that of the shortest path. A path is longer by its handshake's round trip, or if a
+// write to an idle receiver is overtaken, which no queue that the paths share can cause. Its writes
+// are due that much later, and count for correspondingly fewer bytes.
 class SendWindow {
  public:
   explicit SendWindow(SocketBacklogReader read_backlog);
 
+  // Call it for each connection before its first write, and again after a loss, which suggests that
+  // a measured delay was that of a full queue.
+  void set_round_trip(ReceiverId receiver_id, Duration round_trip);
+  // `is_receiver_idle`: it is the first write of the receiver's only frame.
   void begin_write(ReceiverId receiver_id, AttemptId attempt, std::uint64_t payload_bytes,
-                   TimePoint now);
+                   bool is_receiver_idle, TimePoint now);
   void end_write(ReceiverId receiver_id, TimePoint now);
   // The attempt has ended, normally with the save. Its complete writes count as delivered.
   void settle_writes(AttemptId attempt);
@@ -52,7 +62,17 @@ class SendWindow {
   // The receivers whose overtaken writes have probably lost a packet, within a budget.
   std::vector<ReceiverId> take_probe_targets();
 
+  // As of the latest poll: those with a write that has had no progress for a period, although a
+  // later write to another receiver has ended. Behind a full window, that shows nothing.
+  std::vector<ReceiverId> list_unacknowledging_receivers() const;
+  bool has_unacknowledged_write(ReceiverId id) const { return !find_writes(id).empty(); }
+
   std::uint64_t get_delivered_bytes() const { return delivered_bytes_; }
+  TimePoint get_acknowledgement_time() const { return acknowledgement_time_; }
+  // The part of the recent time in which packets waited for this host's own link.
+  std::uint8_t get_link_busy_percent(TimePoint now) const { return link_use_.get_percent(now); }
+  // What was delivered per second of such waiting, or 0.
+  std::uint64_t estimate_link_bytes_per_s(TimePoint now) const;
 
  private:
   struct Write {
@@ -61,6 +81,7 @@ class SendWindow {
     std::uint64_t pending_bytes = 0;  // Payload that is not yet counted as delivered.
     TimePoint begin_time;
     TimePoint progress_time;
+    bool is_receiver_idle = false;
     TimePoint probe_time = kNever;  // kNever until end_write.
     bool is_probed = false;
     bool is_held_back = false;
@@ -78,6 +99,11 @@ class SendWindow {
 
   std::span<const Write> find_writes(ReceiverId receiver_id) const;
   Duration get_period() const;
+  // What the receiver's path adds to path_delay_.
+  Duration get_extra_delay(ReceiverId receiver_id) const;
+  // `byte_count` as it counts against the window.
+  std::uint64_t scale_bytes(ReceiverId receiver_id, std::uint64_t byte_count) const;
+  void update_round_trip(const Write& write, TimePoint now);
   Duration get_stall_time() const;
   bool is_congested() const;
   std::uint64_t get_window_bytes() const;
@@ -92,18 +118,32 @@ class SendWindow {
   const SocketBacklogReader read_backlog_;
   std::vector<Write> writes_;  // Unacknowledged; by receiver, then newest first.
   std::uint64_t delivered_bytes_ = 0;
+  TimePoint acknowledgement_time_ = kLongAgo;
   TimePoint overtaking_time_ = kLongAgo;  // Writes that began earlier are overtaken.
   // Of the writes that are not overtaken.
   std::size_t pending_count_ = 0;
   std::uint64_t pending_bytes_ = 0;
   TimePoint oldest_time_ = kNever;
 
+  TimePoint acknowledged_write_time_ = kLongAgo;  // The latest begin_time of such a write.
+  TimePoint settled_write_time_ = kLongAgo;  // The same of those that were settled before a poll.
+  Duration queue_delay_{};                   // At most what that write has waited in queues.
+  std::uint64_t polled_bytes_ = 0;           // delivered_bytes_ at the latest poll.
+  RateWindow delivery_rate_{kRateWindow};
+  BusyWindow long_link_use_{kRateWindow};
+  BusyWindow link_use_{2 * kQueueWindow};  // The open attempts alone can fill one window.
   TimePoint poll_time_ = kLongAgo;
   bool was_full_at_poll_ = false;
+  bool was_link_busy_at_poll_ = false;
   TimePoint silence_time_;  // Since when an acknowledgement has been awaited in vain.
   // When a stall last ended. Earlier writes measure the path: no larger window has delayed them.
   TimePoint path_change_time_ = kLongAgo;
   Duration path_delay_{};
+  std::vector<Duration> round_trips_;  // Indexed by ReceiverId.
+  // Paths change together, and each is measured only once per turn. For kMaxBackoff after one has
+  // become longer, all are therefore presumed to be as long.
+  Duration presumed_round_trip_{};
+  TimePoint presumption_time_ = kLongAgo;
   TimePoint congestion_time_ = kLongAgo;  // When the window was last full of delayed writes.
   TimePoint period_time_ = kLongAgo;
   std::uint64_t period_start_bytes_ = 0;  // delivered_bytes_ at period_time_.

@@ -18,8 +18,13 @@ bool is_valid_header(const ChunkHeader& header) {
     return header.chunk_bytes <= kMaxChunkBytes && header.offset_bytes <= header.piece_bytes &&
            header.chunk_bytes <= header.piece_bytes - header.offset_bytes;
   }
-  return header.kind == ChunkKind::kTailProbe && header.offset_bytes == 0 &&
-         header.chunk_bytes == 0;
+  if (header.kind == ChunkKind::kPackedPieces) {
+    return header.chunk_bytes <= kMaxChunkBytes && header.piece_bytes == header.chunk_bytes &&
+           header.offset_bytes == 0 && header.checksum > 0 &&
+           header.checksum <= header.chunk_bytes / kPackedHeaderBytes;
+  }
+  return header.kind >= ChunkKind::kTailProbe && header.kind <= ChunkKind::kLossReport &&
+         header.offset_bytes == 0 && header.chunk_bytes == 0;
 }
 
 }  // namespace tfb

@@ -1,4 +1,4 @@
-// The records of a data connection. docs/transfer.md describes the format.
+// The records of a data connection. docs/internals/transfer.md describes the format.
 #pragma once
 
 #include <bit>
@@ -30,7 +30,15 @@ inline constexpr std::uint32_t kMaxChunkBytes = 1 << 20;
 enum class ChunkKind : std::uint16_t {
   kPayload = 1,  // chunk_bytes of the piece follow, starting at offset_bytes.
   kTailProbe,    // Its acknowledgement shows the sender's TCP what was lost before it.
+  kEchoRequest,  // The receiver answers with a kEcho of `checksum`.
+  kLossReport,   // Answers a kLossQuery. `checksum` counts the connection's lost packets.
+  // Whole pieces of consecutive attempts follow, each after kPackedHeaderBytes. `checksum` counts
+  // them, and piece_bytes equals chunk_bytes.
+  kPackedPieces,
 };
+
+// A piece's size in 4 bytes, and its checksum.
+inline constexpr std::uint64_t kPackedHeaderBytes = 12;
 
 // From sender to receiver. A connection carries one piece at a time, in order. A piece may be
 // abandoned between two chunks. It begins at offset 0, or where the greeting's PartialPiece ends.
@@ -57,6 +65,8 @@ enum class FeedbackKind : std::uint64_t {
   kGrant = 1,
   kProbe,      // A grant for an overdue piece. A sender in retransmission backoff disconnects.
   kGrantMode,  // With `bytes` 1, only grants make bytes due. With 0, the PieceSchedule does too.
+  kEcho,       // `bytes` is the `checksum` of a kEchoRequest.
+  kLossQuery,  // A piece of the attempt had a gap, which may have been a loss or a reordering.
 };
 
 // From receiver to sender.
@@ -64,7 +74,8 @@ struct Feedback {
   FeedbackKind kind{};
   AttemptId attempt{};
   std::uint64_t bytes = 0;
+  std::uint64_t answer_delay_ms = 0;  // Of a kEcho: how long its request has waited in the socket.
 };
-static_assert(sizeof(Feedback) == 24);
+static_assert(sizeof(Feedback) == 32);
 
 }  // namespace tfb

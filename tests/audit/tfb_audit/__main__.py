@@ -1,4 +1,4 @@
-"""Audits the guarantees under load and faults. docs/audit.md describes the commands."""
+"""Audits the guarantees under load and faults. docs/development/audit.md describes the commands."""
 
 import argparse
 import dataclasses

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tfb_cluster.checker.limits import SEND_LIMIT_S
 from tfb_cluster.checker.outages import DropTimes
 
-from .history import Frame, History
+from .history import Delivery, Frame, History
 from .host_record import CATCH_UP_S, OUTCOME_DEADLINE_S
 from .overload_checks import is_shed
 from .plan import FAILURE_RECEIVER_COUNT, MAX_DELIVERY_COUNT, format_name
@@ -17,6 +17,7 @@ OUTCOMES = (
     *("transfer_timeout", "scheduler_unavailable", "duplicate_piece", "outside_run", "unknown"),
     "no_bandwidth",
 )
+WORKER_CHECK_PERIOD_S = 1.0  # A receiver notices a worker's exit within this time.
 BACKUP_DEADLINE_S = 10  # From the loss of a frame's owner.
 RESTART_S = 0.2  # From the start of a process to its service.
 DESTRUCTIVE_FAULTS = ("wipe", "rollback", "duplicate", "retire")
@@ -227,9 +228,30 @@ class FrameChecker:
     def has_exhausted_deliveries(self, frame: Frame) -> bool:
         """A fault of a receiver can hide a worker's exit from it, or move the frame early."""
         counts = Counter(delivery.receiver for delivery in frame.deliveries)
-        return counts.total() >= MAX_DELIVERY_COUNT * FAILURE_RECEIVER_COUNT and all(
-            count == MAX_DELIVERY_COUNT or self.history.faults_by_node[receiver]
-            for receiver, count in counts.items()
+        min_count = MAX_DELIVERY_COUNT * FAILURE_RECEIVER_COUNT
+        if any(self.history.faults_by_node[receiver] for receiver in counts):
+            return counts.total() >= min_count
+        if len(counts) < FAILURE_RECEIVER_COUNT:
+            return False
+        # Only a shared loss from number MAX_DELIVERY_COUNT on permits one more delivery.
+        deliveries = sorted(frame.deliveries, key=lambda delivery: delivery.acquire_s)
+        decisive_deliveries = deliveries[MAX_DELIVERY_COUNT - 1 : -1]
+        shared_count = sum(self.is_loss_shared(frame, delivery) for delivery in decisive_deliveries)
+        if not min_count <= counts.total() <= min_count + min(shared_count, min_count):
+            return False
+        return any(record["cause"] == "requeued" for record in frame.returns) or (
+            len(counts) == FAILURE_RECEIVER_COUNT and min(counts.values()) >= MAX_DELIVERY_COUNT
+        )
+
+    def is_loss_shared(self, frame: Frame, delivery: Delivery) -> bool:
+        """One check of a receiver may have found the loss of `delivery` and of another frame."""
+        return any(
+            other_delivery.receiver == delivery.receiver
+            and abs(other_delivery.acquire_s - delivery.acquire_s) <= WORKER_CHECK_PERIOD_S
+            for other in self.history.frames.values()
+            if other is not frame
+            for other_delivery in other.deliveries
+            if other_delivery.release_s is None
         )
 
     def check_durability(self, key: tuple[int, int], frame: Frame) -> Violations:

@@ -95,7 +95,8 @@ def compact_ledger(export_text: str) -> dict:
         tables.setdefault(record.pop("type"), []).append(record)
     ledger: dict[str, dict] = {}
     for kind, records in tables.items():
-        ledger[kind] = {name: [record[name] for record in records] for name in records[0]}
+        names = dict.fromkeys(name for record in records for name in record)
+        ledger[kind] = {name: [record.get(name) for record in records] for name in names}
         for name in {"index", "unix_time_ms", "frame_id"} & ledger[kind].keys():
             values = ledger[kind][name]
             ledger[kind][name] = list(map(operator.sub, values, [0, *values]))

@@ -1,6 +1,9 @@
 """P9, from the sizes of the pieces that had to pass the limited link."""
 
+from collections import Counter
 from collections.abc import Iterator
+
+from tfb_cluster.checker.attribution import Verdict, judge_names
 
 from .history import Frame, History
 from .host_record import OUTCOME_DEADLINE_S
@@ -34,12 +37,25 @@ def measure_goodput(history: History) -> float | None:
     return (offered_bytes - shed_bytes) / min(offered_bytes, capacity_bytes)
 
 
+def judge_drop(history: History, frame: Frame) -> Verdict:
+    """For a frame that is_shed."""
+    record = frame.outcomes[0]
+    names = [*record["senders"], *filter(None, [record.get("receiver")])]
+    faulty = {format_name("sender", index) for index in range(history.plan.overload_sender_count)}
+    interval = (record["time_s"] - OUTCOME_DEADLINE_S, record["time_s"])
+    faulty |= {name for name in names if history.find_faults(name, *interval)}
+    return judge_names(names, record.get("attribution"), faulty)
+
+
+def count_verdicts(history: History) -> dict[str, int]:
+    frames = history.frames.values()
+    counts = Counter(judge_drop(history, frame) for frame in frames if is_shed(history, frame))
+    return {verdict.value: counts[verdict] for verdict in Verdict}
+
+
 def check_overload(history: History) -> Iterator[tuple[str, str]]:
     if (goodput := measure_goodput(history)) is not None and goodput < MIN_GOODPUT:
         yield "P9", f"{goodput:.1%} of the link's capacity became saved frames"
-    limited = {format_name("sender", index) for index in range(history.plan.overload_sender_count)}
     for frame in history.frames.values():
-        if is_shed(history, frame):
-            named = set(frame.outcomes[0]["senders"])
-            if not named & limited or (frame.outcome == "no_bandwidth" and named - limited):
-                yield "P9", f"expected the bottleneck {sorted(limited)} in {frame.outcomes[0]}"
+        if is_shed(history, frame) and judge_drop(history, frame) == Verdict.WRONG:
+            yield "P9", f"expected only the bottleneck or a faulty node in {frame.outcomes[0]}"

@@ -63,6 +63,8 @@ class ReceiverChecker:
                 kind == "attempt_revoked" and owners.get(key) != name
             ):
                 self.update_slot(name, record, False)
+            elif kind == "frame_returned" and record["cause"] == "requeued":
+                self.update_slot(owners.pop(key), record, False)
             elif kind in ("receiver_changed", "receiver_registered"):
                 draining[name] = record.get("is_draining") or record.get("is_retired")
             elif kind == "frames_dropped" and record["reason"] == "no_credit":

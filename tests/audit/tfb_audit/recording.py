@@ -1,4 +1,4 @@
-"""Computes the digest of a failed frame's file, from the format in docs/recordings.md."""
+"""Computes the digest of a failed frame's file, from the format in docs/guide/recordings.md."""
 
 import struct
 from pathlib import Path

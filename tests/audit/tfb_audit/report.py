@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from .frame_checks import FrameChecker
 from .history import History
-from .overload_checks import check_overload, measure_goodput
+from .overload_checks import check_overload, count_verdicts, measure_goodput
 from .receiver_checks import ReceiverChecker
 from .takeover_checks import check_superseded_exits, check_takeovers
 
@@ -39,6 +39,7 @@ def check_history(history: History) -> dict:
         "max_outcome_ms": max(frame.pieces["outcome_ms"] for frame in frames),
         "max_stall_ms": max(frame.pieces["stall_ms"] for frame in frames),
         "goodput": measure_goodput(history),
+        "drop_attribution": count_verdicts(history),
         "balance_check_count": len(receivers.balance_deviations),
         "max_balance_deviation": max(receivers.balance_deviations, default=None),
         "violation_counts": {promise: len(texts) for promise, texts in examples.items()},

@@ -52,5 +52,41 @@ TEST(Codec, RejectsALengthBeyondTheInput) {
   EXPECT_FALSE(decode<std::vector<Sample>>(encode(UINT64_MAX)));
 }
 
+struct ShortRecord {
+  int first = 0;
+};
+
+struct LongRecord {
+  static constexpr std::size_t kVersion3FieldCount = 1;
+
+  int first = 0;
+  std::string second = "default";
+  bool operator==(const LongRecord&) const = default;
+};
+
+TEST(Codec, SkipsUnknownFields) {
+  for (const std::size_t text_bytes : {0, 125, 126, 16380, 16381, 3'000'000}) {
+    const Bytes bytes = encode(std::pair{LongRecord{1, std::string(text_bytes, 'x')}, 2});
+    const auto decoded = decode<std::pair<ShortRecord, int>>(bytes);
+    ASSERT_TRUE(decoded) << "text_bytes=" << text_bytes;
+    EXPECT_EQ(decoded->first.first, 1);
+    EXPECT_EQ(decoded->second, 2);
+  }
+}
+
+TEST(Codec, DefaultsMissingFieldsAndArrayElements) {
+  EXPECT_EQ(decode<LongRecord>(encode(ShortRecord{1})), LongRecord{1});
+  EXPECT_EQ((decode<std::array<int, 3>>(encode(std::array{1, 2}))), (std::array{1, 2, 0}));
+}
+
+TEST(Codec, DistinguishesRecordsWithLengthsFromPositionalOnes) {
+  for (const int first : {0, 1, 128}) {
+    const LongRecord record{first, "text"};
+    EXPECT_EQ(decode_record<LongRecord>(encode_record(record)), record);
+    EXPECT_EQ(decode_record<LongRecord>(encode<Encoding::kPositional>(ShortRecord{first})),
+              LongRecord{first});
+  }
+}
+
 }  // namespace
 }  // namespace tfb

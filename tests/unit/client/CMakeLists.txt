@@ -1,4 +1,4 @@
-tfb_add_test(client THREADED tfb_client)
+tfb_add_test(client THREADED SHARD_COUNT 8 tfb_client)
 target_include_directories(client_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(client_test PRIVATE
   TFB_SAMPLE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/samples")

@@ -246,6 +246,8 @@ TEST_F(FrameBufferTest, ReleaseSurvivesAFailedAndASuccessfulResize) {
   const auto resize_buffer = [&](std::uint32_t slot_count, std::uint64_t slot_bytes) {
     store.emplace(FrameStoreOptions{directory.get_path(), slot_count, slot_bytes, 1});
   };
+  const FrameDigest digest = store.emplace(options).get_stored_slots().at(1).frame_digest;
+  ASSERT_NE(digest, FrameDigest{});
   EXPECT_THAT([&] { resize_buffer(1, 1); }, throws_message("holds 2 frames"));
   EXPECT_THAT([&] { resize_buffer(2, kExcessiveBytes); }, throws_message("its file system has"));
   resize_buffer(2, 1);
@@ -253,6 +255,7 @@ TEST_F(FrameBufferTest, ReleaseSurvivesAFailedAndASuccessfulResize) {
   const auto& slots = store->get_stored_slots();
   ASSERT_EQ(slots.size(), 2);
   EXPECT_EQ(slots[1].key, (FrameKey{1, 11}));
+  EXPECT_EQ(slots[1].frame_digest, digest);
   EXPECT_EQ(slots[1].state, StoredSlotState::kReleased);
   EXPECT_THAT(store->get_damaged_slots(), IsEmpty());
   EXPECT_FALSE(store->find_frame({1, 11}));

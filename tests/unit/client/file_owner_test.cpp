@@ -1,7 +1,6 @@
 // A node's files in the data directory of another node.
 #include "base/file_owner.h"
 
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <fstream>
@@ -59,14 +58,17 @@ TEST_F(PieceOwnerTest, NoFlippedBitOfTheOwnerCostsAPiece) {
   }
 }
 
-// An expected failure: nothing in a buffer of release 0.2.0 names its sender.
-TEST_F(PieceBufferTest, KnownIssueBufferWithoutAnOwnerIsAcceptedByAnySender) {
-  publish_text(0, "of the first sender");
+// Nothing in a buffer of release 0.2.0 names its sender.
+TEST_F(PieceBufferTest, BufferWithoutAnOwnerBelongsToTheSenderOfItsDirectory) {
+  publish_text(0, "text");
   store.reset();
   write_identity(directory, "second");
   store.emplace(options);
-  const std::size_t piece_count = poll_pieces().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(piece_count, 0), "piece_count");
+  EXPECT_EQ(poll_pieces().size(), 1);
+  store.reset();
+  remove(directory.get_path() / "sender.state");
+  write_identity(directory, "third");
+  EXPECT_THAT([&] { store.emplace(options); }, is_refused());
 }
 
 using FrameOwnerTest = FrameBufferTest;

@@ -14,7 +14,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 SlotEvent make_release(SlotIndex slot_index) { return {SlotEvent::Kind::kReleased, slot_index}; }
-SlotEvent make_loss(SlotIndex slot_index) { return {SlotEvent::Kind::kWorkerLost, slot_index}; }
+SlotEvent make_abandonment(SlotIndex slot_index) {
+  return {SlotEvent::Kind::kWorkerLost, slot_index, /*is_abandoned=*/true};
+}
 
 TEST_F(FrameBufferTest, OnlyAnOfferedFrameIsDelivered) {
   seal_frame(1, 10);
@@ -68,11 +70,11 @@ TEST_F(FrameBufferTest, PausedWorkerKeepsItsFrameAndKilledWorkerLosesIt) {
   EXPECT_FALSE(consumer->acquire_frame(0s));
   worker.reset();
   EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(SlotEvent{SlotEvent::Kind::kWorkerLost, 0}));
 
   store->offer_slot(0, false);
   EXPECT_TRUE(consumer->acquire_frame(0s).value().is_possible_redelivery());
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_abandonment(0)));
   EXPECT_EQ(store.emplace(options).get_stored_slots().at(0).delivery_count, 2);
   EXPECT_EQ(store->get_stored_slots().at(0).lost_worker_count, 2);
 }
@@ -80,7 +82,7 @@ TEST_F(FrameBufferTest, PausedWorkerKeepsItsFrameAndKilledWorkerLosesIt) {
 TEST_F(FrameBufferTest, WorkerIsAbsentWhileAFrameAwaitsItsRedelivery) {
   offer_frame(0, 10);
   ASSERT_TRUE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
+  EXPECT_THAT(store->poll_events(), ElementsAre(make_abandonment(0)));
   EXPECT_FALSE(store->get_worker_status().is_absent);
   consumer.reset();
   EXPECT_TRUE(store->get_worker_status().is_absent);
@@ -207,8 +209,7 @@ TEST_F(FrameBufferTest, CorruptMetadataNeverYieldsAWrongFrame) {
     store->offer_slot(0, false);
     ASSERT_EQ(read_text(consumer->acquire_frame(0s).value().get_view()),
               "frame " + std::to_string(id));
-    ASSERT_THAT(store->poll_events(), ElementsAre(testing::FieldsAre(SlotEvent::Kind::kWorkerLost,
-                                                                     0, testing::_, testing::_)));
+    ASSERT_THAT(store->poll_events(), ElementsAre(make_abandonment(0)));
     ++recovered_count;
   }
   EXPECT_THAT(recovered_count, testing::AllOf(testing::Gt(0), testing::Lt(150)));

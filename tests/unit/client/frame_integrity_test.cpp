@@ -40,7 +40,7 @@ TEST_F(FrameIntegrityTest, NoBitFlipReleasesOrFailsAnUndeliveredFrame) {
     const auto& slots = store.emplace(options).get_stored_slots();
     const bool is_in_descriptor = offset < offsetof(SlotHeader, offer_token);
     const bool is_in_fields =
-        offset >= offsetof(SlotHeader, fields) && offset < offsetof(SlotHeader, worker_process_id);
+        offset >= offsetof(SlotHeader, fields) && offset < offsetof(SlotHeader, reserved_1);
     ASSERT_EQ(store->get_damaged_slots().size(), is_in_descriptor || is_in_fields ? 1 : 0);
     ASSERT_EQ(slots.size(), is_in_descriptor ? 0 : 1);
     if (is_in_descriptor) continue;
@@ -79,7 +79,8 @@ TEST_F(FrameIntegrityTest, HeldSlotWithADamagedDescriptorIsNotReused) {
 TEST_F(FrameIntegrityTest, UpgradeKeepsAReleaseOnlyAfterADelivery) {
   for (const std::uint8_t delivery_count : {0, 2}) {
     const MappedFile file = install_version_1();
-    FrameLayout(file).slots[0].version_1_fields = {1, 0, 0, delivery_count, 1, 1};
+    const std::array<std::uint8_t, 8> version_1_fields{1, 0, 0, delivery_count, 1, 1};
+    FrameLayout(file).slots[0].frame_digest.store(std::bit_cast<std::uint64_t>(version_1_fields));
     const StoredSlot stored = store.emplace(options).get_stored_slots().at(0);
     EXPECT_EQ(stored.state == StoredSlotState::kReleased, delivery_count > 0);
     EXPECT_EQ(stored.delivery_count, delivery_count);

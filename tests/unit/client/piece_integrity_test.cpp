@@ -44,6 +44,46 @@ TEST_F(PieceIntegrityTest, PayloadThatChangesAfterItsFirstReadIsRejected) {
   EXPECT_THAT(store->take_corrupt_pieces(), ElementsAre(FrameKey{1, 1}));
 }
 
+TEST_F(PieceIntegrityTest, SuppliedChecksumSurvivesRestartsAndReplacesOnlyTheFirstRead) {
+  const std::array<Segment, 2> segments{{{0, 3}, {64, 2}}};
+  const std::uint64_t checksum = compute_piece_checksum(Bytes(5));
+  ASSERT_EQ(producer->publish_piece({1, 0}, segments, checksum), PublishResult::kQueued);
+  restore_buffer(copy_buffer());
+  EXPECT_EQ(producer->get_held_pieces().at(0).segments.size(), 2U);
+  const PublishedPiece piece = poll_pieces().at(0);
+  EXPECT_TRUE(piece.is_checksum_missing);
+  ChecksumRecord& record = store->get_checksum_record(piece.handle);
+  EXPECT_EQ(record.take_supplied_checksum(), checksum);
+  EXPECT_EQ(record.take_supplied_checksum(), std::nullopt);
+  EXPECT_TRUE(send_piece(piece));
+}
+
+TEST_F(PieceIntegrityTest, PieceWithoutChecksumDoesNotInheritThatOfItsDescriptor) {
+  const std::array<Segment, 1> segments{{{0, 3}}};
+  ASSERT_EQ(producer->publish_piece({1, 0}, segments, 123), PublishResult::kQueued);
+  finish_piece(poll_pieces().at(0), Outcome::kMissingPiece);
+  poll_events();
+  ASSERT_EQ(producer->publish_piece({1, 1}, segments), PublishResult::kQueued);
+  const PublishedPiece piece = poll_pieces().at(0);
+  EXPECT_EQ(store->get_checksum_record(piece.handle).take_supplied_checksum(), std::nullopt);
+  EXPECT_TRUE(send_piece(piece));
+}
+
+TEST_F(PieceIntegrityTest, PieceWithWrongSuppliedChecksumIsCorrupt) {
+  const std::array<Segment, 1> segments{{{0, 3}}};
+  FrameId frame_id = 0;
+  for (const std::uint64_t checksum : {PieceRecord::kNoChecksum, PieceRecord::kCorruptPayload}) {
+    ASSERT_EQ(producer->publish_piece({1, ++frame_id}, segments, checksum), PublishResult::kQueued);
+    EXPECT_FALSE(send_piece(poll_pieces().at(0)));
+    EXPECT_THAT(store->take_corrupt_pieces(), ElementsAre(FrameKey{1, frame_id}));
+  }
+  ASSERT_EQ(producer->publish_piece({1, 3}, {}, 123), PublishResult::kQueued);
+  EXPECT_TRUE(poll_pieces().at(0).is_corrupt);
+  ASSERT_EQ(producer->publish_piece({1, 4}, {}, compute_piece_checksum({})),
+            PublishResult::kQueued);
+  EXPECT_TRUE(send_piece(poll_pieces().at(0)));
+}
+
 TEST_F(PieceIntegrityTest, NonAtomicBackupNeverYieldsThePayloadOfALaterPiece) {
   publish_text(0, "frame 0");
   const Bytes before = copy_buffer();
@@ -169,8 +209,8 @@ TEST_F(PieceIntegrityTest, NoFlippedBitMakesARunningProducerFreeAnotherLoanOrCha
 }
 
 // Frame 0 is released, and frame 1 is queued.
-struct RestoredKeyTest : PieceIntegrityTest {
-  RestoredKeyTest() {
+struct RestoredStateTest : PieceIntegrityTest {
+  RestoredStateTest() {
     publish_text(0, "frame 0");
     finish_piece(poll_pieces().at(0));
     poll_events();
@@ -181,66 +221,7 @@ struct RestoredKeyTest : PieceIntegrityTest {
   std::filesystem::path state_path = directory.get_path() / "sender.state";
 };
 
-TEST_F(RestoredKeyTest, OnlyABufferThatIsOlderThanTheStateCountsAsRestored) {
-  const Bytes backup = copy_buffer();
-  store->store_state(get_text_bytes("second"));
-  EXPECT_EQ(store.emplace(options).get_restored_key(), std::nullopt);
-  restore_buffer(backup);
-  EXPECT_EQ(store->get_restored_key(), (FrameKey{1, 0}));
-}
-
-TEST_F(RestoredKeyTest, KeyStaysUntilTheRestoredPiecesAreReleased) {
-  store.reset();
-  remove(state_path);
-  for (int start_count = 0; start_count < 3; ++start_count) {
-    EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
-    store->store_state(get_text_bytes("state"));
-    EXPECT_EQ(poll_pieces().size(), 1);  // This overwrites the record of frame 0.
-  }
-  store.emplace(options);
-  finish_piece(poll_pieces().at(0));
-  publish_text(1, "repeat");
-  EXPECT_EQ(store.emplace(options).get_restored_key(), std::nullopt);
-}
-
-TEST_F(RestoredKeyTest, BufferWithoutAStateVersionStillShowsItsReleasedFrames) {
-  store.reset();
-  // Both words are padding in release 0.2.0.
-  layout.state_version->store(0);
-  layout.last_file_id->store(0);
-  EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{1, 0}));
-}
-
-TEST_F(PieceIntegrityTest, RestoredKeyIsNotThatOfAnEarlierRunALatePieceOrAStray) {
-  for (const PieceId id : {PieceId{100, 7}, {5, 3}, {5, 2}, {5, 900}}) {
-    std::ignore = producer->publish_piece(id, {});
-  }
-  for (const PublishedPiece& piece : poll_pieces()) {
-    if (piece.key.frame_id != 900) send_piece(piece);
-    finish_piece(piece);
-  }
-  publish_text(4, "queued");
-  EXPECT_EQ(store.emplace(options).get_restored_key(), (FrameKey{5, 3}));
-}
-
-TEST_F(PieceIntegrityTest, BufferKeepsTheHighestReleasedKeysOfSavedPieces) {
-  const auto release_piece = [&](FrameId frame_id, Outcome outcome) {
-    std::ignore = producer->publish_piece({1, frame_id}, {});
-    finish_piece(poll_pieces().at(0), outcome);
-    poll_events();
-  };
-  release_piece(1'000'000, Outcome::kSaved);
-  for (FrameId frame_id = 0; frame_id < 100; ++frame_id) release_piece(frame_id, Outcome::kSaved);
-  release_piece(100, Outcome::kMissingPiece);
-  for (const FrameId late_id : {3, 99}) release_piece(late_id, Outcome::kSaved);
-
-  std::vector<FrameKey> expected;
-  for (FrameId frame_id = 85; frame_id < 100; ++frame_id) expected.push_back({1, frame_id});
-  expected.push_back({1, 1'000'000});
-  EXPECT_EQ(store.emplace(options).get_released_keys(), expected);
-}
-
-TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {
+TEST_F(RestoredStateTest, StateThatIsOlderThanTheBufferCountsAsLost) {
   copy_file(state_path, directory.get_path() / "copy");
   store->store_state(get_text_bytes("second"));
   EXPECT_FALSE(store.emplace(options).may_have_lost_state());
@@ -252,13 +233,13 @@ TEST_F(RestoredKeyTest, StateThatIsOlderThanTheBufferCountsAsLost) {
 
 TEST_F(PieceIntegrityTest, SegmentOfTwoDescriptorsOfANonAtomicCopyIsFreedOnce) {
   const Segment segment{0, 8};
-  std::ignore = producer->publish_piece({1, 0}, {&segment, 1});
-  std::ignore = producer->skip_frame({1, 1});
-  const ByteView descriptor = get_object_bytes(layout.descriptors[0]);
+  std::ignore = producer->skip_frame({1, 0});
+  std::ignore = producer->publish_piece({1, 1}, {&segment, 1});
+  const ByteView descriptor = get_object_bytes(layout.descriptors[1]);
   const Bytes old_descriptor(descriptor.begin(), descriptor.end());
   for (const PublishedPiece& piece : poll_pieces()) finish_piece(piece);
   poll_events();
-  std::ignore = producer->publish_piece({1, 2}, {&segment, 1});  // In the descriptor of frame 1.
+  std::ignore = producer->publish_piece({1, 2}, {&segment, 1});  // In the descriptor of frame 0.
   Bytes backup = copy_buffer();
   std::ranges::copy(old_descriptor, &backup[file.get_offset(descriptor.data())]);
   restore_buffer(backup);

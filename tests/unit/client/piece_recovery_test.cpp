@@ -53,15 +53,6 @@ TEST_F(PieceBufferTest, RestartedProducerInheritsHeldPieces) {
   EXPECT_TRUE(producer->loan_buffer(64));
 }
 
-TEST_F(PieceBufferTest, SenderKnowsTheFirstPieceOfARestartedProducer) {
-  publish_text(0, "0");
-  producer.emplace(directory.get_path());
-  for (FrameId id = 1; id < 3; ++id) publish_text(id, std::to_string(id));
-  const auto pieces = poll_pieces();
-  EXPECT_TRUE(pieces.at(1).is_first_of_producer);
-  EXPECT_FALSE(pieces.at(2).is_first_of_producer);
-}
-
 TEST_F(PieceBufferTest, CopyOfARunningBufferOpensWithOverlappingLoans) {
   for (FrameId id = 0; id < 3; ++id) publish_text(id, std::to_string(id));
   store.reset();

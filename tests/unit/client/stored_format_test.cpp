@@ -1,5 +1,4 @@
 // Later releases must keep reading the files in tests/samples.
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include "frame_fixture.h"
@@ -27,9 +26,8 @@ TEST_F(PieceBufferTest, SampleOfVersion1IsRead) {
   EXPECT_EQ(producer.emplace(directory.get_path()).get_held_pieces().at(0).id.tag, 42);
 }
 
-// An expected failure: version 1 does not record whether a piece without an outcome was sent, so
-// a repeat that no sender has read counts as sent, and gets the outcome of its frame.
-TEST_F(PieceBufferTest, KnownIssueUnreadPieceOfVersion1CountsAsSent) {
+// Version 1 does not record whether such a piece was sent.
+TEST_F(PieceBufferTest, PieceOfVersion1WithoutAnOutcomeHasNoRecordOfATransfer) {
   install_sample("pieces-v1.buffer", buffer_path);
   overwrite_file_bytes(buffer_path, offsetof(BufferHeader, boot_id),
                        get_object_bytes(read_boot_id()));
@@ -39,7 +37,8 @@ TEST_F(PieceBufferTest, KnownIssueUnreadPieceOfVersion1CountsAsSent) {
   }
   store.emplace(options);
   const PublishedPiece piece = poll_pieces().at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(piece.is_checksum_missing), "is_checksum_missing");
+  EXPECT_TRUE(piece.is_checksum_missing);
+  EXPECT_EQ(read_text(piece), "sample");
 }
 
 TEST_F(PieceBufferTest, Version1WithPiecesIsUpgradedOnlyAfterItsProducerHasClosedIt) {
@@ -50,6 +49,13 @@ TEST_F(PieceBufferTest, Version1WithPiecesIsUpgradedOnlyAfterItsProducerHasClose
     const MappedFile old_producer(buffer_path, O_RDONLY, PROT_READ);
     ASSERT_TRUE(old_producer.try_lock(kClientLockOffset, /*is_shared=*/true));
     EXPECT_THAT([&] { store.emplace(options); }, throws_message("open with format version 1"));
+  }
+  {
+    // The piece is saved, so the upgrade stores its checksum.
+    const MappedFile file(buffer_path, O_RDWR, PROT_READ | PROT_WRITE);
+    const PieceLayout layout(file);
+    for (std::size_t index = 0; index < layout.results.size(); ++index)
+      layout.results[index].store(layout.descriptors[index].sequence.load() << 8);
   }
   resize_file(buffer_path, file_size(buffer_path) + 4096);  // As after an interrupted upgrade.
   store.emplace(options);

@@ -1,10 +1,7 @@
 // What the receiver learns about the process that holds a slot.
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/mman.h>
-
-#include <thread>
 
 #include "frame_fixture.h"
 #include "shm/frame_layout.h"
@@ -15,15 +12,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr WorkerSurvival kOwnError{.is_own_error = true};
-
-SlotEvent make_loss(SlotIndex slot_index, WorkerLoss loss = {}) {
-  return {SlotEvent::Kind::kWorkerLost, slot_index, loss};
-}
-
-SlotEvent make_survival(SlotIndex slot_index, WorkerSurvival survival = {}) {
-  return {SlotEvent::Kind::kWorkerSurvived, slot_index, {}, survival};
-}
+SlotEvent make_loss(SlotIndex slot_index) { return {SlotEvent::Kind::kWorkerLost, slot_index}; }
 
 TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerInTheReceiversPidNamespace) {
   offer_frame(0, 10);
@@ -92,246 +81,16 @@ TEST_F(FrameBufferTest, StatusOmitsTheIdOfAnExitedWorkerWhoseChildKeepsItsFrame)
   }
 }
 
-TEST_F(FrameBufferTest, LossNamesTheOtherFramesOfItsProcess) {
-  for (SlotIndex index = 0; index < 3; ++index) offer_frame(index, index);
-  FrameConsumer other_consumer(directory.get_path());
-  std::optional<AcquiredFrame> first = consumer->acquire_frame(0s);
-  std::optional<AcquiredFrame> second = other_consumer.acquire_frame(0s);
-  ChildProcess([&] {
-    std::ignore = FrameConsumer(directory.get_path()).acquire_frame(0s).has_value();
-  }).wait_for_status();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(2)));
-  first.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)})));
-  second.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1)));
-
-  const auto& slots = store.emplace(options).get_stored_slots();
-  EXPECT_EQ(slots.at(0).lost_worker_count, 0);
-  EXPECT_EQ(slots.at(1).lost_worker_count, 0);
-  EXPECT_EQ(slots.at(2).lost_worker_count, 1);
-  EXPECT_EQ(slots.at(0).ambiguous_loss_count, 1);
-  EXPECT_EQ(slots.at(1).ambiguous_loss_count, 1);
-  EXPECT_EQ(slots.at(2).ambiguous_loss_count, 0);
-}
-
-TEST_F(FrameBufferTest, FramesThatAnExitAbandonsOneAtATimeHaveNoSurvivingWorker) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  ChildProcess([&] {
-    std::array consumers{FrameConsumer(directory.get_path()), FrameConsumer(directory.get_path())};
-    std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
-    for (auto& frame : frames) frame.reset();
-    _exit(1);
-  }).wait_for_status();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)}), make_loss(1)));
-}
-
-TEST_F(FrameBufferTest, OnlyTheConsumerThatAbandonedAFrameShowsThatItsWorkerSurvived) {
-  FrameConsumer other_consumer(directory.get_path());
-  offer_frame(0, 10);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
-  offer_frame(1, 11);
-  ASSERT_TRUE(other_consumer.acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
-
-  EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_TRUE(is_readable(store->get_event_descriptor()));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0)));
-  EXPECT_THAT(store->poll_events(), IsEmpty());
-}
-
-TEST_F(FrameBufferTest, FrameThatIsAcquiredAfterAnAbandonmentAndBeforeThePollDoesNotOverlap) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  std::optional<AcquiredFrame> frame = consumer->acquire_frame(0s);
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_survival(0, kOwnError)));
-  frame.reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
-}
-
-TEST_F(FrameBufferTest, SurvivalShowsThatAConsumerAbandonedABatch) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  std::array frames{consumer->acquire_frame(0s), consumer->acquire_frame(0s)};
-  for (auto& frame : frames) frame.reset();
-  ASSERT_EQ(store->poll_events().size(), 2);
-  EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.is_of_batch = true}),
-                                                make_survival(1, {.is_of_batch = true})));
-}
-
-TEST_F(FrameBufferTest, NewConsumerShowsASurvivalOnlyOnTheThreadThatAbandonedTheFrame) {
-  offer_frame(0, 10);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  consumer.reset();
-  std::thread([&] { const FrameConsumer other_consumer(directory.get_path()); }).join();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
-  consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, kOwnError)));
-}
-
-// As an asyncio supervisor does: one task fails, and it cancels another and starts new ones.
-TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfItsThreadHasAbandonedSeveralFrames) {
-  FrameConsumer other_consumer(directory.get_path());
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  ASSERT_TRUE(other_consumer.acquire_frame(0s));
-  consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(),
-              ElementsAre(make_loss(0), make_loss(1, {.follows_loss = true})));
-}
-
-// As a supervisor does that restarts its loops on a thread pool.
-TEST_F(FrameBufferTest, NewConsumerShowsNoSurvivalIfAllConsumersClosedAfterSeveralAbandonments) {
-  ASSERT_FALSE(consumer->acquire_frame(0s));
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
-  ASSERT_TRUE(consumer->acquire_frame(0s));
-  consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(),
-              ElementsAre(make_loss(0), make_loss(1, {.follows_loss = true})));
-}
-
-// An expected failure. A thread that is cancelled after another's error, and creates its next
-// consumer itself while others are open, makes the same calls as one that has handled its own
-// error.
-TEST_F(FrameBufferTest, KnownIssueCancelledThreadThatCreatesAConsumerShowsASurvival) {
-  ASSERT_FALSE(consumer->acquire_frame(0s));
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
-  ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s));
-  const FrameConsumer next_consumer(directory.get_path());
-  const auto events = store->poll_events();
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(events, testing::Not(testing::Contains(make_survival(1, kOwnError)))), "events");
-}
-
-TEST_F(FrameBufferTest, RepeatedAbandonmentFollowsNoLossIfTheProcessHasReplacedAllConsumers) {
-  const auto abandon_frame = [&](SlotIndex index) {
-    store->offer_slot(index, false);
-    std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
-    return store->poll_events().at(0).loss.follows_loss;
-  };
-  ASSERT_FALSE(consumer->acquire_frame(0s));
-  const FrameConsumer idle_consumer(directory.get_path());
-  for (SlotIndex index = 0; index < 2; ++index) seal_frame(index, index);
-  EXPECT_FALSE(abandon_frame(0));
-  EXPECT_TRUE(abandon_frame(0));
-  consumer.reset();
-  EXPECT_TRUE(abandon_frame(1));
-  EXPECT_FALSE(abandon_frame(0));
-}
-
-TEST_F(FrameBufferTest, OnlyAnOlderConsumerShowsThatRepeatedAbandonmentsEndedOnlyTheirThreads) {
-  FrameConsumer first_consumer(directory.get_path());
-  FrameConsumer second_consumer(directory.get_path());
-  const auto process_frame = [&](FrameConsumer& worker, SlotIndex index) {
-    offer_frame(index, index);
-    worker.release_frame(worker.acquire_frame(0s).value());
-    return store->poll_events();
-  };
-  const auto abandon_frame = [&](FrameConsumer& worker) {
-    store->offer_slot(0, false);
-    std::thread([&] { ASSERT_TRUE(worker.acquire_frame(0s)); }).join();
-    return store->poll_events();
-  };
-  seal_frame(0, 10);
-  EXPECT_THAT(abandon_frame(first_consumer), ElementsAre(make_loss(0)));
-  EXPECT_THAT(process_frame(*consumer, 1), testing::SizeIs(1));
-  EXPECT_THAT(abandon_frame(second_consumer),
-              ElementsAre(make_loss(0, {.follows_loss = true, .is_repeat = true})));
-  FrameConsumer new_consumer(directory.get_path());
-  EXPECT_THAT(process_frame(new_consumer, 2), testing::SizeIs(1));
-  store->clear_slot(1);
-  EXPECT_THAT(process_frame(*consumer, 1),
-              ElementsAre(SlotEvent{SlotEvent::Kind::kReleased, 1},
-                          make_survival(0, {.loss_age = 1, .is_own_error = true}),
-                          make_survival(0, kOwnError)));
-}
-
-TEST_F(FrameBufferTest, StopFollowsARepeatOnceItsProcessHasNoConsumer) {
-  seal_frame(0, 10);
-  ASSERT_FALSE(consumer->acquire_frame(0s));
-  for (int count = 0; count < 2; ++count) {
-    store->offer_slot(0, false);
-    std::thread([&] { ASSERT_TRUE(FrameConsumer(directory.get_path()).acquire_frame(0s)); }).join();
-    EXPECT_THAT(store->poll_events(), testing::SizeIs(1));
-  }
-  consumer.reset();
-  EXPECT_THAT(store->poll_events(), IsEmpty());
-  consumer.emplace(directory.get_path());
-  EXPECT_THAT(store->poll_events(), IsEmpty());
-  consumer.reset();
-  EXPECT_THAT(store->poll_events(), IsEmpty());
-  EXPECT_THAT(store->poll_events(), ElementsAre(SlotEvent{SlotEvent::Kind::kWorkerStopped, 0}));
-}
-
-TEST_F(FrameBufferTest, RestartedReceiverKnowsThatAProcessMayBeExiting) {
-  for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
-  FrameConsumer other_consumer(directory.get_path());
-  std::array frames{consumer->acquire_frame(0s), other_consumer.acquire_frame(0s)};
-  frames[0].reset();
-  store.emplace(options);
-  frames[1].reset();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(1, {.follows_loss = true})));
-
-  store.emplace(options);
-  offer_frame(2, 2);
-  ASSERT_TRUE(other_consumer.acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(2, {.follows_loss = true})));
-  EXPECT_THAT(store.emplace(options).get_stored_slots(),
-              testing::Each(testing::Field(&StoredSlot::lost_worker_count, 0)));
-}
-
-TEST_F(FrameBufferTest, LateSurvivalAppliesOnlyToItsOwnDeliveryAndFrame) {
-  FrameConsumer other_consumer(directory.get_path());
-  seal_frame(0, 10);
-  for (FrameConsumer* worker : {&*consumer, &other_consumer}) {
-    store->offer_slot(0, false);
-    ASSERT_TRUE(worker->acquire_frame(0s));
-    ASSERT_EQ(store->poll_events().size(), 1);
-  }
-  EXPECT_FALSE(consumer->acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_survival(0, {.loss_age = 1})));
-
-  seal_frame(0, 11);
-  for (int count = 0; count < 2; ++count) {
-    store->offer_slot(0, false);
-    ChildProcess([&] {
-      const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
-      _exit(0);
-    }).wait_for_status();
-    ASSERT_THAT(store->poll_events(), ElementsAre(make_loss(0)));
-  }
-  EXPECT_FALSE(other_consumer.acquire_frame(0s));
-  EXPECT_THAT(store->poll_events(), IsEmpty());
-}
-
-TEST_F(FrameBufferTest, ExitIsSharedByAllConsumersOfTheProcess) {
+TEST_F(FrameBufferTest, ExitCountsForEveryFrameOfTheProcess) {
   for (SlotIndex index = 0; index < 2; ++index) offer_frame(index, index);
   ChildProcess([&] {
     std::array consumers{FrameConsumer(directory.get_path()), FrameConsumer(directory.get_path())};
     const std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
     _exit(0);
   }).wait_for_status();
-  EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0, {get_slot_bit(1)}), make_loss(1)));
-}
-
-TEST_F(FrameBufferTest, ExitsOfContainersWithTheSameProcessIdAreNotShared) {
-  for (SlotIndex index = 0; index < 2; ++index) {
-    offer_frame(index, index);
-    const int status =
-        ChildProcess([&] {
-          if (unshare(CLONE_NEWPID) != 0 && unshare(CLONE_NEWUSER | CLONE_NEWPID) != 0) _exit(2);
-          ChildProcess([&] {
-            const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
-            _exit(0);
-          }).wait_for_status();
-          _exit(0);
-        }).wait_for_status();
-    if (WEXITSTATUS(status) == 2) GTEST_SKIP() << "this process may not create a PID namespace";
-  }
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_loss(1)));
+  const auto has_one_loss = testing::Field(&StoredSlot::lost_worker_count, 1);
+  EXPECT_THAT(store.emplace(options).get_stored_slots(), ElementsAre(has_one_loss, has_one_loss));
 }
 
 }  // namespace

@@ -15,7 +15,8 @@ TEST(ClusterConfigTest, ReadsTheExampleOfTheManual) {
   EXPECT_EQ(receiver.index, 1399);
   EXPECT_EQ(receiver.data_directory, "/dev/shm/tfb/proc-1400");
   EXPECT_EQ(make_receiver_profile(receiver).slot_bytes, 3'000'000'000);
-  EXPECT_EQ(make_receiver_profile(receiver).labels, (Labels{{"model", "gpu-a"}}));
+  EXPECT_EQ(make_receiver_profile(receiver).labels,
+            (Labels{{"model", "gpu-a"}, {"uplink", "hall-1"}}));
   const NodeConfig replica = get_node(config, NodeRole::kScheduler, 1);
   EXPECT_EQ(replica.endpoint, (Endpoint{"sched-2", 7400}));
   EXPECT_EQ(replica.listen_endpoint, (Endpoint{"0.0.0.0", 7400}));
@@ -76,18 +77,27 @@ TEST(ClusterConfigTest, ReadsAFileSavedOnWindows) {
 TEST(ClusterConfigTest, ErrorsNameFileLineKeyAndValue) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"slot_bytes", "slot_byte", ":16: slot_byte = 8192: unknown key; expected one of addresses,"},
-      {"slot_bytes = 8192", "", ":12: slot_bytes is missing: expected an integer from 64 to"},
-      {"8192", "8192\nslot_count = 65", ":17: slot_count = 65: expected an integer from 1 to 64"},
+      {"slot_bytes = 8192", "",
+       ":12: slot_bytes is missing: expected either slot_bytes or buffer_bytes"},
       {"8192", "8192\nslot_count = true", ":17: slot_count = true: expected an integer"},
       {"8192", "\"8 KiB\"", ":16: slot_bytes = \"8 KiB\": expected an integer"},
       {"8192", "8192.5", ":16: slot_bytes = 8192.5: expected an integer"},
+      {"slot_bytes = 8192", "buffer_bytes = 4095",
+       ":16: buffer_bytes = 4095: expected an integer from 4096"},
+      {"= 40", "= 40\nbuffer_bytes = 8192",
+       ":18: buffer_bytes = 8192: expected either slot_bytes or buffer_bytes"},
+      {"= 40", "= 40\nslot_count = 4097",
+       ":18: slot_count = 4097: expected an integer from 1 to 4096"},
       {"= 40", "= -0.1", ":17: capacity_hz = -0.1: expected a number from 0.001 to"},
       {"= 40", "= nan", ":17: capacity_hz = nan: expected a number"},
       {"= 40", "= 4,0", ":17: invalid TOML"},
       {"= 40", "= 40\nlabels = { rack = 7 }", ":18: rack = 7: expected a non-empty string"},
       {"= 40", "= 40\nlabels = { \"a b\" = \"c\" }",
        ":18: a b = \"c\": expected at most 16 labels"},
-      {"= 40", "= 40\nbuffer_bytes = 1", ":18: buffer_bytes = 1: unknown key"},
+      {"= 40", "= 40\nuplink = \"a b\"", ":18: uplink = \"a b\": expected 1 to 64 letters"},
+      {"= 40", "= 40\nuplink = \"a\"\nlabels = { uplink = \"b\" }",
+       ":18: uplink = \"a\": expected the same name as in labels.uplink"},
+      {"= 40", "= 40\npiece_bytes = 1", ":18: piece_bytes = 1: unknown key"},
       {"= 40", "= 40\nmetrics_port = 7495",
        ":18: metrics_port = 7495: node proc-6 repeats address"},
       {"= 40", "= 40\nmetrics_port = 65530",
@@ -115,11 +125,54 @@ TEST(ClusterConfigTest, ErrorsNameFileLineKeyAndValue) {
   }
 }
 
+TEST(ClusterConfigTest, MalformedTomlIsNamedWithItsLine) {
+  for (const std::string line :
+       {"[[[a]]]", "[.a]", "[[", "[a.]", "a = [1,}", "a = {b = }", "a = [,]", "a = 1979-05-27Tx",
+        "a = 1 µ", "é = 1", "a = “b”", "```toml"}) {
+    ClusterFile file;
+    file.text.insert(0, "# comment\n" + line + "\n");
+    EXPECT_THAT([&] { file.load_config(); }, throws_message("/cluster.toml:2: invalid TOML"))
+        << line;
+  }
+}
+
 TEST(ClusterConfigTest, UnreadableFileIsNamedWithItsCause) {
   const TemporaryDirectory directory;
   EXPECT_THAT([&] { load_cluster_config(directory.get_path() / "absent"); },
               throws_message("/absent: No such file"));
   EXPECT_THAT([&] { load_cluster_config(directory.get_path()); }, throws_message("Is a directory"));
+}
+
+ClusterConfig load_job_config(const std::string& keys) {
+  return ClusterFile().replace_text("names = \"proc-[1-10]\"", keys).load_config();
+}
+
+TEST(ClusterConfigTest, JobGroupAcceptsTheNamesOfItsPattern) {
+  const ClusterConfig config =
+      load_job_config("job_names = 'job-*'\njob_count = 30\nretire_after_s = 7.5");
+  EXPECT_EQ(count_nodes(config, NodeRole::kReceiver), 0);
+  EXPECT_EQ(count_expected_nodes(config, NodeRole::kReceiver), 30);
+  EXPECT_EQ(count_farm_slots(config), 180);
+  const NodeConfig job = find_node(config, NodeRole::kReceiver, "job-17");
+  EXPECT_EQ(job.data_directory.filename(), "job-17");
+  EXPECT_TRUE(make_receiver_profile(job).is_job);
+  EXPECT_EQ(make_receiver_profile(job).retire_after, 7500ms);
+  for (const std::string name : {"proc-1", "job-/../x"}) {
+    EXPECT_THAT([&] { find_node(config, NodeRole::kReceiver, name); },
+                throws_message("matches job_names = \"job-*\""));
+  }
+}
+
+TEST(ClusterConfigTest, InvalidJobKeysAreNamed) {
+  for (const auto& example : std::vector<std::pair<std::string, std::string>>{
+           {"job_names = 'job-*'", "job_count"},
+           {"job_names = 'job-1'\njob_count = 1", "wildcard"},
+           {"job_names = 'job-*'\njob_count = 1\nnames = 'a'", "either names or job_names"},
+           {"job_names = 'job-*'\njob_count = 1\nretire_after_s = 1", "retire_after_s"},
+           {"job_names = 'job-*'\njob_count = 2\naddresses = '10.0.0.[1-2]'", "at most one entry"},
+           {"names = 'a'\nretire_after_s = 10", "only in a group with job_names"}}) {
+    EXPECT_THAT([&] { load_job_config(example.first); }, throws_message(example.second));
+  }
 }
 
 TEST(CredentialsTest, EachRoleReadsOnlyItsKeysAndTheKeysMustDiffer) {

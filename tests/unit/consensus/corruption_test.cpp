@@ -108,7 +108,7 @@ TEST(CorruptionTest, InconsistentMessagesAreRefused) {
     return decode_consensus_message(encode(message), peer, 3).has_value();
   };
   const auto make_membership_entry = [](const Membership& membership) {
-    return LogEntry{2, EntryType::kMembership, encode(membership)};
+    return LogEntry{2, EntryType::kMembership, encode<Encoding::kPositional>(membership)};
   };
   const LogEntry valid_entry = make_membership_entry({{source, true}});
   EXPECT_TRUE(is_accepted(2, AppendRequest{{1, 1}, 1, {valid_entry}}));

@@ -2,8 +2,10 @@
 #include <thread>
 
 #include "base/file_content.h"
+#include "base/record_journal.h"
 #include "consensus/disk_store.h"
 #include "consensus/log_file.h"
+#include "protocol/receiver_journal.h"
 #include "shm/journal_file.h"
 #include "shm/state_file.h"
 #include "support/disk_faults.h"
@@ -97,11 +99,26 @@ TEST_F(LogFaultTest, ASendersStateSurvivesAnyUnreadableSector) {
   }
 }
 
+TEST_F(LogFaultTest, AnEnlargedJournalKeepsBothSegments) {
+  {
+    const JournalFile file(directory_, 1000);
+    RecordJournal records(file.get_memory());
+    for (const Bytes& record : {Bytes{1}, Bytes{2}}) std::ignore = records.begin_segment(record);
+  }
+  const JournalFile file(directory_, 3000);
+  ASSERT_EQ(file.get_memory().size(), 3000);
+  const auto segments = RecordJournal(file.get_memory()).read_segments();
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_EQ(segments[0].at(0)[0], 1);
+  EXPECT_EQ(segments[1].at(0)[0], 2);
+}
+
 TEST_F(LogFaultTest, AJournalKeepsItsReadableSectors) {
   const fs::path path = directory_ / JournalFile::kName;
-  JournalFile(directory_, kReceiverJournalBytes).get_memory().back() = 7;
+  JournalFile(directory_, get_receiver_journal_bytes(kMaxSlotCount)).get_memory().back() = 7;
   disk_faults.set_unreadable(path, 0);
-  EXPECT_EQ(JournalFile(directory_, kReceiverJournalBytes).get_memory().back(), 7);
+  EXPECT_EQ(JournalFile(directory_, get_receiver_journal_bytes(kMaxSlotCount)).get_memory().back(),
+            7);
   EXPECT_EQ(read_file_content(path).unreadable_bytes, 0);
 }
 

@@ -18,7 +18,7 @@ class RaftInstanceTest : public testing::Test, public ConsensusOutput, public Ra
     StoredConsensusState state = make_bootstrap_state();
     state.metadata.term = 2;
     const Membership membership = {{kOwnId, true}, {kPeerId, true}, {make_raft_id(2, 1), true}};
-    state.entries.push_back({2, EntryType::kMembership, encode(membership)});
+    state.entries.push_back({2, EntryType::kMembership, encode<Encoding::kPositional>(membership)});
     return state;
   }
 
@@ -28,7 +28,9 @@ class RaftInstanceTest : public testing::Test, public ConsensusOutput, public Ra
   void store_restart_record(const RestartRecord& /*record*/) override {}
   void write_storage(std::uint64_t sequence, StorageWrite /*write*/) override {
     last_sequence_ = sequence;
+    EXPECT_GE(recorded_term_, log_.get_metadata().term);
   }
+  void record_term(std::uint64_t term) override { recorded_term_ = term; }
   void send_body(RaftId /*destination*/, const MessageBody& body) override { last_body_ = body; }
   bool is_id_reachable(RaftId /*destination*/) const override { return true; }
 
@@ -37,6 +39,7 @@ class RaftInstanceTest : public testing::Test, public ConsensusOutput, public Ra
     raft_.record_durable_index();
   }
 
+  std::uint64_t recorded_term_ = 2;
   std::uint64_t last_sequence_ = 0;
   MessageBody last_body_;
   ActiveClock clock_{{}, 1s};
@@ -85,11 +88,13 @@ TEST_F(RaftInstanceTest, TruncatedMembershipGivesWayToThePreviousOne) {
   second.push_back({make_raft_id(2, 3)});
   Membership third = second;
   third.back().is_voter = true;
-  raft_.receive_append(make_header(2), {{2, 2}, 2, {{2, EntryType::kMembership, encode(second)}}},
-                       {2, 2});
+  raft_.receive_append(
+      make_header(2),
+      {{2, 2}, 2, {{2, EntryType::kMembership, encode<Encoding::kPositional>(second)}}}, {2, 2});
   // The commit of the second membership is first reported by the request that carries the third.
-  raft_.receive_append(make_header(2), {{2, 3}, 3, {{2, EntryType::kMembership, encode(third)}}},
-                       {2, 2});
+  raft_.receive_append(
+      make_header(2),
+      {{2, 3}, 3, {{2, EntryType::kMembership, encode<Encoding::kPositional>(third)}}}, {2, 2});
   raft_.record_membership_applied(3, second);
   EXPECT_EQ(raft_.get_membership(), third);
   raft_.receive_append(make_header(3), {{2, 3}, 3, {{3}}}, {2, 3});
@@ -100,7 +105,8 @@ TEST_F(RaftInstanceTest, ReplayAfterARestartKeepsThePreviousMembership) {
   std::vector<Membership> memberships(3, raft_.get_membership());
   for (const std::size_t index : {1, 2}) {
     memberships[index].push_back({make_raft_id(2, 2 * index)});
-    log_.append_entries(2 + index, {{2, EntryType::kMembership, encode(memberships[index])}});
+    log_.append_entries(2 + index, {{2, EntryType::kMembership,
+                                     encode<Encoding::kPositional>(memberships[index])}});
   }
   RaftInstance restarted(kOwnId, /*may_have_voted=*/true, log_, *this, 6ms, clock_);
   restarted.record_membership_applied(2, memberships[0]);

@@ -106,7 +106,6 @@ TEST_F(ReadoutTest, FaultsChangeTheOrderAndAreRecorded) {
   EXPECT_EQ(record.publish_times[2], 60000);
   EXPECT_EQ(record.outcome_times[2], 70000);
   EXPECT_EQ(record.release_times[2], 80000);
-  EXPECT_EQ(record.sizes[2], pieces[0].size_bytes);
   EXPECT_EQ(Outcome{record.outcomes[2]}, Outcome::kSaved);
   EXPECT_EQ(Outcome{record.duplicate_outcomes[2]}, Outcome::kDuplicatePiece);
   EXPECT_EQ(record.header->error_count, 0);

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "forking_cluster.h"
-#include "scheduler/committed_prefix.h"
+#include "recovery/forking_cluster.h"
+#include "scheduler/recovery/committed_prefix.h"
 
 namespace tfb::simulation {
 namespace {
@@ -29,7 +29,7 @@ void lose_forced_recoveries(ForkingCluster& cluster) {
   }
   for (ForkingSender& sender : cluster.senders) {
     sender.kill_process();
-    if (sender.id == SenderId{0}) continue;
+    if (cluster.get_sender_id(sender) == SenderId{0}) continue;
     std::ranges::fill(sender.journal, 0);
     sender.stored_state.clear();
     sender.start_process();
@@ -54,11 +54,11 @@ TEST(ForcedTerm, RestorationFollowsAlthoughThePositionsAreAheadOfTheTerms) {
   ASSERT_GT(state.position >> kTermPositionShift, survivor.log.metadata.term + (1 << 20));
 
   force_first_replica(cluster);
-  const DecisionLoss loss = load_final_state(survivor.log).decision_loss;
-  EXPECT_GT(loss.command_count, state.decision_loss.command_count);
-  const PositionGap* gap = loss.find_gap(state.position + 1000);
-  ASSERT_NE(gap, nullptr);
-  EXPECT_LT(gap->last, loss.command_position);
+  const ClusterState restored = load_final_state(survivor.log);
+  EXPECT_GT(restored.decision_loss.command_count, state.decision_loss.command_count);
+  const LogPoint lost_point{state.lineage.epoch_id, state.position + 1000};
+  EXPECT_FALSE(restored.has_point(lost_point));
+  EXPECT_TRUE(restored.is_loss_recorded(lost_point));
 }
 
 }  // namespace

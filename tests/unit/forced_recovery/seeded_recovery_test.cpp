@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "forking_cluster.h"
+#include "recovery/forking_cluster.h"
 
 namespace tfb::simulation {
 namespace {
@@ -39,7 +39,7 @@ class RecoveryScenario {
     });
     environment_.run_for(1s);
     check_ledger();
-    require_property(cluster_.frames.at(probe_frame_id).delivery_count == 1,
+    require_property(cluster_.checker.frames.at(probe_frame_id).delivery_count == 1,
                      "building does not resume with frame {}", probe_frame_id);
   }
 
@@ -49,12 +49,7 @@ class RecoveryScenario {
   }
 
   void wait_for_replicas() {
-    wait_until("all replicas vote", [&] {
-      return std::ranges::all_of(cluster_.replicas, [](const ForkingReplica& host) {
-        const ClusterStatus status = host.find_replica()->get_status(host.get_local_time());
-        return status.is_caught_up && status.leader_index && status.replicas[host.index].is_voter;
-      });
-    });
+    wait_until("all replicas vote", [&] { return cluster_.are_all_replicas_voters(); });
     environment_.run_for(100ms);
   }
 
@@ -64,26 +59,17 @@ class RecoveryScenario {
 
   void generate_frame() {
     if (is_publishing_) {
-      cluster_.frames[next_frame_id_];
-      for (ForkingSender& sender : cluster_.senders) {
-        sender.publish_piece({stamped_run_id_, next_frame_id_});
-      }
+      cluster_.publish_frame({stamped_run_id_, next_frame_id_}, next_frame_id_);
       ++next_frame_id_;
     }
     environment_.schedule_after(kFramePeriod, [this] { generate_frame(); });
   }
 
   RunInfo execute_command(const OperatorCommand& command) {
-    std::string message;
-    for (std::size_t attempt = 0; attempt < 1000; ++attempt) {
-      const auto result = std::make_shared<std::optional<CommandResult>>();
-      cluster_.replicas[attempt % cluster_.replicas.size()].submit_command(command, result);
-      environment_.run_until([&] { return result->has_value(); }, 200ms);
-      if (*result && (*result)->status == CommandStatus::kDone) return (*result)->run;
-      if (*result && !(*result)->message.empty()) message = (*result)->message;
-      environment_.run_for(10ms);
-    }
-    throw Violation(fmt::format("{} fails: {}", command.description, message));
+    const CommandResult result = cluster_.execute_command(command, 10s);
+    require_property(result.status == CommandStatus::kDone, "{} fails: {}", command.description,
+                     result.message);
+    return result.run;
   }
 
   // Run ids descend in half of the seeds.
@@ -159,6 +145,7 @@ class RecoveryScenario {
     for (ForkingReplica& replica : cluster_.replicas) replica.start_process();
     wait_for_replicas();
     if (absent == nullptr) return;
+    absent->slots.clear();
     absent->has_worker = true;
     absent->start_process();
   }
@@ -171,7 +158,8 @@ class RecoveryScenario {
   }
 
   void record_outcome(FrameRange range, Outcome outcome) {
-    require_property(cluster_.frames.contains(range.first) && cluster_.frames.contains(range.last),
+    require_property(cluster_.checker.frames.contains(range.first) &&
+                         cluster_.checker.frames.contains(range.last),
                      "frames {} to {} have an outcome, but were not published", range.first,
                      range.last);
     for (FrameId frame_id = range.first; frame_id <= range.last; ++frame_id) {
@@ -202,10 +190,10 @@ class RecoveryScenario {
     }
     require_property(runs == runs_, "the ledger has {} runs, or other senders: expected {}",
                      runs.size(), runs_.size());
-    for (const auto& [frame_id, record] : cluster_.frames) check_frame(frame_id, record);
+    for (const auto& [frame_id, record] : cluster_.checker.frames) check_frame(frame_id, record);
   }
 
-  void check_frame(FrameId frame_id, const ClientRecord& record) const {
+  void check_frame(FrameId frame_id, const PublishedFrame& record) const {
     require_property(outcomes_.contains(frame_id), "frame {} has no outcome", frame_id);
     const Outcome outcome = outcomes_.at(frame_id);
     const bool is_confirmed = record.outcomes.contains(Outcome::kSaved);
@@ -231,27 +219,29 @@ class RecoveryScenario {
   std::map<FrameId, Outcome> outcomes_;          // In the final ledger.
 };
 
+void check_seed(std::uint64_t seed) {
+  std::string violation;
+  try {
+    RecoveryScenario(seed).run_phases();
+  } catch (const std::exception& error) {
+    violation = error.what();
+  }
+  EXPECT_EQ(violation, "") << "seed=" << seed;
+}
+
 // For other seeds: --gtest_repeat=N --gtest_shuffle --gtest_random_seed=FIRST.
 TEST(SeededForcedRecovery, TheLedgerAgreesWithTheClientsAndBuildingResumes) {
   constexpr std::uint64_t kSeedCount = TFB_SEED_COUNT;
   const std::uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? kSeedCount * testing::UnitTest::GetInstance()->random_seed() : 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    try {
-      RecoveryScenario(seed).run_phases();
-    } catch (const std::exception& error) {
-      ADD_FAILURE() << "seed=" << seed << ": " << error.what();
-    }
+    check_seed(seed);
   }
 }
 
 TEST(SeededForcedRecovery, FrameOfAnOwnerThatTheLogDoesNotKnowIsDelivered) {
   for (std::uint64_t seed = 130; seed < 130 + TFB_SEED_COUNT; ++seed) {
-    try {
-      RecoveryScenario(seed).run_phases();
-    } catch (const std::exception& error) {
-      ADD_FAILURE() << "seed=" << seed << ": " << error.what();
-    }
+    check_seed(seed);
   }
 }
 

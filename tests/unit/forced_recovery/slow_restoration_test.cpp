@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "forking_cluster.h"
+#include "recovery/forking_cluster.h"
 
 namespace tfb::simulation {
 namespace {

@@ -55,7 +55,7 @@ TEST(LedgerSample, Version1ContinuesInNewSegment) {
         .get_format_version();
   };
   EXPECT_EQ(read_version(10), 1);
-  EXPECT_EQ(read_version(12), 3);
+  EXPECT_EQ(read_version(12), 4);
 }
 
 }  // namespace

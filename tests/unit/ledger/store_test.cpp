@@ -129,7 +129,7 @@ TEST_F(LedgerStoreTest, DecodesOrRejectsMutatedPayloads) {
   std::size_t rejected_count = 0;
   for (int round = 0; round < 1000; ++round) {
     Bytes payload;
-    for (const LedgerRecord& record : get_part(records, {0, 5})) append_encoded(record, payload);
+    for (const LedgerRecord& record : get_part(records, {0, 5})) append_to_record(record, payload);
     payload[random() % payload.size()] = static_cast<std::uint8_t>(random());
     Bytes file;
     append_file_header(LedgerFileType::kSegment, file);
@@ -145,8 +145,8 @@ TEST_F(LedgerStoreTest, DecodesOrRejectsMutatedPayloads) {
 
 TEST_F(LedgerStoreTest, RefusesAnotherFormatVersion) {
   write_store(directory, records, 100);
-  overwrite_file_bytes(get_segment_path(200), 8, Bytes{4, 0, 0, 0, 0xFB, 0xFF, 0xFF, 0xFF});
-  EXPECT_THAT([&] { LedgerStore(directory, 100); }, throws_message("format version 4"));
+  overwrite_file_bytes(get_segment_path(200), 8, Bytes{5, 0, 0, 0, 0xFA, 0xFF, 0xFF, 0xFF});
+  EXPECT_THAT([&] { LedgerStore(directory, 100); }, throws_message("format version 5"));
 }
 
 TEST_F(LedgerStoreTest, ReplacesAnAbandonedHistoryAndKeepsItsBytes) {

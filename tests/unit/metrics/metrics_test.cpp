@@ -26,6 +26,20 @@ tfb_age_seconds{node="n"} 0.25
 )");
 }
 
+TEST(MetricsPageTest, WritesCumulativeHistogramBuckets) {
+  MetricsPage page(MetricLabels{{"node", "n"}});
+  page.add_histogram("age_seconds", "Age.", std::vector{0.5, 2.0},
+                     std::vector<std::uint64_t>{3, 0, 1}, 7.5);
+  EXPECT_EQ(page.get_text(), R"(# HELP tfb_age_seconds Age.
+# TYPE tfb_age_seconds histogram
+tfb_age_seconds_bucket{node="n",le="0.5"} 3
+tfb_age_seconds_bucket{node="n",le="2"} 3
+tfb_age_seconds_bucket{node="n",le="+Inf"} 4
+tfb_age_seconds_sum{node="n"} 7.5
+tfb_age_seconds_count{node="n"} 4
+)");
+}
+
 class MetricsServerTest : public testing::Test {
  protected:
   static constexpr std::string_view kRequest = "GET /metrics HTTP/1.1\r\nHost: test\r\n\r\n";

@@ -115,6 +115,23 @@ TEST_F(ConnectionTest, WaitsForTheMinimumDelayUntilItIsRescheduled) {
   wait_for_peers(1);
 }
 
+TEST_F(ConnectionTest, ObsoleteAttemptReplacesNoConnection) {
+  start_listener();
+  start_dialer();
+  wait_for_peers(1);
+  bool is_checked = false;
+  dialer_->dial_once([&] { return is_checked = true; });
+  wait_until(loop_, [&] { return is_checked; });
+  EXPECT_FALSE(dialer_->is_dialing());
+  EXPECT_EQ(dialer_->get_last_error(), "");
+  dial_options_.create_greeting = [] { return Bytes{7}; };
+  start_dialer();
+  wait_for_peers(2);
+  EXPECT_EQ(peers_[1].greeting, Bytes{7});
+  dialer_->dial_once([] { return false; });
+  wait_for_peers(3);
+}
+
 TEST_F(ConnectionTest, BackoffBoundsTheAttemptRate) {
   start_listener();
   listener_.reset();

@@ -4,9 +4,9 @@
 
 #include "ledger/archive.h"
 #include "ledger/store.h"
-#include "operator/errors.h"
-#include "operator/ledger_session.h"
-#include "operator/run_report.h"
+#include "operator/client/errors.h"
+#include "operator/client/ledger_session.h"
+#include "operator/reports/sender_report.h"
 #include "support/temporary_directory.h"
 #include "support/test_utilities.h"
 
@@ -59,8 +59,8 @@ class ArchivedRunTest : public testing::Test {
   std::vector<std::string> list_senders_of_run_2() const {
     NodeDirectory nodes;
     LedgerSession ledger = open_stored_ledger(data);
-    ledger.translate_sender_ids(nodes);
-    return nodes.get_names(ledger.find_run_senders(2));
+    ledger.translate_ids_into(nodes);
+    return nodes.get_names(list_constant_senders(ledger.find_run_senders(2)));
   }
 
   TemporaryDirectory temporary;
@@ -88,7 +88,7 @@ TEST_F(ArchivedRunTest, EachRunIsWholeInOnePlaceAndRefusedInTheOther) {
   LedgerSession remaining = open_stored_ledger(data);
   EXPECT_EQ(remaining.find_run({}).run_id, 2U);
   EXPECT_THAT([&] { remaining.find_run(1); }, throws_message("are archived"));
-  EXPECT_THROW(remaining.reject_archived_run(1), OperatorError);
+  EXPECT_THROW(remaining.require_run(1), OperatorError);
 }
 
 TEST_F(ArchivedRunTest, ARunWithPendingFramesIsNotArchived) {

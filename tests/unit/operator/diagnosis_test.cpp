@@ -1,6 +1,4 @@
-#include "operator/diagnosis.h"
-
-#include <gtest/gtest-spi.h>
+#include "operator/diagnosis/diagnosis.h"
 
 #include "consensus/membership.h"
 #include "history_fixture.h"
@@ -345,14 +343,32 @@ TEST_F(DiagnosisTest, RetriesInAnOverloadAreNoBrokenPath) {
       "retry_count": 2})");
 }
 
-// An expected failure: an overloaded link can lose a connection, like a cut one.
-TEST_F(DiagnosisTest, KnownIssueOverloadedLinkThatLosesAConnectionIsAlsoABrokenPath) {
+TEST_F(DiagnosisTest, OverloadedLinkThatLosesAConnectionIsNoBrokenPath) {
   add_revocation(9s, 1, {SenderId{2}});
   add_condition(9500ms, NodeRole::kReceiver, 1, NodeCondition::kBrokenPath, {SenderId{2}});
   add_condition(9800ms, NodeRole::kReceiver, 1, NodeCondition::kRecovered);
-  add_drop(10s, Outcome::kNoBandwidth, {SenderId{2}});
-  const std::size_t finding_count = find_faults(11s).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 1), "finding_count");
+  add_event(10s, FramesDropped{
+                     1, {100, 104}, Outcome::kNoBandwidth, {SenderId{2}}, {}, Attribution::kLink});
+  const Json findings = find_faults(11s);
+  ASSERT_EQ(findings.size(), 1);
+  expect_members(findings[0], R"({"cause": "no_bandwidth", "nodes": ["s2"], "retry_count": 1,
+      "drops_by_attribution": {"link": 5}})");
+}
+
+TEST_F(DiagnosisTest, ConnectionThatStaysLostAfterAnOverloadIsABrokenPath) {
+  add_condition(9500ms, NodeRole::kReceiver, 1, NodeCondition::kBrokenPath, {SenderId{2}});
+  add_event(10s, FramesDropped{
+                     1, {100, 104}, Outcome::kNoBandwidth, {SenderId{2}}, {}, Attribution::kLink});
+  const Json findings = find_faults(30s);
+  ASSERT_EQ(findings.size(), 2);
+  expect_members(findings[0], R"({"cause": "broken_path", "is_active": true})");
+}
+
+TEST_F(DiagnosisTest, UndeterminedTimeoutsNameNoNode) {
+  add_event(10s, FramesDropped{
+                     1, {100, 104}, Outcome::kTransferTimeout, {}, {}, Attribution::kUndetermined});
+  expect_members(find_faults(11s)[0], R"({"cause": "transfer_timeout", "nodes": [],
+      "drops_by_attribution": {"undetermined": 5}})");
 }
 
 TEST_F(DiagnosisTest, ReceiversThatReconnectAfterASchedulerOutageAreNotAtFault) {
@@ -420,13 +436,27 @@ TEST_F(DiagnosisTest, ARetryAfterAnOutageCountsForAReceiverThatHasSavedANewFrame
                  R"({"cause": "receiver_silent", "nodes": ["r1"], "retry_count": 1})");
 }
 
-// An expected failure. The records are those of a receiver that is still reconnecting.
-TEST_F(DiagnosisTest, KnownIssueShortPauseBeforeTheFirstSaveAfterAnOutageIsHidden) {
+TEST_F(DiagnosisTest, ARetryAfterAnOutageCountsForAReceiverThatHasMeasuredAPause) {
   add_event(10s, LeaderElected{2, 1});
   add_drop(10s, Outcome::kSchedulerUnavailable, {});
   add_event(10600ms, AttemptRevoked{{}, {}, ReceiverId{1}, RevocationCause::kReceiverSilent});
-  const Json cause = find_faults(15s)[1]["cause"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cause, "receiver_silent"), "cause");
+  add_event(11s,
+            ConditionObserved{NodeRole::kReceiver, 1, NodeCondition::kPaused, {}, 100ms, 400ms});
+  expect_members(find_faults(15s)[1],
+                 R"({"cause": "receiver_silent", "nodes": ["r1"], "retry_count": 1})");
+}
+
+TEST_F(DiagnosisTest, AnotherConditionDoesNotHideASenderRestart) {
+  add_condition(9s, NodeRole::kSender, 0, NodeCondition::kSilent);
+  add_condition(9s, NodeRole::kSender, 1, NodeCondition::kConnectionsReset);
+  add_event(10s, SenderRegistered{SenderId{0}, {}, {"s0"}});
+  add_event(10s, SenderRegistered{SenderId{1}, {}, {"s1"}});
+  const Json findings = find_faults(11s);
+  const auto restart = std::find_if(findings.begin(), findings.end(), [](const Json& finding) {
+    return finding["cause"] == "sender_down";
+  });
+  ASSERT_NE(restart, findings.end()) << findings;
+  expect_members(*restart, R"({"nodes": ["s0", "s1"]})");
 }
 
 TEST_F(DiagnosisTest, ASchedulerOutageDoesNotHideAReceiverOutage) {

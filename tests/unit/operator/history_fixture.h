@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "operator/json.h"
-#include "operator/ledger_session.h"
+#include "operator/client/ledger_session.h"
+#include "operator/format/json.h"
 
 namespace tfb {
 
@@ -47,7 +47,7 @@ class HistoryTest : public testing::Test {
       return page;
     };
     LedgerSession ledger(read_page, records.size());
-    ledger.translate_sender_ids(nodes);
+    ledger.translate_ids_into(nodes);
     return ledger;
   }
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "operator/ledger_session.h"
+#include "operator/client/ledger_session.h"
 
 namespace tfb {
 namespace {

@@ -1,10 +1,8 @@
-#include <gtest/gtest-spi.h>
-
 #include "history_fixture.h"
-#include "operator/errors.h"
-#include "operator/event_report.h"
-#include "operator/frame_report.h"
-#include "operator/run_report.h"
+#include "operator/client/errors.h"
+#include "operator/reports/event_report.h"
+#include "operator/reports/frame_report.h"
+#include "operator/reports/run_report.h"
 
 namespace tfb {
 namespace {
@@ -28,6 +26,7 @@ TEST_F(ReportTest, EveryFrameOfARunHasOneState) {
   save_frames({108, 109}, std::nullopt);
   add_event(4s, FrameSaved{{1, 109}, AttemptId{500}, ReceiverId{2}, 10, true});
   add_event(4s, FramesDropped{1, {110, 119}, Outcome::kNoCredit});
+  run.state = RunState::kStopped;
   run.end_frame_id = 120;
   const Json report = describe_run_account(make_account(), 8);
   expect_members(report, R"({"total": 20, "reconstructed": 5, "pending": 3, "without_outcome": 1,
@@ -47,15 +46,15 @@ TEST_F(ReportTest, ActiveRunCountsNoIdsBelowASavedStrayAsPending) {
   const std::uint64_t pending_count = describe_run_account(make_account(), {})["pending"];
   EXPECT_EQ(pending_count, 0);
   expect_members(describe_run_account(make_account(), {}),
-                 R"({"total": 40, "saved_beyond_end": 1, "live_fraction": 1.0})");
+                 R"({"total": 41, "saved_beyond_end": 0, "live_fraction": 1.0})");
 }
 
-TEST_F(ReportTest, ActiveRunFollowsAJumpWithTwoAdjacentFrames) {
+TEST_F(ReportTest, ActiveRunCountsNoIdsOfAJumpBeforeTheirDrop) {
   save_frames({100, 104}, ReleaseResult::kReconstructed);
   save_frames({5100, 5101}, ReleaseResult::kReconstructed);
   save_frames({5103, 5103}, ReleaseResult::kReconstructed);
   expect_members(describe_run_account(make_account(), {}),
-                 R"({"total": 5004, "saved": 8, "saved_beyond_end": 0})");
+                 R"({"total": 8, "pending": 0, "saved": 8, "saved_beyond_end": 0})");
 }
 
 TEST_F(ReportTest, ActiveRunCountsASparseIdOnceTheIdsBelowAreDropped) {
@@ -66,12 +65,13 @@ TEST_F(ReportTest, ActiveRunCountsASparseIdOnceTheIdsBelowAreDropped) {
                  R"({"total": 5001, "saved": 2, "saved_beyond_end": 0})");
 }
 
-// An expected failure: the ledger does not record that a start is open.
-TEST_F(ReportTest, KnownIssueActiveRunCountsTheIdsBelowAnOpenStartAsPending) {
+TEST_F(ReportTest, ActiveRunCountsNoIdsBelowAnOpenStart) {
   run.first_frame_id = 0;
   save_frames({5000, 5009}, ReleaseResult::kReconstructed);
-  const std::uint64_t pending_count = describe_run_account(make_account(), {})["pending"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 0), "pending_count");
+  const Json report = describe_run_account(make_account(), {});
+  expect_members(report, R"({"total": 10, "pending": 0, "live_fraction": 1.0})");
+  ASSERT_EQ(report["blocks"].size(), 1);
+  expect_members(report["blocks"][0], R"({"first_frame_id": 5000, "live_fraction": 1.0})");
 }
 
 TEST_F(ReportTest, ARunIsFinalOnlyWhenStoppedWithNothingPending) {

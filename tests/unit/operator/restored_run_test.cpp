@@ -1,6 +1,6 @@
 // Reports of a run that a late journal has restored after a later run.
 #include "history_fixture.h"
-#include "operator/run_report.h"
+#include "operator/reports/run_report.h"
 
 namespace tfb {
 namespace {

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/codec.h"
-#include "operator/replica_channel.h"
+#include "operator/client/replica_channel.h"
 #include "support/temporary_directory.h"
 
 namespace tfb {

@@ -1,11 +1,11 @@
-#include "operator/text.h"
+#include "operator/format/text.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "operator/errors.h"
-#include "operator/json_text.h"
-#include "operator/selectors.h"
+#include "operator/client/errors.h"
+#include "operator/client/selectors.h"
+#include "operator/format/json_text.h"
 
 namespace tfb {
 namespace {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "node/data_directory.h"
+#include "preflight/scheduler_load.h"
 #include "support/cluster_file.h"
 
 namespace tfb {
@@ -55,6 +56,12 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
       {"= 40", "= 40\nlink_mbit_s = 5\nslot_count = 1", "capacity", kError},
       {"8_000_000", "5_020_000", "ring_time", kOk},
       {"8_000_000", "5_000_000", "ring_time", kWarning},
+      {"= 1024", "= 1024\nring_duration_s = 13.8", "ring_time", kOk},
+      {"= 1024", "= 1024\nring_duration_s = 13.6", "ring_time", kWarning},
+      {"piece_bytes = 1024", "ring_duration_s = 13.6", "ring_time", kWarning},
+      {"= 40", "= 1\nworker_count = 5", "ring_time", kOk},
+      {"= 40", "= 1\nworker_count = 6", "ring_time", kWarning},
+      {"= 40", "= 1", "ring_time", kWarning},
       {"= 40", "= 40\n[timing]\nelection_timeout_ms = 60", "failover", kWarning},
       {"= 40", "= 40\n[timing]\nelection_timeout_ms = 400", "failover", kError},
       {"\"127.0.0.1\"", "\"h[1-2]\"", "placement", kOk},
@@ -63,6 +70,7 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
       {"= 1024", "= 1024\naddresses = '127.0.1.[1-5]'", "placement", kOk},
       {"= 40", "= 40\ndata_addresses = '10.0.0.[0-10]'", "placement", kError},
       {"\"127.0.0.1\"", "'h[1-4]'\naddresses = '10.0.0.[1-2]'", "placement", kError},
+      {"= 40", "= 40\nuplink = 'rack-1'", "uplink", kOk},
       {"[1-10]", "[1-1948]", "balance", kOk},
       {"[1-10]", "[1-1949]", "balance", kWarning},
       {"[1-3]", "[1-3]", "replicas", kOk},
@@ -75,6 +83,43 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
     EXPECT_EQ(find_worst_severity(check_config(config), entry.check), entry.expected)
         << entry.check << " with " << entry.new_text;
   }
+}
+
+TEST(ConfigCheckTest, WarnsOfReceiversWithoutAnUplink) {
+  const auto check_uplinks = [](const std::string& keys) {
+    const std::string second_group =
+        "= 40\n[[receiver_group]]\nnames = 'extra-[1-65]'\ndata_directory = '{name}'\n"
+        "slot_bytes = 8192\ncapacity_hz = 1\n" +
+        keys;
+    const auto config = ClusterFile().replace_text("= 40", second_group).load_config();
+    return find_worst_severity(check_config(config), "uplink");
+  };
+  EXPECT_EQ(check_uplinks("hosts = 'h[1-5]'"), Severity::kOk);
+  EXPECT_EQ(check_uplinks("hosts = 'h[1-65]'"), Severity::kWarning);
+  EXPECT_EQ(check_uplinks("hosts = 'h[1-5]'\nuplink = 'rack-1'"), Severity::kWarning);
+}
+
+TEST(ConfigCheckTest, ReportsARateAboveTheSchedulersCapacity) {
+  ClusterConfig config = ClusterFile().load_config();
+  const double capacity_hz = estimate_scheduler_capacity_hz(config, FarmLoad(config));
+  const auto check_share = [&](double share) {
+    config.frame_period = convert_seconds(1 / (share * capacity_hz));
+    return find_worst_severity(check_config(config), "scheduler_load");
+  };
+  EXPECT_EQ(check_share(0.6), kOk);
+  EXPECT_EQ(check_share(0.9), kWarning);
+  EXPECT_EQ(check_share(1.1), kError);
+}
+
+TEST(ConfigCheckTest, FrameGroupsRaiseTheSchedulersCapacity) {
+  const auto estimate_capacity_hz = [](const std::string& keys) {
+    const auto config = ClusterFile().replace_text("= 40", "= 40\n" + keys).load_config();
+    return estimate_scheduler_capacity_hz(config, FarmLoad(config));
+  };
+  const double grouped_hz = estimate_capacity_hz("slot_count = 64");
+  EXPECT_GT(grouped_hz, 2 * estimate_capacity_hz("slot_count = 2"));
+  // A group must cross this link within its time limit.
+  EXPECT_GT(grouped_hz, 2 * estimate_capacity_hz("slot_count = 64\nlink_mbit_s = 0.2"));
 }
 
 TEST(ConfigCheckTest, GroupsOnOneHostShareItsLink) {
@@ -100,6 +145,22 @@ TEST(ConfigCheckTest, ReplicasWithOneAddressShareAHost) {
   EXPECT_EQ(find_worst_severity(check_config(config), "replicas"), kWarning);
 }
 
+TEST(ConfigCheckTest, FarmOnOneHostNeedsADeclaredRing) {
+  ClusterConfig config = ClusterFile().load_config();
+  EXPECT_EQ(find_worst_severity(check_config(config), "ring_duration"), kOk);
+  config.groups.back().hosts = {"one-host"};
+  EXPECT_THAT(check_config(config),
+              testing::Contains(testing::Field(
+                  &CheckFinding::message, testing::HasSubstr("declare ring_duration_s = 21.9"))));
+  config.groups.at(1).settings.ring_duration_s = 21.9;
+  EXPECT_EQ(find_worst_severity(check_config(config), "ring_duration"), kOk);
+}
+
+TEST(ConfigCheckTest, MoreWorkersThanSlotsAreBadInput) {
+  EXPECT_THROW(ClusterFile().replace_text("= 40", "= 40\nworker_count = 7").load_config(),
+               ConfigError);
+}
+
 TEST(ConfigCheckTest, PieceCountThatNoBufferHoldsIsBadInput) {
   EXPECT_THROW(
       ClusterFile().replace_text("= 1024", "= 1024\nmax_piece_count = 4_194_305").load_config(),
@@ -107,7 +168,7 @@ TEST(ConfigCheckTest, PieceCountThatNoBufferHoldsIsBadInput) {
 }
 
 TEST(ConfigCheckTest, ManualShowsTheSizingOfItsExample) {
-  const std::string page = read_small_file(TFB_PROJECT_DIRECTORY "/docs/sizing.md");
+  const std::string page = read_small_file(TFB_PROJECT_DIRECTORY "/docs/guide/sizing.md");
   const auto config = ClusterFile().read_example(TFB_PROJECT_DIRECTORY "/docs").load_config();
   for (const CheckFinding& finding : check_config(config)) {
     EXPECT_EQ(finding.severity, kOk) << finding.message;

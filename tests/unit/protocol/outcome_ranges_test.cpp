@@ -16,7 +16,7 @@ TEST(OutcomeRanges, AgreesWithAMapOfSingleFrames) {
     for (int step = 0; step < 40; ++step) {
       const RunId run_id = 1 + random() % 2;
       const FrameId first = random() % kFrameCount;
-      const FrameRange range{first, first + random() % 5};
+      const FrameRange range{first, first + random() % (seed % 2 == 0 ? 5 : 20)};
       const auto outcome = static_cast<Outcome>(random() % 2);
       std::size_t hole_frame_count = 0;
       for (const FrameRange hole : ranges.find_holes(run_id, range)) {

@@ -22,7 +22,7 @@ TEST(RunCatalogTest, FrameIdSelectsTheRunOfASeries) {
     EXPECT_EQ(catalog.resolve_key({stamped, 200}).run_id, 10);
   }
   EXPECT_EQ(catalog.resolve_key({8, 100}).run_id, 8);
-  EXPECT_EQ(catalog.find_last_automatic_run(3), 9);
+  EXPECT_EQ(catalog.follow_sender_changes(3), 9);
   EXPECT_EQ(catalog.find_unused_run_id(8), 11);
 }
 

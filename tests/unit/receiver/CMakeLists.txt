@@ -1,1 +1,6 @@
-tfb_add_test(receiver tfb_receiver tfb_shm)
+tfb_add_test(receiver tfb_receiver tfb_shm SHARD_COUNT 4)
+if(TFB_SANITIZERS)
+  target_compile_definitions(receiver_test PRIVATE TFB_SEED_COUNT=9)
+else()
+  target_compile_definitions(receiver_test PRIVATE TFB_SEED_COUNT=90)
+endif()

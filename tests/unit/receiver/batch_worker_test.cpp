@@ -68,12 +68,9 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
     batch_.erase(batch_.begin(), end);
     const bool exits =
         std::ranges::any_of(batch, [&](auto index) { return is_corrupt(ids_[index]); });
-    SlotMask held_slot_mask = 0;
-    for (const SlotIndex index : batch) held_slot_mask |= get_slot_bit(index);
     for (const SlotIndex index : batch) {
-      held_slot_mask &= ~get_slot_bit(index);
       if (exits) {
-        receiver_.record_worker_loss(index, {held_slot_mask});
+        receiver_.record_worker_loss(index);
       } else {
         receiver_.release_slot(index);
         remove_frame(index, released_ids_);
@@ -107,7 +104,7 @@ class BatchWorkerTest : public testing::TestWithParam<BatchCase>, ReceiverOutput
   void begin_backup(const Assembly& /*assembly*/) override {}
   void delete_backup(const AttemptKey& /*backup*/) override {}
   void list_backups(std::uint64_t /*copy_token*/) override {}
-  void find_backup(const AttemptKey& /*backup*/) override {}
+  void find_backup(const StoredBackup& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   Receiver receiver_{{.profile = {.slot_count = kSlotCount, .capacity_hz = 10},

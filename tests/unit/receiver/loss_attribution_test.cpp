@@ -1,6 +1,5 @@
-// Random workers on corrupt frames, against the receiver's logic and its reading of the slots.
+// Random workers on corrupt frames, against the receiver's logic.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -8,28 +7,27 @@
 #include <set>
 
 #include "receiver/standalone_receiver.h"
-#include "shm/loss_observer.h"
 
 namespace tfb {
 namespace {
 
 constexpr TimePoint kStartTime{1h};
 constexpr Duration kStep = 50ms;
+constexpr Duration kWriteDuration = 200ms;  // Of a backup.
 constexpr std::uint64_t kFrameCount = 80;
-constexpr unsigned kSeedCount = 90;
+constexpr unsigned kSeedCount = TFB_SEED_COUNT;
 
 // What a worker does when its batch has a corrupt frame.
 enum class ErrorStyle : std::uint8_t {
-  kCrash,         // The process exits at once.
-  kUnwind,        // Its threads continue briefly, abandon their frames in any order, and it exits.
-  kDelayedExit,   // The thread abandons its batch and ends. The others continue until the exit.
-  kCatchAndExit,  // The same, but the thread continues too.
-  kStopFlag,      // Each thread abandons what it holds or acquires next, and ends.
-  kAbandonBatch,  // The thread abandons its batch, and continues after a pause.
-  kEndThread,     // The thread abandons its batch and ends. The process continues.
-  kAbandonFrame,  // It abandons the corrupt frames, releases the others, and continues.
-  kNewConsumer,   // The thread abandons its batch, and continues with a new consumer after a pause.
-  kReplaceThread,   // The thread abandons its batch and ends. A new one starts after a pause.
+  kCrash,          // The process exits at once.
+  kUnwind,         // Its threads continue briefly, abandon their frames in any order, and it exits.
+  kDelayedExit,    // The thread abandons its batch and ends. The others continue until the exit.
+  kCatchAndExit,   // The same, but the thread continues too.
+  kStopFlag,       // Each thread abandons what it holds or acquires next, and ends.
+  kAbandonBatch,   // The thread abandons its batch, and continues after a pause.
+  kEndThread,      // The thread abandons its batch and ends. The process continues.
+  kAbandonFrame,   // It abandons the corrupt frames, releases the others, and continues.
+  kReplaceThread,  // The thread abandons its batch and ends. A new one starts after a pause.
   kRestartThreads,  // It ends too. A supervisor later cancels the others, and starts all again.
 };
 
@@ -44,7 +42,6 @@ struct FarmOptions {
   Duration max_pause{};
   bool is_prefetching = false;    // A thread processes only the first frame of its batch.
   bool has_memory_limit = false;  // No frame is corrupt, but two of those frames cause a crash.
-  bool has_consumer_per_batch = false;
   double capacity_hz = 2;
   Duration max_processing_time = 1s;
   Duration max_restart_time = 1s;     // Of a process.
@@ -52,6 +49,9 @@ struct FarmOptions {
   Duration batch_timeout{};           // The wait for each further frame beyond min_batch_size.
   Duration frame_period{};            // With 0, frames arrive as fast as slots become free.
   std::optional<Duration> kill_time;  // Of all processes, from the start.
+  bool can_requeue = true;            // False, as in a replay or with a failed disk.
+  // An exhausted frame starts anew once. The same workers and frames stand in for that receiver.
+  bool has_second_receiver = false;
 };
 
 // One receiver and its workers.
@@ -68,11 +68,12 @@ class Farm : public StandaloneReceiver {
   void run_until_finished() {
     const TimePoint deadline = now_ + 2h;
     for (; finished_count_ < kFrameCount && now_ < deadline; now_ += kStep) {
+      if (options_.can_requeue) requeue_frames();
       publish_frame();
       for (Process& process : processes_) run_process(process);
       poll_workers();
       advance_time(now_);
-      if (unoffered_slot_mask_ != 0) blocked_duration += kStep;
+      if (!unoffered_slots_.empty()) blocked_duration += kStep;
     }
     EXPECT_EQ(finished_count_, kFrameCount);
   }
@@ -86,24 +87,59 @@ class Farm : public StandaloneReceiver {
  private:
   struct Thread {
     std::vector<SlotIndex> batch;
-    std::vector<std::pair<DeliveryToken, std::uint32_t>> abandoned_deliveries;  // With the epoch.
-    std::optional<std::uint32_t> consumer_epoch;
     std::optional<TimePoint> finish_time;
     TimePoint batch_deadline{};
     TimePoint resume_time{};
     TimePoint cancel_time = kNever;
   };
   struct Process {
-    std::uint32_t id = 0;
     std::vector<Thread> threads;  // Empty until start_time.
     TimePoint start_time{};
     TimePoint exit_time = kNever;
-    TimePoint restart_time = kNever;     // Of its threads.
-    std::uint32_t generation_epoch = 0;  // When it last replaced all its consumers.
+    TimePoint restart_time = kNever;  // Of its threads.
   };
 
   Duration draw_duration(Duration maximum) {
     return kStep * static_cast<int>(random_() % (maximum / kStep + 1));
+  }
+
+  // The views omit the backups of frames without a slot, which would only make the tests slower.
+  void list_backup(FrameKey key) {
+    change_view().backups.push_back({key, AttemptId{key.frame_id + 1}, /*is_saved=*/true});
+  }
+  void unlist_backup(std::uint64_t frame_index) {
+    std::erase_if(change_view().backups,
+                  [&](const ListedFrame& backup) { return backup.key.frame_id == frame_index; });
+  }
+
+  void requeue_frames() {
+    for (const auto& [key, counts] : get_worker_report().deliveries) {
+      if (std::ranges::count(get_view().frames, key, &ListedFrame::key) == 0) continue;
+      listed_counts_[key.frame_id] = counts;
+    }
+    for (const auto& [key, attempt] : get_worker_report().requeue_requests) {
+      if (attempt != AttemptId{}) {
+        auto& frames = change_view().frames;
+        frames.erase(std::ranges::find(frames, key, &ListedFrame::key));
+        unlist_backup(key.frame_id);
+        requeued_frames_.push_back(key.frame_id);
+      } else if (write_end_times_.try_emplace(key, now_ + kWriteDuration).first->second <= now_) {
+        list_backup(key);
+      }
+    }
+    if (get_view().requeued_frame_count != requeued_frames_.size()) {
+      change_view().requeued_frame_count = requeued_frames_.size();
+    }
+    advance_time(now_);
+    for (const ListedFrame& backup : get_view().backups) {
+      get_receiver().set_backup_status(backup.attempt, SlotStatus::kComplete);
+    }
+    if (requeued_frames_.empty() || get_worker_report().has_redelivery || !has_free_slot()) return;
+    const std::uint64_t index = requeued_frames_.front();
+    add_frame(index, now_, listed_counts_[index], moved_frames_.contains(index));
+    if (const FrameKey key = get_view().frames.back().key; write_end_times_.contains(key))
+      list_backup(key);
+    requeued_frames_.pop_front();
   }
 
   void publish_frame() {
@@ -118,7 +154,7 @@ class Farm : public StandaloneReceiver {
 
   void run_process(Process& process) {
     if (process.threads.empty() && now_ >= process.start_time) {
-      process = {++process_id_, std::vector<Thread>(options_.thread_count)};
+      process = {std::vector<Thread>(options_.thread_count)};
     }
     if (options_.kill_time == now_ - kStartTime) process.exit_time = now_;
     if (now_ >= process.restart_time) {
@@ -133,45 +169,21 @@ class Farm : public StandaloneReceiver {
       if (is_stopped || now_ >= thread.cancel_time) end_thread(thread);
       if (now_ >= thread.finish_time.value_or(kNever)) finish_batch(process, thread);
       if (!thread.finish_time && now_ >= thread.resume_time && now_ < process.exit_time) {
-        acquire_frames(process, thread);
+        acquire_frames(thread);
       }
     }
     if (now_ < process.exit_time) return;
     for (const Thread& thread : process.threads) {
-      for (const SlotIndex index : thread.batch) lost_slot_mask_ |= get_slot_bit(index);
+      for (const SlotIndex index : thread.batch) lost_slots_[index] = false;
     }
     process = {.start_time = now_ + draw_duration(options_.max_restart_time)};
   }
 
-  void acquire_frames(Process& process, Thread& thread) {
-    const std::uint32_t epoch = abandonment_counts_[process.id];
-    if (options_.style == ErrorStyle::kNewConsumer && !thread.abandoned_deliveries.empty()) {
-      thread.consumer_epoch.reset();
-      if (thread.abandoned_deliveries.size() > 1) thread.abandoned_deliveries.clear();
-    }
-    if (std::ranges::none_of(process.threads,
-                             [](auto& t) { return t.consumer_epoch.has_value(); })) {
-      process.generation_epoch = epoch;
-    }
-    if (options_.has_consumer_per_batch && thread.batch.empty()) thread.consumer_epoch.reset();
-    thread.consumer_epoch = thread.consumer_epoch.value_or(epoch);
-    const std::uint64_t batch_flag =
-        thread.abandoned_deliveries.size() > 1 ? DeliveryToken::kBatchFlag : 0;
-    for (const auto& [token, acquisition_epoch] : std::exchange(thread.abandoned_deliveries, {})) {
-      const std::uint64_t flag = epoch == acquisition_epoch + 1 ? DeliveryToken::kOwnErrorFlag : 0;
-      slots_[token.get_slot_index()].survived_delivery.store(token.word | flag | batch_flag);
-    }
+  void acquire_frames(Thread& thread) {
     for (; !offers_.empty() && thread.batch.size() < options_.max_batch_size; offers_.pop_front()) {
-      SlotHeader& slot = slots_[offers_.front()];
-      slot.worker_process_id.store(process.id);
-      slot.acquisition_epoch.store(epoch);
-      slot.consumer_epoch.store(*thread.consumer_epoch);
-      slot.generation_abandonment_count.store(epoch - process.generation_epoch);
-      slot.other_frame_count.store(0);
-      slot.abandonment_epoch.store(0);
-      slot.store_field(SlotField::kDeliveryCount, slot.load_delivery_count() + 1);
-      max_delivery_count = std::max<std::uint32_t>(max_delivery_count, slot.load_delivery_count());
-      acquired_slot_mask_ |= get_slot_bit(offers_.front());
+      max_delivery_count =
+          std::max(max_delivery_count, ++delivery_counts_[frame_indices_[offers_.front()]]);
+      acquired_slots_.insert(offers_.front());
       thread.batch.push_back(offers_.front());
       thread.batch_deadline = now_ + options_.batch_timeout;
     }
@@ -183,20 +195,16 @@ class Farm : public StandaloneReceiver {
 
   bool is_corrupt(SlotIndex index) const {
     const auto is_listed = [&](SlotIndex slot_index) {
-      return (acquired_slot_mask_ & get_slot_bit(slot_index)) != 0 &&
-             corrupt_frames_.contains(slots_[slot_index].frame_id.load());
+      return corrupt_frames_.contains(frame_indices_[slot_index]);
     };
-    if (!is_listed(index) || !options_.has_memory_limit) return is_listed(index);
-    for (SlotIndex other = 0; other < slots_.size(); ++other) {
-      if (other != index && is_listed(other)) return true;
-    }
-    return false;
+    return is_listed(index) &&
+           (!options_.has_memory_limit || std::ranges::count_if(acquired_slots_, is_listed) > 1);
   }
 
   void finish_batch(Process& process, Thread& thread) {
     if (options_.is_prefetching && !is_corrupt(thread.batch.front())) {
       thread.finish_time.reset();
-      release_frame(thread.batch.front(), thread.batch.size() - 1);
+      release_frame(thread.batch.front());
       thread.batch.erase(thread.batch.begin());
       return;
     }
@@ -207,18 +215,16 @@ class Farm : public StandaloneReceiver {
     if (thread.resume_time == kNever) return;
     for (const SlotIndex index : thread.batch) {
       if (has_error && (is_corrupt(index) || options_.style != ErrorStyle::kAbandonFrame)) {
-        abandon_frame(thread, index);
+        lost_slots_[index] = true;
       } else {
-        release_frame(index, thread.batch.end() - std::ranges::find(thread.batch, index) - 1);
+        release_frame(index);
       }
     }
     thread.batch.clear();
   }
 
-  void release_frame(SlotIndex index, std::size_t other_frame_count) {
-    slots_[index].other_frame_count.store(other_frame_count);
-    acquired_slot_mask_ &= ~get_slot_bit(index);
-    observer_.record_release(index);
+  void release_frame(SlotIndex index) {
+    acquired_slots_.erase(index);
     get_receiver().release_slot(index);
   }
 
@@ -255,23 +261,12 @@ class Farm : public StandaloneReceiver {
         return exit_after(draw_duration(2s));
       case ErrorStyle::kAbandonBatch:
       case ErrorStyle::kAbandonFrame:
-      case ErrorStyle::kNewConsumer:
         thread.resume_time = now_ + draw_duration(options_.max_pause);
     }
   }
 
-  void abandon_frame(Thread& thread, SlotIndex index) {
-    SlotHeader& slot = slots_[index];
-    slot.abandonment_epoch.store(++abandonment_counts_[slot.worker_process_id.load()]);
-    slot.other_frame_count.store(thread.batch.size() - 1);
-    thread.abandoned_deliveries.emplace_back(
-        DeliveryToken::create(slot.table_checksum.load(), index, slot.load_delivery_count()),
-        slot.acquisition_epoch.load());
-    lost_slot_mask_ |= get_slot_bit(index);
-  }
-
   void end_thread(Thread& thread) {
-    for (const SlotIndex index : thread.batch) abandon_frame(thread, index);
+    for (const SlotIndex index : thread.batch) lost_slots_[index] = true;
     thread = {.resume_time = kNever};
   }
 
@@ -279,46 +274,32 @@ class Farm : public StandaloneReceiver {
     WorkerStatus status{
         .is_absent = std::ranges::all_of(processes_, [](auto& p) { return p.threads.empty(); }),
         .has_open_offer = !offers_.empty()};
-    for (SlotIndex index = 0; index < slots_.size(); ++index) {
-      if ((lost_slot_mask_ & get_slot_bit(index)) != 0) {
-        acquired_slot_mask_ &= ~get_slot_bit(index);
-        get_receiver().record_worker_loss(index, observer_.record_loss(index, acquired_slot_mask_));
-      }
-      if ((acquired_slot_mask_ & get_slot_bit(index)) != 0) status.held_slots.push_back({index});
+    for (const auto& [index, is_abandoned] : std::exchange(lost_slots_, {})) {
+      acquired_slots_.erase(index);
+      get_receiver().record_worker_loss(index, is_abandoned);
     }
-    lost_slot_mask_ = 0;
-    poll_survivals();
+    for (const SlotIndex index : acquired_slots_) status.held_slots.push_back({index});
     get_receiver().set_worker_status(status);
   }
 
-  void poll_survivals() {
-    for (SlotIndex index = 0; index < slots_.size(); ++index) {
-      while (const auto survival = observer_.take_survival(index)) {
-        get_receiver().record_worker_survival(index, *survival);
-      }
-      const auto has_consumer = [&](std::uint32_t id) {
-        const auto process = std::ranges::find(processes_, id, &Process::id);
-        return process != processes_.end() && std::ranges::any_of(process->threads, [](auto& t) {
-                 return t.consumer_epoch.has_value();
-               });
-      };
-      if (observer_.take_stop(index, has_consumer)) get_receiver().record_worker_stop(index);
-    }
-  }
-
   void seal_slot(SlotIndex index, std::uint64_t frame_index) override {
-    slots_[index].seal_frame(make_frame_header(1, frame_index, {}));
+    frame_indices_[index] = frame_index;
     seal_times_[index] = now_;
-    unoffered_slot_mask_ |= get_slot_bit(index);
+    if (!delivery_counts_.contains(frame_index)) unoffered_slots_.insert(index);
   }
-  void offer_slot(SlotIndex index, bool is_possible_redelivery) override {
-    delayed_frame_count += !is_possible_redelivery && now_ > seal_times_[index];
-    unoffered_slot_mask_ &= ~get_slot_bit(index);
+  void offer_slot(SlotIndex index, bool /*is_possible_redelivery*/) override {
+    delayed_frame_count += unoffered_slots_.erase(index) > 0 && now_ > seal_times_[index];
     offers_.push_back(index);
   }
   bool withdraw_slot(SlotIndex index) override { return std::erase(offers_, index) > 0; }
-  void clear_slot(SlotIndex index) override { observer_.clear_slot(index); }
+  void clear_slot(SlotIndex /*index*/) override {}
   void finish_frame(std::uint64_t frame_index, bool is_released) override {
+    unlist_backup(frame_index);
+    if (!is_released && options_.has_second_receiver && moved_frames_.insert(frame_index).second) {
+      listed_counts_.erase(frame_index);
+      delivery_counts_[frame_index] = 0;
+      return requeued_frames_.push_back(frame_index);
+    }
     finished_count_ += frame_index < kFrameCount;
     if (!is_released) failed_frames.insert(frame_index);
   }
@@ -327,17 +308,19 @@ class Farm : public StandaloneReceiver {
   std::set<std::uint64_t> corrupt_frames_;
   std::mt19937& random_;
   std::vector<Process> processes_;
-  std::vector<SlotHeader> slots_ = std::vector<SlotHeader>(options_.slot_count);
-  LossObserver observer_{slots_};
-  std::array<TimePoint, kMaxSlotCount> seal_times_{};
+  std::array<std::uint64_t, 64> frame_indices_{};
+  std::array<TimePoint, 64> seal_times_{};
   std::deque<SlotIndex> offers_;
-  SlotMask acquired_slot_mask_ = 0;
-  SlotMask lost_slot_mask_ = 0;
-  SlotMask unoffered_slot_mask_ = 0;
+  std::set<SlotIndex> acquired_slots_;
+  std::map<SlotIndex, bool> lost_slots_;  // True if abandoned, false if its process has exited.
+  std::set<SlotIndex> unoffered_slots_;
   TimePoint now_ = kStartTime;
   TimePoint next_frame_time_{};
-  std::uint32_t process_id_ = 0;
-  std::map<std::uint32_t, std::uint32_t> abandonment_counts_;  // By the process id.
+  std::map<std::uint64_t, std::uint32_t> delivery_counts_;  // By the frame index.
+  std::map<std::uint64_t, DeliveryCounts> listed_counts_;
+  std::map<FrameKey, TimePoint> write_end_times_;
+  std::deque<std::uint64_t> requeued_frames_;
+  std::set<std::uint64_t> moved_frames_;
   std::uint64_t next_frame_index_ = 0;
   std::uint64_t finished_count_ = 0;
 };
@@ -372,9 +355,7 @@ TEST_P(LossAttributionTest, ExactlyTheCorruptFramesFail) {
     Farm farm(options, corrupt_frames, random);
     farm.run_until_finished();
     EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
-    const std::uint32_t factor =
-        options.max_delivery_count == 1 || GetParam() == ErrorStyle::kReplaceThread ? 8 : 4;
-    EXPECT_LE(farm.max_delivery_count, factor * options.max_delivery_count) << "seed=" << seed;
+    EXPECT_LE(farm.max_delivery_count, 2 * 3) << "seed=" << seed;
   }
 }
 
@@ -400,10 +381,9 @@ INSTANTIATE_TEST_SUITE_P(Styles, LossAttributionTest,
                          testing::Values(ErrorStyle::kCrash, ErrorStyle::kUnwind,
                                          ErrorStyle::kDelayedExit, ErrorStyle::kCatchAndExit,
                                          ErrorStyle::kStopFlag, ErrorStyle::kAbandonBatch,
-                                         ErrorStyle::kAbandonFrame, ErrorStyle::kNewConsumer,
-                                         ErrorStyle::kReplaceThread));
+                                         ErrorStyle::kAbandonFrame, ErrorStyle::kReplaceThread));
 
-TEST(LossAttribution, ProcessesWithOneFrameGetNoExtraDeliveryAndNoNewFrameWaits) {
+TEST(LossAttribution, NoNewFrameWaitsForProcessesWithOneFrame) {
   for (const ErrorStyle style :
        {ErrorStyle::kCrash, ErrorStyle::kUnwind, ErrorStyle::kAbandonFrame}) {
     for (unsigned seed = 0; seed < kSeedCount; ++seed) {
@@ -411,7 +391,21 @@ TEST(LossAttribution, ProcessesWithOneFrameGetNoExtraDeliveryAndNoNewFrameWaits)
       Farm farm({.style = style, .process_count = 4}, draw_corrupt_frames(random), random);
       farm.run_until_finished();
       EXPECT_EQ(farm.delayed_frame_count, 0) << "seed=" << seed;
-      EXPECT_LE(farm.max_delivery_count, 3) << "seed=" << seed;
+      EXPECT_LE(farm.max_delivery_count, 2 * 3) << "seed=" << seed;
+    }
+  }
+}
+
+TEST(LossAttribution, SingleCorruptFrameGetsNoExtraDeliveryFromProcessesWithOneFrame) {
+  for (const ErrorStyle style :
+       {ErrorStyle::kCrash, ErrorStyle::kUnwind, ErrorStyle::kAbandonFrame}) {
+    for (unsigned seed = 0; seed < 2 * kSeedCount; ++seed) {
+      std::mt19937 random(seed);
+      const std::uint32_t max_delivery_count = seed < kSeedCount ? 3 : 1 + seed % 2;
+      Farm farm({.style = style, .max_delivery_count = max_delivery_count, .process_count = 4},
+                {seed % kFrameCount}, random);
+      farm.run_until_finished();
+      EXPECT_EQ(farm.max_delivery_count, max_delivery_count) << "seed=" << seed;
     }
   }
 }
@@ -459,49 +453,22 @@ BurstCost measure_burst(ErrorStyle style, std::size_t thread_count, std::uint64_
   return cost;
 }
 
-TEST(LossAttribution, BurstCostsASingleThreadNoExtraDeliveryAndNoNewFrameWaits) {
-  for (const ErrorStyle style : {ErrorStyle::kNewConsumer, ErrorStyle::kReplaceThread}) {
-    for (const std::uint64_t corrupt_count : {2, 8}) {
-      const BurstCost cost = measure_burst(style, 1, corrupt_count);
-      EXPECT_EQ(cost.max_delivery_count, 3) << "corrupt_count=" << corrupt_count;
+TEST(LossAttribution, ProcessThatGetsOnlyCorruptFramesLosesMaxDeliveryCountThreadsToEach) {
+  EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 64, 6, /*first_index=*/0).max_delivery_count, 3);
+}
+
+TEST(LossAttribution, BurstAtMostDoublesTheDeliveriesAndNoNewFrameWaits) {
+  for (const std::uint64_t corrupt_count : {1, 2, 3, 8}) {
+    for (const BurstCost cost :
+         {measure_burst(ErrorStyle::kReplaceThread, 1, corrupt_count),
+          measure_burst(ErrorStyle::kReplaceThread, 4, corrupt_count),
+          measure_burst(ErrorStyle::kRestartThreads, 4, corrupt_count),
+          measure_burst(ErrorStyle::kEndThread, 64, corrupt_count),
+          measure_burst(ErrorStyle::kEndThread, 64, corrupt_count, /*first_index=*/0)}) {
+      EXPECT_LE(cost.max_delivery_count, 2 * 3) << "corrupt_count=" << corrupt_count;
       EXPECT_EQ(cost.max_blocked_duration, 0s) << "corrupt_count=" << corrupt_count;
     }
   }
-}
-
-// The other deliveries end within 1 s, and so does the isolated one.
-constexpr Duration kIsolationDuration = 1s + kRedeliveryDelay + 1s;
-
-TEST(LossAttribution, NewFramesWaitOnlyForALongBurstIfThreadsEndOrCreateANewConsumer) {
-  for (const std::uint64_t corrupt_count : {2, 3, 8}) {
-    for (const BurstCost cost : {measure_burst(ErrorStyle::kNewConsumer, 4, corrupt_count),
-                                 measure_burst(ErrorStyle::kReplaceThread, 4, corrupt_count),
-                                 measure_burst(ErrorStyle::kEndThread, 64, corrupt_count)}) {
-      // Two counted losses, max_delivery_count + 1 ambiguous ones, and the isolated delivery.
-      EXPECT_LE(cost.max_delivery_count, 2 + 4 + 1) << "corrupt_count=" << corrupt_count;
-      EXPECT_LE(cost.max_blocked_duration, corrupt_count == 8 ? kIsolationDuration : 0s)
-          << "corrupt_count=" << corrupt_count;
-    }
-  }
-}
-
-TEST(LossAttribution, ProcessThatGetsOnlyCorruptFramesLosesFewThreadsToEach) {
-  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 64, 6, /*first_index=*/0);
-  EXPECT_LE(cost.max_delivery_count, 2 + 4 + 1);
-}
-
-TEST(LossAttribution, NewFramesWaitForAtMostTwoIsolationsOfEachFrameIfAllThreadsRestart) {
-  for (const int corrupt_count : {1, 2, 8}) {
-    const BurstCost cost = measure_burst(ErrorStyle::kRestartThreads, 4, corrupt_count);
-    EXPECT_LE(cost.max_delivery_count, 4 * 3) << "corrupt_count=" << corrupt_count;
-    EXPECT_LE(cost.max_blocked_duration, 2 * corrupt_count * kIsolationDuration);
-  }
-}
-
-// An expected failure. In a long burst, the losses stay ambiguous until a delivery is isolated.
-TEST(LossAttribution, KnownIssueNewFramesWaitIfAllThreadsRestart) {
-  const BurstCost cost = measure_burst(ErrorStyle::kRestartThreads, 4, 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_blocked_duration, 0s), "max_blocked_duration");
 }
 
 TEST(LossAttribution, CorruptFrameEndsMaxDeliveryCountThreadsOfAnIdleWorker) {
@@ -525,10 +492,16 @@ TEST(LossAttribution, TwoCorruptFramesEndMaxDeliveryCountThreadsEach) {
   EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 12, 2).max_delivery_count, 3);
 }
 
-// An expected failure. Only the release of a later frame shows that the process is not stopping.
-TEST(LossAttribution, KnownIssueLongBurstEndsMoreThanMaxDeliveryCountThreadsEach) {
-  const BurstCost cost = measure_burst(ErrorStyle::kEndThread, 64, 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cost.max_delivery_count, 3), "max_delivery_count");
+TEST(LossAttribution, LongBurstEndsMaxDeliveryCountThreadsEach) {
+  EXPECT_EQ(measure_burst(ErrorStyle::kEndThread, 64, 8).max_delivery_count, 3);
+}
+
+TEST(LossAttribution, BurstCostsASingleThreadNoExtraDeliveryAndNoNewFrameWaits) {
+  for (const std::uint64_t corrupt_count : {2, 8}) {
+    const BurstCost cost = measure_burst(ErrorStyle::kReplaceThread, 1, corrupt_count);
+    EXPECT_EQ(cost.max_delivery_count, 3) << "corrupt_count=" << corrupt_count;
+    EXPECT_EQ(cost.max_blocked_duration, 0s) << "corrupt_count=" << corrupt_count;
+  }
 }
 
 TEST(LossAttribution, HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly) {
@@ -537,20 +510,6 @@ TEST(LossAttribution, HealthyFrameDoesNotFailIfOneProcessCancelsItRepeatedly) {
       std::mt19937 random(seed);
       const auto corrupt_frames = draw_corrupt_frames(random);
       Farm farm({.style = style, .thread_count = 4}, corrupt_frames, random);
-      farm.run_until_finished();
-      EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
-    }
-  }
-}
-
-TEST(LossAttribution, HealthyFrameDoesNotFailIfItsCancelledConsumerIsNewerThanTheError) {
-  for (const ErrorStyle style :
-       {ErrorStyle::kUnwind, ErrorStyle::kStopFlag, ErrorStyle::kRestartThreads}) {
-    for (unsigned seed = 0; seed < kSeedCount; ++seed) {
-      std::mt19937 random(seed);
-      const auto corrupt_frames = draw_corrupt_frames(random);
-      Farm farm({.style = style, .thread_count = 4, .has_consumer_per_batch = true}, corrupt_frames,
-                random);
       farm.run_until_finished();
       EXPECT_EQ(farm.failed_frames, corrupt_frames) << "seed=" << seed;
     }
@@ -581,7 +540,7 @@ TEST(LossAttribution, OneCorruptFrameCostsAPrefetchingWorkerNoOtherFrame) {
     Farm farm(kPrefetchingFarm, {10}, random);
     farm.run_until_finished();
     EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
-    EXPECT_EQ(farm.max_delivery_count, 3) << "seed=" << seed;
+    EXPECT_EQ(farm.max_delivery_count, 2 * 3) << "seed=" << seed;
     EXPECT_EQ(farm.dropped_frame_count, 0) << "seed=" << seed;
   }
 }
@@ -608,17 +567,15 @@ TEST(LossAttribution, OneKillOfAProcessWithSeveralFramesFailsNone) {
   }
 }
 
-// An expected failure. The frames keep their slots until the others of their losses have a result.
-TEST(LossAttribution, KnownIssueBurstFillsTheSlotsOfAPrefetchingWorker) {
+TEST(LossAttribution, BurstCostsAPrefetchingWorkerNoOtherFrame) {
   std::mt19937 random(1);
   Farm farm(kPrefetchingFarm, {10, 11, 12, 13}, random);
   farm.run_until_finished();
   EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10, 11, 12, 13));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(farm.dropped_frame_count, 0), "dropped_frame_count");
+  EXPECT_EQ(farm.dropped_frame_count, 0);
 }
 
-// An expected failure. The isolation waits for a frame that its worker keeps until it gets another.
-TEST(LossAttribution, KnownIssueOneCorruptFrameStallsAWorkerThatTakesOnlyPairs) {
+TEST(LossAttribution, OneCorruptFrameCostsAWorkerThatTakesOnlyPairsNoOtherFrame) {
   FarmOptions options = kPrefetchingFarm;
   options.is_prefetching = false;
   std::size_t dropped_frame_count = 0;
@@ -629,26 +586,52 @@ TEST(LossAttribution, KnownIssueOneCorruptFrameStallsAWorkerThatTakesOnlyPairs) 
     EXPECT_THAT(farm.failed_frames, testing::ElementsAre(10)) << "seed=" << seed;
     dropped_frame_count += farm.dropped_frame_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_frame_count, 0), "dropped_frame_count");
+  EXPECT_EQ(dropped_frame_count, 0);
 }
 
-// An expected failure. Such a worker gets no frame alone, and the other frame's release counts.
-TEST(LossAttribution, KnownIssueFramesThatCrashAPrefetchingWorkerOnlyTogetherFail) {
+// The sum over all seeds, with 8% corrupt frames.
+std::size_t count_unreconstructed_healthy_frames(const FarmOptions& options) {
+  std::size_t count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    std::set<std::uint64_t> corrupt_frames;
+    for (std::uint64_t index = 0; index < kFrameCount; ++index) {
+      if (random() % 100 < 8) corrupt_frames.insert(index);
+    }
+    Farm farm(options, corrupt_frames, random);
+    farm.run_until_finished();
+    count += farm.dropped_frame_count;
+    for (const std::uint64_t index : farm.failed_frames) count += !corrupt_frames.contains(index);
+  }
+  return count;
+}
+
+TEST(LossAttribution, FrequentCorruptFramesCostNoHealthyFrameOnlyIfWaitingFramesAreRequeued) {
+  FarmOptions pairs = kPrefetchingFarm;
+  pairs.is_prefetching = false;
+  FarmOptions threads = pairs;
+  threads.min_batch_size = threads.max_batch_size = 1;
+  threads.thread_count = 4;
+  threads.max_processing_time *= 4;
+  for (FarmOptions options : {kPrefetchingFarm, pairs, threads}) {
+    EXPECT_EQ(count_unreconstructed_healthy_frames(options), 0);
+    options.can_requeue = false;
+    EXPECT_GT(count_unreconstructed_healthy_frames(options), 0);
+  }
+}
+
+TEST(LossAttribution, FramesThatCrashAPrefetchingWorkerOnlyTogetherDoNotFailWithASecondReceiver) {
   FarmOptions options = kPrefetchingFarm;
-  options.has_memory_limit = true;
-  std::size_t failure_count = 0;
+  options.has_memory_limit = options.has_second_receiver = true;
   for (unsigned seed = 0; seed < kSeedCount; ++seed) {
     std::mt19937 random(seed);
     Farm farm(options, draw_corrupt_frames(random), random);
     farm.run_until_finished();
-    failure_count += farm.failed_frames.size();
+    EXPECT_THAT(farm.failed_frames, testing::IsEmpty()) << "seed=" << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
-// An expected failure. Every pair from these slots is lost, wherever the healthy frame is, so no
-// order of deliveries can identify it.
-TEST(LossAttribution, KnownIssueHealthyFrameAmongOnlyCorruptOnesFailsWithFullBatches) {
+TEST(LossAttribution, HealthyFrameAmongOnlyCorruptOnesDoesNotFailWithFullBatches) {
   std::size_t failure_count = 0;
   for (std::uint64_t healthy_index = 0; healthy_index < 6; ++healthy_index) {
     std::set<std::uint64_t> corrupt_frames{0, 1, 2, 3, 4, 5};
@@ -658,7 +641,7 @@ TEST(LossAttribution, KnownIssueHealthyFrameAmongOnlyCorruptOnesFailsWithFullBat
     farm.run_until_finished();
     failure_count += farm.failed_frames.contains(healthy_index);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 }  // namespace

@@ -1,11 +1,10 @@
 #include "receiver/receiver.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "protocol/messages.h"
-#include "receiver/worker_watchdog.h"
+#include "receiver/redelivery_queue.h"
 
 namespace tfb {
 namespace {
@@ -44,7 +43,7 @@ struct RecordedOutput : ReceiverOutput {
   void quarantine_slot(SlotIndex slot_index) override { quarantined_slots.push_back(slot_index); }
   void begin_backup(const Assembly& /*assembly*/) override {}
   void list_backups(std::uint64_t /*copy_token*/) override {}
-  void find_backup(const AttemptKey& /*backup*/) override {}
+  void find_backup(const StoredBackup& /*backup*/) override {}
   void delete_backup(const AttemptKey& /*backup*/) override {}
   void reach_fault_point(FaultPoint /*point*/) override {}
 
@@ -63,8 +62,9 @@ struct RecordedOutput : ReceiverOutput {
 
 class ReceiverTest : public testing::Test {
  protected:
-  void start_receiver(std::vector<StoredSlot> stored_slots = {}) {
-    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = kSlotCount, .capacity_hz = 1},
+  void start_receiver(std::vector<StoredSlot> stored_slots = {},
+                      std::uint32_t slot_count = kSlotCount) {
+    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = slot_count, .capacity_hz = 1},
                                       .process_token = kToken,
                                       .stored_slots = std::move(stored_slots)},
                       output_);
@@ -85,6 +85,30 @@ class ReceiverTest : public testing::Test {
     receiver_->advance_time(now_);
   }
 
+  // Builds and saves the frames 0 to 3, which have the slots with those indices.
+  void save_group(std::uint32_t slot_count) {
+    start_receiver({}, slot_count);
+    view_.max_group_size = 4;
+    std::vector<ListedFrame> frames;
+    for (FrameId id = 0; id < 4; ++id) frames.push_back({{1, id}, AttemptId{id + 1}});
+    receive_view(4, frames);
+    for (ListedFrame& frame : frames) {
+      receiver_->complete_assembly(std::exchange(frame.attempt, {}));
+      frame.is_saved = true;
+    }
+    receiver_->advance_time(now_);
+    receive_view(4, frames);
+  }
+
+  void release_slot(SlotIndex slot_index) {
+    receiver_->release_slot(slot_index);
+    receiver_->advance_time(now_);
+  }
+
+  std::ptrdiff_t count_reported_releases() const {
+    return std::ranges::count(output_.report.slots, SlotStatus::kReleased, &SlotReport::status);
+  }
+
   void supersede_with_saved_frame() {
     build_frame();
     receive_view(1, {{kKey, {}, true}});
@@ -98,21 +122,13 @@ class ReceiverTest : public testing::Test {
     build_frame();
     receive_view(1, {{kKey, {}, true}});
     output_.is_withdrawable = true;
-    view_.gap_end_position = view_.position;
+    view_.loss_position = view_.position + 1;
   }
 
   void receive_reply(LogPosition position, std::vector<RequiredFrame> frames) {
     const ReceiverMessage reply{HandoverReply{position, std::move(frames)}};
     ASSERT_TRUE(receiver_->receive_message(encode(reply), now_));
     receiver_->advance_time(now_);
-  }
-
-  // Threads of one process abandon slot 0, and end.
-  void abandon_in_turn(int thread_count) {
-    for (int index = 0; index < thread_count; ++index) {
-      receiver_->record_worker_loss(0, {.follows_loss = index > 0, .is_repeat = index > 0});
-      lose_worker({});
-    }
   }
 
   // Reports the exit of the worker of these slots, and advances the time to their redelivery.
@@ -138,6 +154,38 @@ class ReceiverTest : public testing::Test {
   RecordedOutput output_;
   std::optional<Receiver> receiver_;
 };
+
+TEST_F(ReceiverTest, ReportsTheReleasesOfAGroupTogether) {
+  save_group(8);
+  release_slot(0);
+  const TimePoint report_time = now_ + 100ms;
+  now_ += 99ms;
+  release_slot(1);
+  receive_view(4, view_.frames);
+  EXPECT_EQ(count_reported_releases(), 0);
+  EXPECT_EQ(receiver_->get_next_deadline(), report_time);
+  receiver_->advance_time(report_time);
+  EXPECT_EQ(count_reported_releases(), 2);
+  EXPECT_EQ(output_.report.credit_limit, 10);
+}
+
+TEST_F(ReceiverTest, ReportsTheLastReleaseOfAGroupAtOnce) {
+  save_group(8);
+  for (SlotIndex index = 0; index < 4; ++index) release_slot(index);
+  EXPECT_EQ(count_reported_releases(), 4);
+}
+
+TEST_F(ReceiverTest, ReportsAReleaseAtOnceWhileTheCreditIsScarce) {
+  save_group(4);
+  release_slot(0);
+  EXPECT_EQ(count_reported_releases(), 1);
+  release_slot(1);
+  EXPECT_EQ(count_reported_releases(), 2);
+  release_slot(2);
+  EXPECT_EQ(count_reported_releases(), 2);
+  receive_view(6, {view_.frames[2], view_.frames[3], {{1, 4}, kAttempt}, {{1, 5}, AttemptId{12}}});
+  EXPECT_EQ(output_.report.credit_limit, 7);
+}
 
 TEST_F(ReceiverTest, DataConnectionsFollowEachRestoredIncarnationOfTheProcess) {
   start_receiver();
@@ -214,37 +262,6 @@ TEST_F(ReceiverTest, RepeatsAnUnansweredReportWithBackoff) {
   EXPECT_THAT(repeat_times, ElementsAre(80ms, 160ms, 320ms));
 }
 
-TEST_F(ReceiverTest, KeepsAnOrphanedFrameUntilAWorkerReleasesIt) {
-  lose_save_decision();
-  receive_view(0, {});
-  receive_view(0, {});
-  lose_worker({0});
-  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
-  EXPECT_EQ(output_.report.credit_limit, kSlotCount - 1);
-  receiver_->release_slot(0);
-  receiver_->advance_time(now_);
-  EXPECT_EQ(output_.report.credit_limit, kSlotCount);
-  EXPECT_THAT(output_.report.slots, IsEmpty());
-}
-
-TEST_F(ReceiverTest, QuarantinesAnOrphanedFrameWithoutADecision) {
-  lose_save_decision();
-  receive_view(0, {});
-  for (int count = 0; count < 3; ++count) lose_worker({0});
-  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
-}
-
-TEST_F(ReceiverTest, DeliversAnOrphanedFrameAfterItsRetirement) {
-  lose_save_decision();
-  view_.is_retired = true;
-  receive_view(0, {});
-  receive_reply(view_.position, {});
-  EXPECT_THAT(output_.redelivery_marks, ElementsAre(false, true));
-  EXPECT_FALSE(receiver_->is_handed_over());
-  receiver_->release_slot(0);
-  EXPECT_TRUE(receiver_->is_handed_over());
-}
-
 TEST_F(ReceiverTest, DiscardsARestoredFrameThatALaterViewOmits) {
   lose_save_decision();
   receive_view(1, {{kKey, {}, true}});
@@ -295,6 +312,8 @@ TEST_F(ReceiverTest, DeliversAStoredFrameOnlyIfTheLogListsIt) {
   start_receiver({{0, {1, 4}, StoredSlotState::kSealed}, {1, kKey, StoredSlotState::kSealed}});
   receive_view(0, {{kKey, {}, true}});
   EXPECT_THAT(output_.redelivery_marks, ElementsAre(true));
+  view_.verdicts = {{output_.report.claims.at(0), CopyAction::kDelete}};
+  receive_view(0, {{kKey, {}, true}});
   EXPECT_EQ(output_.report.credit_limit, 1);
 }
 
@@ -315,6 +334,8 @@ TEST_F(ReceiverTest, GivesNoCreditForASlotThatAWorkerStillHolds) {
   EXPECT_EQ(output_.report.credit_limit, 1);
   receiver_->release_slot(0);
   receiver_->advance_time(now_);
+  view_.verdicts = {{output_.report.claims.at(0), CopyAction::kDelete}};
+  receive_view(0, {});
   EXPECT_EQ(output_.report.credit_limit, 2);
 }
 
@@ -393,68 +414,114 @@ TEST_F(ReceiverTest, QuarantinesAFrameThatAlwaysEndsTheReceiverToo) {
 }
 
 TEST_F(ReceiverTest, RestartKeepsTheDoubledDeliveryLimit) {
-  constexpr std::uint32_t kLossCount = 4 * 3;
-  start_receiver({{0, kKey, StoredSlotState::kSealed}});
-  receive_view(0, {{kKey, {}, true}});
-  for (std::uint32_t count = 0; count < kLossCount; ++count) {
-    receiver_->record_worker_loss(0, {.follows_loss = true});
-    lose_worker({});
+  for (const std::uint32_t loss_count : {5, 6}) {
+    start_receiver({{0, kKey, StoredSlotState::kSealed, loss_count, loss_count}});
+    receive_view(0,
+                 {{.key = kKey, .is_saved = true, .delivery_counts = {.has_shared_loss = true}}});
+    EXPECT_EQ(output_.report.workers.exhausted_frames.size(), loss_count - 5);
   }
-  ASSERT_EQ(output_.redelivery_marks.size(), kLossCount + 1);
-
-  start_receiver({{0, kKey, StoredSlotState::kSealed, kLossCount, 0, kLossCount}});
-  receive_view(0, {{.key = kKey, .is_saved = true, .delivery_counts = {2, kLossCount - 2}}});
-  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
-
-  start_receiver({{0, kKey, StoredSlotState::kSealed, 2 * kLossCount, 0, 2 * kLossCount}});
-  receive_view(0, {{kKey, {}, true}});
-  EXPECT_THAT(output_.report.workers.exhausted_frames, ElementsAre(kKey));
 }
 
-TEST_F(ReceiverTest, FrameThatThreadsAbandonInTurnWaitsUntilTheirProcessIsGone) {
-  build_frame();
-  receive_view(1, {{kKey, {}, true}});
-  abandon_in_turn(3);
-  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
-  EXPECT_EQ(output_.redelivery_marks.size(), 3);
-  receiver_->record_worker_stop(0);
-  receiver_->advance_time(now_ += 1h);
-  EXPECT_EQ(output_.redelivery_marks.size(), 4);
-}
-
-TEST_F(ReceiverTest, SingleEarlierOwnLossDoesNotMakeACancellationCount) {
-  build_frame();
-  receive_view(1, {{kKey, {}, true}});
-  for (int index = 0; index < 3; ++index) {
-    receiver_->record_worker_loss(0, {.follows_loss = index > 0});
-    lose_worker({});
+TEST_F(ReceiverTest, AmbiguousLossesOfAnEarlierReleaseCountAsShared) {
+  for (const std::uint32_t loss_count : {5, 6}) {
+    start_receiver({{0, kKey, StoredSlotState::kSealed, loss_count, 1, loss_count - 1}});
+    receive_view(0, {{kKey, {}, true}});
+    EXPECT_EQ(output_.report.workers.exhausted_frames.size(), loss_count - 5);
   }
-  EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
-}
-
-// An expected failure. These are also the events of a corrupt frame that ends its threads.
-TEST_F(ReceiverTest, KnownIssueFrameFailsIfItsStoppingProcessOutlivesTheWorkerTimeout) {
-  build_frame();
-  receive_view(1, {{kKey, {}, true}});
-  abandon_in_turn(3);
-  receiver_->advance_time(now_ += 1h);
-  const auto& exhausted_frames = output_.report.workers.exhausted_frames;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exhausted_frames, IsEmpty()), "exhausted_frames");
 }
 
 TEST_F(ReceiverTest, FrameDoesNotFailWithAnotherFrameOfItsWorker) {
   const ListedFrame other{{1, 6}, {}, true};
   start_receiver({{0, kKey, StoredSlotState::kSealed}, {1, other.key, StoredSlotState::kSealed}});
   receive_view(0, {{kKey, {}, true}, other});
-  for (int count = 0; count < 2; ++count) lose_worker({0, 1});
-  EXPECT_EQ(output_.redelivery_marks.size(), 5);  // Only slot 0 has its third delivery.
-  receiver_->record_worker_loss(0);
-  EXPECT_EQ(output_.redelivery_marks.size(), 6);
-  allow_quarantine({other});
-  receiver_->complete_quarantine(0);
-  receive_view(0, {other});
-  EXPECT_EQ(output_.redelivery_marks.size(), 6);
+  lose_worker({0, 1});
+  EXPECT_EQ(output_.redelivery_marks.size(), 3);  // Only slot 0 has its second delivery.
+  lose_worker({0});
+  receiver_->release_slot(1);
+  receiver_->advance_time(now_);
+  EXPECT_EQ(get_reported_status(), SlotStatus::kReleased);
+  lose_worker({0});
+  allow_quarantine();
+  EXPECT_EQ(output_.redelivery_marks.size(), 3 + 2);
   EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, DecisiveDeliveryWaitsForHalfTheWorkerTimeoutAfterAnAbandonment) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  receiver_->record_worker_loss(0, /*is_abandoned=*/true);
+  lose_worker({});
+  ASSERT_EQ(output_.redelivery_marks.size(), 2);
+  receiver_->record_worker_loss(0, /*is_abandoned=*/true);
+  receiver_->advance_time(now_);
+  const TimePoint stop_deadline = now_ + output_.report.workers.timeout / 2;
+  receiver_->advance_time(stop_deadline - 1ms);
+  EXPECT_EQ(output_.redelivery_marks.size(), 2);
+  receiver_->advance_time(stop_deadline);
+  EXPECT_EQ(output_.redelivery_marks.size(), 3);
+}
+
+TEST_F(ReceiverTest, DecisiveLossExhaustsItsFrameOnlyIfTheOverlappingDeliveryIsReleased) {
+  const ListedFrame other{{1, 6}, {}, true};
+  for (const bool is_released : {false, true}) {
+    start_receiver(
+        {{0, kKey, StoredSlotState::kHeld, 3, 2}, {1, other.key, StoredSlotState::kHeld, 1}});
+    receiver_->set_worker_status({.held_slots = {{0}, {1}}});
+    receive_view(0, {{kKey, {}, true}, other});
+    lose_worker({0});
+    EXPECT_THAT(output_.report.workers.exhausted_frames, IsEmpty());
+    is_released ? receiver_->release_slot(1) : receiver_->record_worker_loss(1);
+    receiver_->advance_time(now_);
+    EXPECT_EQ(output_.report.workers.exhausted_frames.size(), is_released ? 1 : 0);
+  }
+}
+
+TEST_F(ReceiverTest, FrameThatThreadsAbandonInTurnWaitsForASecondReceiver) {
+  build_frame();
+  receive_view(1, {{kKey, {}, true}});
+  for (int count = 0; count < 3; ++count) lose_worker({0});
+  receiver_->advance_time(now_ += 1h);
+  allow_quarantine();
+  EXPECT_THAT(output_.quarantined_slots, ElementsAre(0));
+}
+
+TEST_F(ReceiverTest, FrameIsNotOfferedWhileTheLogCanCommitItsRequeue) {
+  constexpr AttemptId kBackup{30};
+  const std::vector<ListedFrame> frames{{kKey, {}, true}, {{1, 6}, {}, true}};
+  const auto& requests = output_.report.workers.requeue_requests;
+  start_receiver({{0, kKey, StoredSlotState::kHeld}, {1, frames[1].key, StoredSlotState::kHeld}});
+  receive_view(0, frames);
+  receiver_->record_worker_loss(0);
+  receiver_->advance_time(now_);
+  EXPECT_THAT(requests, ElementsAre(RequeueRequest{kKey}));
+  view_.backups = {{kKey, kBackup, true}};
+  receive_view(0, frames);
+  EXPECT_THAT(requests, ElementsAre(RequeueRequest{kKey}));
+  receiver_->set_backup_status(kBackup, SlotStatus::kComplete);
+  receiver_->advance_time(now_);
+  receiver_->advance_time(now_ += 1h);
+  EXPECT_THAT(requests, ElementsAre(RequeueRequest{kKey, kBackup}));
+  EXPECT_THAT(output_.redelivery_marks, IsEmpty());
+  view_.backups.clear();
+  receive_view(0, frames);
+  receiver_->advance_time(now_);
+  EXPECT_THAT(requests, IsEmpty());
+  EXPECT_THAT(output_.redelivery_marks, ElementsAre(true));
+}
+
+TEST_F(ReceiverTest, RequeuesNothingWithHalfOfTheSlotsFreeOrFourRequeuedFramesPerSlot) {
+  const std::vector<ListedFrame> frames{{kKey, {}, true}, {{1, 6}, kAttempt}};
+  const auto& requests = output_.report.workers.requeue_requests;
+  start_receiver({{0, kKey, StoredSlotState::kHeld}});
+  receiver_->record_worker_loss(0);
+  receive_view(0, {frames[0]});
+  EXPECT_THAT(requests, IsEmpty());
+  view_.requeued_frame_count = 4 * kSlotCount;
+  receive_view(1, frames);
+  EXPECT_THAT(requests, IsEmpty());
+  --view_.requeued_frame_count;
+  receive_view(1, frames);
+  EXPECT_THAT(requests, ElementsAre(RequeueRequest{kKey}));
 }
 
 TEST_F(ReceiverTest, SupersededProcessReportsItsWorkersRelease) {

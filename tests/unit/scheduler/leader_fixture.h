@@ -6,11 +6,13 @@
 #include <set>
 
 #include "cluster_fixture.h"
-#include "scheduler/policy/leader.h"
+#include "scheduler/leader/leader.h"
 
 namespace tfb {
 
 inline constexpr std::size_t kSenderCount = 3;
+inline const QueueReport kOverloadedLink{
+    .link_busy_percent = 100, .published_bytes_per_s = 10'000, .link_bytes_per_s = 5'000};
 
 // Drives a Leader in steps of 1 ms. Commands commit at once, and receivers answer in one step.
 class LeaderTest : public testing::Test {
@@ -53,6 +55,12 @@ class LeaderTest : public testing::Test {
     }
   }
 
+  void state_sender_queues(std::map<SenderId, QueueReport> reports) {
+    edit_status_ = [reports = std::move(reports)](SenderStatus& status) {
+      if (reports.contains(status.sender_id)) status.queues = reports.at(status.sender_id);
+    };
+  }
+
   template <typename Alternative>
   std::vector<Alternative> list_commands() const {
     std::vector<Alternative> found;
@@ -63,7 +71,7 @@ class LeaderTest : public testing::Test {
   }
 
   std::uint64_t count_outcomes(Outcome outcome) const {
-    return leader_->get_state().counters.outcome_counts.at(to_integer(outcome));
+    return leader_->get_state().partitions[0].counters.outcome_counts.at(to_integer(outcome));
   }
 
   std::uint64_t count_assignments(std::uint32_t receiver_index) const {
@@ -85,7 +93,7 @@ class LeaderTest : public testing::Test {
   FrameId next_frame_id_ = 0;
   std::size_t up_sender_count_ = kSenderCount;
 
-  void send_status(std::size_t sender_index, std::vector<PieceReport> pieces) {
+  void send_status(std::size_t sender_index, std::vector<PieceRange> pieces) {
     SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
     status.position = leader_->get_state().position;
     if (edit_status_) edit_status_(status);

@@ -6,8 +6,9 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
-#include "scheduler/operator_requests.h"
-#include "scheduler/run_supervisor.h"
+#include "scheduler/leader/operator_requests.h"
+#include "scheduler/leader/run_supervisor.h"
+#include "sender/omission_meter.h"
 #include "sender/readout_history.h"
 
 namespace tfb {
@@ -26,6 +27,7 @@ class RunTest : public testing::Test {
     bool has_cut_paths = false;
     FrameId id_offset = 0;
     FrameId skip_period = 0;      // It skips the multiples of this.
+    FrameId omission_period = 0;  // It publishes nothing for the multiples of this.
     bool is_overflowing = false;  // Every piece overflows.
 
     std::map<FrameId, TimePoint> pieces;
@@ -34,6 +36,7 @@ class RunTest : public testing::Test {
     std::optional<std::pair<FrameId, TimePoint>> latest_piece;
     ReadoutHistory history;
     TimePoint data_time = kLongAgo;
+    OmissionMeter omissions{Timing{}.get_drop_age() / 2};
   };
 
   void start_run(std::size_t sender_count, bool is_start_open = false,
@@ -57,9 +60,10 @@ class RunTest : public testing::Test {
     farm_->restart_timers(now_, now_);
     farm_->begin_term(now_);
     farm_->record_position(state.position, now_ - 1min);
+    committed_state_ = state;
     leader_.emplace(std::move(state), BeginTerm{++term_}, *farm_, get_timing(), now_, now_);
     supervisor_.emplace(*leader_, *farm_, options_, now_);
-    reported_run_id_ = 0;
+    reported_set_ = {};
   }
 
   // The next leader has only a snapshot, as after a restart of every replica.
@@ -72,6 +76,7 @@ class RunTest : public testing::Test {
 
   void publish_piece(std::size_t index, FrameId frame_id) {
     Source& source = sources_.at(index);
+    if (source.omission_period != 0 && frame_id % source.omission_period == 0) return;
     source.history.record_piece({stamped_run_id_, frame_id}, now_);
     source.latest_piece = {frame_id, now_};
     const bool is_skipped = source.skip_period != 0 && frame_id % source.skip_period == 0;
@@ -110,7 +115,7 @@ class RunTest : public testing::Test {
   // Returns kNotLeader if the command is deferred.
   CommandResult submit_command(const OperatorCommand& command) {
     if (supervisor_->must_defer_command(command, now_)) return {CommandStatus::kNotLeader};
-    if (get_state().provisional_runs.empty()) stop_time_ = now_;
+    if (get_state().partitions[0].provisional_runs.empty()) stop_time_ = now_;
     return execute_operator_command(command, {*leader_, *farm_, options_, 0, now_});
   }
 
@@ -141,10 +146,10 @@ class RunTest : public testing::Test {
   }
 
   const ClusterState& get_state() const { return leader_->get_state(); }
-  const RunInfo& get_run() const { return get_state().run; }
+  const RunInfo& get_run() const { return get_state().partitions[0].run; }
   const Timing& get_timing() const { return options_.consensus.timing; }
   std::uint64_t count_outcomes(Outcome outcome) const {
-    return get_state().counters.outcome_counts.at(to_integer(outcome));
+    return get_state().partitions[0].counters.outcome_counts.at(to_integer(outcome));
   }
 
   ReplicaOptions options_;
@@ -162,6 +167,7 @@ class RunTest : public testing::Test {
   FrameId id_step_ = 1;
   std::size_t frames_per_step_ = 1;
   std::set<FrameId> saved_ids_;
+  std::vector<DropFrames> drops_;
   std::set<SenderId> named_senders_;  // By drops.
 
  private:
@@ -169,8 +175,8 @@ class RunTest : public testing::Test {
     for (const auto& [name, id] : get_state().receiver_ids) {
       if (!silent_receivers_.contains(id)) send_report(id);
     }
-    const bool is_full_status =
-        std::exchange(reported_run_id_, get_run().run_id) != get_run().run_id;
+    const std::pair set(get_run().run_id, get_run().sender_set_index);
+    const bool is_full_status = std::exchange(reported_set_, set) != set;
     for (std::size_t index = 0; index < sources_.size(); ++index)
       send_status(index, is_full_status);
     supervisor_->advance_time(now_);
@@ -179,6 +185,7 @@ class RunTest : public testing::Test {
       if (list_cut_senders(key).empty() &&
           leader_->propose_command(SaveFrame{key, frame.attempt}, now_)) {
         saved_ids_.insert(key.frame_id);
+        record_omissions(key);
       }
       if (is_reconstruction_stalled_ || !frame.receiver_id) continue;
       leader_->propose_command(
@@ -186,7 +193,14 @@ class RunTest : public testing::Test {
     }
     for (const Command& command : leader_->take_commands(SIZE_MAX)) {
       if (const auto* drop = std::get_if<DropFrames>(&command)) {
-        named_senders_.insert(drop->senders.begin(), drop->senders.end());
+        drops_.push_back(*drop);
+      }
+      Effects effects;
+      apply_command(committed_state_, command, effects);
+      for (const LedgerEvent& event : effects.events) {
+        if (const auto* drop = std::get_if<FramesDropped>(&event)) {
+          named_senders_.insert(drop->senders.begin(), drop->senders.end());
+        }
       }
       if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
         farm_->record_probe(probe->receiver_id, now_);
@@ -196,8 +210,18 @@ class RunTest : public testing::Test {
     now_ += kFramePeriod;
   }
 
+  void record_omissions(FrameKey key) {
+    for (std::size_t index = 0; index < sources_.size(); ++index) {
+      if (get_run().contains_sender(static_cast<SenderId>(index))) continue;
+      Source& source = sources_[index];
+      const auto piece = source.pieces.find(key.frame_id);
+      source.omissions.record_save(key.frame_id,
+                                   piece == source.pieces.end() ? kLongAgo : piece->second, now_);
+    }
+  }
+
   std::vector<SenderId> list_cut_senders(FrameKey key) const {
-    std::vector<SenderId> senders = get_state().run_senders.at(key.run_id);
+    std::vector<SenderId> senders = get_state().get_senders(key);
     std::erase_if(senders, [&](SenderId id) { return !sources_[to_integer(id)].has_cut_paths; });
     return senders;
   }
@@ -219,7 +243,7 @@ class RunTest : public testing::Test {
   void send_status(std::size_t index, bool is_full_status) {
     Source& source = sources_[index];
     std::erase_if(source.pieces, [&](const auto& piece) {
-      const FrameKey key = get_state().get_frame_key(piece.first);
+      const FrameKey key = get_state().get_frame_key(get_state().partitions[0], piece.first);
       if (get_state().history.find_outcome(key)) return true;
       if (is_full_status) source.unreported_ids.insert(piece.first);
       if (now_ - piece.second < get_timing().get_expiry_age()) return false;
@@ -229,6 +253,7 @@ class RunTest : public testing::Test {
     });
     if (!source.is_up) return;
     SenderStatus status{static_cast<SenderId>(index), {}, stamped_run_id_};
+    status.omissions = source.omissions.count_due_frames(now_);
     status.unavailable = std::exchange(source.unavailable, {});
     for (const FrameId id : std::exchange(source.unreported_ids, {})) {
       if (!source.pieces.contains(id)) continue;
@@ -239,18 +264,20 @@ class RunTest : public testing::Test {
       status.latest_piece = {frame_id, 0, to_microseconds(now_ - time)};
       status.skip_duration = to_microseconds(time - source.data_time);
     }
-    if (!get_state().provisional_runs.empty() && !is_stop_report_delayed_) {
+    if (!get_state().partitions[0].provisional_runs.empty() && !is_stop_report_delayed_) {
       status.run_id = get_run().run_id;
       status.stop_report = {
-          source.history.find_range(get_state().run_catalog, status.run_id, stop_time_)};
+          source.history.find_range(get_state().run_catalog, status.run_id, stop_time_),
+          source.history.find_timed_end(get_state().run_catalog, status.run_id, stop_time_)};
     }
     farm_->record_status(status, now_);
     leader_->handle_sender_status(status, now_);
   }
 
   std::optional<RunSupervisor> supervisor_;
+  ClusterState committed_state_;
   TimePoint stop_time_;  // Valid while an end is provisional.
-  RunId reported_run_id_ = 0;
+  std::pair<RunId, std::uint64_t> reported_set_;
   std::uint64_t sequence_ = 0;
   std::uint64_t term_ = 0;
 };

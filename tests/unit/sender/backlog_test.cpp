@@ -37,7 +37,8 @@ class BacklogTest : public testing::Test, SenderOutput {
   void send_to_replica(ReplicaIndex /*replica*/, ByteView message) override {
     const auto decoded = decode<NodeMessage>(message).value();
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
-      for (const PieceReport& piece : status->pieces) ++report_counts_[piece.frame_id];
+      for (const PieceReport piece : PieceRangeReader(status->pieces))
+        ++report_counts_[piece.frame_id];
       status_ = *status;
     }
   }

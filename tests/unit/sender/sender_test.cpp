@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "protocol/messages.h"
+#include "sender/outcome_journal.h"
 
 namespace tfb {
 namespace {
@@ -22,7 +23,8 @@ struct RecordedOutput : SenderOutput {
     const auto decoded = decode<NodeMessage>(message).value();
     if (std::holds_alternative<SubscribeSender>(decoded)) subscriptions.push_back(replica);
     if (const auto* status = std::get_if<SenderStatus>(std::get_if<NodeReport>(&decoded))) {
-      piece_report_count += status->pieces.size();
+      for ([[maybe_unused]] const PieceReport piece : PieceRangeReader(status->pieces))
+        ++piece_report_count;
       stop_report = status->stop_report;
       if (!status->unavailable.spans.empty()) unavailable = status->unavailable;
       unserved_attempts.clear();
@@ -64,8 +66,10 @@ class SenderTest : public testing::Test {
 
   void start_sender(const std::vector<PublishedPiece>& stored_pieces,
                     std::uint64_t registered_token = kToken) {
-    sender_.emplace(SenderOptions{.process_token = kToken, .stored_state = output_.stored_state},
-                    output_);
+    sender_.emplace(
+        SenderOptions{
+            .process_token = kToken, .clock_id = clock_id_, .stored_state = output_.stored_state},
+        output_);
     for (const PublishedPiece& piece : stored_pieces) sender_->add_piece(piece, now_);
     for (ReplicaIndex replica = 0; replica < 3; ++replica) {
       sender_->set_replica_connected(replica, true);
@@ -119,47 +123,20 @@ class SenderTest : public testing::Test {
   TimePoint now_{1h};
   LogPosition position_ = 1;
   RecordedOutput output_;
+  std::uint64_t clock_id_ = 1;
   std::optional<Sender> sender_;
 };
 
-TEST(RestoredSenderTest, OnlyAPieceUpToTheRestoredFrameOfItsRunIsARepeat) {
-  for (const auto& [restored_key, expected] : {std::pair(kKey, Outcome::kDuplicatePiece),
-                                               {{1, kKey.frame_id - 1}, Outcome::kSaved},
-                                               {{2, kKey.frame_id + 1}, Outcome::kDuplicatePiece},
-                                               {{100, kKey.frame_id}, Outcome::kSaved}}) {
-    RecordedOutput output;
-    Sender sender(
-        {.process_token = kToken, .may_have_lost_state = true, .restored_key = restored_key},
-        output);
-    const TimePoint now{1h};
-    sender.add_piece({.handle = kHandle,
-                      .key = kKey,
-                      .publish_time = now,
-                      .is_recovered = true,
-                      .is_checksum_missing = true},
-                     now);
-    SenderSnapshot snapshot{1,
-                            Incarnation{1},
-                            kToken,
-                            {.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{0}}}};
-    RunInfo next_run = snapshot.run;
-    next_run.run_id = 2;
-    next_run.first_frame_id = kKey.frame_id + 1;
-    snapshot.run_catalog.record_change(snapshot.run);
-    snapshot.run_catalog.record_continuation(snapshot.run, next_run, /*is_automatic=*/false);
-    snapshot.run = next_run;
-    snapshot.history.record_run(1, true);
-    snapshot.history.record_outcome(1, {kKey.frame_id, kKey.frame_id}, Outcome::kSaved);
-    ASSERT_TRUE(sender.receive_message(0, encode(SenderMessage{snapshot}), now));
-    EXPECT_THAT(output.outcomes, ElementsAre(expected));
-  }
-}
-
-// Of a recovered piece of the saved frame 22, which has no payload checksum.
-Outcome get_recovered_outcome(const std::vector<FrameId>& released_ids) {
+// Of a recovered piece of the saved frame 22, which has no payload checksum. It is publication 10,
+// and the journal has the outcome of `reported_id` for publication `reported_sequence`.
+Outcome get_recovered_outcome(FrameId reported_id, std::uint64_t reported_sequence) {
   constexpr FrameKey kPieceKey{1, 22};
-  SenderOptions options{.process_token = kToken, .may_have_lost_state = true};
-  for (const FrameId frame_id : released_ids) options.released_keys.push_back({1, frame_id});
+  Bytes memory(4096);
+  OutcomeJournal journal(memory);
+  journal.record_piece({.key = {1, reported_id}, .sequence = reported_sequence});
+  journal.flush_pieces();
+  const SenderOptions options{
+      .process_token = kToken, .may_have_lost_state = true, .outcome_journal_memory = memory};
   RecordedOutput output;
   Sender sender(options, output);
   const TimePoint now{1h};
@@ -167,7 +144,8 @@ Outcome get_recovered_outcome(const std::vector<FrameId>& released_ids) {
                     .key = kPieceKey,
                     .publish_time = now,
                     .is_recovered = true,
-                    .is_checksum_missing = true},
+                    .is_checksum_missing = true,
+                    .sequence = 10},
                    now);
   SenderSnapshot snapshot{1,
                           Incarnation{1},
@@ -180,21 +158,12 @@ Outcome get_recovered_outcome(const std::vector<FrameId>& released_ids) {
   return output.outcomes.at(0);
 }
 
-TEST(RestoredSenderTest, OnlySingleReleasedIdsAboveAPieceAreStrays) {
-  EXPECT_EQ(get_recovered_outcome({21, 30}), Outcome::kSaved);
-  EXPECT_EQ(get_recovered_outcome({21, 5000, 9000}), Outcome::kSaved);
-  EXPECT_EQ(get_recovered_outcome({21, 22, 5000}), Outcome::kDuplicatePiece);
-  EXPECT_EQ(get_recovered_outcome({19, 30, 31}), Outcome::kDuplicatePiece);
-  EXPECT_EQ(get_recovered_outcome({30}), Outcome::kDuplicatePiece);
-}
-
-// An expected failure: a single release after a restore looks like a stray, and two adjacent strays
-// look like the releases after a restore.
-TEST(RestoredSenderTest, KnownIssueStraysAndTheGapOfARestoreAreConfused) {
-  const Outcome repeat_outcome = get_recovered_outcome({19, 30});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeat_outcome, Outcome::kDuplicatePiece), "repeat_outcome");
-  const Outcome restored_outcome = get_recovered_outcome({21, 5000, 5001});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_outcome, Outcome::kSaved), "restored_outcome");
+TEST(RestoredSenderTest, PieceWithoutARecordOfItsTransferIsUnknownUnlessItIsCertainlyARepeat) {
+  EXPECT_EQ(get_recovered_outcome(22, 9), Outcome::kDuplicatePiece);
+  EXPECT_EQ(get_recovered_outcome(22, 10), Outcome::kUnknown);  // Only the buffer was restored.
+  // The journal was restored too, with or without a stray id.
+  for (const FrameId reported_id : {19, 21, 30, 5000})
+    EXPECT_EQ(get_recovered_outcome(reported_id, 9), Outcome::kUnknown);
 }
 
 TEST_F(SenderTest, DelayedStatusHasThePiecesPublishedMeanwhile) {
@@ -409,7 +378,7 @@ TEST_F(SenderTest, NeverSendsARecoveredPieceOfASavedFrameWithoutItsChecksum) {
                  .is_checksum_missing = true}});
   receive_events({FrameSaved{kKey}, FrameAssigned{.key = kKey, .attempt = kAttempt}});
   EXPECT_THAT(output_.transfers, IsEmpty());
-  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kUnknown));
 }
 
 TEST_F(SenderTest, CountsPiecesOutsideTheRunOnceTheReadoutHadTimeToFollowIt) {
@@ -483,6 +452,19 @@ TEST_F(SenderTest, RepeatedPieceOfAnInheritedFrameIsADuplicate) {
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece));
 }
 
+TEST_F(SenderTest, FirstPieceGetsTheDropReasonAlthoughItsRepeatInAnUnknownRunHasExpired) {
+  publish_piece();
+  receive_events({FrameAssigned{kKey, kAttempt}});
+  sender_->add_piece({PieceHandle{43}, {2, kKey.frame_id}, PieceKind::kData, 100, now_}, now_);
+  advance_by(2s);
+  const RunInfo run{.run_id = 2, .state = RunState::kRunning, .senders = {SenderId{0}}};
+  receive_events(
+      {RunContinued{.previous_run_id = 1, .run = run},
+       FramesDropped{2, {kKey.frame_id, kKey.frame_id}, Outcome::kSchedulerUnavailable}});
+  EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}, kHandle));
+  EXPECT_THAT(output_.outcomes, testing::Each(Outcome::kSchedulerUnavailable));
+}
+
 TEST_F(SenderTest, OnlyTheFirstPieceOfADroppedFrameGetsTheDropReason) {
   publish_piece();
   receive_events({FramesDropped{1, {4, 6}, Outcome::kNoCredit}});
@@ -507,6 +489,23 @@ TEST_F(SenderTest, RestartKeepsThePieceOfAFrameThatALaterRunHasInherited) {
   snapshot.run_catalog.stopping_runs.clear();
   for (const RunId run_id : {2, 3})
     snapshot.history.record_outcome(run_id, {30, 30}, Outcome::kSaved);
+  snapshot.unreleased_frames = {{2, 30}};
+  receive_message(snapshot);
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+  EXPECT_THAT(output_.releases, IsEmpty());
+}
+
+TEST_F(SenderTest, RestartKeepsThePieceOfAContinuationThatIsRestoredWithoutItsBoundary) {
+  sender_.emplace(SenderOptions{.process_token = kToken}, output_);
+  PublishedPiece recovered{kHandle, {1, 30}, PieceKind::kData, 100, now_ - 1ms};
+  recovered.is_recovered = true;
+  sender_->add_piece(recovered, now_);
+  sender_->set_replica_connected(0, true);
+  sender_->advance_time(now_);
+  SenderSnapshot snapshot{
+      position_, Incarnation{1}, kToken, {3, RunState::kRunning, 0, {}, {SenderId{0}}}};
+  snapshot.run_catalog.entries = {{1, {}}, {2, {.lost_series_id = 1}}};
+  snapshot.history.record_outcome(2, {30, 30}, Outcome::kSaved);
   snapshot.unreleased_frames = {{2, 30}};
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
@@ -597,10 +596,11 @@ class ProvisionalStopTest : public SenderTest {
   }
 
   void receive_stop_age(Duration age) {
-    receive_message(DecisionBatch{.term = 1,
-                                  .from_position = position_,
-                                  .to_position = position_,
-                                  .provisional_stop_age = to_microseconds(age)});
+    receive_message(
+        DecisionBatch{.term = 1,
+                      .from_position = position_,
+                      .to_position = position_,
+                      .provisional_stops = {{1, to_microseconds(age), may_stop_be_older_}}});
   }
 
   FrameId report_last_frame_id(TimePoint stop_time) {
@@ -610,6 +610,8 @@ class ProvisionalStopTest : public SenderTest {
     }
     return output_.stop_report.value().frame_ids.value().last;
   }
+
+  bool may_stop_be_older_ = false;
 };
 
 TEST_F(ProvisionalStopTest, ReportsOnlyThePiecesBeforeTheStop) {
@@ -656,16 +658,51 @@ TEST_F(ProvisionalStopTest, OlderPiecesInTheBufferDoNotHideTheExpiredOnes) {
   EXPECT_EQ(report_last_frame_id(now_), 7);
 }
 
-TEST_F(ProvisionalStopTest, KnownIssueRestartedSenderReportsExpiredPiecesAfterTheStop) {
+TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesAsUnordered) {
   publish_frames({5, 6, 7});
   const TimePoint stop_time = now_ - 5ms;
   publish_frames({8, 9});
   advance_by(3s);
   start_sender({});
   stop_run();
-  const FrameId last_frame_id = report_last_frame_id(stop_time);
-  EXPECT_GE(last_frame_id, 7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_frame_id, 7), "last_frame_id");
+  EXPECT_EQ(report_last_frame_id(stop_time), 9);
+  EXPECT_EQ(output_.stop_report->first_unordered_id, 0);
+}
+
+TEST_F(ProvisionalStopTest, ExpiredPiecesKeepTheirTimeAcrossARestartButNotAReboot) {
+  publish_frames({5, 6, 7});
+  advance_by(3s);
+  for (const FrameId expected_unordered_id : {8, 0}) {
+    start_sender({});
+    stop_run();
+    EXPECT_EQ(report_last_frame_id(now_), 7);
+    EXPECT_EQ(output_.stop_report->first_unordered_id, expected_unordered_id);
+    ++clock_id_;
+  }
+}
+
+TEST_F(ProvisionalStopTest, OverflowRangeWithoutALaterPieceIsUnordered) {
+  publish_frames({5, 6, 7});
+  sender_->add_overflow_range(1, {8, 20});
+  stop_run();
+  EXPECT_EQ(report_last_frame_id(now_), 20);
+  EXPECT_EQ(output_.stop_report->first_unordered_id, 8);
+}
+
+TEST_F(ProvisionalStopTest, PiecesFromBeforeARebootAreUnordered) {
+  start_sender({{PieceHandle{3}, {1, 3}, PieceKind::kData, 100, kLongAgo, true},
+                {PieceHandle{4}, {1, 4}, PieceKind::kData, 100, kLongAgo, true}});
+  stop_run();
+  EXPECT_EQ(report_last_frame_id(now_), 4);
+  EXPECT_EQ(output_.stop_report->first_unordered_id, 0);
+}
+
+TEST_F(ProvisionalStopTest, PiecesAreUnorderedIfNoReplicaSawTheStop) {
+  publish_frames({5, 6, 7});
+  stop_run();
+  may_stop_be_older_ = true;
+  EXPECT_EQ(report_last_frame_id(now_), 7);
+  EXPECT_EQ(output_.stop_report->first_unordered_id, 0);
 }
 
 TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesDespiteAStrayId) {
@@ -679,14 +716,16 @@ TEST_F(ProvisionalStopTest, RestartedSenderReportsItsExpiredPiecesDespiteAStrayI
   EXPECT_EQ(report_last_frame_id(now_), 7);
 }
 
-TEST_F(ProvisionalStopTest, KnownIssuePieceThatTheEndLaterCoversIsReportedOutsideTheRun) {
+// Its outcome is due before the end is known. Both answers say that the frame was not saved.
+TEST_F(ProvisionalStopTest, PieceThatTheEndLaterCoversIsReportedOnceAsNotSaved) {
   publish_piece();
   stop_run();
   receive_events({FramesDropped{1, {0, kKey.frame_id}, Outcome::kMissingPiece},
                   RunChanged{{1, RunState::kStopped, 0, kKey.frame_id + 1, {SenderId{0}}}},
                   RunEndChanged{1, /*is_provisional=*/false}});
   ASSERT_EQ(output_.outcomes.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.outcomes.front(), Outcome::kMissingPiece), "outcomes");
+  EXPECT_EQ(output_.outcomes.front(), Outcome::kOutsideRun);
+  EXPECT_EQ(output_.releases.size(), 1);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class UnusedHost : public Host {
 };
 
 // A run with the frame ids [10, 100) is stopped by a command, and then continued.
-void check_continuation(const char* stop_description, FrameId boundary) {
+void check_continuation(const std::string& stop_description, FrameId boundary) {
   Environment environment(1, TraceLevel::kNone);
   const Scenario scenario;
   History history;
@@ -69,7 +69,7 @@ TEST(ContinuationCheckerTest, AcceptsABoundaryOnlyWithinAPlannedRange) {
 }
 
 TEST(ContinuationCheckerTest, RefusesAnyBoundaryAfterAFinalStop) {
-  EXPECT_THROW(check_continuation(kFinalStopDescription, 99), Violation);
+  EXPECT_THROW(check_continuation(describe_final_stop(1), 99), Violation);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // All replicas stall at the same time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "farm_scenario.h"
@@ -53,13 +52,11 @@ Fault make_replica_stall(Duration start_time = 2500ms) {
   return {FaultKind::kPause, start_time, 800ms, {TargetRole::kReplicas, 0, 3}};
 }
 
-// A no_bandwidth drop without senders names a receiver.
-bool names_receiver(const SimulationResult& result) {
-  return result.violation.value_or("").find("no_bandwidth names the senders []") !=
-         std::string::npos;
+bool names_healthy_node(const SimulationResult& result) {
+  return result.event_counts.contains("drop_attribution.wrong");
 }
 
-// See journal/bug-replica-stall-in-sender-overload.md.
+// See journal/bugs/replica-stall-in-sender-overload.md.
 TEST(ReplicaStallTest, StallInASenderOverloadKeepsGoodputAndNamesNoReceiver) {
   constexpr std::uint64_t kSeedCount = 4;
   // 95% of the capacity, for the 7.2 s of the measured 8 s in which the replicas run.
@@ -76,7 +73,7 @@ TEST(ReplicaStallTest, StallInASenderOverloadKeepsGoodputAndNamesNoReceiver) {
         std::ranges::find(result.measurements, "goodput", &Measurements::value_type::first);
     ASSERT_NE(goodput, result.measurements.end()) << result.violation.value_or("");
     mean_goodput += goodput->second / kSeedCount;
-    misattributed_run_count += names_receiver(result);
+    misattributed_run_count += names_healthy_node(result);
   }
   EXPECT_GE(mean_goodput, kMinGoodput);
   EXPECT_EQ(misattributed_run_count, 0);
@@ -86,17 +83,17 @@ TEST(ReplicaStallTest, ReportsThatWaitForAStalledLeaderShowNoQueueOnTheReceiverL
   Scenario scenario = make_sender_overload_scenario();
   scenario.faults = {make_replica_stall()};
   for (std::uint64_t seed = 5; seed <= 13; ++seed)
-    EXPECT_FALSE(names_receiver(run_simulation(scenario, seed, TraceLevel::kNone))) << seed;
+    EXPECT_FALSE(names_healthy_node(run_simulation(scenario, seed, TraceLevel::kNone))) << seed;
 }
 
-// About one seed in ten shows it.
-TEST(ReplicaStallTest, KnownIssueStallInASenderOverloadNamesReceivers) {
+TEST(ReplicaStallTest, StallEarlyInASenderOverloadNamesNoHealthyNode) {
   Scenario scenario = make_sender_overload_scenario();
   scenario.faults = {make_replica_stall(2s)};
-  bool is_misattributed = false;
-  for (std::uint64_t seed = 1; seed <= 40 && !is_misattributed; ++seed)
-    is_misattributed = names_receiver(run_simulation(scenario, seed, TraceLevel::kNone));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misattributed), "is_misattributed");
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const SimulationResult result = run_simulation(scenario, seed, TraceLevel::kNone);
+    ASSERT_TRUE(result.event_counts.contains("dropped.no_bandwidth")) << seed;
+    EXPECT_FALSE(names_healthy_node(result)) << seed;
+  }
 }
 
 }  // namespace

@@ -33,6 +33,18 @@ TEST_F(TransferTest, SendsLargeAndSmallSegmentsFromTheBufferFile) {
   sender.transport.reset();
 }
 
+// The last chunks of a piece are less than the receiver's batch.
+TEST_F(TransferTest, CarriesLargePiecesInSmallPacedChunks) {
+  start_cluster(3, {.link_bytes_per_s = 100e6, .link_queue_bytes = 128 << 10});
+  for (int index = 0; index < 3; ++index) {
+    TestFrame& frame = create_frame({3'000'001, 300'000, 700}, 3);
+    begin_frame(frame);
+    send_frame(frame);
+    expect_frame_built(frame);
+  }
+  EXPECT_EQ(receiver_->get_counters().closed_connection_count, 0U);
+}
+
 // The slot maps one small file many times, so that the test needs little memory.
 TEST_F(TransferTest, CarriesAPieceBeyondFourGibibytes) {
 #ifdef __SANITIZE_THREAD__

@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "net/dialer.h"
 #include "net/listener.h"
-#include "transfer/pacing/wire.h"
+#include "transfer/packed_pieces.h"
 #include "transfer_fixture.h"
 
 namespace tfb {
@@ -69,6 +69,17 @@ class ScriptedSenderTest : public PeerTest {
     write_bytes(sockets_.back(), get_record_bytes(seal_header(header)));
   }
 
+  // Returns the chunk with the scripted sender's piece in packed form.
+  Bytes create_packed_chunk() const {
+    constexpr std::uint32_t kChunkBytes = kPackedHeaderBytes + 300;
+    const ChunkHeader header = seal_header(
+        {frame_->assembly.attempt, kChunkBytes, 0, 1, kChunkBytes, ChunkKind::kPackedPieces});
+    Bytes chunk(sizeof header + kChunkBytes);
+    std::ranges::copy(get_record_bytes(header), chunk.begin());
+    pack_piece({frame_->pieces[0]}, std::span(chunk).subspan(sizeof header));
+    return chunk;
+  }
+
   void expect_reconnect_and_resend() {
     wait_until([&] { return sockets_.size() == 2; });
     EXPECT_FALSE(frame_->locations);
@@ -105,6 +116,26 @@ TEST_F(ScriptedSenderTest, AcceptsAPieceThatArrivesByteByByte) {
   expect_frame_built(*frame_);
 }
 
+TEST_F(ScriptedSenderTest, AcceptsPackedPiecesThatArriveByteByByte) {
+  for (const std::uint8_t& byte : create_packed_chunk()) {
+    write_bytes(sockets_.back(), {&byte, 1});
+    loop_.run_once(loop_.get_time());
+  }
+  expect_frame_built(*frame_);
+}
+
+class CorruptPackedPieceTest : public ScriptedSenderTest,
+                               public testing::WithParamInterface<std::size_t> {};
+// A smaller size, a size beyond the chunk, the checksum, and the payload.
+INSTANTIATE_TEST_SUITE_P(Offsets, CorruptPackedPieceTest, testing::Values(0, 3, 4, 200));
+
+TEST_P(CorruptPackedPieceTest, IsSentAgainOnANewConnection) {
+  Bytes chunk = create_packed_chunk();
+  chunk[sizeof(ChunkHeader) + GetParam()] ^= 4;
+  write_bytes(sockets_.back(), chunk);
+  expect_reconnect_and_resend();
+}
+
 TEST_F(ScriptedSenderTest, ReconnectsAfterAWrongChecksum) {
   Bytes payload(get_payload().begin(), get_payload().end());
   payload[150] ^= 1;
@@ -135,6 +166,22 @@ TEST_F(ScriptedSenderTest, ProbesAnOverduePiece) {
   write_header(create_header());
   write_bytes(sockets_.back(), get_payload());
   expect_frame_built(*frame_);
+}
+
+TEST_F(ScriptedSenderTest, CountsOnlyALossThatASecondReportConfirms) {
+  const auto report_losses = [&](std::uint64_t first_count, std::uint64_t second_count) {
+    const AttemptId attempt = frame_->assembly.attempt;
+    write_header({.attempt = attempt, .checksum = first_count, .kind = ChunkKind::kLossReport});
+    EXPECT_EQ(read_feedback(FeedbackKind::kLossQuery).attempt, attempt);
+    write_header({.attempt = attempt, .checksum = second_count, .kind = ChunkKind::kLossReport});
+    write_header({.kind = ChunkKind::kEchoRequest});
+    read_feedback(FeedbackKind::kEcho);
+  };
+  for (int count = 0; count < 3; ++count) report_losses(1, 0);
+  report_losses(1, 1);
+  EXPECT_FALSE(receiver_->get_counters().requires_grants);
+  report_losses(2, 2);
+  EXPECT_TRUE(receiver_->get_counters().requires_grants);
 }
 
 TEST_F(ScriptedSenderTest, RandomRecordsDamageNoOtherPiece) {

@@ -133,12 +133,14 @@ TEST_F(RepairTest, ReplacesConnectionsOnlyAfterABackoffIfMostSendersAreSilent) {
   start_cluster(3);
   for (std::size_t index = 0; index < 3; ++index) block_input(find_socket(index, true));
   const TimePoint start_time = loop_.get_time();
-  while (unreachable_senders_.empty() && frames_.size() < 100) {
+  // After the backoff, a cancellation or a successful dial replaces it, whichever is first.
+  const auto is_replaced = [&] { return receiver_->get_counters().closed_connection_count > 0; };
+  while (!is_replaced() && frames_.size() < 100) {
     const TestFrame& frame = begin_small_frame();
     run_loop_for(3 * kOverdueDelay);
     receiver_->cancel_assembly(frame.assembly.attempt);
   }
-  EXPECT_FALSE(unreachable_senders_.empty());
+  EXPECT_TRUE(is_replaced());
   EXPECT_GE(loop_.get_time() - start_time, kMaxBackoff);
 }
 
@@ -158,7 +160,7 @@ TEST_F(RepairTest, RequiresGrantsForSomeFramesAfterMostPiecesWereLost) {
   }
   expect_frame_built(lossy);
   expect_frame_built(next);
-  EXPECT_TRUE(receiver_->get_counters().requires_grants);
+  wait_until([&] { return receiver_->get_counters().requires_grants; });
 
   for (std::uint32_t count = 0; count < kGrantHoldFactor; ++count) {
     TestFrame& frame = create_frame({0, 100, 50'000, 3'000'000});

@@ -34,5 +34,32 @@ TEST(ResumedChecksumTest, NeitherEndReadsTheFirstPartWhenThePieceBegins) {
   EXPECT_EQ(reader.get_checksum(), compute_checksum(source));
 }
 
+TEST(SuppliedChecksumTest, IsSentInsteadOfThatOfTheBytes) {
+  struct Record final : ChecksumRecord {
+    std::uint64_t record_checksum(std::uint64_t checksum) override { return checksum; }
+    std::optional<std::uint64_t> take_supplied_checksum() override { return 123; }
+  } record;
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  const FileDescriptor output(sockets[0]);
+  const FileDescriptor input(sockets[1]);
+  const Bytes source(1000, 7);
+  Bytes destination(source.size());
+  const std::array segments{ByteView(source)};
+
+  ChunkWriter writer(output.get());
+  writer.begin_piece(AttemptId{1}, {segments, &record}, source.size());
+  ASSERT_EQ(writer.write_piece(800), WriteResult::kWritten);
+  ASSERT_EQ(writer.write_piece(source.size()), WriteResult::kWritten);
+
+  ChunkReader reader(input.get());
+  ASSERT_EQ(reader.read_input(source.size()), ReadResult::kHeader);
+  reader.begin_piece();
+  reader.store_piece(destination.data());
+  ASSERT_EQ(reader.read_input(2 * source.size()), ReadResult::kPieceEnd);
+  EXPECT_EQ(reader.get_expected_checksum(), 123U);
+  EXPECT_EQ(reader.get_checksum(), compute_checksum(source));
+}
+
 }  // namespace
 }  // namespace tfb

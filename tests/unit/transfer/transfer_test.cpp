@@ -116,6 +116,53 @@ TEST_P(ThreadedTransferTest, BuildsEveryRemainingFrameUnderRandomCancelsAndResta
   EXPECT_EQ(receiver_->get_counters().checksum_error_count, 0);
 }
 
+class GroupTransferTest : public TransferTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    for (std::uint64_t index = 0; index < 16; ++index)
+      group_.push_back(&create_frame({100 + index, 0, 37 * index}, 1 + index % 3));
+  }
+
+  std::vector<TestFrame*> group_;
+};
+
+TEST_F(GroupTransferTest, HoldsAnEarlyGroupUntilItsAssignment) {
+  for (const TestFrame* frame : group_) send_frame(*frame);
+  run_loop_for(20ms);
+  for (TestFrame* frame : group_) begin_frame(*frame);
+  for (const TestFrame* frame : group_) expect_frame_built(*frame);
+  EXPECT_EQ(receiver_->get_counters().discarded_piece_count, 0);
+  EXPECT_EQ(senders_[0]->transport->get_counters().sent_piece_count, group_.size());
+  EXPECT_EQ(senders_[1]->transport->get_counters().sent_bytes, 0);
+}
+
+TEST_F(GroupTransferTest, AnAbsentPieceOrACancelledFrameDelaysNoOtherFrame) {
+  const TestFrame& late = *group_[4];
+  const TestFrame& cancelled = *group_[9];
+  for (TestFrame* frame : group_) begin_frame(*frame);
+  receiver_->cancel_assembly(cancelled.assembly.attempt);
+  for (const TestFrame* frame : group_) send_frame(*frame);
+  senders_[0]->transport->end_transfer(late.assembly.attempt);
+  for (const TestFrame* frame : group_) {
+    if (frame != &late && frame != &cancelled) expect_frame_built(*frame);
+  }
+  EXPECT_THAT(cancelled.slot, Each(kUnwrittenByte));
+  EXPECT_THAT(receiver_->get_progress(late.assembly.attempt).missing_senders,
+              ElementsAre(SenderId{0}));
+  send_piece(late, 0);
+  expect_frame_built(late);
+}
+
+TEST_F(GroupTransferTest, ResendsAGroupOnANewConnection) {
+  for (const TestFrame* frame : group_) send_frame(*frame);
+  run_loop_for(5ms);
+  receiver_.reset();
+  start_receiver();
+  for (TestFrame* frame : group_) begin_frame(*frame);
+  for (const TestFrame* frame : group_) expect_frame_built(*frame);
+}
+
 TEST_F(TransferTest, ProbesForAnIncompleteFrameOnlyOnceItIsResumed) {
   start_cluster(1);
   TestFrame& frame = create_frame({100});

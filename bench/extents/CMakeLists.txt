@@ -1,0 +1,2 @@
+add_executable(extent_benchmark main.cpp)
+target_link_libraries(extent_benchmark PRIVATE tfb_protocol)

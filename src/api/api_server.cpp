@@ -1,0 +1,194 @@
+#include "api/api_server.h"
+
+#include <fcntl.h>
+
+#include <charconv>
+
+#include "api/access_policy.h"
+#include "api/assets.h"
+#include "api/event_stream.h"
+#include "api/openapi.h"
+#include "api/responses.h"
+#include "api/shared_queries.h"
+#include "base/log.h"
+#include "node/stop_signal.h"
+
+namespace tfb {
+namespace {
+
+// A replica serves 64 operator connections, which leaves as many for the command line.
+constexpr std::size_t kMaxCommandCount = 32;
+constexpr std::string_view kStreamPath = "/api/v1/events/stream";
+
+// Requests that wait are never replaced, so there is always a connection that can be.
+static_assert(kMaxCommandCount + 2 * SharedQueries::kMaxRequestCount +
+                  EventStream::kMaxSubscriberCount <
+              HttpServer::kMaxConnectionCount);
+
+std::map<std::string, HttpResponse> create_static_responses() {
+  const auto make_response = [](std::string_view name, std::string_view content_type) {
+    return HttpResponse{.content_type = content_type,
+                        .body = std::make_shared<std::string>(get_asset(name))};
+  };
+  return {{"/", make_response("page.html", "text/html; charset=utf-8")},
+          {"/page.css", make_response("page.css", "text/css; charset=utf-8")},
+          {"/page.js", make_response("page.js", "text/javascript; charset=utf-8")},
+          {"/api/v1/openapi.json", make_json_response(describe_openapi())}};
+}
+
+void require_method(const HttpRequest& request, const std::string& method) {
+  if (request.method == method) return;
+  throw HttpError(405,
+                  fmt::format("the method {} is invalid for {}: expected {}", request.method,
+                              request.path, method),
+                  fmt::format("Allow: {}\r\n", method));
+}
+
+// From `Cache-Control: max-age=SECONDS`.
+Duration get_max_age(const HttpRequest& request) {
+  constexpr std::string_view kDirective = "max-age=";
+  const std::string header = request.get_header("cache-control");
+  std::uint16_t seconds = 0;
+  if (header.starts_with(kDirective)) {
+    std::from_chars(header.data() + kDirective.size(), header.data() + header.size(), seconds);
+  }
+  return std::chrono::seconds(seconds);
+}
+
+// A browser that resumes a stream repeats the first URL, so the header has priority.
+std::optional<EventCursor> get_cursor(const HttpRequest& request) {
+  const Json arguments = parse_query_string(request.query);
+  if (arguments.size() > arguments.count("after")) {
+    throw std::invalid_argument(fmt::format("{} has only the parameter after", kStreamPath));
+  }
+  if (request.headers.contains("last-event-id"))
+    return parse_cursor(request.get_header("last-event-id"));
+  if (arguments.empty()) return std::nullopt;
+  return parse_cursor(arguments["after"]);
+}
+
+// Routes the requests. All of its state is a cache, so a site can restart it or run several.
+class ApiServer {
+ public:
+  ApiServer(EventLoop& loop, FileDescriptor socket, AccessPolicy policy,
+            const std::string& config_path)
+      : config_path_(config_path),
+        policy_(policy),
+        http_(loop, std::move(socket),
+              {.on_request = std::bind_front(&ApiServer::handle_request, this),
+               .on_stream_drained = [this](HttpClientId id) { events_.handle_drained_stream(id); },
+               .on_closed = [this](HttpClientId id) { events_.remove_subscriber(id); }}),
+        events_(loop, http_, config_path),
+        status_queries_(loop, http_),
+        ledger_queries_(loop, http_),
+        command_workers_(loop, kMaxCommandCount) {}
+
+ private:
+  void handle_request(HttpClientId id, const HttpRequest& request) {
+    try {
+      route_request(id, request);
+    } catch (const std::exception& error) {
+      const HttpResponse response = make_error_response(error);
+      log_warning("request_refused", {{"peer", request.peer_host},
+                                      {"path", request.path.substr(0, 100)},
+                                      {"status", response.status}});
+      http_.send_response(id, response);
+    }
+  }
+
+  void route_request(HttpClientId id, const HttpRequest& request) {
+    policy_.check_origin(request);
+    if (static_responses_.contains(request.path)) {
+      require_method(request, "GET");
+      return http_.send_response(id, static_responses_.at(request.path));
+    }
+    if (request.path == kStreamPath) {
+      require_method(request, "GET");
+      policy_.check_query(request);
+      return events_.add_subscriber(id, get_cursor(request));
+    }
+    for (Operation& operation : create_http_operations()) {
+      if (get_path(operation) != request.path) continue;
+      if (operation.kind == Operation::Kind::kCommand)
+        return start_command(id, request, std::move(operation));
+      require_method(request, "GET");
+      if (operation.name != kReadinessName) policy_.check_query(request);
+      SharedQueries& queries =
+          operation.kind == Operation::Kind::kStatusQuery ? status_queries_ : ledger_queries_;
+      return queries.add_request(id, {std::move(operation), request, config_path_},
+                                 get_max_age(request));
+    }
+    throw HttpError(
+        404, fmt::format("the path '{:.100}' is unknown: see /api/v1/openapi.json", request.path));
+  }
+
+  void start_command(HttpClientId id, const HttpRequest& request, Operation operation) {
+    require_method(request, "POST");
+    policy_.check_command(request);
+    const OperationCall call(std::move(operation), request, config_path_);
+    if (command_count_ == kMaxCommandCount)
+      throw make_limit_error(kMaxCommandCount, "commands in progress");
+    ++command_count_;
+    log_info("command", {{"description", call.get_description()}});
+    command_workers_.run_job([call] { return call.execute_operation(); },
+                             [this, id](const HttpResponse& response) {
+                               --command_count_;
+                               http_.send_response(id, response);
+                             });
+  }
+
+  const std::string config_path_;
+  const AccessPolicy policy_;
+  const std::map<std::string, HttpResponse> static_responses_ = create_static_responses();
+  HttpServer http_;
+  EventStream events_;
+  // Each has its own threads, so that slow queries delay neither the status nor a command.
+  SharedQueries status_queries_;
+  SharedQueries ledger_queries_;
+  BlockingCalls command_workers_;
+  std::size_t command_count_ = 0;
+};
+
+SocketAddress get_listen_address(const ApiOptions& options) {
+  try {
+    if (options.listen_descriptor) return get_local_address(*options.listen_descriptor);
+    return resolve_address(parse_endpoint(options.listen_address));
+  } catch (const std::exception& error) {
+    throw ConfigError(fmt::format("{} is invalid: {}",
+                                  options.listen_descriptor ? "--listen-descriptor" : "--listen",
+                                  error.what()));
+  }
+}
+
+FileDescriptor open_socket(const ApiOptions& options, const SocketAddress& address) {
+  if (!options.listen_descriptor) return create_listening_socket(address, {});
+  check_system_call(fcntl(*options.listen_descriptor, F_SETFL, O_NONBLOCK), "fcntl");
+  return FileDescriptor(*options.listen_descriptor);
+}
+
+}  // namespace
+
+void run_api_server(const ApiOptions& options) {
+  const SocketAddress address = get_listen_address(options);
+  const AccessPolicy policy(address, options.viewer_token_file, options.operator_token_file);
+  const ClusterConfig config = load_cluster_config(options.config_path);
+  load_credentials(config,
+                   options.operator_token_file.empty() ? PeerRole::kObserver : PeerRole::kOperator,
+                   "operator");
+  raise_descriptor_limit(2 * HttpServer::kMaxConnectionCount);
+  start_logging("api");
+  EventLoop loop;
+  StopSignal stop_signal(loop, kExitTimeout);
+  ApiServer server(loop, open_socket(options, address), policy, options.config_path);
+  log_info("listening",
+           {{"url", fmt::format("http://{}/", format_endpoint(address.get_endpoint()))}});
+  if (policy.allows_anonymous_commands() && !config.operator_key_file.empty()) {
+    log_warning("no_operator_token", {{"effect", "every user of this host can issue commands"}});
+  }
+  while (stop_signal.get_signal_count() == 0) loop.run_once();
+  log_info("stopped");
+  flush_log();
+  std::_Exit(EXIT_SUCCESS);
+}
+
+}  // namespace tfb

@@ -1,0 +1,58 @@
+// Sends the ledger's events to subscribers, each in order and once. One reader follows the end of
+// the ledger for all of them. A subscriber that is behind its window reads its own pages, and none
+// has a queue.
+#pragma once
+
+#include <deque>
+
+#include "api/blocking_calls.h"
+#include "api/event_page.h"
+#include "api/http_server.h"
+
+namespace tfb {
+
+class EventStream {
+ public:
+  static constexpr std::size_t kMaxSubscriberCount = 256;
+
+  EventStream(EventLoop& loop, HttpServer& server, std::string config_path);
+
+  // Without `cursor`, the stream begins at the present. Throws HttpError if there are too many.
+  void add_subscriber(HttpClientId id, std::optional<EventCursor> cursor);
+  void handle_drained_stream(HttpClientId id);
+  void remove_subscriber(HttpClientId id) { subscribers_.erase(id); }
+
+ private:
+  using PageResult = std::variant<EventPage, HttpResponse>;  // Or the error.
+
+  struct Subscriber {
+    std::optional<EventCursor> cursor;
+    bool is_streaming = false;  // It has got the header of the response.
+    bool is_busy = true;        // Its page is being read, or its text written.
+    TimePoint write_time;
+  };
+
+  void read_own_page(HttpClientId id);
+  void deliver_own_page(HttpClientId id, const PageResult& result);
+  void advance_subscriber(HttpClientId id);
+  void write_text(HttpClientId id, std::string text);
+  void read_shared_page();
+  void extend_window(const PageResult& result);
+
+  EventLoop& loop_;
+  HttpServer& server_;
+  std::string config_path_;
+  std::map<HttpClientId, Subscriber> subscribers_;
+  std::size_t own_page_count_ = 0;  // Being read, also for subscribers that have left.
+  // The window has the events after `window_start_` records, up to `window_end_`.
+  std::deque<EventMessage> window_;
+  std::uint64_t window_start_ = 0;
+  std::optional<EventCursor> window_end_;
+  bool is_following_ = false;
+  std::shared_ptr<OperatorApi> shared_reader_;
+  Timer poll_timer_;
+  BlockingCalls shared_worker_;
+  BlockingCalls page_workers_;
+};
+
+}  // namespace tfb

@@ -1,0 +1,15 @@
+// The export format of ledger records. docs/reference/ledger.md lists the fields.
+#pragma once
+
+#include "ledger/query.h"
+#include "operator/format/json.h"
+#include "operator/format/node_directory.h"
+
+namespace tfb {
+
+// Everything but the senders.
+Json describe_run(const RunInfo& run);
+Json describe_record(const IndexedRecord& entry, const NodeDirectory& nodes);
+Json describe_gap(RecordRange gap);
+
+}  // namespace tfb

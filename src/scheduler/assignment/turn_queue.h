@@ -1,0 +1,168 @@
+#pragma once
+
+#include <set>
+
+#include "scheduler/assignment/balance_window.h"
+#include "scheduler/assignment/extent_planner.h"
+#include "scheduler/assignment/host_links.h"
+#include "scheduler/assignment/return_pacer.h"
+#include "scheduler/assignment/uplink_accounts.h"
+#include "scheduler/health/farm_monitor.h"
+
+namespace tfb {
+
+// Stride scheduling: the leader's order of the receivers that have credit. Credit gates a turn but
+// does not order turns. Every operation on one receiver takes logarithmic time.
+class TurnQueue {
+ public:
+  struct Choice {
+    ReceiverId receiver_id{};
+    VirtualTime turn = 0;
+    VirtualTime virtual_time = 0;
+    bool is_link_test = false;  // The receiver is predicted to be too slow, which may be wrong.
+  };
+
+  struct Preference {
+    // For a retry: the receiver has reported since then, and its attempts do not fail or lag.
+    TimePoint report_time = kLongAgo;
+    bool avoids_repeated_failures = false;    // Its last two attempts did not both fail.
+    std::size_t lookahead_count = 0;          // How many receivers may be passed over.
+    Duration max_duration = Duration::max();  // If none is that fast, the fastest are preferred.
+    Duration overhead{};
+    bool is_search_bounded = false;  // Only the next few receivers are compared by duration.
+    bool allows_link_test = false;   // The farm has bandwidth for an attempt that may be wasted.
+    // How much later than the earliest the turn of a receiver with a shorter queue may be.
+    VirtualTime max_lead = 0;
+    // The open attempts over the farm's capacity. A receiver that has one more than its share of
+    // them is chosen last.
+    std::optional<double> attempts_per_hz;
+
+    bool is_retry() const { return report_time != kLongAgo; }
+    bool avoids_failures() const { return is_retry() || avoids_repeated_failures; }
+  };
+
+  TurnQueue(const ClusterState& state, const PartitionState& partition, const FarmMonitor& monitor);
+
+  // Call after any change to the receiver's record or report.
+  void update_receiver(ReceiverId receiver_id, TimePoint now);
+  void update_suspects(TimePoint now);
+  // A failed attempt makes the receiver a suspect for a time that grows until it saves a frame.
+  void begin_backoff(ReceiverId receiver_id, bool is_own_fault, TimePoint now);
+  void end_backoff(ReceiverId receiver_id);
+  // At most this many receivers that keep failing have an attempt at the same time.
+  void set_spare_retry_count(std::size_t count) { spare_retry_count_ = count; }
+  void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
+  void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
+  // True if no save has followed the receiver's latest failed attempt.
+  bool has_failed(ReceiverId receiver_id) { return get_entry(receiver_id).failure_count > 0; }
+  // True if a revocation has freed a slot whose credit has yet to arrive.
+  bool is_credit_in_transit(TimePoint now) const;
+
+  // Returns the trusted receiver with the earliest turn, or a near one that meets `preference`.
+  // The caller must assign it a frame.
+  std::optional<Choice> choose_receiver(std::uint64_t frame_bytes, const Preference& preference,
+                                        TimePoint now);
+  // Returns the trusted receiver with the fewest frames, for a frame that uses no turn.
+  std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
+  // Returns the most promising suspect.
+  std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
+  // Of an attempt that has the receiver's link to itself.
+  Duration predict_idle_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                                 Duration overhead) const;
+  // True if a trusted receiver could build the frame within preference.max_duration.
+  bool has_fast_receiver(std::uint64_t frame_bytes, const Preference& preference,
+                         ReceiverId excluded_receiver) const;
+  std::vector<ReceiverId> list_next_receivers(std::size_t count) const;
+  std::size_t get_trusted_count() const { return trusted_.size(); }
+  std::size_t get_suspect_count() const { return suspects_.size(); }
+  ExtentPlanner& get_extents() { return extents_; }
+  HostLinks& get_host_links() { return host_links_; }
+  UplinkAccounts& get_uplinks() { return uplinks_; }
+  const UplinkAccounts& get_uplinks() const { return uplinks_; }
+  void record_event(const LedgerEvent& event, TimePoint now);
+  // True if a receiver has just registered, and most are still absent.
+  bool is_farm_returning(TimePoint now) const {
+    return now - registration_time_ < kToleratedOutage &&
+           2 * absent_count_ > state_.receiver_ids.size();
+  }
+  // By how much the earliest turn would advance the virtual time.
+  VirtualTime get_next_advance() const;
+
+ private:
+  struct Entry {
+    VirtualTime turn = 0;           // The key in trusted_.
+    std::size_t failure_count = 0;  // In a row.
+    Duration backoff{};
+    TimePoint failure_time = kLongAgo;
+    TimePoint first_failure_time = kLongAgo;
+    VirtualTime deficit = 0;  // Of forfeited turns that are still to be made up.
+    bool is_suspect = false;
+    VirtualTime forfeited_turn = 0;        // The latest that passed while its uplink was full.
+    std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
+    TimePoint timely_save_time = kLongAgo;
+    bool has_lagged = false;         // In its latest saved attempt.
+    TimePoint skip_time = kNever;    // When it was first predicted too slow since its last attempt.
+    std::uint64_t frame_bytes = 0;   // Of its latest turn.
+    TimePoint busy_time = kLongAgo;  // Until then, an unusually large frame may occupy its link.
+  };
+
+  Entry& get_entry(ReceiverId receiver_id);
+  std::size_t count_open_attempts(ReceiverId receiver_id) const;
+  bool is_crowded(ReceiverId receiver_id, const Preference& preference, TimePoint now) const;
+  void set_suspect(Entry& entry, bool is_suspect);
+  VirtualTime get_virtual_time(VirtualTime turn, const Preference& preference) const;
+  std::optional<Choice> choose_by_turn(std::uint64_t frame_bytes, const Preference& preference,
+                                       TimePoint now);
+  std::optional<Choice> choose_urgent(std::uint64_t frame_bytes, const Preference& preference,
+                                      TimePoint now);
+  bool is_deferred(ReceiverId receiver_id, VirtualTime turn, const Preference& preference) const;
+  bool is_avoided(ReceiverId receiver_id, const Preference& preference, TimePoint now);
+  bool is_turn_near(const Choice& choice) const;
+  bool is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                        const Preference& preference, TimePoint now);
+  bool is_preferred(const Choice& choice, const Preference& preference, TimePoint now);
+  Choice choose_on_busy_host(const std::optional<Choice>& earlier, Choice later,
+                             const Preference& preference, TimePoint now);
+  Choice choose_oldest_failure(Choice choice, std::uint64_t frame_bytes,
+                               const Preference& preference, TimePoint now);
+  Choice choose_shortest_queue(const Choice& first, std::uint64_t frame_bytes,
+                               const Preference& preference, TimePoint now);
+  Choice take_turn(const Choice& choice, std::uint64_t frame_bytes, TimePoint now);
+  void reserve_link(ReceiverId receiver_id, std::uint64_t frame_bytes, TimePoint now);
+  Choice apply_deficit(Choice choice, TimePoint now);
+  Duration add_overhead(Duration wire_time, Duration overhead) const;
+  // Behind the transfers that the receiver already has.
+  Duration predict_duration(ReceiverId receiver_id, std::uint64_t frame_bytes,
+                            Duration overhead) const;
+  std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
+  bool has_credit(ReceiverId receiver_id) const;
+  bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
+  bool is_trusted(ReceiverId receiver_id, TimePoint now);
+  VirtualTime get_next_turn(ReceiverId receiver_id) const;
+
+  const ClusterState& state_;
+  const PartitionState& partition_;
+  const FarmMonitor& monitor_;
+  std::vector<Entry> entries_;
+  std::set<std::pair<VirtualTime, ReceiverId>> trusted_;
+  // Those of trusted_ with two failures in a row, by Entry::failure_time.
+  std::set<std::pair<TimePoint, ReceiverId>> trusted_failures_;
+  std::set<ReceiverId> suspects_;
+  std::size_t absent_count_ =
+      0;  // Of the entries with is_suspect. suspects_ omits the silent ones.
+  TimePoint registration_time_ = kLongAgo;
+  std::vector<ReceiverId> passed_receivers_;  // By the current choice, for their full uplinks.
+  std::set<ReceiverId> unreported_revocations_;
+  std::optional<ReceiverId> tested_receiver_;  // Of the latest link test.
+  std::set<ReceiverId> failing_receivers_;  // Those with an attempt, after two failures in a row.
+  std::size_t spare_retry_count_ = SIZE_MAX;
+  // Of any receiver so far. An undeclared link is unlimited.
+  std::uint64_t max_link_bytes_per_s_ = 0;
+  HostLinks host_links_;
+  UplinkAccounts uplinks_;
+  BalanceWindow window_;
+  ReturnPacer return_pacer_;
+  ExtentPlanner extents_{state_, monitor_};
+};
+
+}  // namespace tfb

@@ -1,0 +1,176 @@
+#include "scheduler/copies/claim_arbiter.h"
+
+#include <utility>
+
+#include "scheduler/copies/copy_inventory.h"
+#include "scheduler/state/claim_rules.h"
+
+namespace tfb {
+
+namespace {
+
+// A later claim is as valid, but its frame may by then be late, or be rebuilt elsewhere.
+constexpr Duration kClaimTimeout = kReceiverHeartbeatPeriod;
+constexpr std::size_t kMaxVerdictCount = 1024;
+
+// For a copy that the log will not list.
+CopyAction reject_claim(const ClusterState& state, const CopyClaim& claim) {
+  if (claim.is_released) return CopyAction::kDelete;
+  const bool has_known_run = claim.run_uid && state.run_catalog.has_started(claim.key.run_id);
+  return claim.is_slot() || has_known_run ? CopyAction::kQuarantine : CopyAction::kLeave;
+}
+
+}  // namespace
+
+ClaimArbiter::ClaimArbiter(const ClusterState& state, const FarmMonitor& farm,
+                           ProposeCommand propose_command, TimePoint now)
+    : state_(state), farm_(farm), propose_command_(std::move(propose_command)) {
+  if (state.position != 0 && state.position == state.decision_loss.command_position) {
+    restoration_time_ = now;
+  }
+}
+
+void ClaimArbiter::handle_report(const ReceiverReport& report, TimePoint now) {
+  if (report.claims.empty() && get_verdicts(state_, report.receiver_id).empty()) return;
+  decide_claims(report, {}, now);
+}
+
+void ClaimArbiter::decide_claims(const ReceiverReport& report, const ReleaseLookup& lookup,
+                                 TimePoint now) {
+  // A new leader reads stored reports, whose receivers may have failed since.
+  if (!farm_.is_receiver_up(state_, report.receiver_id, now)) return;
+  std::vector<CopyVerdict> verdicts;
+  for (const CopyClaim& claim : report.claims) {
+    const std::span<const CopyVerdict> previous = get_verdicts(state_, report.receiver_id);
+    const auto verdict = std::ranges::find(previous, claim, &CopyVerdict::claim);
+    const std::optional<CopyAction> action =
+        verdict != previous.end() ? verdict->action : decide_claim(report, claim, lookup, now);
+    // A log entry is bounded. The further claims get their verdicts after these have ended.
+    if (action && verdicts.size() < kMaxVerdictCount) verdicts.push_back({claim, *action});
+  }
+  propose_command_(SetVerdicts{report.receiver_id, report.incarnation, std::move(verdicts)}, now);
+}
+
+std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& report,
+                                                     const CopyClaim& claim,
+                                                     const ReleaseLookup& lookup, TimePoint now) {
+  const AttachCopy copy{report.receiver_id, report.incarnation, claim};
+  if (is_copy_of_listed_frame(state_, claim)) {
+    if (claim.is_slot() && must_keep_owner(claim, now)) return std::nullopt;
+    if (claim.is_slot()) disown_unplaced_frames(report, now);
+    propose_command_(copy, now);
+    return std::nullopt;
+  }
+  if (may_be_released(claim)) {
+    if (!lookup.frames.contains(claim.key)) {
+      waiting_claimants_[claim.key].insert(report.receiver_id);
+      return std::nullopt;
+    }
+    if (const auto action = decide_by_ledger(claim, lookup)) return action;
+  }
+  if (can_adopt_frame(state_, claim)) {
+    if (claim.is_slot()) disown_unplaced_frames(report, now);
+    propose_command_(AdoptFrame{copy}, now);
+    return std::nullopt;
+  }
+  // Another receiver's attempt may save the same content.
+  const FrameRecord* frame = state_.find_frame(claim.key);
+  const bool is_building_elsewhere =
+      frame != nullptr && !frame->is_saved &&
+      frame->receiver_id.value_or(copy.receiver_id) != copy.receiver_id;
+  if (is_building_elsewhere) return std::nullopt;
+  return reject_claim(state_, claim);
+}
+
+bool ClaimArbiter::may_be_released(const CopyClaim& claim) const {
+  const FrameKey key = claim.key;
+  const RunUid run_uid = state_.run_history.get_run_uid(key.run_id);
+  const bool is_of_other_run = run_uid != RunUid{} && claim.run_uid.value_or(run_uid) != run_uid;
+  const bool awaits_outcome = state_.is_frame_key_used(key) && !state_.history.find_outcome(key);
+  return state_.run_catalog.has_started(key.run_id) && !is_of_other_run && !awaits_outcome;
+}
+
+std::optional<CopyAction> ClaimArbiter::decide_by_ledger(const CopyClaim& claim,
+                                                         const ReleaseLookup& lookup) const {
+  const ReleaseEvidence& evidence = lookup.frames.at(claim.key);
+  const auto has_release = [&](FrameDigest frame_digest) {
+    return std::ranges::count(evidence.released_digests, frame_digest) > 0;
+  };
+  if (claim.frame_digest != FrameDigest{} && has_release(claim.frame_digest)) {
+    return CopyAction::kDelete;
+  }
+  // Before format version 4, only its attempt identifies a backup.
+  const bool is_recorded_earlier_backup =
+      state_.run_history.get_run_uid(claim.key.run_id) == RunUid{} &&
+      claim.run_uid.value_or(RunUid{}) == RunUid{} &&
+      std::ranges::count(evidence.backup_attempts, claim.backup_attempt) > 0;
+  if (has_release(FrameDigest{})) {
+    return is_recorded_earlier_backup ? CopyAction::kDelete : reject_claim(state_, claim);
+  }
+  const bool may_lack_release =
+      lookup.coverage == ReleaseLookup::Coverage::kDamaged ||
+      (lookup.coverage == ReleaseLookup::Coverage::kArchived && !evidence.has_outcome);
+  if (may_lack_release && state_.history.find_outcome(claim.key))
+    return reject_claim(state_, claim);
+  return std::nullopt;
+}
+
+bool ClaimArbiter::must_keep_owner(const CopyClaim& claim, TimePoint now) const {
+  const FrameKey key = claim.key;
+  const FrameRecord& frame = state_.frames.at(key);
+  if (!frame.receiver_id || frame.attempt != AttemptId{}) return false;
+  const Liveness liveness = farm_.get_receiver_liveness(state_, *frame.receiver_id, now);
+  // Without a save, the claim shows no lost move: it may be of a revoked attempt.
+  if (liveness != Liveness::kUp) return liveness != Liveness::kDown || !claim.is_saved;
+  return farm_.get_receiver(*frame.receiver_id).report.view_position < frame.copies.slot_position ||
+         CopyInventory(state_, farm_, now).is_in_owner_slot(key, frame);
+}
+
+void ClaimArbiter::disown_unplaced_frames(const ReceiverReport& report, TimePoint now) {
+  for (const FrameKey key : report.unplaced_frames) {
+    propose_command_(DisownFrame{key, report.incarnation, report.view_position}, now);
+  }
+}
+
+std::optional<ReleaseLookup> ClaimArbiter::take_lookup(LogPosition committed_position) {
+  if (lookup_position_ == 0 && !waiting_claimants_.empty()) {
+    requested_claimants_ = std::exchange(waiting_claimants_, {});
+    lookup_position_ = state_.position;
+    unsent_lookup_ = ReleaseLookup{state_.position, state_.record_count};
+    for (const auto& entry : requested_claimants_) unsent_lookup_->frames.try_emplace(entry.first);
+  }
+  if (committed_position < lookup_position_) return std::nullopt;
+  return std::exchange(unsent_lookup_, std::nullopt);
+}
+
+void ClaimArbiter::complete_lookup(const ReleaseLookup& lookup, TimePoint now) {
+  if (lookup.position != lookup_position_) return;
+  lookup_position_ = 0;
+  const Claimants claimants = std::exchange(requested_claimants_, {});
+  // The next report repeats the claims.
+  if (lookup.coverage == ReleaseLookup::Coverage::kUnavailable) return;
+  ReleaseLookup current{.coverage = lookup.coverage};
+  std::set<ReceiverId> receiver_ids;
+  for (const auto& [key, ids] : claimants) {
+    current.frames[key] = lookup.frames.at(key);
+    receiver_ids.insert(ids.begin(), ids.end());
+  }
+  for (const ReceiverId id : receiver_ids) {
+    if (const ReceiverReport* report = farm_.find_report(state_, id))
+      decide_claims(*report, current, now);
+  }
+}
+
+bool ClaimArbiter::awaits_claims(TimePoint now) const {
+  if (!restoration_time_ || now - *restoration_time_ >= kClaimTimeout) return false;
+  // A receiver whose name is lost registers first.
+  if (now - *restoration_time_ < farm_.get_timing().replica_timeout) return true;
+  return std::ranges::any_of(state_.receiver_ids, [&](const auto& entry) {
+    const ReceiverReport* report = farm_.find_report(state_, entry.second);
+    return !state_.get_receiver(entry.second).is_retired &&
+           farm_.get_receiver_liveness(state_, entry.second, now) != Liveness::kDown &&
+           (report == nullptr || report->view_position < state_.decision_loss.command_position);
+  });
+}
+
+}  // namespace tfb

@@ -1,0 +1,295 @@
+#include "scheduler/copies/frame_mover.h"
+
+#include <utility>
+
+#include "scheduler/assignment/extent_planner.h"
+
+namespace tfb {
+
+namespace {
+
+template <typename T>
+bool contains_element(const std::vector<T>& elements, T element) {
+  return std::ranges::find(elements, element) != elements.end();
+}
+
+// No worker of the owner holds the frame, or can acquire it.
+bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& move) {
+  const auto is_missing = [&](const SlotReport& slot) {
+    return slot.key == key && slot.status == SlotStatus::kMissing;
+  };
+  return contains_element(owner.workers.confirmed_fences, move.attempt) ||
+         (move.cause == ReturnCause::kFetchStalled &&
+          owner.view_position >= to_integer(move.attempt) &&
+          std::ranges::any_of(owner.slots, is_missing));
+}
+
+}  // namespace
+
+bool has_free_credit(const ClusterState& state, const FarmMonitor& farm, ReceiverId receiver_id) {
+  const ReceiverRecord& receiver = state.get_receiver(receiver_id);
+  return farm.get_receiver(receiver_id).report.credit_limit > receiver.assignment_count &&
+         receiver.frames.size() < receiver.profile.slot_count;
+}
+
+FrameMover::FrameMover(const ClusterState& state, const FarmMonitor& farm, const Timing& timing,
+                       ProposeCommand propose_command)
+    : state_(state), farm_(farm), timing_(timing), propose_command_(std::move(propose_command)) {}
+
+void FrameMover::advance_time(TimePoint now) {
+  // The last report of a receiver that has exited with its worker counts too.
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverReport& report = farm_.get_receiver(static_cast<ReceiverId>(index)).report;
+    for (const auto& [key, counts] : report.workers.deliveries) {
+      propose_command_(RecordDeliveries{key, report.incarnation, counts}, now);
+    }
+  }
+  for (const auto& [key, move] : std::map(state_.moves)) check_move(key, move, now);
+  std::erase_if(progress_, [&](const auto& entry) { return !state_.moves.contains(entry.first); });
+  std::erase_if(exhaustion_times_,
+                [&](const auto& entry) { return !state_.frames.contains(entry.first); });
+  targets_.reset();
+  moving_owners_.clear();
+  for (const auto& entry : state_.moves) {
+    moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
+  }
+  is_target_awaited_ = false;
+  const CopyInventory inventory(state_, farm_, now);
+  std::erase_if(fetches_, [&](const auto& entry) {
+    const FrameRecord* frame = state_.find_frame(entry.first);
+    return frame == nullptr || frame->attempt == AttemptId{};
+  });
+  std::map<FrameKey, ReturnCause> waiting_frames;  // The oldest gets the next free slot.
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto owner_id = static_cast<ReceiverId>(index);
+    if (!farm_.is_receiver_up(state_, owner_id, now)) continue;
+    for (const SlotReport& slot : farm_.get_receiver(owner_id).report.slots) {
+      if (slot.status != SlotStatus::kBuilding || !is_waiting(slot.key, owner_id)) continue;
+      const FrameRecord& frame = state_.frames.at(slot.key);
+      if (frame.is_saved && frame.attempt == slot.attempt &&
+          is_fetch_stalled(slot, fetches_[slot.key], inventory, now)) {
+        waiting_frames.emplace(slot.key, ReturnCause::kFetchStalled);
+      }
+    }
+    const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
+    for (const FrameKey key : workers.exhausted_frames) {
+      if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kExhausted);
+    }
+    if (state_.receivers[index].worker_fault == WorkerFault::kNone) continue;
+    for (const FrameKey key : workers.queued_frames) {
+      if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kQueued);
+    }
+  }
+  std::erase_if(cancellation_counts_,
+                [&](const auto& entry) { return state_.get_receiver(entry.first).frames.empty(); });
+  for (const auto& [key, cause] : waiting_frames) {
+    const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
+    if (cause == ReturnCause::kExhausted) {
+      handle_exhausted_frame(key, owner_id, now);
+    } else {
+      try_move(key, owner_id, cause, now);
+    }
+  }
+}
+
+bool FrameMover::has_awaited_credit() const {
+  return is_target_awaited_ && std::ranges::any_of(full_targets_, [&](ReceiverId id) {
+           return has_free_credit(state_, farm_, id);
+         });
+}
+
+void FrameMover::check_move(FrameKey key, const FrameMove& move, TimePoint now) {
+  const ReceiverId owner_id = *state_.frames.at(key).receiver_id;
+  const ReceiverReport* owner = farm_.find_report(state_, owner_id);
+  const ReceiverReport* target = farm_.find_report(state_, move.receiver_id);
+  // A worker that had acquired the frame before the owner saw the move has exhausted it. Only a
+  // move with kExhausted attributes these exits to the owner, and lets the target deliver it.
+  if (move.cause == ReturnCause::kQueued && owner != nullptr &&
+      contains_element(owner->workers.exhausted_frames, key)) {
+    propose_command_(CancelMove{key, move.attempt}, now);
+    return;
+  }
+  Progress& progress = progress_.try_emplace(key, Progress{0, now}).first->second;
+  if (owner != nullptr && target != nullptr) {
+    const auto slot = std::ranges::find(target->slots, move.attempt, &SlotReport::attempt);
+    const bool is_reported = slot != target->slots.end();
+    if (is_reported && slot->status == SlotStatus::kComplete && has_confirmed(*owner, key, move) &&
+        farm_.is_receiver_up(state_, move.receiver_id, now) &&
+        propose_command_(FinishMove{key, move.attempt, slot->frame_digest}, now)) {
+      exhaustion_times_.erase(key);
+      // The owner's other frames have only waited for their turn.
+      for (auto& [other_key, time] : exhaustion_times_) {
+        if (is_waiting(other_key, owner_id)) time = now;
+      }
+      return;
+    }
+    if (is_reported && slot->received_bytes > progress.received_bytes) {
+      progress = {slot->received_bytes, now};
+    }
+  }
+  if (now - progress.time < timing_.frame_deadline) return;
+  cancellation_times_[move.receiver_id] = now;
+  ++cancellation_counts_[owner_id];
+  propose_command_(CancelMove{key, move.attempt}, now);
+}
+
+// Also records the progress. BackupPlanner changes the source of a stalled attempt first.
+bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
+                                  const CopyInventory& inventory, TimePoint now) const {
+  const bool is_new = std::exchange(fetch.attempt, slot.attempt) != slot.attempt;
+  fetch.attempt_count += is_new ? 1 : 0;
+  if (is_new || slot.received_bytes > fetch.progress.received_bytes) {
+    fetch.progress = {slot.received_bytes, now};
+  }
+  const CopyList copies = inventory.list_copies(slot.key);
+  const std::optional<ReceiverId> source_id = state_.frames.at(slot.key).copies.source_id;
+  const std::vector<ReceiverId> sources = copies.list_sources();
+  if (source_id ? !contains_element(sources, *source_id)
+                : copies.pieces != PieceState::kAvailable) {
+    fetch.progress.time = now;
+  }
+  const Duration duration = now - fetch.progress.time;
+  return source_id ? fetch.attempt_count > sources.size() && duration >= timing_.frame_deadline
+                   : duration >= kSenderFetchTimeout;
+}
+
+void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now) {
+  list_targets(now);
+  // The exits on a receiver that fails healthy frames prove nothing about this one.
+  const bool has_failed_twice =
+      state_.get_receiver(owner_id).failed_healthy_count == 0 &&
+      std::ranges::any_of(get_failures(key).receivers,
+                          [&](ReceiverId receiver_id) { return receiver_id != owner_id; });
+  const PartitionState& partition = state_.get_serving_partition(key.run_id);
+  const bool has_possible_target =
+      has_usable_slot_ && std::ranges::any_of(possible_targets_, [&](ReceiverId id) {
+        const auto usable = usable_bytes_.find(id);
+        if (usable != usable_bytes_.end() &&
+            usable->second < get_extent_bytes(state_.frames.at(key).frame_bytes))
+          return false;
+        return id != owner_id && partition.has_receiver(state_.get_receiver(id)) &&
+               !contains_element(get_failures(key).receivers, id);
+      });
+  const TimePoint exhaustion_time = exhaustion_times_.try_emplace(key, now).first->second;
+  if (has_failed_twice || !has_possible_target || now - exhaustion_time >= kSecondReceiverTimeout) {
+    propose_command_(AllowQuarantine{key}, now);
+    has_usable_slot_ = true;
+    usable_bytes_.clear();
+  } else {
+    try_move(key, owner_id, ReturnCause::kExhausted, now);
+  }
+}
+
+void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now) {
+  if (moving_owners_.contains(owner_id)) return;
+  list_targets(now);
+  const PartitionState& partition = state_.get_serving_partition(key.run_id);
+  const auto find_offset = [&](const Target& target) {
+    return find_extent_offset(state_, farm_, target.receiver_id, state_.frames.at(key).frame_bytes);
+  };
+  const auto best = std::ranges::find_if(*targets_, [&](const Target& target) {
+    return partition.has_receiver(state_.get_receiver(target.receiver_id)) &&
+           target.receiver_id != owner_id &&
+           !contains_element(get_failures(key).receivers, target.receiver_id) &&
+           find_offset(target);
+  });
+  if (best == targets_->end()) return;
+  is_target_awaited_ = is_target_awaited_ || best->is_busy;
+  if (best->is_busy) return;
+  const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
+  if (!propose_command_(
+          BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause,
+                    choose_source(key, owner_id, now), find_offset(*best).value()},
+          now)) {
+    return;
+  }
+  moving_owners_.insert(owner_id);
+  auto node = targets_->extract(best);
+  node.value().is_busy = true;
+  targets_->insert(std::move(node));
+}
+
+// The owner's data link may have failed, while its reports still confirm the move.
+std::optional<MoveSource> FrameMover::choose_source(FrameKey key, ReceiverId owner_id,
+                                                    TimePoint now) const {
+  const auto count = cancellation_counts_.find(owner_id);
+  if (count == cancellation_counts_.end()) return std::nullopt;
+  const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
+  std::vector<std::optional<MoveSource>> sources{std::nullopt};
+  for (const ReceiverId id : copies.list_sources()) {
+    if (id != owner_id) sources.emplace_back(MoveSource{id});
+  }
+  if (copies.pieces == PieceState::kAvailable) sources.emplace_back(MoveSource{});
+  return sources[count->second % sources.size()];
+}
+
+bool FrameMover::is_waiting(FrameKey key, ReceiverId owner_id) const {
+  const FrameRecord* frame = state_.find_frame(key);
+  return frame != nullptr && frame->receiver_id == owner_id && !state_.moves.contains(key) &&
+         !state_.deferrals.contains(key) && !get_failures(key).is_quarantine_allowed;
+}
+
+const FrameFailures& FrameMover::get_failures(FrameKey key) const {
+  static const FrameFailures none;
+  const auto entry = state_.failures.find(key);
+  return entry == state_.failures.end() ? none : entry->second;
+}
+
+void FrameMover::list_targets(TimePoint now) {
+  if (targets_) return;
+  targets_.emplace();
+  possible_targets_.clear();
+  full_targets_.clear();
+  has_usable_slot_ = false;
+  usable_bytes_.clear();
+  std::vector<ReceiverId> exhausted_ids;  // Every slot has an exhausted frame.
+  std::set<ReceiverId> busy_receivers;
+  for (const auto& entry : state_.moves) busy_receivers.insert(entry.second.receiver_id);
+  for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
+    const auto id = static_cast<ReceiverId>(index);
+    const ReceiverRecord& receiver = state_.receivers[index];
+    if (!receiver.is_selected || receiver.is_retired ||
+        receiver.worker_fault == WorkerFault::kFailing) {
+      continue;
+    }
+    const ReceiverReport& report = farm_.get_receiver(id).report;
+    possible_targets_.push_back(id);
+    const auto waiting_count = std::ranges::count_if(
+        report.workers.exhausted_frames, [&](FrameKey key) { return is_waiting(key, id); });
+    if (waiting_count > 0 && receiver.profile.buffer_bytes != 0) {
+      std::vector<Extent> extents;
+      for (const FrameExtent& entry : receiver.extents.entries) {
+        if (contains_element(report.workers.exhausted_frames, entry.key) &&
+            is_waiting(entry.key, id))
+          extents.push_back(entry.extent);
+      }
+      usable_bytes_[id] = FreeExtents(receiver.profile.buffer_bytes, extents).get_max_bytes();
+    }
+    if (waiting_count >= receiver.profile.slot_count) {
+      exhausted_ids.push_back(id);
+      continue;
+    }
+    has_usable_slot_ = true;
+    if (!receiver.accepts_frames() || !farm_.is_receiver_up(state_, id, now) ||
+        report.workers.is_stalled()) {
+      continue;
+    }
+    if (!has_free_credit(state_, farm_, id) && !busy_receivers.contains(id))
+      full_targets_.push_back(id);
+    const auto cancellation = cancellation_times_.find(id);
+    targets_->insert({.has_broken_path = !farm_.find_broken_paths(state_, id, now).empty(),
+                      .has_last_delivery_failed = report.workers.has_last_delivery_failed,
+                      .is_busy = busy_receivers.contains(id) || !has_free_credit(state_, farm_, id),
+                      .cancellation_time = cancellation == cancellation_times_.end()
+                                               ? kLongAgo
+                                               : cancellation->second,
+                      .frame_count = receiver.frames.size(),
+                      .turn_proximity = UINT64_MAX - receiver.next_turn,
+                      .receiver_id = id});
+  }
+  // A free slot elsewhere does not free these in turn if its receiver lacks the bytes.
+  if (usable_bytes_.empty()) return;
+  for (const ReceiverId id : exhausted_ids) usable_bytes_[id] = 0;
+}
+
+}  // namespace tfb

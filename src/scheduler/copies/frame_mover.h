@@ -1,0 +1,95 @@
+// Moves the saved frames that running receivers give back.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "scheduler/copies/copy_inventory.h"
+
+namespace tfb {
+
+bool has_free_credit(const ClusterState& state, const FarmMonitor& farm, ReceiverId receiver_id);
+
+// A receiver is the owner of at most one move and the target of at most one, so that moves leave
+// room on its link for new frames.
+class FrameMover {
+ public:
+  // An exhausted frame occupies its slot at most this long before it fails without a second
+  // receiver. That covers a restart of the others, or their full queues.
+  static constexpr Duration kSecondReceiverTimeout = 30s;
+
+  // An owner gets this long without a byte from senders that have the frame: several frames ahead
+  // of it on a slow link. A receiver as the source gets frame_deadline, after each has been tried.
+  static constexpr Duration kSenderFetchTimeout = 10s;
+
+  using ProposeCommand = std::function<bool(const Command&, TimePoint)>;
+
+  FrameMover(const ClusterState& state, const FarmMonitor& farm, const Timing& timing,
+             ProposeCommand propose_command);
+
+  void advance_time(TimePoint now);
+  // True if a frame waits for a target, and one has got credit since advance_time. Call that again
+  // before the leader assigns new frames, which would take every credit in a full farm.
+  bool has_awaited_credit() const;
+
+ private:
+  struct Progress {
+    std::uint64_t received_bytes = 0;
+    TimePoint time;
+  };
+
+  // Of an owner that fetches its frame.
+  struct Fetch {
+    AttemptId attempt{};
+    std::size_t attempt_count = 0;
+    Progress progress;
+  };
+
+  // In the order of preference. A frame waits for a receiver whose network and workers are not
+  // known to fail.
+  struct Target {
+    bool has_broken_path = false;  // To a sender. It gets no new frames, so it is rarely busy.
+    bool has_last_delivery_failed = false;
+    bool is_busy = false;  // It has no credit, or is the target of a move.
+    TimePoint cancellation_time;
+    std::size_t frame_count = 0;
+    VirtualTime turn_proximity = 0;
+    ReceiverId receiver_id{};
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted comparison.
+    auto operator<=>(const Target&) const = default;
+  };
+
+  void check_move(FrameKey key, const FrameMove& move, TimePoint now);
+  bool is_fetch_stalled(const SlotReport& slot, Fetch& fetch, const CopyInventory& inventory,
+                        TimePoint now) const;
+  void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
+  void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
+  std::optional<MoveSource> choose_source(FrameKey key, ReceiverId owner_id, TimePoint now) const;
+  bool is_waiting(FrameKey key, ReceiverId owner_id) const;
+  const FrameFailures& get_failures(FrameKey key) const;
+  void list_targets(TimePoint now);
+
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  Timing timing_;
+  ProposeCommand propose_command_;
+  std::map<FrameKey, Progress> progress_;  // Of the open moves.
+  std::map<FrameKey, Fetch> fetches_;
+  std::map<FrameKey, TimePoint> exhaustion_times_;
+  std::map<ReceiverId, TimePoint> cancellation_times_;
+  // By owner, while it has frames. Each cancellation selects the next source.
+  std::map<ReceiverId, std::size_t> cancellation_counts_;
+
+  // These are as of the latest advance_time.
+  bool is_target_awaited_ = false;
+  std::vector<ReceiverId> full_targets_;
+  std::set<ReceiverId> moving_owners_;
+  std::optional<std::set<Target>> targets_;
+  std::vector<ReceiverId> possible_targets_;  // Those of the run, also if they are down.
+  // If exhausted frames fill every slot of the farm, one must fail before any can move.
+  bool has_usable_slot_ = false;
+  // The largest extent that is free of exhausted frames, on the receivers that have such frames.
+  std::map<ReceiverId, std::uint64_t> usable_bytes_;
+};
+
+}  // namespace tfb

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "scheduler/health/farm_monitor.h"
+
+namespace tfb {
+
+// Measures an outage of the schedulers, whose start the log cannot have. Only a replica with a
+// leader sends batches, so the senders know it. A gap in their batches counts only as far as this
+// replica had no leader either, or did not run.
+class OutageObserver {
+ public:
+  // `outage_start_time` is that of Leader.
+  OutageObserver(const ClusterState& state, const FarmMonitor& farm, TimePoint outage_start_time,
+                 TimePoint now)
+      : state_(state), farm_(farm), outage_start_time_(outage_start_time), term_start_time_(now) {}
+
+  // Returns each outage once, when half of the latest run's senders have reported it.
+  std::optional<OutageObserved> record_status(const SenderStatus& status, TimePoint now);
+
+ private:
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  TimePoint outage_start_time_;
+  TimePoint term_start_time_;
+  TimePoint evaluation_time_ = kLongAgo;  // The gaps that began before it are evaluated.
+  std::set<SenderId> reporting_senders_;  // Since first_report_time_.
+  TimePoint first_report_time_ = kLongAgo;
+  TimePoint batch_time_ = kLongAgo;  // The latest that any sender had before its gap.
+};
+
+}  // namespace tfb

@@ -1,0 +1,82 @@
+#include "scheduler/leader/supervisor.h"
+
+namespace tfb {
+
+namespace {
+
+// A move takes at least this long, so 64 frames leave within about 3 s.
+constexpr Duration kCheckPeriod = 50ms;
+
+// A check visits each receiver about this often.
+constexpr std::size_t kScanCount = 5;
+
+using Verdict = TakeoverGuard::Verdict;
+
+}  // namespace
+
+Supervisor::Supervisor(Leader& leader, const FarmMonitor& farm, const Timing& timing, TimePoint now)
+    : leader_(leader),
+      farm_(farm),
+      guard_(leader.get_state(), farm, timing, now),
+      deferrer_(leader.get_state(), farm),
+      workers_{WorkerMonitor(leader.get_state(), farm, now)},
+      mover_(leader.get_state(), farm, timing, std::bind_front(&Leader::propose_command, &leader)),
+      requeuer_(leader.get_state(), farm, std::bind_front(&Leader::propose_command, &leader)),
+      jobs_(leader.get_state(), farm, std::bind_front(&Leader::propose_command, &leader)),
+      check_time_(now) {}
+
+bool Supervisor::handle_registration(const RegisterSender& registration, TimePoint now) {
+  const Verdict verdict = guard_.check_registration(registration, now);
+  if (verdict == Verdict::kAdmit) leader_.propose_command(registration, now);
+  return verdict != Verdict::kRefuse;
+}
+
+bool Supervisor::handle_registration(const RegisterReceiver& registration, TimePoint now) {
+  const Verdict verdict = guard_.check_registration(registration, now);
+  if (verdict == Verdict::kAdmit) leader_.propose_command(registration, now);
+  if (verdict == Verdict::kWait) {
+    leader_.propose_command(
+        ProbeReceiver{leader_.get_state().receiver_ids.at(registration.profile.name)}, now);
+  }
+  return verdict != Verdict::kRefuse;
+}
+
+void Supervisor::handle_handover(const HandoverReport& report, TimePoint now) {
+  for (const Command& command : deferrer_.record_handover(report, now)) {
+    leader_.propose_command(command, now);
+  }
+}
+
+void Supervisor::advance_time(double frame_rate_hz, TimePoint now) {
+  if (!scan_pacer_.is_due(now)) return;
+  const bool is_check_due = now >= check_time_;
+  if (is_check_due) {
+    check_workers(frame_rate_hz, now);
+    jobs_.check_jobs(now);
+  }
+  if (!is_check_due && !mover_.has_awaited_credit() && !requeuer_.has_awaited_credit()) return;
+  scan_pacer_.record_scan(kScanCount * leader_.get_state().receivers.size(), now);
+  mover_.advance_time(now);
+  requeuer_.advance_time(now);
+}
+
+void Supervisor::check_workers(double frame_rate_hz, TimePoint now) {
+  check_time_ = now + kCheckPeriod;
+  const ClusterState& state = leader_.get_state();
+  for (const PartitionState& partition : state.partitions) {
+    const PartitionIndex index = partition.get_index();
+    if (index == workers_.size()) workers_.emplace_back(state, farm_, now, index);
+    // `frame_rate_hz` is the sum of all runs.
+    double rate_hz = frame_rate_hz;
+    if (state.partitions.size() > 1)
+      rate_hz = partition.run.is_active() ? leader_.get_estimates(now, index).frame_rate_hz : 0;
+    for (const SetWorkerFault& change : workers_[index].find_changes(rate_hz, now)) {
+      leader_.propose_command(change, now);
+    }
+  }
+  for (const Command& command : deferrer_.find_expired_deferrals(now)) {
+    leader_.propose_command(command, now);
+  }
+}
+
+}  // namespace tfb

@@ -1,0 +1,210 @@
+#include "scheduler/recovery/decision_restorer.h"
+
+#include <utility>
+
+#include "base/codec.h"
+#include "scheduler/leader/epoch_id.h"
+#include "scheduler/leader/leader_term.h"
+
+namespace tfb {
+namespace {
+
+// A running node that can reach the leader has connected by then.
+constexpr Duration kConnectTimeout = 3 * kReceiverRedialPeriod;
+// After a forced recovery, the wait for a known node, which a loaded host may delay. A later
+// restoration interrupts a working cluster, so it waits only for kConnectTimeout.
+constexpr Duration kAbsenceTimeout = 3s;
+// A summary that arrives later starts another restoration.
+constexpr Duration kSummaryTimeout = 500ms;
+// An entry ends with the command that reaches it.
+constexpr std::size_t kEntryBytes = 64 << 10;
+
+}  // namespace
+
+void DecisionRestorer::add_node(ConnectionId connection, std::string receiver_name,
+                                LogPoint point) {
+  awaited_receivers_.erase(receiver_name);
+  nodes_[connection].receiver_name = std::move(receiver_name);
+  record_point(connection, point);
+}
+
+void DecisionRestorer::record_point(ConnectionId connection, LogPoint point) {
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end()) return;
+  node->second.point = point;
+  is_check_due_ |= is_lost(point);
+}
+
+void DecisionRestorer::record_claims(ConnectionId connection, std::span<const CopyClaim> claims) {
+  const DecisionLoss& loss = state_.decision_loss;
+  for (const CopyClaim& claim : claims) {
+    const LogPoint point = claim.origin.point;
+    // A loss above `point` has already made every unlisted copy unconfirmed.
+    if (!claim.origin.is_of_cluster(loss.cluster_uid) || point.position < loss.command_position ||
+        !is_lost(point)) {
+      continue;
+    }
+    const auto node = nodes_.find(connection);
+    if (node != nodes_.end() && !needs_restoration(node->second)) record_point(connection, point);
+  }
+}
+
+bool DecisionRestorer::receive_summary(ConnectionId connection, HistorySummary summary) {
+  if (!summary.is_consistent()) return false;
+  const auto node = nodes_.find(connection);
+  if (node == nodes_.end() || !std::exchange(node->second.is_summary_requested, false)) return true;
+  record_point(connection, summary.get_point());
+  if (needs_restoration(node->second)) summaries_.push_back(std::move(summary));
+  summary_deadline_ = kLongAgo;
+  return true;
+}
+
+bool DecisionRestorer::is_state_incomplete(const Consensus& consensus) const {
+  return consensus.get_forced_recovery_term() > state_.position >> kTermPositionShift ||
+         state_.decision_loss.is_restoring();
+}
+
+bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint now) {
+  if (std::exchange(cleared_epoch_id_, state_.lineage.epoch_id) != state_.lineage.epoch_id)
+    clear_handled_points();
+  const std::uint64_t leader_term = consensus.is_leader() ? consensus.get_term() : 0;
+  const bool is_committed = phase_ == Phase::kCommitting && unsubmitted_commands_.empty() &&
+                            consensus.get_uncommitted_entry_count() == 0;
+  if (std::exchange(leader_term_, leader_term) != leader_term || is_committed) {
+    phase_ = Phase::kIdle;
+    is_check_due_ = true;
+    unsubmitted_commands_.clear();
+  }
+  if (leader_term == 0) {
+    summaries_.clear();
+  } else if (phase_ == Phase::kIdle && std::exchange(is_check_due_, false)) {
+    if (is_state_incomplete(consensus) || std::ranges::any_of(nodes_, [&](const auto& entry) {
+          return needs_restoration(entry.second);
+        })) {
+      begin_collection(is_state_incomplete(consensus), now);
+    }
+  }
+  return phase_ != Phase::kIdle;
+}
+
+void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
+                                    std::chrono::microseconds unix_time) {
+  if (!update_restoration(consensus, now)) return;
+  if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_) {
+    if (request_next_summary()) {
+      summary_deadline_ = now + kSummaryTimeout;
+    } else if (consensus.get_uncommitted_entry_count() == 0) {
+      std::ranges::move(merge_summaries(state_, take_evidence(consensus, unix_time)),
+                        std::back_inserter(unsubmitted_commands_));
+      phase_ = Phase::kCommitting;
+    }
+  }
+  submit_commands(consensus, now, unix_time);
+}
+
+void DecisionRestorer::submit_commands(Consensus& consensus, TimePoint now,
+                                       std::chrono::microseconds unix_time) {
+  while (!unsubmitted_commands_.empty() && consensus.is_leader() &&
+         consensus.get_uncommitted_entry_count() < kMaxUncommittedEntryCount) {
+    CommandBatch batch{.unix_time = unix_time,
+                       .uncommitted_entry_count = consensus.get_uncommitted_entry_count()};
+    for (std::size_t size_bytes = 0; size_bytes < kEntryBytes && !unsubmitted_commands_.empty();
+         unsubmitted_commands_.pop_front()) {
+      size_bytes += encode(unsubmitted_commands_.front()).size();
+      batch.commands.push_back(std::move(unsubmitted_commands_.front()));
+    }
+    consensus.submit_entry(encode(batch), now);
+  }
+}
+
+void DecisionRestorer::begin_collection(bool is_forced, TimePoint now) {
+  phase_ = Phase::kCollecting;
+  connect_deadline_ = now + kConnectTimeout;
+  absence_deadline_ = is_forced ? now + kAbsenceTimeout : now;
+  awaited_receivers_.clear();
+  for (const ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.is_presumed_up()) awaited_receivers_.insert(receiver.profile.name);
+  }
+  for (const auto& entry : nodes_) awaited_receivers_.erase(entry.second.receiver_name);
+}
+
+bool DecisionRestorer::is_awaiting_nodes(TimePoint now) const {
+  if (now < connect_deadline_) return true;
+  const auto is_sender = [](const auto& entry) { return entry.second.receiver_name.empty(); };
+  return now < absence_deadline_ &&
+         (!awaited_receivers_.empty() ||
+          std::ranges::count_if(nodes_, is_sender) < std::ssize(state_.list_run_senders()));
+}
+
+// A position beyond the last term is from no log.
+bool DecisionRestorer::is_lost(LogPoint point) const {
+  return point.position < (kTermLimit - 1) << kTermPositionShift && !state_.has_point(point);
+}
+
+bool DecisionRestorer::needs_restoration(const Node& node) const {
+  if (!is_lost(node.point)) return false;
+  if (!node.receiver_name.empty()) return !state_.is_loss_recorded(node.point);
+  return !node.is_summary_requested &&
+         !state_.decision_loss.merged_points.contains_point(node.point);
+}
+
+// A connection can outlast the state's record of the epoch in which it began.
+void DecisionRestorer::clear_handled_points() {
+  for (auto& [connection, node] : nodes_) {
+    if (!node.is_summary_requested && !needs_restoration(node)) node.point = {};
+  }
+}
+
+// Within a history, the summary with the highest position contains the others.
+bool DecisionRestorer::request_next_summary() {
+  std::map<LogPosition, ConnectionId> candidates;
+  for (const auto& [connection, node] : nodes_) {
+    const auto contains_node = [point = node.point](const HistorySummary& summary) {
+      return summary.contains_point(point);
+    };
+    if (node.receiver_name.empty() && needs_restoration(node) &&
+        std::ranges::none_of(summaries_, contains_node)) {
+      candidates[node.point.position] = connection;
+    }
+  }
+  if (candidates.empty()) return false;
+  const ConnectionId connection = candidates.rbegin()->second;
+  nodes_.at(connection).is_summary_requested = true;
+  output_.send_to_node(connection, encode(SenderMessage{SummaryRequest{}}));
+  return true;
+}
+
+LossEvidence DecisionRestorer::take_evidence(const Consensus& consensus,
+                                             std::chrono::microseconds unix_time) {
+  const EpochId epoch_id =
+      draw_epoch_id(state_, consensus.get_term(), options_.consensus.random_seed, unix_time);
+  LossEvidence evidence{.beginning = {.epoch_id = epoch_id,
+                                      .position_offset = get_position_offset(epoch_id),
+                                      .base_state = encode_base_state(state_)},
+                        .is_forced = is_state_incomplete(consensus),
+                        .sender_list = make_sender_list(options_),
+                        .leader_index = options_.consensus.replica_index};
+  PointSet& lost_points = evidence.beginning.lost_points;
+  for (const auto& [connection, node] : nodes_) {
+    if (is_lost(node.point)) lost_points.add_point(node.point);
+  }
+  // Only one history can extend the log: that of most nodes.
+  std::multimap<std::ptrdiff_t, HistorySummary, std::greater<>> summaries_by_node_count;
+  for (HistorySummary& summary : std::exchange(summaries_, {})) {
+    lost_points.add_point(summary.get_point());
+    const std::ptrdiff_t node_count = std::ranges::count_if(nodes_, [&](const auto& entry) {
+      return is_lost(entry.second.point) && summary.contains_point(entry.second.point);
+    });
+    summaries_by_node_count.emplace(node_count, std::move(summary));
+  }
+  for (auto& [node_count, summary] : summaries_by_node_count)
+    evidence.summaries.push_back(std::move(summary));
+  // An absent node may have any position of a lost term.
+  std::uint64_t term = consensus.get_forced_recovery_term();
+  for (const LogPoint point : lost_points.last_points)
+    term = std::max(term, (point.position >> kTermPositionShift) + 1);
+  evidence.beginning.min_position = term << kTermPositionShift;
+  return evidence;
+}
+
+}  // namespace tfb

@@ -1,0 +1,64 @@
+// Receivers that run as batch jobs: their leases, their removal, and the reuse of their ids.
+#include <set>
+
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+bool Transition::operator()(const RenewLease& command) {
+  if (!has_incarnation(command.receiver_id, command.incarnation)) return false;
+  const ReceiverRecord& job = get_receiver(command.receiver_id);
+  if (job.is_retired || command.lease_token <= job.lease_token) return false;
+  change_receiver(command.receiver_id).lease_token = command.lease_token;
+  return true;
+}
+
+bool Transition::operator()(const RemoveReceiver& command) {
+  const ReceiverId id = command.receiver_id;
+  if (!has_incarnation(id, command.incarnation)) return false;
+  const ReceiverRecord& current = get_receiver(id);
+  const auto is_move_target = [&](const auto& entry) { return entry.second.receiver_id == id; };
+  if (!current.profile.is_job || !(current.is_shutting_down || current.is_retired) ||
+      !current.frames.empty() || !current.backups.empty() || !current.requeued_frames.empty() ||
+      std::ranges::any_of(state_.moves, is_move_target)) {
+    return false;
+  }
+  // The next receiver with this id must not be blamed for them.
+  for (auto& [key, failures] : state_.failures) {
+    std::ranges::replace(failures.receivers, id, kUnknownReceiverId);
+    std::erase(failures.requeuing_receivers, id);
+  }
+  for (auto& [reason, latest] : state_.operator_state.latest_drops) {
+    if (latest.drop.receiver_id == id) latest.drop.receiver_id = kUnknownReceiverId;
+  }
+  ReceiverRecord& job = change_receiver(id);
+  state_.receiver_ids.erase(job.profile.name);
+  job.has_left = job.is_retired = true;
+  job.removal_position = position_;
+  job.condition = NodeCondition::kRecovered;
+  job.worker_fault = WorkerFault::kNone;
+  job.verdicts.clear();
+  return emit_event(ReceiverChanged{
+      .receiver_id = id, .is_retired = true, .capacity_hz = job.capacity_hz, .has_left = true});
+}
+
+// The record of a lost frame names its last owner, so that id is kept until the frame has another.
+std::optional<ReceiverId> Transition::find_reusable_id() const {
+  if (state_.receiver_ids.size() == state_.receivers.size()) return std::nullopt;
+  std::set<ReceiverId> former_owner_ids;
+  for (const auto& [key, frame] : state_.frames) {
+    if (frame.is_saved && !frame.receiver_id)
+      former_owner_ids.insert(frame.copies.retired_owner_id);
+  }
+  std::optional<ReceiverId> oldest_id;
+  for (std::uint32_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverRecord& receiver = state_.receivers[index];
+    if (receiver.has_left && !former_owner_ids.contains(ReceiverId{index}) &&
+        (!oldest_id || receiver.removal_position < get_receiver(*oldest_id).removal_position)) {
+      oldest_id = ReceiverId{index};
+    }
+  }
+  return oldest_id;
+}
+
+}  // namespace tfb

@@ -1,0 +1,141 @@
+// Keeps the senders and the receivers of concurrent runs disjoint. See journal/concurrent-runs.md.
+#include "scheduler/state/transition.h"
+
+namespace tfb {
+
+namespace {
+
+bool matches_run(const RunInfo& run, const ReceiverRecord& receiver) {
+  return matches_selector(run.receivers, receiver.profile.name, receiver.profile.labels);
+}
+
+ReceiverChanged describe_assignment(ReceiverId id, const ReceiverRecord& receiver, RunId run_id) {
+  return {.receiver_id = id,
+          .is_draining = receiver.is_draining || receiver.is_shutting_down,
+          .is_retired = receiver.is_retired,
+          .capacity_hz = receiver.capacity_hz,
+          .assigned_run_id = run_id};
+}
+
+}  // namespace
+
+bool Transition::can_take_senders(PartitionIndex index,
+                                  const std::vector<SenderId>& senders) const {
+  if (state_.decision_loss.is_restoring()) return true;
+  return std::ranges::none_of(state_.partitions, [&](const PartitionState& other) {
+    return other.get_index() != index &&
+           std::ranges::any_of(senders, [&](SenderId id) { return state_.owns_sender(other, id); });
+  });
+}
+
+bool Transition::can_take_receivers(const RunInfo& run) const {
+  if (state_.decision_loss.is_restoring()) return true;
+  const bool is_pending = run.partition_index < state_.partitions.size() &&
+                          state_.partitions[run.partition_index].pending_run;
+  return is_pending || std::ranges::none_of(state_.receivers, [&](const ReceiverRecord& receiver) {
+           const PartitionState* owner = state_.find_owner(receiver);
+           return owner != nullptr && owner->get_index() != run.partition_index &&
+                  !receiver.is_retired && matches_run(run, receiver);
+         });
+}
+
+void Transition::take_senders(PartitionIndex index, const std::vector<SenderId>& senders) {
+  // The summary has the confirmation, which may have raised that end.
+  if (state_.decision_loss.is_restoring()) return;
+  for (PartitionState& other : state_.partitions) {
+    const auto is_in_run = [&](SenderId id) { return other.run.contains_sender(id); };
+    if (other.get_index() != index && !other.run.is_active() &&
+        std::ranges::any_of(senders, is_in_run))
+      confirm_run_end(other);
+  }
+}
+
+void Transition::select_receivers(const PartitionState& partition, bool is_continuation) {
+  const PartitionIndex index = partition.get_index();
+  for (std::uint32_t id = 0; id < state_.receivers.size(); ++id) {
+    ReceiverRecord& receiver = state_.receivers[id];
+    const PartitionState* owner = state_.find_owner(receiver);
+    if ((owner != nullptr && owner != &partition) || (is_continuation && receiver.is_assigned))
+      continue;
+    if (matches_run(partition.run, receiver)) {
+      receiver.is_assigned = false;
+      move_receiver(ReceiverId{id}, index, /*awaits_releases=*/false);
+    } else if (receiver.next_partition_index.value_or(receiver.partition_index) == index) {
+      receiver.is_selected = receiver.is_assigned = false;
+      receiver.next_partition_index.reset();
+    }
+  }
+}
+
+void Transition::select_partition(ReceiverId id) {
+  ReceiverRecord& receiver = state_.receivers[to_integer(id)];
+  const PartitionState& current =
+      state_.partitions[receiver.next_partition_index.value_or(receiver.partition_index)];
+  if (receiver.is_assigned && current.is_in_use()) return;
+  receiver.is_assigned = receiver.is_selected = false;
+  receiver.next_partition_index.reset();
+  for (const bool must_be_in_use : {true, false}) {
+    const auto try_partition = [&](const PartitionState& partition) {
+      if ((must_be_in_use && !partition.is_in_use()) || !matches_run(partition.run, receiver))
+        return false;
+      move_receiver(id, partition.get_index(), /*awaits_releases=*/false);
+      return true;
+    };
+    if (try_partition(current) || std::ranges::any_of(state_.partitions, try_partition)) return;
+  }
+}
+
+// An unsaved frame is always on a receiver of its run's partition.
+void Transition::move_receiver(ReceiverId id, PartitionIndex index, bool awaits_releases) {
+  ReceiverRecord& receiver = state_.receivers[to_integer(id)];
+  receiver.next_partition_index.reset();
+  receiver.is_selected = true;
+  if (receiver.partition_index == index) return;
+  change_receiver(id);
+  if (awaits_releases ? !receiver.frames.empty() : state_.has_unsaved_frame(id)) {
+    receiver.is_selected = false;
+    receiver.next_partition_index = index;
+    return;
+  }
+  // It keeps its phase, so that the receivers' turns stay spread.
+  const VirtualTime former_time = state_.partitions[receiver.partition_index].virtual_time;
+  const VirtualTime stride = receiver.get_stride();
+  receiver.next_turn = state_.partitions[index].virtual_time +
+                       (receiver.next_turn % stride + stride - former_time % stride) % stride;
+  receiver.partition_index = index;
+}
+
+void Transition::finish_receiver_moves(std::size_t first_index) {
+  const std::size_t end_index = effects_.changed_receivers.size();
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    const ReceiverId id = effects_.changed_receivers[index];
+    const ReceiverRecord& receiver = get_receiver(id);
+    if (!receiver.next_partition_index || !receiver.frames.empty() || receiver.has_left) continue;
+    move_receiver(id, *receiver.next_partition_index, /*awaits_releases=*/true);
+    emit_event(describe_assignment(id, receiver, state_.get_partition(id).run.run_id));
+  }
+}
+
+bool Transition::operator()(const AssignReceivers& command) {
+  const PartitionState* partition = command.run_id == 0 ? nullptr : find_partition(command.run_id);
+  if ((command.run_id != 0 && (partition == nullptr || !partition->run.is_active())) ||
+      !std::ranges::all_of(command.receiver_ids, [&](ReceiverId id) { return has_receiver(id); })) {
+    return false;
+  }
+  bool has_effect = false;
+  for (const ReceiverId id : command.receiver_ids) {
+    if (state_.find_owner(get_receiver(id)) == partition) continue;
+    ReceiverRecord& receiver = change_receiver(id);
+    receiver.is_assigned = has_effect = true;
+    if (partition != nullptr) {
+      move_receiver(id, partition->get_index(), /*awaits_releases=*/true);
+    } else {
+      receiver.is_selected = false;
+      receiver.next_partition_index.reset();
+    }
+    emit_event(describe_assignment(id, receiver, receiver.is_selected ? command.run_id : 0));
+  }
+  return has_effect;
+}
+
+}  // namespace tfb

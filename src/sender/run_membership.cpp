@@ -1,0 +1,96 @@
+#include "sender/run_membership.h"
+
+#include <algorithm>
+
+namespace tfb {
+namespace {
+
+// The latest consecutive frames that need the piece of `id`. A saved frame beyond the boundary has
+// kept an earlier set, and does not count.
+std::optional<FrameRange> find_latest_membership(const RunInfo& run, SenderId id) {
+  const FrameId boundary = std::min(run.get_latest_boundary(), kMaxFrameId);
+  SenderSets sets = run.sender_sets;
+  sets.replace_ranges({{boundary, kMaxFrameId}}, SenderSets::create_uniform(run.senders));
+  std::optional<FrameRange> range;
+  bool is_open = false;
+  for (const auto& [part, senders] : sets.split_range({run.first_frame_id, kMaxFrameId})) {
+    const bool is_member = senders->empty() || std::ranges::binary_search(*senders, id);
+    if (is_member) range = {is_open ? range->first : part.first, part.last};
+    is_open = is_member;
+  }
+  return range;
+}
+
+}  // namespace
+
+void RunMembership::apply_snapshot(const SenderSnapshot& snapshot) {
+  excluded_run_ids_ = snapshot.excluded_run_ids;
+  run_sets_.clear();
+  const RunHistory& history = snapshot.summary.runs;
+  if (!history.is_consistent()) return;
+  for (const RunHistory::Entry& entry : history.entries) {
+    if (entry.run.sender_sets.is_empty()) continue;
+    const std::vector<std::string>& names = history.sender_lists[entry.list_index];
+    const auto name = std::ranges::find(names, options_.profile.name);
+    RunSets& run_sets = run_sets_[entry.run.run_id] = {entry.run.sender_sets};
+    if (name != names.end()) run_sets.piece_id = static_cast<SenderId>(name - names.begin());
+  }
+}
+
+void RunMembership::record_run(const RunInfo& run) {
+  if (!run.contains_sender(options_.sender_id)) catalog_.add_to_list(run.run_id, excluded_run_ids_);
+  if (run.sender_sets.is_empty()) return;
+  std::erase_if(run_sets_,
+                [&](const auto& entry) { return !catalog_.entries.contains(entry.first); });
+  run_sets_[run.run_id] = {run.sender_sets, options_.sender_id};
+}
+
+bool RunMembership::contains_frame(FrameKey key) const {
+  if (const auto entry = run_sets_.find(key.run_id); entry != run_sets_.end()) {
+    const auto& [sets, piece_id] = entry->second;
+    return piece_id && std::ranges::binary_search(sets.get_senders(key.frame_id), *piece_id);
+  }
+  const RunInfo& run = catalog_.get_run(run_, key.frame_id);
+  return key.run_id == run.run_id ? run.contains_sender(options_.sender_id)
+                                  : std::ranges::count(excluded_run_ids_, key.run_id) == 0;
+}
+
+bool RunMembership::is_forgotten(FrameKey key) const {
+  const auto entry = run_sets_.find(key.run_id);
+  return entry != run_sets_.end() && entry->second.sets.get_senders(key.frame_id).empty();
+}
+
+bool RunMembership::awaits_inclusion() const {
+  return options_.is_included_automatically && run_.is_active() &&
+         !run_.contains_sender(options_.sender_id) &&
+         run_.auto_exclusion_counts.contains(options_.profile.name);
+}
+
+// The readout of an excluded sender still owes the pieces up to the boundary. That of an included
+// one begins at the boundary. One that awaits its inclusion must keep publishing.
+RunMembership::Announcement RunMembership::create_announcement(
+    const OutcomeHistory& history) const {
+  const SenderId id = options_.sender_id;
+  Announcement announcement{run_};
+  RunInfo& run = announcement.run;
+  if (awaits_inclusion()) {
+    run.senders = {id};
+    return announcement;
+  }
+  for (const RunInfo& stopping : catalog_.stopping_runs) {
+    if (stopping.contains_sender(id) && !run_.contains_sender(id)) run = stopping;
+  }
+  const std::optional<FrameRange> range =
+      run.sender_sets.is_empty() ? std::nullopt : find_latest_membership(run, id);
+  if (!range) return announcement;
+  run.first_frame_id = std::min(range->first, run.end_frame_id.value_or(range->first));
+  if (run.contains_sender(id)) return announcement;
+  run.end_frame_id = std::min(range->last + 1, run.end_frame_id.value_or(range->last + 1));
+  if (run.is_active() && !history.ranges.find_holes(run.run_id, *range).empty()) {
+    run.senders = {id};
+    announcement.owed_frames = {run.run_id, *range};
+  }
+  return announcement;
+}
+
+}  // namespace tfb

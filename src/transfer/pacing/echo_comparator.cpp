@@ -1,0 +1,46 @@
+#include "transfer/pacing/echo_comparator.h"
+
+#include <algorithm>
+
+namespace tfb {
+
+bool EchoComparator::is_due(TimePoint now) const {
+  if (!echoes_[0].delay || !echoes_[1].delay) return now - request_time_ >= kQueueWindow;
+  return !differences_ || now - request_time_ >= kPeriod;
+}
+
+std::optional<ReceiverId> EchoComparator::get_candidate(TimePoint now) const {
+  if (!differences_ || now - request_time_ > 2 * kQueueWindow) return std::nullopt;
+  return echoes_[0].receiver_id;
+}
+
+void EchoComparator::begin_comparison(ReceiverId candidate_id, ReceiverId reference_id,
+                                      TimePoint now) {
+  if (get_candidate(now) != candidate_id) differences_.reset();
+  echoes_ = {{{candidate_id, std::nullopt}, {reference_id, std::nullopt}}};
+  request_time_ = now;
+}
+
+void EchoComparator::record_echo(ReceiverId receiver_id, TimePoint request_time, Duration delay,
+                                 TimePoint now) {
+  const auto echo = std::ranges::find(echoes_, receiver_id, &Echo::receiver_id);
+  if (request_time != request_time_ || echo == echoes_.end() || echo->delay) return;
+  echo->delay = std::max(delay, 0ns);
+  if (!echoes_[0].delay || !echoes_[1].delay) return;
+  const Duration difference = *echoes_[0].delay - *echoes_[1].delay;
+  // Pacing alone can keep a healthy link's queue above kQueueDelay for a whole transfer.
+  if (!differences_) {
+    if (difference <= kMaxQueueTime) return;
+    differences_.emplace(kQueueWindow, kMinDelaySampleCount);
+  }
+  differences_->add_sample(difference, now);
+  if (differences_->find_quantile(0.5, now).value_or(Duration::max()) <= kMaxQueueTime)
+    differences_.reset();
+}
+
+std::optional<ReceiverId> EchoComparator::find_queued_receiver(TimePoint now) const {
+  if (!differences_ || !differences_->find_quantile(0.5, now)) return std::nullopt;
+  return echoes_[0].receiver_id;
+}
+
+}  // namespace tfb

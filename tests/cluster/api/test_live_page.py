@@ -1,0 +1,156 @@
+"""The live page in headless Chromium. The isolated network has nothing but the cluster."""
+
+import re
+import signal
+import subprocess
+import urllib.request
+
+from api_process import ApiProcess
+from browser import open_browser
+from cluster_harness import LAUNCHER, wait_until
+from isolated_host import run_on_isolated_host
+from operator_cluster import SCHEDULERS, OperatorCluster
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
+
+import tfb
+
+MARKUP = "<img src=x onerror=alert(1)><b>b</b>"
+TIMEOUT_S = 60
+
+
+class Page:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def list_texts(self, selector):
+        """One script reads them, since the page replaces elements."""
+        return self.driver.execute_script(
+            "return [...document.querySelectorAll(arguments[0])]"
+            ".filter((element) => element.checkVisibility()).map((element) => element.textContent)",
+            selector,
+        )
+
+    def wait_for_text(self, selector, pattern=""):
+        wait_until(
+            lambda: any(re.search(pattern, text) for text in self.list_texts(selector)), TIMEOUT_S
+        )
+
+    def wait_for_state(self, name, state):
+        self.wait_for_text(f'.node[data-name="{name}"][data-state="{state}"]')
+
+    def read_tooltip(self, name):
+        cell = self.driver.find_element(By.CSS_SELECTOR, f'[data-name="{name}"]')
+        ActionChains(self.driver).move_to_element(cell).perform()
+        return "".join(self.list_texts("#tooltip"))
+
+    def enter_token(self, token):
+        field = self.driver.find_element(By.ID, "token")
+        field.clear()
+        field.send_keys(token + "\n")
+
+
+def check_normal_operation(page, api):
+    page.wait_for_text("#stale", "a token is needed")
+    page.enter_token("wrong")
+    page.wait_for_text("#stale", "the token is wrong")
+    page.enter_token(api.tokens["viewer"])
+    page.wait_for_text("#verdict", "^Taking data")
+    page.wait_for_text("#cluster", "^operator-test$")
+    page.wait_for_text("#runs", "Run 1running")
+    page.wait_for_text("#saved .value", "^[1-9]")
+    page.wait_for_text("#latency .value", r"^\d")
+    page.wait_for_text("#utilisation .value", r"^\d")
+    page.wait_for_text("#latency-histogram .bar", "ms")
+    page.wait_for_text("#receivers .summary", "^4 of 4 in service")
+    assert set(page.list_texts("#receivers h3")) == {"a", MARKUP}
+    wait_until(lambda: f"rack={MARKUP}" in page.read_tooltip("receiver-2"), TIMEOUT_S)
+
+
+def check_node_faults(page, cluster, api):
+    api.operator.drain_receivers("receiver-0", force=True)
+    page.wait_for_state("receiver-0", "draining")
+    for name in ("receiver-2", "receiver-3"):
+        cluster.kill_node(name)
+    page.wait_for_state("receiver-3", "down")
+    page.wait_for_text("#findings .finding", "receiver-.*" + re.escape(f"(rack={MARKUP})"))
+    assert page.driver.find_elements(By.TAG_NAME, "img") == []
+
+    cluster.kill_node("sender-1")
+    page.wait_for_state("sender-1", "down")
+    page.wait_for_text("#verdict", "^Dropping frames$")
+    page.wait_for_text("#dropped .value", "^[1-9]")
+    page.wait_for_text("#findings .finding[data-tone=alarm]", "sender-1")
+
+
+def check_outages(page, cluster, api):
+    api.process.send_signal(signal.SIGSTOP)
+    page.wait_for_text("#stale", r"This data is \d+ s old")
+    assert page.list_texts("#verdict") == ["Stale data"]
+    api.kill_server()
+    for name in SCHEDULERS[:2]:
+        cluster.kill_node(name)
+    api.start_server()
+    page.wait_for_text("#verdict", "^No scheduler majority$")
+    page.wait_for_text("#schedulers", "scheduler-0unreachable")
+    page.wait_for_text("#saved .value", r"^\D$")
+    page.wait_for_state("receiver-1", "unknown")
+    wait_until(lambda: page.list_texts("#stale") == [], TIMEOUT_S)
+
+
+@run_on_isolated_host
+def test_page_follows_a_cluster_through_faults(tmp_path):
+    cluster = OperatorCluster(tmp_path)
+    cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace('"b"', f'"{MARKUP}"'))
+    cluster.start_cluster()
+    api = ApiProcess(cluster, ["viewer", "operator"])
+    with open_browser(tmp_path / "profile") as driver:
+        driver.get(api.url)
+        cluster.start_run(30_000, frame_period_ms=20)
+        page = Page(driver)
+        check_normal_operation(page, api)
+        check_node_faults(page, cluster, api)
+        check_outages(page, cluster, api)
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+@run_on_isolated_host
+def test_page_shows_concurrent_runs(tmp_path):
+    cluster = OperatorCluster(tmp_path)
+    cluster.start_cluster()
+    api = ApiProcess(cluster)
+    for index, run_id in enumerate([10, 20]):
+        nodes = {"senders": [f"sender-{index}"], "receivers": [f"receiver-{index}"]}
+        api.operator.start_run(run_id=run_id, wait=True, **nodes)
+    api.operator.assign_receivers("receiver-2", run_id=10, wait=True)
+    runs = api.operator.get_status(nodes=True)["runs"]
+    assert {run["run_id"]: run["receiver_count"] for run in runs} == {10: 2, 20: 1}
+    with open_browser(tmp_path / "profile") as driver:
+        driver.get(api.url)
+        page = Page(driver)
+        page.wait_for_text("#runs", "Run 10running.*Run 20running")
+        page.wait_for_text("#verdict", "^Running, without frames")
+        page.wait_for_state("receiver-3", "excluded")
+        wait_until(lambda: "in run 10" in page.read_tooltip("receiver-2"), TIMEOUT_S)
+        api.operator.stop_run(run_id=10, wait=True)
+        page.wait_for_text("#runs .rows", "^Run 20running[^R]*$")
+
+
+def test_launcher_serves_the_page_of_its_isolated_cluster(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        "seed = 1\nduration_s = 300\nframe_period_ms = 100\n"
+        "[[sender_group]]\ncount = 1\npiece_bytes = 100\n"
+        "[[receiver_group]]\ncount = 2\nprocessing_time_s = 0.01\n"
+    )
+    command = [LAUNCHER, "run", scenario, "--output-directory", tmp_path / "output", "--page", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        try:
+            url = next(line for line in launcher.stdout if "live page" in line).split()[-1]
+            wait_until(lambda: tfb.Operator(url).get_status()["frames"]["saved"] > 0, TIMEOUT_S)
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+                assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+                assert b"<title>tfb</title>" in response.read()
+        finally:
+            launcher.terminate()
+            launcher.communicate()

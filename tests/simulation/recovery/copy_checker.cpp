@@ -1,0 +1,130 @@
+#include "recovery/copy_checker.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "protocol/frame_digest.h"
+#include "recovery/forking_cluster.h"
+
+namespace tfb::simulation {
+
+FrameDigest FrameCopy::compute_digest() const {
+  std::vector<PieceLocation> locations;
+  for (const auto& [sender_id, piece] : pieces) {
+    const Bytes payload = encode(std::pair(piece.sender->get_name(), piece.serial));
+    locations.push_back({sender_id, 0, kForkingPieceBytes, compute_checksum(payload)});
+  }
+  return compute_frame_digest(key, locations);
+}
+
+void CopyChecker::record_run(const RunInfo& run) {
+  sender_orders_.emplace(run.run_uid, cluster_.sender_order);
+}
+
+void CopyChecker::record_assembly(const Host& receiver, const FrameCopy& copy) {
+  require_property(!copy.pieces.empty(), "{} builds {} from no sender", receiver.get_name(),
+                   copy.key);
+  write_trace(receiver, "has built", copy);
+  built_copies_.emplace(copy.compute_digest(), copy);
+}
+
+void CopyChecker::record_save(const FrameSaved& save) {
+  const auto entry = built_copies_.find(save.frame_digest);
+  require_property(entry != built_copies_.end(),
+                   "wrong answer: {} is saved with a digest that no receiver has built", save.key);
+  for (const auto& [sender_id, piece] : entry->second.pieces) {
+    PublishedFrame& frame = frames.at(piece.serial);
+    if (std::exchange(frame.is_saved, true)) continue;
+    for (const auto& [other_id, other] : entry->second.pieces)
+      frame.senders.push_back(other.sender);
+  }
+}
+
+void CopyChecker::record_outcome(const ForkingSender& sender, FrameSerial serial, Outcome outcome) {
+  PublishedFrame& frame = frames.at(serial);
+  cluster_.environment.write_trace(TraceLevel::kPieces, "{} reports {} for {} (serial {})",
+                                   sender.get_name(), get_name(outcome), frame.stamped_key, serial);
+  frame.outcomes.insert(outcome);
+  if (outcome != Outcome::kSaved) return;
+  require_property(
+      frame.is_saved,
+      "wrong answer: {} reports {} (serial {}) as saved, but no log has saved these bytes",
+      sender.get_name(), frame.stamped_key, serial);
+  frame.confirming_senders.insert(&sender);
+}
+
+void CopyChecker::check_offer(const Host& receiver, const FrameCopy& copy,
+                              FrameDigest listed_digest) const {
+  write_trace(receiver, "offers", copy);
+  const PublishedFrame& frame = frames.at(copy.get_serial());
+  const auto require_offer = [&](bool is_valid, std::string_view defect) {
+    require_property(is_valid, "wrong bytes: {} offers {} (serial {}) {}", receiver.get_name(),
+                     copy.key, copy.get_serial(), defect);
+  };
+  require_offer(frame.stamped_key.frame_id == copy.key.frame_id, "with another frame id");
+  for (const auto& [sender_id, piece] : copy.pieces) {
+    require_offer(piece.serial == copy.get_serial(), "with pieces of two frames");
+    require_offer(sender_orders_.at(copy.run_uid).at(to_integer(sender_id)) == piece.sender,
+                  "with a piece under another sender's id");
+  }
+  require_offer(frame.is_saved, "although no log has saved it");
+  require_offer(copy.compute_digest() == listed_digest, "in place of the frame that the log lists");
+}
+
+void CopyChecker::record_delivery(const Host& receiver, const FrameCopy& copy, bool is_marked) {
+  write_trace(receiver, "delivers", copy);
+  PublishedFrame& frame = frames.at(copy.get_serial());
+  ++frame.delivery_count;
+  frame.unmarked_delivery_count += is_marked ? 0 : 1;
+}
+
+void CopyChecker::record_quarantine(const Host& receiver, const FrameCopy& copy) {
+  write_trace(receiver, "quarantines", copy);
+  frames.at(copy.get_serial()).is_quarantined = true;
+}
+
+void CopyChecker::check_deletion(const Host& receiver, const FrameCopy& copy,
+                                 std::string_view kind) const {
+  write_trace(receiver, fmt::format("deletes its {} of", kind), copy);
+  const FrameSerial serial = copy.get_serial();
+  require_property(!needs_copy(serial) || has_receiver_copy(serial) || has_all_pieces(serial),
+                   "last copy: {} deletes its {} of {} (serial {})", receiver.get_name(), kind,
+                   copy.key, serial);
+}
+
+// A sender cannot keep a piece for a save that it has never learned of.
+void CopyChecker::check_piece_release(const ForkingSender& sender, FrameSerial serial) const {
+  const PublishedFrame& frame = frames.at(serial);
+  cluster_.environment.write_trace(TraceLevel::kPieces, "{} releases {} (serial {})",
+                                   sender.get_name(), frame.stamped_key, serial);
+  if (!frame.confirming_senders.contains(&sender) || sender.quarantined_pieces.contains(serial))
+    return;
+  require_property(!needs_copy(serial) || has_receiver_copy(serial) || !has_all_pieces(serial),
+                   "last copy: {} releases its piece of {} (serial {})", sender.get_name(),
+                   frame.stamped_key, serial);
+}
+
+bool CopyChecker::has_receiver_copy(FrameSerial serial) const {
+  return std::ranges::any_of(cluster_.receivers, [&](const ForkingReceiver& receiver) {
+    return std::ranges::count(receiver.list_copies(), serial, &FrameCopy::get_serial) > 0;
+  });
+}
+
+bool CopyChecker::has_all_pieces(FrameSerial serial) const {
+  return std::ranges::all_of(frames.at(serial).senders, [&](const ForkingSender* sender) {
+    return sender->pieces.contains(PieceHandle{serial}) ||
+           sender->quarantined_pieces.contains(serial);
+  });
+}
+
+bool CopyChecker::needs_copy(FrameSerial serial) const {
+  const PublishedFrame& frame = frames.at(serial);
+  return frame.is_saved && frame.delivery_count == 0 && !frame.is_quarantined;
+}
+
+void CopyChecker::write_trace(const Host& receiver, std::string_view action,
+                              const FrameCopy& copy) const {
+  cluster_.environment.write_trace(TraceLevel::kPieces, "{} {} {} (serial {})", receiver.get_name(),
+                                   action, copy.key, copy.get_serial());
+}
+
+}  // namespace tfb::simulation

@@ -1,0 +1,78 @@
+// Follows the bytes of each published frame, whatever ids and outcomes the logs give it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "process.h"
+#include "protocol/ledger_record.h"
+
+namespace tfb::simulation {
+
+class ForkingSender;
+struct ForkingCluster;
+
+using FrameSerial = std::uint64_t;  // Unlike a FrameKey, it is never used twice.
+using SenderOrder = std::vector<const ForkingSender*>;  // Of the cluster file, by SenderId.
+
+inline constexpr std::uint64_t kForkingPieceBytes = 64;
+
+// The content of a slot or a backup file.
+struct FrameCopy {
+  struct Piece {
+    const ForkingSender* sender = nullptr;
+    FrameSerial serial = 0;
+  };
+
+  FrameSerial get_serial() const { return pieces.begin()->second.serial; }
+  std::uint64_t count_bytes() const { return pieces.size() * kForkingPieceBytes; }
+  FrameDigest compute_digest() const;
+
+  FrameKey key;
+  RunUid run_uid{};  // Of the attempt that has collected the pieces.
+  std::map<SenderId, Piece> pieces;
+};
+
+struct PublishedFrame {
+  FrameKey stamped_key;
+  bool is_saved = false;                              // In any log.
+  std::set<Outcome> outcomes;                         // At the readouts.
+  std::set<const ForkingSender*> confirming_senders;  // They have reported kSaved.
+  std::vector<const ForkingSender*> senders;          // Of the saved frame.
+  std::uint32_t delivery_count = 0;
+  std::uint32_t unmarked_delivery_count = 0;
+  bool is_quarantined = false;
+};
+
+class CopyChecker {
+ public:
+  explicit CopyChecker(const ForkingCluster& cluster) : cluster_(cluster) {}
+
+  // Only its first record, which is its start, has an effect.
+  void record_run(const RunInfo& run);
+  void record_assembly(const Host& receiver, const FrameCopy& copy);
+  void record_save(const FrameSaved& save);
+  void record_outcome(const ForkingSender& sender, FrameSerial serial, Outcome outcome);
+  void check_offer(const Host& receiver, const FrameCopy& copy, FrameDigest listed_digest) const;
+  void record_delivery(const Host& receiver, const FrameCopy& copy, bool is_marked);
+  void record_quarantine(const Host& receiver, const FrameCopy& copy);
+  // Call it after the deletion.
+  void check_deletion(const Host& receiver, const FrameCopy& copy, std::string_view kind) const;
+  // Call it before the release.
+  void check_piece_release(const ForkingSender& sender, FrameSerial serial) const;
+
+  bool has_receiver_copy(FrameSerial serial) const;
+  bool has_all_pieces(FrameSerial serial) const;
+
+  std::map<FrameSerial, PublishedFrame> frames;
+
+ private:
+  bool needs_copy(FrameSerial serial) const;
+  void write_trace(const Host& receiver, std::string_view action, const FrameCopy& copy) const;
+
+  const ForkingCluster& cluster_;
+  std::map<RunUid, SenderOrder> sender_orders_;
+  std::map<FrameDigest, FrameCopy> built_copies_;
+};
+
+}  // namespace tfb::simulation

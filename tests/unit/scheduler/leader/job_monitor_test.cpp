@@ -1,0 +1,157 @@
+#include "scheduler/leader/job_monitor.h"
+
+#include "base/codec.h"
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+constexpr auto kRetirementDelay = 10s;
+
+// Commands commit at once.
+struct JobMonitorTest : testing::Test {
+  bool commit_command(const Command& command) {
+    Effects effects;
+    if (!apply_command(state, command, effects)) return false;
+    if (const auto* removal = std::get_if<RemoveReceiver>(&command)) {
+      farm.forget_receiver(removal->receiver_id, state.position);
+    }
+    return true;
+  }
+
+  RegisterReceiver make_job(std::size_t index) const {
+    RegisterReceiver registration = make_registration(index);
+    registration.profile.is_job = true;
+    registration.profile.retire_after = kRetirementDelay;
+    registration.process_token = index + 1;
+    registration.view_position = state.position;
+    return registration;
+  }
+
+  ReceiverId start_job(std::size_t index) {
+    const RegisterReceiver registration = make_job(index);
+    EXPECT_TRUE(commit_command(registration));
+    const ReceiverId id = state.receiver_ids.at(registration.profile.name);
+    send_report(id);
+    return id;
+  }
+
+  void send_report(ReceiverId id, bool requests_removal = false) {
+    farm.record_report({.receiver_id = id,
+                        .incarnation = state.get_receiver(id).incarnation,
+                        .sequence = ++sequence,
+                        .lease_token = to_microseconds(now.time_since_epoch()),
+                        .requests_removal = requests_removal},
+                       true, now);
+    monitor->check_jobs(now);
+  }
+
+  void end_job(ReceiverId id) {
+    EXPECT_TRUE(commit_command(ShutDownReceiver{id, state.get_receiver(id).incarnation}));
+    send_report(id, /*requests_removal=*/true);
+  }
+
+  void save_frame(ReceiverId id) {
+    const FrameKey key{kRunId, 0};
+    ASSERT_TRUE(
+        commit_command(AssignFrame{key, id, state.get_receiver(id).incarnation, 1, 1, 64, 64}));
+    ASSERT_TRUE(commit_command(SaveFrame{key, state.frames.at(key).attempt}));
+  }
+
+  void advance_by(Duration duration, bool has_served = true) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      now += 50ms;
+      if (is_sender_up) farm.record_status({}, now);
+      farm.record_service(has_served, now);
+      monitor->check_jobs(now);
+    }
+  }
+
+  void begin_term() {
+    monitor.emplace(state, farm,
+                    [this](const Command& command, TimePoint) { return commit_command(command); });
+  }
+
+  void SetUp() override {
+    farm.record_service(false, now);
+    begin_term();
+  }
+
+  ClusterState state = make_running_cluster(1, {});
+  FarmMonitor farm{Timing{}};
+  std::optional<JobMonitor> monitor;
+  TimePoint now{1h};
+  std::uint64_t sequence = 0;
+  bool is_sender_up = true;
+};
+
+TEST_F(JobMonitorTest, TenThousandJobsLeaveTheStateBounded) {
+  constexpr std::size_t kConcurrentCount = 20;
+  std::deque<ReceiverId> running_ids;
+  std::size_t early_state_bytes = 0;
+  for (std::size_t index = 0; index < 10'000; ++index) {
+    running_ids.push_back(start_job(index));
+    if (running_ids.size() < kConcurrentCount) continue;
+    end_job(running_ids.front());
+    running_ids.pop_front();
+    if (index == 1000) early_state_bytes = encode(state).size();
+  }
+  // Every other per-receiver table is indexed by ReceiverId.
+  EXPECT_EQ(state.receivers.size(), kConcurrentCount);
+  EXPECT_EQ(state.receiver_ids.size(), kConcurrentCount - 1);
+  EXPECT_LT(encode(state).size(), early_state_bytes * 11 / 10);
+}
+
+TEST_F(JobMonitorTest, VanishedJobIsRetiredAfterItsDelayAndKeepsItsIdWhileAFrameNamesIt) {
+  const ReceiverId id = start_job(0);
+  save_frame(id);
+  advance_by(kRetirementDelay - 50ms);
+  EXPECT_FALSE(state.get_receiver(id).is_retired);
+  advance_by(50ms);
+  EXPECT_TRUE(state.receiver_ids.empty());
+  EXPECT_FALSE(state.frames.begin()->second.receiver_id);
+  EXPECT_NE(start_job(1), id);
+}
+
+TEST_F(JobMonitorTest, NeitherAnOutageNorTheTimeOfAnEarlierLeaderCounts) {
+  const ReceiverId id = start_job(0);
+  advance_by(2 * kRetirementDelay, /*has_served=*/false);
+  advance_by(kRetirementDelay - 50ms);
+  begin_term();
+  advance_by(kRetirementDelay);
+  EXPECT_FALSE(state.get_receiver(id).is_retired);
+  advance_by(50ms);
+  EXPECT_TRUE(state.get_receiver(id).has_left);
+}
+
+TEST_F(JobMonitorTest, JobThatMayHaveTheLastCopyOfAFrameIsNotRetired) {
+  const ReceiverId id = start_job(0);
+  save_frame(id);
+  is_sender_up = false;
+  advance_by(3 * kRetirementDelay);
+  EXPECT_FALSE(state.get_receiver(id).is_retired);
+  is_sender_up = true;
+  advance_by(50ms);
+  EXPECT_TRUE(state.get_receiver(id).has_left);
+}
+
+TEST_F(JobMonitorTest, JobWithAFrameIsNotRemoved) {
+  const ReceiverId id = start_job(0);
+  save_frame(id);
+  end_job(id);
+  EXPECT_FALSE(state.get_receiver(id).has_left);
+}
+
+TEST_F(JobMonitorTest, DelayedMessagesOfARemovedJobHaveNoEffect) {
+  const RegisterReceiver registration = make_job(0);
+  const ReceiverId id = start_job(0);
+  const ReceiverReport report = farm.get_receiver(id).report;
+  end_job(id);
+  EXPECT_FALSE(commit_command(registration));
+  EXPECT_FALSE(farm.record_report(report, true, now));
+  EXPECT_EQ(start_job(1), id);
+  EXPECT_FALSE(commit_command(ShutDownReceiver{id, report.incarnation}));
+}
+
+}  // namespace
+}  // namespace tfb

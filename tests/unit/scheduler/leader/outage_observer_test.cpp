@@ -1,0 +1,45 @@
+#include "scheduler/leader/outage_observer.h"
+
+#include "cluster_fixture.h"
+
+namespace tfb {
+namespace {
+
+struct OutageObserverTest : testing::Test {
+  static SenderStatus make_status(std::uint16_t index, Duration gap_age) {
+    return {.sender_id = SenderId{index}, .batch_gap_age = to_microseconds(gap_age)};
+  }
+
+  const TimePoint term_time{1h};
+  const ClusterState state = make_running_cluster(4, {1});
+  FarmMonitor farm{Timing{}};
+};
+
+TEST_F(OutageObserverTest, OutageBeginsAtTheLatestBatchAndIsRecordedOnce) {
+  OutageObserver observer(state, farm, kLongAgo, term_time);
+  EXPECT_FALSE(observer.record_status(make_status(0, 60s), term_time + 1s));
+  const auto outage = observer.record_status(make_status(1, 4s), term_time + 1s);
+  ASSERT_TRUE(outage);
+  EXPECT_EQ(outage->duration, 3s);
+  EXPECT_EQ(outage->end_age, 1s);
+  EXPECT_FALSE(observer.record_status(make_status(2, 4s), term_time + 1s));
+}
+
+TEST_F(OutageObserverTest, GapOfSendersThatWereCutOffIsNoOutage) {
+  OutageObserver observer(state, farm, term_time - 50ms, term_time);
+  for (const TimePoint now : {term_time + 1s, term_time + 1min}) {
+    EXPECT_FALSE(observer.record_status(make_status(0, 4s), now));
+    EXPECT_FALSE(observer.record_status(make_status(1, 4s), now));
+  }
+}
+
+TEST_F(OutageObserverTest, StallWithinATermIsAnOutage) {
+  OutageObserver observer(state, farm, term_time, term_time);
+  const TimePoint now = term_time + 1min;
+  farm.restart_timers(now - 2s, now);
+  observer.record_status(make_status(0, 3s), now);
+  EXPECT_EQ(observer.record_status(make_status(1, 3s), now).value().duration, 2s);
+}
+
+}  // namespace
+}  // namespace tfb
