@@ -3,7 +3,7 @@
 The emulators, launcher and checker were written with the system, so they can share its mistakes. A
 model that wrote none of the code wrote `tests/audit` from the documents and the public headers,
 without reading that checker, and then read the state machines, buffers, transport and consensus
-adapter. [docs/audit.md](../docs/audit.md) has the method.
+adapter. [docs/development/audit.md](../docs/development/audit.md) has the method.
 
 ## Runs
 
@@ -73,7 +73,7 @@ A model that wrote neither the tests nor the code under test read each change.
 |---|---|---|
 | 8a48861: a replica with a full disk must complete its ledger later, instead of exiting | Accepted: as strict | The old expectation was wrong, because the log is preallocated and a ledger write is retried. Workload, fault and the frame count are unchanged. The new test shows that the fault had an effect (fewer than 400 stored releases) and that the same process repairs it. `DiskStoreTest.FullDiskIsAnErrorThatNamesTheFile` covers a failed log write; no test covers the process's exit status after one. |
 | `test_sender_isolated_just_past_a_retransmission_drops_no_frame`: 16 slots per receiver instead of 6 | Accepted: the first version was wrong | A backlog of 115 frames does not fit in 72 slots. Three runs with 6 slots dropped 26, 11 and 18 frames. All were `no_credit` and forced by full receivers, as P6 allows, with no violation. A late reconnection, which the test is about, misses the deadline with any number of slots, and the test still allows no drop. |
-| 61ee33f: a run under 60 s has the balance bound, in frames, of a whole window | Correct for P5, but **less strict** | P5 covers only 60 s windows, so the old bound could fail a correct system. The new one is 50% of the share at 12 s, and under 6 s a receiver without frames passes. The cluster tests of 3 to 6 s, `small.toml` and the three `real_size` scenarios are therefore little or no evidence for P5. The other seven scenarios last 75 s or more and have the unchanged bound. `docs/checker.md` now says that the short check is weak. |
+| 61ee33f: a run under 60 s has the balance bound, in frames, of a whole window | Correct for P5, but **less strict** | P5 covers only 60 s windows, so the old bound could fail a correct system. The new one is 50% of the share at 12 s, and under 6 s a receiver without frames passes. The cluster tests of 3 to 6 s, `small.toml` and the three `real_size` scenarios are therefore little or no evidence for P5. The other seven scenarios last 75 s or more and have the unchanged bound. `docs/development/checker.md` now says that the short check is weak. |
 
 ## Second audit, on the final code
 
@@ -147,7 +147,7 @@ content of a failed frame's file. `--is-compound` and those checks close these g
 keep their faults. One check became more lenient, for the new faults: a replica fault that begins within
 0.2 s of the end of a majority loss continues that loss, since a recovery waits for every replica.
 
-Commands are as in [docs/audit.md](../docs/audit.md); C is `--is-compound`, L is `--is-lossy`. "Wait" is
+Commands are as in [docs/development/audit.md](../docs/development/audit.md); C is `--is-compound`, L is `--is-lossy`. "Wait" is
 the longest time per second that a sampled node waited for a core. Balance is the worst deviation.
 
 ### Small and medium shapes, on a busy machine
@@ -589,7 +589,7 @@ Each is `python3 -m tfb_audit run --sender-count 6 --receiver-count 80 --period-
 
 ### Promises
 
-P1 to P9 of [the guarantees](../docs/guarantees.md), and these from the other pages:
+P1 to P9 of [the guarantees](../docs/reference/guarantees.md), and these from the other pages:
 
 | Page | Promise |
 |---|---|
@@ -764,12 +764,12 @@ A wrong guess for 17: that only an attempt which started later should overtake o
 
 The author ran it for 64 s before this audit; its records do not identify the commit. It saved 22,631 of 22,857 frames.
 
-- **Nine late exits were an outdated rule of the audit and of `docs/protocol.md`.** A superseded process stays until the ledger releases the frames
+- **Nine late exits were an outdated rule of the audit and of `docs/internals/protocol.md`.** A superseded process stays until the ledger releases the frames
   that its workers held. All nine exited with status 4 within 0.2 s of that. The check now permits the exit until 1 s after that release, which is
   later than before, and newly rejects an exit while the worker still holds an unreleased frame. All runs above use this rule, which the auditor wrote.
 - **47 unready receivers were a late launch,** 7.6 s before time 0. The launches above took 6.5 to 12.2 s.
 - **1,369 frames with backups follow the documented rule.** 1,028 were on healthy receivers with three workers, which need 8 to 13 s per frame.
-  The hold limit ignores the number of workers; if it did not, rings would have to be larger. `docs/backups.md` now states the cost.
+  The hold limit ignores the number of workers; if it did not, rings would have to be larger. `docs/operations/backups.md` now states the cost.
 
 ## A release 8 to 22 ms too early
 
@@ -897,3 +897,62 @@ The range is 84ce8c1 to 60a47ec. Changes that are not listed only add cases, or 
 | `AnEarlyStartKeepsTheLowerIds...` is removed | Accepted: tests of a stop, a failover and a continuation replace it |
 | `AYoungFrameThatNoLinkCanCarry...` first measures the link | Accepted: its assertions are unchanged |
 | `soak.toml` has permanent faults | Stricter |
+
+## Workload and checks in release 0.4.0
+
+### Workload and faults
+
+Pieces are uneven: empty pieces and frames, heavy senders, bursts, and one large piece per frame.
+There are three receiver capacities, and one receiver in ten has three workers. One frame per run
+crashes every worker. Every run reuses the frame ids. Every 4 s, a fault hits the schedulers, a
+sender and two groups of receivers, all within 150 ms.
+
+| Target | Always | Also with `--is-lossy` |
+|---|---|---|
+| Readout | Reordered, delayed, repeated (with other bytes) and stray pieces; a wrong run id | Skipped, missing, overflowing, oversized and too late pieces; a gap at all senders; a crash |
+| Schedulers | A minority: kill, SIGTERM, pause, empty or old disk, crashes during recovery, full, one-way and partial partitions | The majority: kill, pause, partition, old disks. All: kill, crashes during recovery |
+| Sender | Up to 0.6 s: kill, SIGTERM, pause, crashes during recovery, partitions | Up to 2.8 s; empty or old disk |
+| Receivers | As for a minority; killed workers, a second process with the same name, drain, retirement | All workers paused until the farm is full, if that takes under one fault period |
+
+`--is-compound` replaces these faults, and has one crashing frame per second.
+
+| Target | Always | Also with `--is-lossy` |
+|---|---|---|
+| One replica, and three groups of receivers | A second fault within 0.12 s of the end of the first; repeated pauses of 20 to 250 ms; 3% packet loss | All replicas fail again during their recovery, or run on old disks before they get the current ones back |
+| Senders | Consecutive outages of two senders, up to 0.7 s each | Up to 1.6 and 1 s; a wipe while superseded receivers hold the last copies |
+
+`--is-restoring` instead restarts a sixth of the receivers and one replica on copies that `cp -a` took while
+they ran. With `--is-lossy` it also restores eight senders while receivers are wiped, or a majority of the
+replicas while receivers are paused, killed or cut off.
+
+`--is-permanent` adds to the first table: 2.5% of the receivers die with their disks, one receiver's workers
+hang, and 11 s later a sender reboots. The launcher retires the dead receivers only after the load.
+
+### Checks
+
+| Promise | Check |
+|---|---|
+| P1 | Each id has one outcome in the ledger. Each readout gets that outcome once, within 2 s of the first piece, or 0.5 s after the end of its own sender's fault or of a majority loss. Each piece is released, after its outcome. A sender that a drop names published no piece, or had a fault. `outside_run` needs a fault that delayed the start of the run beyond the age of 1.2 s, and a start at most 0.7 s after a sender's fault, or 2 s after a majority loss or an election. |
+| P2 | The hashes of a frame at acquisition and at release equal the sum of the published pieces' hashes. Only saved frames are delivered, on their owner, and a frame moves only if it crashes workers or its receiver had a fault. A second delivery is marked, and follows a fault that explains it. Of two receivers with one name, the second registers only if the first had a fault, and one exits within 5 s after its frames are fetched or released; a refused one has 4 s from each election in that time. If its worker held a frame at the takeover, it stays until that worker or the ledger releases the frame, or the worker is hung, and may stay for 1 s after either of the last two. |
+| P3, P8 | No piece is released before its worker's release, a backup on another receiver, or the ledger's release after the destruction of another piece. A fully published frame is dropped only if the drop is forced; a full ring forces none. The replicas' ledgers are equal. |
+| P4 | Assignment numbers are consecutive and within the credit. No receiver has more frames than slots, by the ledger and by the workers' own releases, or gets one while it drains. |
+| P5 | Every 60 s window, in steps of 0.25 s. Only a frame's first save counts. |
+| P6 | At each refusal, every healthy receiver is full, or was within 0.1 s. |
+| P7 | A worker releases each saved frame. A lost frame needs the destruction of its owner's copy and of every backup; without a backup, that of a sender's piece at most 10 s after the owner's. A failed frame needs a file with its content, and must be a crashing frame with three deliveries on each of two receivers, or one whose worker was killed in each of six on two. |
+| P9 | The pieces of saved frames, with their TCP headers, fill 95% of the overloaded link. Each drop names a sender behind it, and occurs at most 2 s after the overload. |
+
+### Several hosts
+
+`host` takes the options of `tfb-cluster host`, and those above.
+
+```sh
+python3 -m tfb_audit host --hosts 'gpu[1-40]' --host-index 7 --start-time "$START" \
+    --secret-file secret --data-directory /var/tmp --output-directory /dev/shm/audit \
+    --sender-count 240 --receiver-count 1400 --run-duration-s 90
+python3 -m tfb_audit check output/gpu*      # On any machine, with every host's directory.
+```
+
+There are no partitions or packet rates. Limit the links from outside, and so the overloaded senders'
+host for the stated interval. Content, outcome and credit checks use no clock. Checks that compare the
+times of two hosts allow 0.25 s between their clocks. On one machine they allow 2 ms, because the audit
+records the wall clock's steps and converts the ledger's times to the monotonic clock.

@@ -91,3 +91,52 @@ Three of the first 3,000 seeds with permanent faults missed the 10 s.
 
 The simulated disks take no time for the 2.16 GB; real ones add a second or two. That is why a backup
 that is being written no longer counts towards the 8 transfers.
+
+## Detailed behaviour
+
+The cases behind the rules of docs/operations/backups.md, as of release 0.4.0.
+
+### Replacement
+
+A backup that does neither is replaced after 3 s, and deleted only when the frame has two others. That
+covers a silent holder, a disk that fails or blocks, and a directory that may not be mounted. A file
+that is not found stays in the log, and so do those on another host while all replacements are on one;
+`tfb drain --wait` then waits for them. A holder that cannot find its file can write the replacement itself.
+The log then lists both files, up to four for one holder, so either directory may be mounted later. They count
+as one backup.
+
+### Timing
+
+The typical hold time is the median age of each receiver's oldest frame, or the age of the frames that
+were finished last, if that is lower. Both grow in a stall of the whole farm, which therefore causes
+no backups. The frames that waited through a stall keep its length as their hold time, less the time
+since then. These delays set the size of a readout's ring.
+
+Normally at most 8 backups are in transfer at once. Beyond that, first backups start at the lowest rate at which each
+begins 2 s before its frame's 10 s end, on up to a quarter of the receivers. That rate pauses only while new frames
+queue and a sender's link is over 90% busy. The limit of 8 is 1 while new frames wait for bandwidth. A holder
+takes several only if they occupy its link for at most a quarter of the drop age. Every frame
+gets its first backup before any gets its second. The holders are on different hosts if possible, and
+have distant names, which usually means different racks.
+
+The senders release the frame when it has two backups, or 3 s after the first. One
+backup must be on another host than the owner, unless a ring is nearly full or a sender overflows while every receiver of the
+other hosts is out of service or has failed its latest backup.
+If one of them has lost its piece, the others release theirs without a backup.
+
+### Failures
+
+| Event | Result |
+|---|---|
+| The owner returns with the frame | It finishes the frame, which is delivered nowhere else |
+| The owner returns without it, or is retired | The owner, or a new one, fetches it from a holder. The delivery is marked as a possible redelivery |
+| A holder restarts | It keeps its backups, and verifies them |
+| A holder is silent for 3 s, drained or retired | Another receiver copies the frame from the other holder or from the owner. `tfb drain --wait` returns after that |
+| A file is deleted, corrupt or unreadable | The same. A holder opens its files every 2 s, and verifies them every 10 minutes and at each use |
+| A holder is superseded | The old process serves its backups, and exits when they are replaced or the frames are released |
+| `tfb retire` selects a running receiver with a frame's last available copy | It is refused. Drain the receiver, and repeat the command when others have copied its frames |
+| A backup cannot be written | Another receiver takes it. While none can, the senders keep the frame |
+| A holder's link is slow | Another receiver copies the other backup, once the senders have released the frame. While the frame has no backup, it gets one more holder every 3 s, up to four, unless new frames lack bandwidth |
+| A write is slow or blocked | It continues, and another receiver gets a backup meanwhile |
+| A forced recovery loses a backup's decisions | The holder claims the file, and `tfb drain --wait` waits for that. A file that stays counts in `unlisted_backup_count` of `tfb status`: replay it, or delete it if its frame was reconstructed |
+| Senders are removed from the cluster file | The frame is delivered with all its pieces. If more than 64 are removed, it waits until they are listed again |

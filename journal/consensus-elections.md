@@ -73,3 +73,33 @@ regression in the leader's cost since then is not excluded.
 **Not built.** A timeout that follows the leader's recent stalls would also cover waits in the run
 queue, which reached 20 ms at nice -15, but it slows the failover exactly under load. A heartbeat
 thread would hide a leader whose main thread is stuck.
+
+## Reactions and failover times in release 0.4.0
+
+Every replica sends a status to every other in each heartbeat period, whatever its disk does. The
+figures below are for the default timers.
+
+| Event | Reaction | Simulated, p50 / max | Real processes |
+|---|---|---|---|
+| The leader's connections close | The followers campaign at once. | 6 / 10 ms | 5 to 15 ms, once 32 ms |
+| The leader gets SIGTERM | It steps down and abstains for 5 timeouts. | 6 / 8 ms | 1 to 2 ms |
+| The leader is paused or cannot send | The followers campaign after one timeout. | 36 / 38 ms | 31 to 32 ms |
+| The leader cannot receive | Its messages say so after half a timeout, and then count as silence. | 51 / 59 ms | |
+| A follower is paused or cut off | No election: the others refuse its pre-vote. | | |
+| All followers stall, or the whole machine | No election: a replica counts a stall of its own as at most 12 ms. A leader keeps its term for 6 timeouts without a quorum. | | |
+| The leader creates a snapshot or starts its term | No election. Its messages announce 3 µs of silence for each receiver and unreleased frame: about 8 ms at the full shape, for 1% of the time. | | |
+| The leader stalls between runs, or within 0.5 s of a recovery, as when all nodes connect | No election for 6 timeouts, because another leader would be as slow. | | |
+| The leader stalls while it restores lost decisions | No election for 1 s, because another leader would have to begin again. | | |
+| A replica is short of CPU | Each of its stalls above 12 ms adds up to one timeout to an estimate, which is at most 5 timeouts and decays in 1.7 s. Its messages carry the estimate, and the others wait that much longer for it. A follower waits at most 5 times its own estimate, so one that does not stall takes over. A silent failure of such a leader costs up to 0.2 s. | | |
+| The leader's links are slow | Each status echoes the peer's latest. The leader steps down once its round trip to a majority has exceeded 4 timeouts, and 4 times a follower's, for 2 timeouts. | | |
+| A sync is slow | No election. A leader commits on its followers' disks, and hands over when its own is 4,096 entries behind. | | |
+
+Followers campaign 3 ms apart, starting with the replica after the last leader, so votes rarely
+split. After a failed election the time allowed for the next doubles, up to 8 timeouts. With a
+round trip of 120 ms a failover takes about 1 s; for such links, raise `election_timeout_ms`.
+
+Simulated times run from the fault to the commit of a new command, with 0.5 ms per link and per sync,
+over 3,000 seeds each for 3 and 5 replicas; `build/test-bin/consensus_test
+--gtest_filter='*Failover*'` prints the first 200. Real times run from the fault to the ledger's
+`leader_elected` record, for 20 faults in two `tfb-cluster run` scenarios at 357 Hz with 4 senders
+and 30 receivers, on a busy 32-core AMD EPYC virtual machine.

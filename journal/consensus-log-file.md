@@ -23,3 +23,44 @@ The writer thread still copies the state, renames the file and syncs the directo
 checkpoint. We did not find out which of these, or which other user of the disk, took the 24 ms.
 A commit needs only a majority of disks, so the replicas' snapshot intervals differ by 3% each, which
 keeps them from compacting together. That gain is not measured.
+
+## Limits and failures in release 0.4.0
+
+### Limits
+
+| Limit | Value |
+|---|---|
+| Terms | Below 2^27. An election uses 1, a recovery 17, a forced recovery 2^20. |
+| Snapshot interval | 8,192 entries (3% more for each further replica) or 16 MiB |
+| Log in memory | About one and a half intervals. Compaction waits for the ledger, so the log grows while the ledger cannot sync. |
+| Message | 256 KiB of entries or snapshot, or one larger entry |
+| Snapshot | 256 MiB; it is queued whole, so a replica link's 64 MiB queue is the lower limit |
+| Entries sent to a follower and not yet synced | 1,024 |
+| Replica count | It may grow if all nodes restart, with the new replicas listed last. A count lower than the log's is refused, and so is another position of a replica, which its file `replica_index` records. |
+
+### The file `consensus.log`
+
+Integers in headers are 64-bit little-endian. Payloads are the types of `src/consensus/storage.h`,
+encoded by `src/base/codec.h`.
+
+| Part | Content |
+|---|---|
+| File header | `TFBRAFT\n`, format version (2; version 1 has only the latest forced recovery and no list of recoveries, and is read) |
+| First record | A checkpoint: `StoredConsensusState` |
+| Further records | One `StorageWrite` each |
+| Remainder | Zeros |
+
+A record is its payload's size, the payload's XXH3-64, and the payload.
+
+One thread appends all waiting writes and calls `fdatasync` once. It overwrites zeros, so no
+file-system metadata changes. After a compaction, or when three quarters of the zeros are used,
+another thread writes a new checkpoint and 1 to 64 MiB of zeros to `consensus.log.new`, which then
+replaces the log by a rename. The disk needs room for both files.
+
+| Problem | Behaviour |
+|---|---|
+| Torn, corrupt or unreadable record | The log ends before it, as on an old disk. The replica logs a warning and keeps the file as `consensus.log.damaged`. |
+| Corrupt magic number or checkpoint | The same, as on an empty disk |
+| No byte is readable | The replica exits with the file and the cause, and changes nothing. |
+| An unknown format version | The replica refuses to start. |
+| Full disk or I/O error | The replica exits with the file and the cause. The file is preallocated, so a full disk has this effect only when the log needs more space. |

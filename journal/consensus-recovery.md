@@ -66,3 +66,19 @@ then came 105 ms after the restart of all replicas, with no avoidable drop. The 
 the log; the real-process test showed that. The stored length is used instead, up to the first gap,
 because later segments can be of a history that a forced recovery abandoned. And `tfb status` gives an
 election 500 ms, less than the survey's timeout; it now waits while a replica reports `surveying`.
+
+## The survey in release 0.4.0
+
+If the disks of a majority are old or empty, even the most complete log can lack committed entries.
+So its replica first computes the position and the ledger record count at its end. Every replica asks
+the senders and receivers that are connected to it for the highest position that they have seen, also before
+a restart, and adds the length of the ledger that it found at its start.
+
+| Answers | Result |
+|---|---|
+| A position or a ledger is beyond the log | The recovery waits with `log_incomplete`; see the runbook. |
+| The log has an active run, and fewer than half of its senders have answered | It waits with `senders_absent`, without a timeout. No frame could be built meanwhile. |
+| The logs of a majority have every position that running senders know | It continues as soon as all senders have answered. This is the case after a plain reboot. |
+| Otherwise: disks are old or empty, or all senders have restarted | It also waits for every receiver that the log has as up. |
+| The surveying replica has been unable to reach a receiver for 0.4 s already | That receiver is asked but not awaited, unless over a fifth of them are. To find out, a replica without a leader probes the receivers from 150 ms into the outage, every 200 ms or more. |
+| An awaited node does not answer | It continues after 0.3 s for a sender or 0.4 s for a receiver, and 0.1 s after the latest answer. A running node that can reach all replicas has reconnected by then, unless it has not yet noticed that a link is dead. |

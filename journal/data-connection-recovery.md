@@ -76,3 +76,27 @@ other dials. Two runs without faults on 43 machines never recovered from one slo
 
 The repayment also gave a restarted receiver a burst, in one of 100,000 simulator seeds (26385). It now
 applies only to a receiver that was reporting when its attempt failed.
+
+## The rules in release 0.4.0
+
+Every receiver keeps one TCP connection to every sender, authenticated like all others. A new
+connection replaces that receiver's earlier one unless its incarnation is older, and the sender then
+sends the receiver's open pieces again. A partly received piece resumes at its offset; its checksum covers both parts.
+
+A closed connection alone leaves the receiver eligible. It reports a sender as unreachable until the first
+connection, and from a dial timeout or a replacement until the next one.
+
+| Event | Reaction |
+|---|---|
+| A connection closes | The receiver dials when a frame needs that sender, and otherwise after 4 ms per receiver of the cluster file. |
+| A dial fails | The delay grows from 20 ms by a quarter per failure, up to 640 ms, with 50% jitter. A host that does not answer gets one dial at a time. One earlier socket stays open for a late answer. |
+| A write is unacknowledged for 20 ms | The sender writes a tail probe, which makes TCP repeat lost packets before its 200 ms timeout. Probes come from a budget that delivered writes refill. |
+| A piece is 20 ms overdue, and its connection delivers no earlier one | The receiver probes that sender, and at most four per attempt. A half-open connection answers with a reset, which refills that budget. A sender that is late in every frame is probed again only after 640 ms. |
+| That probe is unacknowledged for 320 ms | The receiver dials, and replaces the connection if that succeeds before the probe is acknowledged, as it does behind a firewall that has lost its table. |
+| An attempt is cancelled | Nothing writes to its slot afterwards. A connection is replaced if its probe has been unacknowledged for 20 ms, or for 640 ms if most senders are missing and several probes are unacknowledged. |
+| A sender becomes unreachable | The receiver tests four other connections with a short message, and all if one fails. One without an acknowledgement for 1 s is replaced. |
+| `run start` or `--include` would succeed | Every receiver first tests connections in that way: those to the included senders, or for a start at least four, so that each sender is covered. If a sender's testers all fail, every path is tested. |
+| A piece arrives before its assignment | It stays in the socket until the receiver's log reaches the attempt. |
+| A piece is a duplicate, or its attempt is superseded | It is discarded. |
+| A checksum is wrong, or input is malformed | That connection is closed and counted, and the piece is sent again. |
+| A connection is idle | It gets a keepalive probe every 15 s. A firewall's idle timeout must be longer. |

@@ -73,3 +73,78 @@ The ledger grew without limit, and a new replica copied all of it.
 Segments end at arbitrary records, and a run with half of its records would get a wrong report. So a
 marker hides everything before the first record of the oldest remaining run. A replica adopts a peer's
 marker only when no peer supplies its gap.
+
+## Detailed behaviour
+
+The cases behind the rules of docs/reference/ledger.md, as of release 0.4.0.
+
+### Archiving
+
+The command copies all records of the runs before 4711, syncs the copy and reads it back. Only
+then does it remove the records before the start of run 4711 from the replica. It refuses an unknown run, an
+earlier run whose report is not final, a damaged record or `INDEX.names` file, a missing record that a peer may have, and an output directory that has a ledger.
+On a full disk it also refuses runs that fill no whole segment, since they free no space.
+After a failure, repeat it: the copy is named `ledger.partial` until it is complete, and has a file `INDEX.pending` until
+the command has finished. A repeat compares such a copy with the replica's records, restores its `INDEX.names` if that is absent, and continues. The replicas' archives hold the
+same records, so one is enough.
+
+- Queries on the cluster start at run 4711; older events and frames are only in the archive.
+- Files move whole, so an archive can also hold records of later runs. It refuses queries about those runs, and its export omits them.
+- The replica keeps the node names of the archived registrations. One that later gets a new disk lacks them: there, such a
+  receiver appears as `receiver#12` with `--data-directory`, and a sender in a run of release 0.1.0 as `sender#3`.
+- Until every replica is archived, a new replica may still copy the old records. So may one whose log is lost or older than its archive.
+- A forced recovery from a log that is older than an archive abandons that archive's later records.
+
+### Writing
+
+The replica's thread only appends to a queue. Another thread writes it every 50 ms and syncs every
+500 ms. The queue and the Raft log keep each record until it is synced, so neither a crash nor a slow or failing
+disk loses one; both grow in memory meanwhile. Queries run on a third thread, in pages of 512 KiB, with one request at a time on
+each of at most 64 observer and 64 operator connections.
+
+### Recovery
+
+| Situation | Result |
+|---|---|
+| The Raft log is replayed | Stored records are compared and skipped. |
+| Torn tail, or a damaged block | The damage is cut out at start-up, or when the scrub or a query meets it. The intact blocks after it are kept, and the removed bytes are first synced to `NAME.segment.removed`. |
+| Unreadable sectors | The file is renamed to `NUMBER-END.salvage`, and its readable blocks are stored again. While records are missing, it is read again at intervals that double up to an hour, and at each start. It is removed once it has been read whole; remove it by hand after a peer has filled the gap. |
+| Damaged or missing index file | The segment is read instead, and the scrub writes the index again. |
+| A gap: snapshot, empty or old disk, damage | It is copied from a peer. Until then the replica refuses ledger queries, and does not become a voter. |
+| No peer has the gap (1 s), or none is reachable (10 s) | The replica carries on, and asks again every second. `replica list` and `diagnose` show the missing records. A query takes them from another replica if it can, and otherwise reports `missing_record_count` and exits with 5. If every replica has answered, an empty file `FIRST-END.lost` marks the gap. |
+| Stored records differ from the log or the peer, after a forced recovery | Those from the first difference on are moved to `NAME.segment.removed`, and replaced. |
+| A write or a sync fails, as on a full disk | The records stay queued, and are written again. |
+
+Each replica scrubs its ledger: it reads every file back from the disk at up to 8 MiB/s, which takes about 7 minutes
+for each day of data, and starts again after 1 s. `tfb_scheduler_ledger_scrub_passes_total` and
+`tfb_scheduler_damaged_ledger_segments_total` count the passes and the damage, including that found at start-up;
+a torn tail is no damage.
+
+Without a majority, any replica answers, and the command says so and exits with 3. Reading a data
+directory changes nothing in it. There, a damaged last block cannot be told from a torn one, and
+the records of the last 50 ms may be absent.
+
+### Query times
+
+On a day's ledger: 30.9 million frames, one in 10,000 dropped, in the page cache. The figures are the
+range of six runs, process start included, on a shared 32-core AMD EPYC VM with a load average of 16
+to 111.
+
+```sh
+cmake --build build --target ledger_generator
+build/bin/ledger_generator /dev/shm/day 30857143
+time build/bin/tfb frames --id 15000000 --data-directory /dev/shm/day
+```
+
+| Query | ms |
+|---|---|
+| `frames --id` | 135 to 193 |
+| `frames`, 1,000 frames by id | 98 to 200 |
+| `frames`, one second by time | 115 to 166 |
+| `frames --outcome dropped`, all 3,149 | 142 to 224 |
+| `events` | 96 to 154 |
+| `diagnose`, the whole day | 100 to 156 |
+| `run report` | 132 to 177 |
+
+Through a replica without a majority, the same queries take 571 to 692 ms, of which 500 ms is the
+wait for an election. `ledger export` prints about 150,000 records per second.

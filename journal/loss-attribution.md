@@ -2,8 +2,8 @@
 
 A frame must fail only through its own losses. Four fixes guessed the cause at the moment of a loss: from
 the process id, from the consumer, and from the order of the abandonments. Each one either failed
-[healthy frames](bug-exception-exit-abandons-healthy-frame-first.md) or
-[stalled a receiver](bug-corrupt-burst-stalls-receiver.md). At that moment the evidence does not exist yet.
+[healthy frames](bugs/exception-exit-abandons-healthy-frame-first.md) or
+[stalled a receiver](bugs/corrupt-burst-stalls-receiver.md). At that moment the evidence does not exist yet.
 
 ## The rule
 
@@ -21,8 +21,8 @@ once the others of one of its losses are released.
 
 ## Elimination
 
-Isolation drains the worker, and [stalled one that waits for its next frame](bug-corrupt-frame-stalls-prefetching-worker.md).
-Elimination for all workers dropped fewer frames, but [failed healthy ones](bug-elimination-fails-healthy-frames.md). So it applies at once only to a prefetching
+Isolation drains the worker, and [stalled one that waits for its next frame](bugs/corrupt-frame-stalls-prefetching-worker.md).
+Elimination for all workers dropped fewer frames, but [failed healthy ones](bugs/elimination-fails-healthy-frames.md). So it applies at once only to a prefetching
 worker, which shows itself by holding two frames at each release.
 
 The table has the healthy frames of 80 that the model dropped (+ failed), with one receiver, 6 slots and 100 or 200 seeds. Each cell has
@@ -88,8 +88,8 @@ The numbers are from `tests/unit/receiver/loss_attribution_test.cpp`, with 300 s
 | Take overlap from the receiver's poll alone | A worker with one frame acquires the next before the poll, so its frames seemed shared, and new frames waited. Consumers now store the order. |
 | Treat a consumer that abandons a batch like independent threads | Corrupt frames stayed for six deliveries and filled the slots. With fixed pairs, a healthy frame failed in 40 of 1,500 runs. |
 | Take any new consumer as evidence that the worker has continued | A supervisor cancels healthy threads and then starts new ones. Only a consumer of the same thread counts now. |
-| Count a repeat only if the process has lost no other frame, or has released a later one | Removed: [two adjacent corrupt frames](bug-adjacent-corrupt-frames-stall-worker.md) held up the frames whose release was the evidence. |
-| Do not count a repeat if its consumer is new and another loss has followed its creation | Removed: it protected [cancelled frames](bug-healthy-frame-fails-after-other-abandonment.md), but a worker that replaces each ended thread had 2 and 4 of 60 frames dropped. |
+| Count a repeat only if the process has lost no other frame, or has released a later one | Removed: [two adjacent corrupt frames](bugs/adjacent-corrupt-frames-stall-worker.md) held up the frames whose release was the evidence. |
+| Do not count a repeat if its consumer is new and another loss has followed its creation | Removed: it protected [cancelled frames](bugs/healthy-frame-fails-after-other-abandonment.md), but a worker that replaces each ended thread had 2 and 4 of 60 frames dropped. |
 | Offer the next last delivery as soon as one is lost | Rejected on paper. The exiting process takes it each time, so a frame that was lost that way goes first. |
 | Count a loss once the frames that were lost with it are released | At first only after an isolated delivery, because one kill would count against the last frame of its batch. |
 

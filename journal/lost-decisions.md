@@ -14,7 +14,7 @@ as `missing_piece`, because the senders had released their pieces.
 Senders alone are not enough. A receiver learns of a save up to one batch before them and delivers at once, so a frame that
 they last saw in transfer is dropped only if its running receiver confirms that. Otherwise it is `unknown`. An automatic
 recovery at first missed this for the frames that only the log had in transfer
-([bug-restored-log-drops-saved-frames.md](bug-restored-log-drops-saved-frames.md)).
+([bug-restored-log-drops-saved-frames.md](bugs/restored-log-drops-saved-frames.md)).
 
 | When the decisions are restored | Verdict |
 |---|---|
@@ -43,4 +43,4 @@ An incarnation is a log position, so a lower one in a later view can only mean a
 With a fixed wait of 0.6 s, a loaded host restored before its nodes had connected, and recorded a saved frame as `unknown`. The leader now waits
 up to 3 s for the nodes that the log has as up. Without any timeout, one dead receiver would stop the recovery.
 
-The simulator's checkers follow one ledger that never forks, so forced recoveries have [their own seeded test](bug-recovery-forgets-runs.md).
+The simulator's checkers follow one ledger that never forks, so forced recoveries have [their own seeded test](bugs/recovery-forgets-runs.md).

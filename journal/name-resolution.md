@@ -35,3 +35,17 @@ connections, and 948 if it was silent, as that of a replaced machine is. Every r
 established connection, and needed a revoked attempt to give it up; each retry then met the next such
 receiver. Now the probe for an overdue piece also looks the name up, from the budget. The old connection
 stays until the new address has answered, so a wrong or early DNS record breaks nothing.
+
+**A race with the replacement dial.** A receiver also dials a sender whose probe has had no answer for 320 ms. If that
+dial began before the lookup had answered, it went to the silent old address, and the new address waited for its timeout
+of 1.64 s. The test of a moved sender lost 1 to 4 frames in 26 of 60 runs on a busy machine. A changed address now ends the wait
+for such an attempt: 0 of 60.
+
+## Rules in detail
+
+A peer may return at another address. Its name is looked up again as soon as a frame waits for it, and
+otherwise while it is down; all receivers together make about 1,000 such lookups a second for the
+senders. Keep the DNS records' time to live below 1 s if that must cost no frame.
+
+A node stores each name's last address in its `data_directory`, and uses it if DNS fails or needs over
+100 ms. Only a node with an empty directory, and an operator command, depend on DNS.

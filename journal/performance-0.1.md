@@ -1,6 +1,6 @@
 # Performance of 0.1, and the runs after flow control
 
-[docs/performance.md](../docs/performance.md) has the current figures. This entry keeps their origin, an earlier
+[docs/reference/performance.md](../docs/reference/performance.md) has the current figures. This entry keeps their origin, an earlier
 round, and the figures of 0.1.
 
 ## Origin of the current figures
@@ -28,8 +28,8 @@ That points to the host; the builds were not alternated on one machine. The rate
 ## Version 0.1
 
 The figures are for 240 senders and 1,400 receivers on one machine, with default settings and every
-check on. Other pages have [real piece sizes and incast](../docs/transfer.md),
-[separate machines](../docs/scale.md) and [scheduler headroom](../docs/testing.md).
+check on. Other pages have [real piece sizes and incast](../docs/internals/transfer.md),
+[separate machines](../docs/reference/scale.md) and [scheduler headroom](../docs/development/testing.md).
 
 ### Targets
 
@@ -42,13 +42,13 @@ check on. Other pages have [real piece sizes and incast](../docs/transfer.md),
 | Busiest replica | 0.5 core | 0.25 core | 0.41 core (0.40 to 0.48); up to 0.49 under faults | Requirement met; **goal missed** |
 | Private memory of a receiver / sender | 8 / 32 MB | 4 / 16 MB | 0.9 / 1.4 MB; up to 1.0 / 1.8 MB under faults | Goal met |
 | Launch to first frame | 15 s | 5 s | 3.6 s (3.3 to 4.1) in nine runs | Goal met |
-| Elections and revocations in 30 minutes without faults | None that costs a frame or balance | None | [On one busy machine](../docs/scale.md): one election, which cost nothing, and no revocation | Requirement met there, not shown on separate machines; **goal missed** |
+| Elections and revocations in 30 minutes without faults | None that costs a frame or balance | None | [On one busy machine](../docs/reference/scale.md): one election, which cost nothing, and no revocation | Requirement met there, not shown on separate machines; **goal missed** |
 
 ### Method
 
 The figures are those of commit `1002e7d` unless another is named. These commands ran three times, so that
 tfb, raw TCP and ZeroMQ alternated. Before each repetition, the earlier commit `e16ef86` ran the two scenarios.
-[benchmarks.md](../docs/benchmarks.md) defines the systems and when a rate counts as held.
+[benchmarks.md](../docs/development/benchmarks.md) defines the systems and when a rate counts as held.
 
 ```sh
 build/bin/tfb-cluster run scenarios/crashes.toml --output-directory "$(mktemp -d -p /dev/shm)"
@@ -120,7 +120,7 @@ On the same type of machine, one of three searches of `6121d5a` held only 4,039 
 4,534 Hz and lost frames at 5,089 Hz. In an earlier comparison with runs of 6 s, `baseline` (`5af6109`) held
 1,603 Hz (1,272 to 1,799) and raw TCP at least 3,597 Hz.
 
-The gain comes from [turns of several frames](../docs/protocol.md), which need small frames and over
+The gain comes from [turns of several frames](../docs/internals/protocol.md), which need small frames and over
 1 kHz. It does not apply at the real rate or to real piece sizes. Runs of 10 s can hide a slowly growing
 backlog, and are too short to test the balance. On a slower machine that also ran other jobs, a commit before `bf7d5c0` held 3,600 Hz
 and lost frames at 4,040 Hz.
@@ -145,7 +145,7 @@ Even without them the CPU target would be missed on this machine.
 ### Estimate for 6 Tb/s
 
 **This has not been run, and no network card was measured.** It scales the
-[loopback figures](../docs/transfer.md) to 9 MB pieces at 357 Hz.
+[loopback figures](../docs/internals/transfer.md) to 9 MB pieces at 357 Hz.
 
 | Node | Load | Estimated CPU | Other needs |
 |---|---|---|---|
@@ -175,7 +175,7 @@ the fuzzers ran beside the first runs of `data_loss`, `overload` and `silent_fau
 | `small` | 1,200 | 0 | 5.4; 5.7; 6.2 | 12; 10; 10 | 13; 13; 14 | Under 60 s |
 
 The maximum of `data_loss` belongs to frames that were in flight when all replicas were killed for 5 s, which is the
-[exception to P1](../docs/guarantees.md).
+[exception to P1](../docs/reference/guarantees.md).
 
 Ten minutes of random faults (`nominal.toml --duration-s 600 --random-faults 11`, the same commit) had 135
 faults and 20 elections. Of 214,286 frames, 1,862 were dropped, all forced: 1,626 without a

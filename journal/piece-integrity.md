@@ -31,3 +31,33 @@ sender accepts a piece has an outcome already.
 
 **A mistake.** The rule for saved pieces without a checksum was merged before the transport stored any. For a few
 minutes a restarted sender gave up all second copies. Only a test with real processes noticed.
+
+## Detailed behaviour
+
+The cases behind the rules of docs/reference/buffer-format.md, as of release 0.4.0.
+
+### Replacing a buffer
+
+A node replaces a buffer to change its dimensions:
+
+1. It refuses if the new file could not hold what only the old one records, and otherwise marks the old file.
+2. It saves that content in the sparse file `NAME.previous`, and deletes the old file.
+3. It waits up to 3 s if it needs the space, which is free once the clients have closed the old file.
+   A consumer or monitor does so in its next call. A receiver then always frees the slots that no worker
+   holds. The region of a piece buffer is freed once no producer has it open, by the sender or by the closing producer.
+   Freed ranges read as zeros, and each page that is read takes space again, or raises SIGBUS if there is none.
+4. It creates the new file with the saved content, and deletes `NAME.previous`. After a crash or an
+   error, the next start repeats this step.
+
+### Untrusted piece buffers
+
+| The file is | The sender |
+|---|---|
+| From another boot, or a copy (with another inode number or birth time) from a sender that was running or killed | Keeps the pieces that have a payload checksum, and logs the number of the others. A power loss or a copy that was not atomic may have left those with other bytes. A file of version 1 has no checksums, and is replaced. |
+| Deleted or renamed while the sender runs, alone or with its directory | Notices within 0.2 s, writes it again with the held pieces, and registers again. It also checks at SIGTERM, after which it has 5 s to write the file. Without space for the second file, it exits with an error. |
+| On a disk, with an unreadable sector in its tables or in a held piece | Keeps it as `pieces.buffer.damaged`, and treats its readable bytes like a file of another boot. |
+| Of version 1, which ends with the region and has no checksums | Upgrades it in place. While a readout with the old library has it open, the sender replaces it if it holds no piece, and otherwise refuses to start. |
+
+A file is from another boot if its boot id differs, no producer has it open, and it is not the last
+sender's own file on tmpfs. So a container with its own boot id keeps the buffer. Times are those of the
+machine's `CLOCK_MONOTONIC`, without the offset of a time namespace.

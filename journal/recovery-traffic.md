@@ -8,7 +8,7 @@ removed one storm and left the next.
 
 Loopback has no queue, so one machine could not show it. We put six senders behind one `tbf` that passes
 14,000 packets/s, 2.8 times their normal rate, and each replica behind 30,000 (now options of the
-[audit](../docs/audit.md)). The first sender restart then ended all building for the rest of the run. Counting
+[audit](../docs/development/audit.md)). The first sender restart then ended all building for the rest of the run. Counting
 packets showed why: the host's queue made every mechanism of recovery fire, and each lengthened the queue.
 
 | Source | Packets |

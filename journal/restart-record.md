@@ -19,6 +19,8 @@ The record has no vote. A resumed replica refuses every vote in its recorded ter
 - Replaying old membership entries moved the library's rollback target backwards.
 - "A membership with my id is applied" no longer showed that the state was current. It now also takes a leader's commit index.
 - A replica that learns of a forced recovery has to give up its id, or two of them keep the old majority.
+- A new term went to the disk's thread before it went to the record. A `SIGKILL` between the two left a disk with a higher term, so the replica
+  took a new id, and two of three could not elect. The record now gets the term first.
 
 **Wrong guess.** We thought that the library acknowledges a snapshot whose entries it has not synced, and limited its replies. Its
 source shows that it does so itself; only the test remains.

@@ -2,7 +2,7 @@
 
 The lossy audit on 39 machines recorded three frames as `lost` that their workers then finished, and
 an ordinary one as `failed`. Each case below was first reproduced by a test in
-`tests/cluster/test_saved_frame_recovery.py`.
+`tests/cluster/copies/test_saved_frame_recovery.py`.
 
 ## Lost, although a copy existed
 
@@ -54,3 +54,26 @@ The audit's seed 103, which had flagged the loss of this file twice, then passed
 **No second copy is kept.** The senders' pieces are in memory, and a reconstruction bug that fails many
 frames would fill their buffers and stop the run. A file on a second receiver would be right, but needs
 a new frame state in the log and in every checker; it is not built. Replicated storage gives the same.
+
+## The rules in release 0.4.0
+
+### Recovery of saved frames
+
+A new receiver incarnation finds its saved, unreleased frames in its first view. It delivers those
+whose checksums it can verify, fetches the others again into reserved slots, from the senders or from a
+backup, and discards everything else. A report of a missing frame counts only if its view
+is no older than the frame's latest save. A frame without a backup is recorded as lost if a sender no
+longer has its piece, the owner then confirms that it lacks that piece, and no superseded process
+reports the frame for 5 s. The owner of a saved frame changes only by `tfb retire`, by a job's lease, or by a
+move that the owner confirms. The frame then goes to the receiver with the fewest frames, and uses no turn.
+
+### Handover
+
+A superseded receiver process withdraws its offers, and reports its frames to every replica every
+100 ms. Each replica answers with those that are saved, unreleased and not yet fetched by their
+owner, or that its workers hold or have finished. The process exits when none is left.
+If a sender lacks its piece of one, or no other copy is available, the leader's answer
+says so: the process then delivers that frame to its own workers, marked as a possible redelivery,
+and the leader commits their release. It also reports and serves the backups that its
+successor lacks, until they are replaced. workers.md says when a process is
+superseded, and what becomes of the frames that its workers hold.

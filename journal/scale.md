@@ -3,7 +3,7 @@
 Except in section 9, all runs are at 240 x 1,400 and 357 Hz. They are on virtual machines whose packets pass two user-space tunnel
 processes. These cost some 30 to 150 µs per packet, so a scheduler host saturates near 70,000
 packets/s and a one-core host at a few thousand. Loopback has no such limit, and had hidden three
-places where a queue made the system send more. [docs/scale.md](../docs/scale.md) has the current figures.
+places where a queue made the system send more. [docs/reference/scale.md](../docs/reference/scale.md) has the current figures.
 
 ## Wrong guess: three segments per piece
 
@@ -132,7 +132,7 @@ could. The next thing to try is to assign less while attempts expire on the same
 ## 6. Receivers that share a limited link
 
 The first run with limited links (263 machines, 10 receivers behind each link of 55 Mbit/s;
-[the method](../docs/scale.md#full-shape-with-limited-links)) dropped 172 frames, 160 of them before any fault.
+[the method](../docs/reference/scale.md#full-shape-with-limited-links)) dropped 172 frames, 160 of them before any fault.
 The links were 36% loaded, and the median host's core under 50%.
 
 We had expected the golden-ratio phases to keep one host's turns over 170 ms apart. They follow the order of
@@ -207,7 +207,7 @@ A restarted host's refetches still overlap each other, and take up to 3 s.
 
 ## 8. 1,000 machines
 
-The only run, at `27c1d1d`, [passed](../docs/scale.md#full-shape-with-limited-links). The leader kill caused one election; the
+The only run, at `27c1d1d`, [passed](../docs/reference/scale.md#full-shape-with-limited-links). The leader kill caused one election; the
 saturation of section 2 did not recur. We opened the tunnels over 35 s before the launch.
 
 The maximum is 851 ms above the median. A frame that lacks only the killed sender's last bytes has already used one
@@ -250,7 +250,7 @@ In overload, the leader also admits too much before its first sample: 115 attemp
 | `84ce8c1`, 600 s | 43 | No drop or violation; p50 105 ms, maximum 617 ms. Without synchronized clocks, the age at the assignment rose from 53 to 74 ms |
 | `1ef5eb2`, 1,800 s planned | 43 | Void: a sender's virtual machine was lost at 1,003 s. No drop before |
 | `6d4e284` | 61 | Stopped after 110 s, to start again with the next commit. No drop |
-| `37cc033`, 3,600 s | 61 | [Failed](../docs/scale.md#soak): no avoidable drop; 45 balance and 57 durability violations |
+| `37cc033`, 3,600 s | 61 | [Failed](../docs/reference/scale.md#soak): no avoidable drop; 45 balance and 57 durability violations |
 
 The lost machines, these and the earlier ones, were sender hosts. We suspected their memory, but a neighbour used 0.9 of 16 GB, and another was
 lost while idle. They all had 4 cores, so the later runs use 30 sender hosts with 2. That guess was wrong: the last run lost three of those. Its

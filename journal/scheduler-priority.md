@@ -24,3 +24,8 @@ in `raise_priority`.
 
 A nice value counts only within a scheduling group. With `kernel.sched_autogroup_enabled` or a CPU
 cgroup for each service, other groups are unaffected by it.
+
+## The other nodes
+
+Senders and receivers switch to `SCHED_BATCH`, unless they were started with another policy than the
+default.

@@ -30,3 +30,23 @@ the long timeout: no drop, and a maximum of 972 ms against 1,437 ms.
 
 **Large pieces.** Given a whole 9 MB piece, TCP filled the bottleneck's queue by itself. While the window is congested, a
 write is now limited to a share of it, and the rate is sampled at each write as well as at each poll.
+
+## A backlog behind the host's own link
+
+After a pause of 1.2 s at 80% load, the congested window was shared among all 116 waiting pieces, so the oldest expired. The shares exist
+for slow receivers. While the sender's own link is busy, none is slow by itself, so only the 8 oldest pieces now share the window.
+
+`tfb-simulate farm --senders 8 --receivers 140 --rate-hz 100 --sender-load 0.8 --faults sender-pause --sender-outage-s 1.2`, three seeds each:
+
+| Rule | Pieces of 100 MB: drops, maximum ms | Of 270 MB |
+|---|---|---|
+| Before | 0 to 5; 1,692 to 1,711 | 0 to 6; 1,638 to 1,721 |
+| 8 shares behind a busy link | 0; 1,403 to 1,447 | 0; 1,621 to 1,661 |
+| 2 shares | The same | The same |
+| 8 shares, and only pieces within 1.5 wire times of the oldest, once that is 1.1 s old | 0; 1,402 to 1,506 | 2 to 13; 1,709 to 1,724 |
+| The same at any age | 0; 1,402 to 1,506 | 0 to 3; 1,681 to 1,720 |
+
+The last two were the plan, and needed an outage detector and two constants. They probably leave the link idle while the oldest pieces wait for their schedules.
+
+Pieces of 50 kB never had shares, and take 1,389 to 1,419 ms under every rule. On real TCP they lost 1 of 3,000 frames in one run before the change, and none in one after it,
+which is no evidence of a gain.

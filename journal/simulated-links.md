@@ -67,3 +67,36 @@ CPU time on a 32-core AMD EPYC virtual machine with a load average above 100, so
 | 500 senders at 32 Tb/s, 12 s of load | 234 s, 1.4 GB |
 
 The event queue takes 14 to 22% of the time, and no other function more than 5%. A timing wheel could win part of that; it was not tried.
+
+## The model in release 0.4.0
+
+```sh
+build/bin/tfb-simulate --profile real-size --seed-count 10000 --jobs 32
+build/bin/tfb-simulate --profile real-farm --seed-count 20 --jobs 20 --measure
+build/bin/tfb-simulate farm --rate-hz 536 --faults rack-loss leader-kill       # 1.5 times the real rate.
+build/bin/tfb-simulate farm --senders 500 --piece-bytes 22.4e6 --sender-gbit-s 200 \
+  --receiver-gbit-s 200 --faults rack-loss leader-kill                         # 32 Tb/s.
+build/bin/tfb-simulate farm --sender-load 0.93 --faults leader-kill
+```
+
+The profiles draw receiver links of 100, 50 or 25 Gb/s or a mix, with up to four receivers of one host or of several on one; sender
+links at 27%, 55% or 80% load; and rack uplinks. The links are declared correctly, not at all, at half or at
+four times their rate. `--trace faults` prints what a seed drew. `farm` runs any shape, by default the real
+one; `farm --help` lists its options. `farm` and `--measure` print these figures for each seed:
+
+| Figure | Meaning |
+|---|---|
+| `frames`, `dropped`, `attempts` | Counts of the whole run |
+| `p50_ms`, `p99_ms`, `p999_ms`, `max_ms` | From a frame's first piece to its first outcome at a readout |
+| `replica_messages_per_frame` | Sent and received by the busiest replica |
+| `saved_fraction`, `goodput` | The saved rate over the offered one, and over what the bottleneck can carry, from 2 s after its start to its end |
+| `recovery_s` | From the end of the last fault or overload to the last frame that is dropped, or has 1.5 times the highest earlier latency |
+
+| Part | Model |
+|---|---|
+| Link | Each direction of a port or rack uplink has a byte rate, with 90 bytes of headers per 1,448. A host can have a packet rate for both directions together. Acknowledgements cost nothing. |
+| Piece | Each write of the send scheduler is a fluid flow. Flows share a link equally, and the slowest link of the path sets their progress. They stop while either process is paused or the path is cut. |
+| Queue | Each flow but one keeps up to 128 KiB in it. If that exceeds its size, flows lose packets, which starts grants and can cost a retransmission timeout of 20 ms. |
+| Control message | It takes its time from the flows and waits for the queue. At a full queue, 2% cost a retransmission timeout. |
+| Few senders | Each stands for several real ones, with the sum of their pieces and links, so a frame keeps its real wire time. |
+| Not modelled | Congestion control, probes, and writes below about 1/240 of a frame. Scenarios cover incast at the level of packets. |

@@ -97,3 +97,137 @@ profiled separately. Slicing them is the next step for a farm of that size.
 The random plans no longer find two planted bugs: a stale registration in 17,000 seeds, and unsynced acknowledgements in 19,000.
 Both first seemed caught, but by the checker's defect above. Each now has a directed scenario. For the registration, three attempts
 that held the request between a follower and the leader did not expose the bug; a delay between the receiver and a follower does.
+
+## Sweeps of release 0.3.0
+
+Each sweep of release 0.3.0 begins at seed 15,000,001. Those of 0.2.0 used other seeds, and an earlier simulator.
+
+| Profile | Seeds | Simulated | Failures | With 0.2.0 |
+|---|---|---|---|---|
+| Default | 100,000 | 187 hours | **27**: 16 at a run's start, end or boundary, 5 frames that a receiver gives up early, 3 of balance, 2 first pieces with `duplicate_piece`, and 1 avoidable drop | 0 |
+| `real-size` | 10,000 | 25 hours | **81**, each an avoidable drop | 105 |
+| `real-farm` | 20 | 283 s | **1**, an avoidable drop | 3 |
+| `overloaded` | 500 | 3 hours | **22**: 11 save too little, 9 name other nodes than the bottleneck, and 2 drop for too long | 26 |
+
+The default failures of balance and the avoidable drop were not traced. The others match known issues, and some of each kind were traced.
+Outside the sweep, seed 14,009,259 fails through an error of the checker. In the default sweep, the highest latency of a frame whose drop no fault forced was 1.71 s.
+The model does not have the
+receivers' dial backoff; the audit tests it.
+
+These **simulated** farms dropped no frame, in one seed each:
+
+| `tfb-simulate farm` | Faults | p50, ms | Maximum |
+|---|---|---|---|
+| The real farm at 1.5 times its rate | Rack loss, leader kill | 213 | 483 |
+| 500 senders, 32 Tb/s, links of 200 Gb/s | The same | 518 | 1,057 |
+| Sender links at 85% / 93% load | Leader kill | 236 / 248 | 270 / 280 |
+| Receiver links of 100 / 25 Gb/s; the busiest replica has 49.7 / 49.9 messages per frame | None | 215 / 772 | 242 / 832 |
+
+## Profiles and checks in release 0.4.0
+
+### What a seed draws
+
+| Profile | Share | Shape | Faults |
+|---|---|---|---|
+| `severe` | 50% | 3 or 5 replicas, 1 to 5 senders, 1 to 8 uneven receivers | Up to 17 of any kind within 3 s |
+| `tolerated` | 44% | The same | Only those that force no drop, apart from bad pieces and overload |
+| `permanent` | 5% | The same, with 2 to 8 equal receivers | Up to 3 phases of over 10 s, in which receivers stay away, are destroyed for good, or have a full or emptied backup disk; `severe` faults on top |
+| `balance` | 1% | 8 to 40 receivers at 4 to 40 Hz | As `tolerated`, over 70 s |
+| `jobs` | On request | As `tolerated` or `severe`, with batch jobs | Also up to 16 jobs that end or are preempted, each with a successor, and one that is away for about its `retire_after_s` |
+| `extents`, `recovery-extents` | On request | As the default profiles or `recovery`, with `buffer_bytes` for one to six of the largest frames | Also another `buffer_bytes` after a wipe. No view and no assembly may overlap an unreleased frame |
+| `recovery-jobs` | On request | As `recovery`, with batch jobs | Also jobs that end or are preempted. It counts the frames that reach a worker after the end of their run |
+| `runs` | On request | As `tolerated` or `severe`, with 2 or 3 concurrent runs | Also receivers that move between the runs |
+| `recovery-runs` | On request | As `recovery`, with up to 3 concurrent runs | Also senders and receivers that move between the runs |
+| `slow-hosts` | On request | 4 senders, 140 receivers with shares of 11 to 22 | None, but hosts and paths that stall or have up to 100 ms of delay, and count as healthy |
+| `full-shape` | On request | 240 senders, 1,400 receivers, 357 Hz | As `balance` |
+| `real-size` | On request | Finite links; 24 to 240 receivers; 2.16 GB frames from 4 to 12 senders, or 9 MB pieces from 24 or 48 | As `tolerated`; 1% of the seeds as `balance` |
+| `real-farm` | On request | Finite links; 240 x 1,400 with 9 MB pieces at 357 Hz, which is 6 Tb/s | As `tolerated`, over 6 s |
+| `overloaded` | On request | As `real-size` | One link, uplink or packet rate at 0.5 to 0.95 times its load for 10 s; in half of the seeds also a pause, restart or leader kill |
+
+| Target | Faults |
+|---|---|
+| Any node | Kill, SIGTERM, crash between two outputs of one step, pause, power loss, wiped disk, rolled-back disk |
+| Replicas | Slow disk, lost unsynced writes, wall-clock step, loss of the majority or of all |
+| Network | Isolation, partition, one-way partition, delay, loss, reset, slow ingress link |
+| Receivers | Kill or pause while building, before the acknowledgement or after the save; slow disk; killed, slow, hung or always crashing workers; drain, retire, change of capacity |
+| Senders and receivers | A second machine with the same name |
+| Readouts | Omitted, skipped, overflowing, oversized, repeated, late, reordered and stray pieces |
+| Detector | A frame that crashes its workers, a jump of the ids, silence, overload, a new run with the same ids |
+| Runs, in 3 of 20 seeds | Senders excluded and included by an operator or automatically, under one run id or with a restart, pieces stamped with any run id of the series, open starts, descending run ids |
+
+Each machine has its own clock origin, which changes at a reboot. Half of the faults begin within
+200 ms of the start or end of the previous one. At most a minority of the replicas lacks its disk's
+contents at any time.
+
+### What it checks
+
+| When | Check |
+|---|---|
+| Every step | All replicas apply the same ledger. Each frame has at most one outcome, and none is both saved and reported to a readout as dropped. |
+| Every step | P2: only committed attempts are sent or built; a frame is saved only when complete, delivered only when saved, and delivered again only with the mark. |
+| Every step | P3, P7: no piece, slot or backup is released early; a frame is lost only if faults destroyed every copy. |
+| Every step | P4: an assignment is within the credit that its incarnation sent, and a slot is really free. |
+| After healing | Building resumes, and every replica votes again. After the stop, every frame id has an outcome, every saved frame is released, and no piece, slot or backup is held. |
+| `permanent` | 10 s after a phase's last fault, each old frame has two backups if two receivers are healthy, and the senders have released it. A running owner's frame is exempt if the whole farm has stalled. |
+| Not in `severe` or `permanent` | No avoidable drop (P6, P8), and every outcome within 2 s (P1). For P6, a receiver is healthy 1.5 s after a fault, or 4.5 s after the end of a duplicate that held its name. |
+| `balance`, `slow-hosts`, `full-shape` | P5 in every sliding window, and no burst for a returning receiver. |
+| Finite links | P9. A drop under overload is undetermined, or names only nodes of the bottleneck or of a fault; `drop_attribution` counts them. Any other drop is avoidable, unless the last fault that hit the frame left less than 0.2 s plus its wire time before the age of 1.7 s. |
+
+The I/O layers, TCP and the stored formats are modelled, not run. Unit tests and
+scenarios cover them.
+
+### Recoveries that lose decisions
+
+```sh
+build/bin/tfb-simulate --profile recovery --seed-count 20000 --jobs 32
+```
+
+The checkers above follow one ledger. This profile instead follows the bytes of each published frame, through up to four
+rollbacks, forced recoveries or restarts from empty logs. Between them, runs reuse run ids and frame ids, the senders are
+reordered, workers stop, and nodes lose their data or stay away. It checks that:
+
+- A worker gets only the pieces of one frame, under their senders' ids, and only the frame that the log lists.
+- No node deletes the last copy of a saved frame that no worker has finished.
+- A copy ends as a file only where the table of verdicts says so.
+- A readout is told `saved` only for the bytes that a log has saved.
+- Building resumes, and every slot and piece is freed.
+
+`build/test-bin/forced_recovery_test` uses the same hosts to compare the restored ledger with what the clients saw.
+
+### Planted bugs
+
+`tests/simulation/plant_bugs.py` applies each substitution of `planted_bugs.toml` to a copy of the tree
+and runs seeds from 1 until one fails. The counts vary with the code. Two bugs need a directed scenario
+of `tests/unit/simulation/recovery_test.cpp`.
+
+| Bug | Seeds needed | Failed check |
+|---|---|---|
+| `deliver_before_commit` | 1 | P2 |
+| `accept_an_older_view` | 2 | P7 |
+| `redeliver_without_mark` | 2 | P2 |
+| `credit_without_incarnation` | 56 | P4 |
+| `save_a_superseded_attempt` | 17 | P2 |
+| `register_with_a_stale_request` | 1, directed | superseded process |
+| `keep_attempts_across_a_restart` | 25 | P2 |
+| `refuse_with_a_slot_free` | 41 | P6 |
+| `starve_a_failed_attempt` | 41 | P3 |
+| `burst_for_a_returning_receiver` | 627 | burst |
+| `release_when_saved` | 1 | P3 |
+| `release_during_a_transfer` | 50 | P3 |
+| `release_pieces_before_the_backup_is_synced` | 139 | P7 |
+| `count_a_silent_holder` | 2 | P7 |
+| `forget_backups_at_a_restart` | 21 | P7 |
+| `move_without_withdrawing_the_offer` | at most 2,059 | P2 |
+| `fail_on_the_first_receiver` | at most 39 | P7 |
+| `move_frames_in_a_stalled_farm` | at most 859 | P2 |
+| `expire_a_sent_piece` | 7 | P1 |
+| `forget_what_an_earlier_sender_sent` | 7 | P1 |
+| `vote_on_an_old_disk` | 7 | liveness |
+| `recover_from_any_log` | 62 | liveness |
+| `compact_before_the_ledger_is_synced` | 62 | liveness |
+| `acknowledge_unsynced_entries` | at most 5, directed | liveness |
+| `resume_a_raft_id_with_an_old_disk` | 103 | liveness |
+| `keep_pieces_in_the_continued_run` | 134 | avoidable drop |
+| `deliver_a_rejected_copy` | 43, `recovery` profile | wrong bytes |
+| `delete_a_backup_that_a_recovered_log_omits` | 25, `recovery` profile | last copy |
+| `leave_a_backup_that_the_log_can_adopt` | 8, `recovery` profile | remaining file |

@@ -54,7 +54,7 @@ no faults, and in the traces of the failing seeds these matter:
 - A silence or a drop changes the number of frames in the window after the earlier turns were placed.
 
 A larger margin would cover these, but beyond 0.1 it leaves some receivers a single allowed count, which
-cannot hold in every window. The rule was dropped at that time. [A later form](bug-small-share-bound.md) of it is in use.
+cannot hold in every window. The rule was dropped at that time. [A later form](bugs/small-share-bound.md) of it is in use.
 
 ## A drop that these seeds found
 

@@ -7,7 +7,7 @@ calls, and no function of ours above 2% of it.
 **Method.** A 32-core virtual machine that ran nothing else, a scratch build with the variants behind
 environment variables, and **one run of 5 or 6 s per row**. Each table is from one machine; machines
 differed by up to 40% (ZeroMQ: 96 and 137 µs per piece), so rows compare only within a table.
-[docs/performance.md](../docs/performance.md) has the repeated measurement of the result.
+[docs/reference/performance.md](../docs/reference/performance.md) has the repeated measurement of the result.
 
 ## At 357 Hz, each change alone
 

@@ -2,7 +2,7 @@
 
 A hung worker kept its whole queue, and nobody was told. A node whose workers crashed on every frame
 failed all of them and stayed ready. Both need a saved frame to leave a receiver that still runs.
-`tests/cluster/test_worker_faults.py` reproduces them: all six cases fail with the previous release.
+`tests/cluster/clients/test_worker_faults.py` reproduces them: all six cases fail with the previous release.
 
 ## How a frame moves
 
@@ -45,3 +45,43 @@ After these fixes, 1,500 new seeds with long worker faults passed.
 
 `max_delivery_count` applies per receiver. Splitting it, two and one, would crash half as many workers
 with a bad frame, but one kill on the second receiver would then fail a healthy one.
+
+## Rules in detail
+
+### Hung workers
+
+A receiver's *worker timeout* is six declared processing times, and at least 5 s:
+`6 × frames held at once / capacity_hz`, or 21 s for one worker that needs 3.5 s. `tfb capacity` changes it too.
+
+| Observation | Reaction |
+|---|---|
+| A worker holds a frame for the timeout | `tfb status` names its receiver, frame and process id. The id is that in the receiver's PID namespace, or `null` if the worker has none there. A worker in another PID namespace also gets `null` if its process has closed another client meanwhile. So does a worker that has exited, if its [forked children](../docs/guide/clients.md#forks-and-signals) keep the frame, and one that is paused between the two locks of a slot. `tfb diagnose` reports `worker_hung`, and [TfbWorkerHung](../docs/operations/runbook.md#tfbworkerhung) fires. The worker keeps the frame. |
+| A frame is on offer for the timeout, and no worker acquires or releases any | The receiver is *blocked*: it gets no frames, and those that no worker holds [move](../docs/guide/workers.md#moves). This also covers absent workers. |
+| A worker releases a frame, exits with one, or asks for one | The receiver is back in service. |
+| Over three quarters of the receivers have been stalled for half as long | The farm is stalled: no receiver is blocked, until one timeout after the stall. |
+
+The held frame is delivered again only when its worker exits, or after `tfb retire`, which accepts a
+running receiver if it has a hung worker. If that worker resumes later, it finishes the frame too.
+
+### Moves
+
+1. The leader commits `frame_returned` and an assignment, within the target's credit. It uses no turn,
+   and the oldest frame that waits for a move gets a free slot before any new frame.
+   The target is the receiver with the fewest frames among those whose last delivery succeeded.
+   One with a broken path to a sender is chosen only if no other is available, even a busy one.
+2. The owner withdraws its offer and confirms the attempt. The target fetches the frame from the
+   owner's slot, so a move needs neither the senders' pieces nor a backup.
+3. With both reports, the leader commits `frame_saved`. Only then does the owner change. The target
+   offers the frame, marked as a possible redelivery.
+
+A queued frame that reaches its limit during its move is returned again, as exhausted.
+
+A move is cancelled after 2 s without progress, or if either receiver restarts. The owner then offers
+the frame again. After each cancellation, its moves copy from the next source: a backup, the senders, or its slot
+again. A receiver takes part in one move at a time on each side.
+
+A frame also moves if its owner lacks it and gets no byte of a copy that is available: for 10 s from the
+senders, or from each holder in turn. The target then fetches it from that source.
+
+The owner verifies a slot after it has sent it, and before it redelivers or quarantines it. If a checksum is wrong, it logs `frame_corrupt` and
+fetches the frame again from the senders or a backup; a move then starts anew.

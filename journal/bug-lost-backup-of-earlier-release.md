@@ -1,16 +1,0 @@
-# A backup of 0.2.0 is not delivered if its decisions are lost (open)
-
-**Found by:** An independent tester, a model.
-
-**How it showed:** The replicas were restored from copies that predated a run of 0.2.0, and started with this release.
-Holders with empty data directories never delivered the frames of which they had the last copies, in 4 of 4 runs. The
-files stayed. No control was run.
-
-**Cause:** By reading: a file without a token is used only if the log lists its attempt.
-
-**Fix:** Not attempted. Such a file names no cluster, and using every one served [another cluster's
-bytes](bug-stale-backup-served.md).
-
-**Cost:** None.
-
-**Tests:** `KnownIssueFileOfTheEarlierReleaseIsUnknownUnlessTheLogListsIt` is an expected failure.

@@ -1,18 +1,0 @@
-# A receiver could miss its share when all receivers' links are overloaded
-
-**Found by.** CI, in the test of [the goodput](bug-receiver-overload-goodput.md), which had passed this check before.
-
-**Symptom.** With twenty equal, overloaded links, one receiver saved 7 frames for a share of 22.2. P5 allows 10%.
-
-**Cause.** The receiver looked like the quickest, although it had up to seven attempts. Its measured rate was probably far too
-high, from bytes that had waited in its sockets. Those attempts expired in its queue, which gave it their turns back.
-
-**Fix.** Once the farm has met a limit, a receiver that has one attempt more than its share of the open ones is chosen last.
-That needs no estimate. None of 30 runs beside other load broke P5. Lost packets still cost one receiver a third of its share
-of those 10 s, which is within the bound of so short a run.
-
-**Failed attempts.** The bound had no effect until it also applied to the choice of the shortest queue.
-
-**Tests.** `ReceiverLinkOverloadTest.AReceiverWhoseRateIsOverestimatedKeepsItsShare`. In 1 of 120 later runs, three at a time on
-four busy cores, a receiver saved 8 frames for a share of 21.7. So `test_overloaded_receiver_links_keep_their_balance` stays an
-expected failure that is not strict.

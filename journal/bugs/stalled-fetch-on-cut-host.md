@@ -1,0 +1,14 @@
+# A stalled fetch moved only to receivers of the same cut host
+
+**Symptom.** An independent tester, a model, found it. A host with five receivers returned without its
+data link. One of them owned a frame with two backups elsewhere, which still waited after 150 s.
+
+**Cause.** As in [bug-moves-choose-cut-receiver.md](moves-choose-cut-receiver.md): the host's other
+receivers were the only free targets. After each cancelled move the owner also tries every source again,
+with a doubled timeout.
+
+**Fix.** The order of targets of that entry. In one run, the frame was reconstructed after 13 s.
+
+**Open.** The doubled timeout is unchanged, so a move that is cancelled for another reason delays the next.
+
+**Test.** `move_target_test.cpp`.

@@ -1,0 +1,31 @@
+# A simulator profile for recoveries that lose decisions
+
+## The problem
+
+The simulator's checkers follow one ledger, and identify a frame by its run id and frame id. After a rollback there are several
+ledgers, and those ids repeat. So no seed could show wrong bytes or a deleted last copy after a recovery.
+
+## The design
+
+The profile runs the production state machines on hosts of its own (`tests/simulation/recovery`). Each published frame has a serial
+number that is never reused, and the checker follows that number through slots, backups and pieces, whatever ids the logs give it.
+A source serves any copy with the requested key, so only the state machines compare digests. A seed costs about 0.1 CPU-seconds.
+
+It models no slow links, worker exits or superseded processes, and a worker holds no frame between two steps. Unit tests cover
+those together with claims.
+
+## What failed
+
+| Check | Problem | Replacement |
+|---|---|---|
+| A piece has the id that its sender had at its publication | False alarms: a run with an open start takes pieces from before a reordering | The order at the run's start |
+| An offered frame is saved in the replicas' present log | False alarms: a view can arrive after its replica has exited, or after its log is lost | The digest in the receiver's latest view, and a save in any log |
+| A saved frame ends delivered or as a file | A system that adopts no backup passes it. A frame that was adopted from a backup was never assigned, and no seed failed | Each file needs a cause in the ledger: another `run_uid` or digest, a release without a digest, no known save, or an unknown run |
+
+The cause of a slot's or a piece's file is checked when it is written, against that moment's log. A backup is checked at the end,
+because it can be claimed again. The stricter check failed 8 of the first 1,000 seeds, all through
+[resolved conflicts](copy-claims.md#what-the-first-implementation-missed).
+
+[simulator.md](simulator.md#planted-bugs) has the planted bugs and the seeds that each needs. Two others failed none
+of 2,693 seeds, and have unit tests instead: a receiver that confirms its copy by the key alone, and a leader that deletes a
+copy after a release of other bytes with its key. The profile rarely gives one key two contents that both survive.
