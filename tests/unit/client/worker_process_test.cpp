@@ -18,16 +18,21 @@ TEST_F(FrameBufferTest, StatusHasTheIdOfAWorkerInTheReceiversPidNamespace) {
   offer_frame(0, 10);
   ChildProcess container([&] {
     if (unshare(CLONE_NEWPID) != 0 && unshare(CLONE_NEWUSER | CLONE_NEWPID) != 0) _exit(2);
-    const pid_t worker_id = fork();
+    std::array<int, 2> descriptors{};
+    check_system_call(pipe(descriptors.data()), "pipe");
+    const pid_t worker_id = check_system_call(fork(), "fork");
     if (worker_id == 0) {
       const auto frame = consumer.emplace(directory.get_path()).acquire_frame(0s);
+      close(descriptors[1]);
       pause();
     }
-    while (store->get_worker_status().held_slots.empty()) usleep(1000);
-    const auto reported_id =
-        static_cast<pid_t>(store->get_worker_status().held_slots[0].process_id);
+    // The slot's lock precedes the worker's id, so this waits until acquire_frame has returned.
+    close(descriptors[1]);
+    char byte = 0;
+    std::ignore = read(descriptors[0], &byte, 1);
+    const auto held_slots = store->get_worker_status().held_slots;
     kill(worker_id, SIGKILL);
-    _exit(reported_id == worker_id ? 0 : 1);
+    _exit(static_cast<pid_t>(held_slots.at(0).process_id) == worker_id ? 0 : 1);
   });
   const int status = container.wait_for_status();
   if (WEXITSTATUS(status) == 2) GTEST_SKIP() << "this process may not create a PID namespace";
