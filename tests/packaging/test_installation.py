@@ -7,13 +7,11 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
-from pathlib import Path
 from string import Template
 
 import pytest
+from project_build import BUILD_DIRECTORY, PROJECT_DIRECTORY, run_program
 
-PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = PROJECT_DIRECTORY / "build"
 FRAME_COUNT = 100
 TIMEOUT_S = 60
 CLUSTER_FILE = """
@@ -38,12 +36,6 @@ slot_bytes = 8192
 slot_count = 64
 capacity_hz = 500
 """
-
-
-def run_program(*arguments, **options):
-    return subprocess.run(
-        arguments, check=True, stdout=subprocess.PIPE, text=True, **options
-    ).stdout
 
 
 def build_examples(directory, prefix, import_commands, *cmake_options):

@@ -8,7 +8,7 @@ from functools import cache
 
 from cluster_harness import get_loopback_prefix, wait_until
 from jsonschema import Draft202012Validator
-from operator_cluster import PROGRAM
+from local_cluster import PROGRAM
 
 import tfb
 

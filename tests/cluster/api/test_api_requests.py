@@ -11,7 +11,7 @@ import pytest
 from api_process import JSON_HEADERS, ApiProcess, load_openapi, parse_response
 from isolated_host import run_on_isolated_host
 from jsonschema import Draft202012Validator
-from operator_cluster import PROGRAM, OperatorCluster
+from local_cluster import PROGRAM, LocalCluster
 
 DRAIN = ("POST", "/api/v1/drain", json.dumps({"receivers": ["receiver-0"], "timeout": 0.01}))
 CONFIG = ("GET", "/api/v1/config", None)
@@ -47,7 +47,7 @@ BAD_ARGUMENTS = [
 
 @pytest.fixture
 def cluster(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.initialize_cluster()
     yield cluster
     cluster.stop_cluster()

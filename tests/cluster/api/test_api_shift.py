@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import pytest
 from api_process import ApiProcess, CheckedOperator, read_events_until, validate_component
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
 

@@ -7,16 +7,15 @@ import urllib.request
 
 from api_process import ApiProcess
 from browser import open_browser
-from cluster_harness import LAUNCHER, wait_until
+from cluster_harness import LAUNCHER, TIMEOUT_S, wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import SCHEDULERS, OperatorCluster
+from local_cluster import SCHEDULERS, LocalCluster
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 import tfb
 
 MARKUP = "<img src=x onerror=alert(1)><b>b</b>"
-TIMEOUT_S = 60
 
 
 class Page:
@@ -100,7 +99,7 @@ def check_outages(page, cluster, api):
 
 @run_on_isolated_host
 def test_page_follows_a_cluster_through_faults(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.cluster_file.write_text(cluster.cluster_file.read_text().replace('"b"', f'"{MARKUP}"'))
     cluster.start_cluster()
     api = ApiProcess(cluster, ["viewer", "operator"])
@@ -116,7 +115,7 @@ def test_page_follows_a_cluster_through_faults(tmp_path):
 
 @run_on_isolated_host
 def test_page_shows_concurrent_runs(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.start_cluster()
     api = ApiProcess(cluster)
     for index, run_id in enumerate([10, 20]):

@@ -3,8 +3,8 @@
 import subprocess
 
 import pytest
-from operator_cluster import PROGRAM, RECEIVERS, SENDERS
-from test_sender_buffers import consume_until_final, publish_frames, start_run
+from frame_clients import consume_until_final, publish_frames, start_run
+from local_cluster import PROGRAM, RECEIVERS, SENDERS
 
 
 def check_saved_frames_are_delivered(cluster):

@@ -11,25 +11,17 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_harness import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import (
+from cluster_harness import PROGRAM_DIRECTORY, PROJECT_DIRECTORY, RECORDING_SAMPLE, wait_until
+from frame_clients import (
     consume_until_final,
     open_producer,
     publish_frames,
-    restart_nodes,
     start_run,
     wait_for_outcomes,
 )
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
-
-SAMPLE = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
-
-
-def stop_node(cluster, name):
-    cluster.nodes[name].terminate()
-    assert cluster.nodes[name].wait(timeout=60) == 0
 
 
 def test_event_loops_learn_of_directories_that_were_deleted_with_their_nodes(operator_cluster):
@@ -39,7 +31,7 @@ def test_event_loops_learn_of_directories_that_were_deleted_with_their_nodes(ope
         operator_cluster.kill_node(name)
     wait_until(producer.prepare_to_wait)
     assert consumer.acquire_frame(0) is None
-    restart_nodes(operator_cluster, [SENDERS[0], RECEIVERS[0]], wipes_disk=True)
+    operator_cluster.restart_nodes([SENDERS[0], RECEIVERS[0]], wipes_disk=True)
 
     for client in (producer, consumer):
         assert select.select([client.get_event_descriptor()], [], [], 20)[0]
@@ -78,14 +70,14 @@ def test_array_of_a_released_frame_stays_readable_after_a_resize(operator_cluste
     consume_until_final(operator_cluster)
     text = operator_cluster.cluster_file.read_text()
     operator_cluster.cluster_file.write_text(text.replace("slot_count = 64", "slot_count = 4"))
-    restart_nodes(operator_cluster, RECEIVERS[:1])
+    operator_cluster.restart_nodes(RECEIVERS[:1])
 
     wait_until(lambda: consumer.acquire_frame(0) is None and not piece.any())
 
 
 def test_sender_that_moves_to_another_machine_keeps_its_pieces(operator_cluster, tmp_path):
     publish_frames(start_run(operator_cluster), range(4))
-    stop_node(operator_cluster, SENDERS[0])
+    operator_cluster.stop_node(SENDERS[0])
     directory = operator_cluster.get_data_directory(SENDERS[0])
     subprocess.run(["cp", "-a", directory.rename(tmp_path / "old"), directory], check=True)
     (tmp_path / "boot_id").write_text("another machine\n")
@@ -102,7 +94,7 @@ def test_sender_that_moves_to_another_machine_keeps_its_pieces(operator_cluster,
         "sender",
         *options,
     )
-    restart_nodes(operator_cluster, RECEIVERS, wipes_disk=True)
+    operator_cluster.restart_nodes(RECEIVERS, wipes_disk=True)
 
     assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
 
@@ -153,20 +145,22 @@ def test_receiver_refuses_the_directory_of_a_replay(operator_cluster):
     directory = operator_cluster.get_data_directory(RECEIVERS[0])
     operator_cluster.kill_node(RECEIVERS[0])
     shutil.rmtree(directory)
-    operator_cluster.run_command("replay", SAMPLE, "--data-directory", directory, "--timeout", 0)
+    operator_cluster.run_command(
+        "replay", RECORDING_SAMPLE, "--data-directory", directory, "--timeout", 0
+    )
     result = operator_cluster.run_command("receiver", "--name", RECEIVERS[0])
     assert (result.returncode, "is from `tfb replay`" in result.stderr) == (1, True)
 
 
 def test_replay_without_a_run_times_out_with_status_3(operator_cluster):
     options = ("--senders", "sender-*", "--timeout", 1)
-    report = operator_cluster.run_json("replay", SAMPLE, *options, exit_status=3)
+    report = operator_cluster.run_json("replay", RECORDING_SAMPLE, *options, exit_status=3)
     assert "no active run" in report["error"]
 
 
 def test_pieces_of_a_readout_with_another_clock_are_not_aged_by_an_earlier_outage(operator_cluster):
     operator_cluster.run_json("run", "start", "--exclude-senders", SENDERS[1], "--wait")
-    stop_node(operator_cluster, SENDERS[0])
+    operator_cluster.stop_node(SENDERS[0])
     time.sleep(3)  # Longer than the frame deadline.
     script = """
 import sys, tfb

@@ -11,6 +11,7 @@ from cluster_harness import (
     LAUNCHER,
     PROGRAM_DIRECTORY,
     PROJECT_DIRECTORY,
+    TIMEOUT_S,
     get_loopback_prefix,
     wait_until,
 )
@@ -19,7 +20,6 @@ import tfb
 
 TFB = PROGRAM_DIRECTORY / "tfb"
 EXAMPLE_DIRECTORY = PROJECT_DIRECTORY / "examples"
-TIMEOUT_S = 60
 CLUSTER_FILE = """
 cluster_id = "client-test"
 

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import consume_until_final, open_producer, publish_frames, start_run
+from frame_clients import consume_until_final, open_producer, publish_frames, start_run
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 

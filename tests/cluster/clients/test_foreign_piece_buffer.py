@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import start_run, wait_for_outcomes
+from frame_clients import start_run, wait_for_outcomes
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 

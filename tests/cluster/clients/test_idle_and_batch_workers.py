@@ -8,24 +8,17 @@ import subprocess
 import sys
 
 import pytest
-from cluster_harness import PROJECT_DIRECTORY, wait_until
+from cluster_harness import PROJECT_DIRECTORY, RECORDING_SAMPLE, wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, RECEIVERS, OperatorCluster
-from test_buffer_replacement import SAMPLE
+from local_cluster import PROGRAM, RECEIVERS, LocalCluster
 
 import tfb
 
 
-def replace_in_cluster_file(cluster, old_text, new_text):
-    text = cluster.cluster_file.read_text()
-    assert old_text in text
-    cluster.cluster_file.write_text(text.replace(old_text, new_text))
-
-
 @run_on_isolated_host
 def resize_beside_client(directory, is_forked):
-    cluster = OperatorCluster(directory)
-    replace_in_cluster_file(cluster, "slot_bytes = 4096", "slot_bytes = 262144")  # 16 MiB.
+    cluster = LocalCluster(directory)
+    cluster.replace_in_cluster_file("slot_bytes = 4096", "slot_bytes = 262144")  # 16 MiB.
     cluster.initialize_cluster()
     data_directory = cluster.get_data_directory(RECEIVERS[0])
     data_directory.mkdir()
@@ -38,7 +31,7 @@ def resize_beside_client(directory, is_forked):
     cluster.kill_node(RECEIVERS[0])
     buffer = data_directory / "frames.buffer"
     old_bytes = buffer.stat().st_size
-    replace_in_cluster_file(cluster, "slot_count = 64", "slot_count = 60")
+    cluster.replace_in_cluster_file("slot_count = 64", "slot_count = 60")
     command = [PROGRAM, "receiver", "--config", cluster.cluster_file, "--name", RECEIVERS[0]]
     receiver = subprocess.Popen(command, cwd=directory)
 
@@ -73,7 +66,7 @@ while True:
         frame.release_frame()
 """
     directory = tmp_path / "buffer"
-    command = [PROGRAM, "replay", SAMPLE, "--data-directory", directory, "--json"]
+    command = [PROGRAM, "replay", RECORDING_SAMPLE, "--data-directory", directory, "--json"]
     environment = os.environ | {"PYTHONPATH": str(PROJECT_DIRECTORY / "python")}
     with subprocess.Popen([*command, "--frame-count", "2"], stdout=subprocess.PIPE) as replay:
         while replay.poll() is None:

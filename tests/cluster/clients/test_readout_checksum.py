@@ -1,8 +1,8 @@
 """Readouts that supply the checksums of their pieces."""
 
 import pytest
-from operator_cluster import SENDERS
-from test_sender_buffers import consume_until_final, make_payload, start_run, wait_for_outcomes
+from frame_clients import consume_until_final, make_payload, start_run, wait_for_outcomes
+from local_cluster import SENDERS
 
 import tfb
 

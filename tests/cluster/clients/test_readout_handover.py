@@ -5,10 +5,9 @@ import signal
 import sys
 
 import pytest
-from cluster_harness import wait_until
-from operator_cluster import SENDERS
-from test_buffer_replacement import SAMPLE
-from test_sender_buffers import open_producer, publish_pieces
+from cluster_harness import RECORDING_SAMPLE, wait_until
+from frame_clients import open_producer, publish_pieces
+from local_cluster import SENDERS
 
 import tfb
 
@@ -88,4 +87,6 @@ def test_replay_publishes_into_a_run_with_a_planned_end(operator_cluster):
         with open_producer(operator_cluster, name) as producer:
             wait_until(lambda: producer.get_run().end_frame_id == 10)
     options = ("--senders", "sender-*", "--frame-count", 10, "--timeout", 20)
-    assert operator_cluster.run_json("replay", SAMPLE, *options)["piece_outcomes"] == {"saved": 20}
+    assert operator_cluster.run_json("replay", RECORDING_SAMPLE, *options)["piece_outcomes"] == {
+        "saved": 20
+    }

@@ -5,8 +5,8 @@ from collections import defaultdict
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import make_payload, publish_frames, restart_nodes, start_run
+from frame_clients import make_payload, publish_frames, start_run
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 
@@ -44,7 +44,7 @@ class Workers:
 def start_small_farm(cluster):
     text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(text.replace("slot_count = 64", f"slot_count = {SLOT_COUNT}"))
-    restart_nodes(cluster, RECEIVERS)
+    cluster.restart_nodes(RECEIVERS)
     wait_until(lambda: len(cluster.select_records("receiver_registered")) == 2 * len(RECEIVERS))
     cluster.wait_for_status(lambda status: status["receivers"]["ready"] == len(RECEIVERS))
     return start_run(cluster), Workers(cluster)
@@ -107,8 +107,8 @@ def test_corrupt_frames_in_every_slot_cost_no_later_frame(operator_cluster):
 def test_requeued_frames_survive_the_senders_buffers_and_a_restart_of_all_nodes(operator_cluster):
     producers, workers = start_small_farm(operator_cluster)
     frame_ids = requeue_first_frames(operator_cluster, producers, workers)
-    restart_nodes(operator_cluster, SENDERS, wipes_disk=True)
-    restart_nodes(operator_cluster, list(operator_cluster.nodes))
+    operator_cluster.restart_nodes(SENDERS, wipes_disk=True)
+    operator_cluster.restart_nodes(list(operator_cluster.nodes))
 
     wait_until(lambda: workers.process_frames() or len(workers.released_ids) >= len(frame_ids))
     operator_cluster.wait_for_status(

@@ -4,17 +4,15 @@ import shutil
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_buffer_replacement import stop_node
-from test_sender_buffers import (
+from frame_clients import (
     consume_until_final,
     open_producer,
     publish_frames,
     publish_pieces,
-    restart_nodes,
     start_run,
     wait_for_outcomes,
 )
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 
@@ -101,7 +99,7 @@ def test_pieces_that_were_sent_after_the_copy_of_a_restored_buffer_are_unknown(
     if stray_ids:  # The copy must be from after the release.
         release_pieces(operator_cluster, producers[0])
     path = operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer"
-    stop_node(operator_cluster, SENDERS[0])
+    operator_cluster.stop_node(SENDERS[0])
     publish_pieces(producers, range(1, 4))
     shutil.copyfile(path, tmp_path / "backup")
     shutil.copyfile(path.with_name("sender.state"), tmp_path / "state")
@@ -111,7 +109,7 @@ def test_pieces_that_were_sent_after_the_copy_of_a_restored_buffer_are_unknown(
     assert consume_until_final(operator_cluster) == expected_ids
     release_pieces(operator_cluster, producers[0])
     producers[0].close()
-    stop_node(operator_cluster, SENDERS[0])
+    operator_cluster.stop_node(SENDERS[0])
     shutil.copyfile(tmp_path / "backup", path)
     if state == "lost":
         path.with_name("sender.state").unlink()
@@ -129,7 +127,7 @@ def test_repeated_piece_of_a_dropped_frame_is_a_duplicate(operator_cluster, rest
     producer, other_producer = start_run(operator_cluster)
     assert other_producer.skip_frame(1, 0)
     publish_frames([producer], [0], expected_outcome="missing_piece")
-    restart_nodes(operator_cluster, restarted_senders)
+    operator_cluster.restart_nodes(restarted_senders)
 
     publish_pieces([producer], [0])
     assert wait_for_outcomes(producer, 1) == {0: "duplicate_piece"}

@@ -8,8 +8,7 @@ import subprocess
 import pytest
 from cluster_harness import wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, SENDERS, OperatorCluster
-from test_idle_and_batch_workers import replace_in_cluster_file
+from local_cluster import PROGRAM, SENDERS, LocalCluster
 
 import tfb
 
@@ -17,8 +16,8 @@ import tfb
 @run_on_isolated_host
 def resize_after_closing_producer(directory, is_forked):
     """The resized sender starts or exits. Its output is in resized-sender.log."""
-    cluster = OperatorCluster(directory)
-    replace_in_cluster_file(cluster, "buffer_bytes = 2_000_000", "buffer_bytes = 40_000_000")
+    cluster = LocalCluster(directory)
+    cluster.replace_in_cluster_file("buffer_bytes = 2_000_000", "buffer_bytes = 40_000_000")
     cluster.initialize_cluster()
     data_directory = cluster.get_data_directory(SENDERS[0])
     data_directory.mkdir()
@@ -30,7 +29,7 @@ def resize_after_closing_producer(directory, is_forked):
     cluster.kill_node(SENDERS[0])
     buffer = data_directory / "pieces.buffer"
     old_bytes = buffer.stat().st_size
-    replace_in_cluster_file(cluster, "buffer_bytes = 40_000_000", "buffer_bytes = 38_000_000")
+    cluster.replace_in_cluster_file("buffer_bytes = 40_000_000", "buffer_bytes = 38_000_000")
     command = [PROGRAM, "sender", "--config", cluster.cluster_file, "--name", SENDERS[0]]
     with (directory / "resized-sender.log").open("w") as log:
         sender = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)

@@ -4,75 +4,18 @@ import shutil
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, make_event, wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from frame_clients import (
+    consume_until_final,
+    make_payload,
+    open_producer,
+    publish_frames,
+    publish_pieces,
+    start_run,
+    wait_for_outcomes,
+)
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
-
-
-def make_payload(frame_id):
-    return f"payload of frame {frame_id:08}".encode()
-
-
-def open_producer(cluster, name):
-    return tfb.PieceProducer(cluster.get_data_directory(name))
-
-
-def start_run(cluster, names=SENDERS):
-    cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
-    return [open_producer(cluster, name) for name in names]
-
-
-def publish_pieces(producers, frame_ids):
-    for frame_id in frame_ids:
-        for producer in producers:
-            loan = producer.loan_buffer(len(make_payload(frame_id)))
-            loan.payload[:] = list(make_payload(frame_id))
-            assert producer.publish_loan(1, frame_id, loan)
-
-
-def wait_for_outcomes(producer, count):
-    outcomes = {}
-
-    def has_all_outcomes():
-        events = producer.poll_events()
-        outcomes.update((event.frame_id, event.outcome) for event in events if not event.is_release)
-        return len(outcomes) == count
-
-    wait_until(has_all_outcomes)
-    return outcomes
-
-
-def publish_frames(producers, frame_ids, expected_outcome="saved"):
-    publish_pieces(producers, frame_ids)
-    for producer in producers:
-        outcomes = wait_for_outcomes(producer, len(frame_ids))
-        assert outcomes == dict.fromkeys(frame_ids, expected_outcome)
-
-
-def restart_nodes(cluster, names, wipes_disk=False):
-    for name in names:
-        cluster.kill_node(name, wipes_disk)
-    for name in names:
-        cluster.start_node(name)
-
-
-def consume_until_final(cluster):
-    """Stops the run. Returns the ids of the delivered frames, whose bytes it verifies."""
-    consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
-    frame_ids = []
-
-    def consume_frames(report):
-        for consumer in consumers:
-            while frame := consumer.acquire_frame(timeout_s=0):
-                payloads = {bytes(piece) for piece in frame.pieces.values()}
-                assert payloads == {make_payload(frame.frame_id)}
-                frame_ids.append(frame.frame_id)
-                frame.release_frame()
-        return report["is_final"]
-
-    cluster.run_json("run", "stop", "--wait")
-    cluster.wait_for_output(["run", "report"], consume_frames)
-    return sorted(frame_ids)
 
 
 def test_wrapped_frame_ids_are_counted_and_diagnosed(operator_cluster):
@@ -122,7 +65,7 @@ def test_piece_that_changes_in_a_stopped_senders_file_is_never_delivered(operato
     with (operator_cluster.get_data_directory(SENDERS[0]) / "pieces.buffer").open("r+b") as file:
         file.seek(file.read().index(make_payload(2)))
         file.write(make_payload(7))
-    restart_nodes(operator_cluster, RECEIVERS, wipes_disk=True)
+    operator_cluster.restart_nodes(RECEIVERS, wipes_disk=True)
     operator_cluster.start_node(SENDERS[0])
 
     assert consume_until_final(operator_cluster) == [0, 1, 3]
@@ -138,7 +81,7 @@ def test_deleted_data_directory_is_restored_with_its_pieces(operator_cluster):
     with pytest.raises(tfb.TfbError, match="deleted or replaced"):
         publish_pieces([old_producer], [4])
     assert wait_for_outcomes(producers[0], 4) == dict.fromkeys(range(4), "saved")
-    restart_nodes(operator_cluster, RECEIVERS, wipes_disk=True)
+    operator_cluster.restart_nodes(RECEIVERS, wipes_disk=True)
 
     assert consume_until_final(operator_cluster) == [0, 1, 2, 3]
 
@@ -177,7 +120,7 @@ def test_slot_bytes_is_raised_and_a_sender_appended_while_workers_run(operator_c
     group = text[text.index("[[sender_group]]") : text.index("[[receiver_group]]")]
     group = group.replace("[0-1]", "2").replace("[14-15]", "20")
     operator_cluster.cluster_file.write_text(text + group)
-    restart_nodes(operator_cluster, SCHEDULERS + RECEIVERS)
+    operator_cluster.restart_nodes(SCHEDULERS + RECEIVERS)
     operator_cluster.start_node("sender-2")
 
     publish_frames(start_run(operator_cluster, [*SENDERS, "sender-2"]), range(4))

@@ -2,8 +2,8 @@
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, OperatorCluster
-from test_sender_buffers import restart_nodes, start_run, wait_for_outcomes
+from frame_clients import start_run, wait_for_outcomes
+from local_cluster import RECEIVERS, LocalCluster
 
 import tfb
 
@@ -12,7 +12,7 @@ BUFFER_BYTES = 65536
 
 @pytest.fixture(name="cluster")
 def start_cluster_with_one_region(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     text = cluster.cluster_file.read_text().replace("slot_count = 64", "slot_count = 4096")
     cluster.cluster_file.write_text(
         text.replace("slot_bytes = 4096", f"buffer_bytes = {BUFFER_BYTES}")
@@ -65,7 +65,7 @@ def test_held_frames_keep_their_bytes_through_a_failover_and_a_restart(cluster):
     assert publish_frames(producers, {131: BUFFER_BYTES + 128}) == {"frame_too_large"}
 
     cluster.kill_node(cluster.get_status()["leader"])
-    restart_nodes(cluster, RECEIVERS[:1])
+    cluster.restart_nodes(RECEIVERS[:1])
     frames.pop(128).release_frame()
     wait_until(cluster.has_majority)
     wait_until(lambda: len(cluster.select_records("receiver_registered")) == len(RECEIVERS) + 1)

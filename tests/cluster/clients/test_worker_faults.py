@@ -6,12 +6,11 @@ import signal
 from collections import defaultdict
 
 import pytest
-from cluster_harness import wait_until
-from operator_cluster import PROGRAM, RECEIVERS, SENDERS
+from cluster_harness import TIMEOUT_S, wait_until
+from local_cluster import PROGRAM, RECEIVERS, SENDERS
 
 import tfb
 
-TIMEOUT_S = 60
 NAME_IN_USE = 4
 SLOT_COUNT = 64
 SLOT_STRIDE_BYTES = 65536

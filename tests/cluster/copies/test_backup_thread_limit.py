@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS
-from test_sender_buffers import publish_frames, start_run
+from frame_clients import publish_frames, start_run
+from local_cluster import RECEIVERS
 
 FRAME_COUNT = 60
 SPARE_BYTES = 1_000_000  # Above the size of all frames, and below a thread's stack size.

@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 from cluster_harness import PROGRAM_DIRECTORY, wait_until
+from frame_backups import BACKUP_CLUSTER_FILE, destroy_node, reconstruct_frame, save_frame
 from isolated_host import replace_system_file, run_on_isolated_host
-from manual_cluster import ManualCluster
-from test_backups import BackupCluster
+from local_cluster import LocalCluster
 
 CLUSTER_FILE = """
 cluster_id = "copy-address-test"
@@ -53,7 +53,7 @@ def test_receiver_beside_a_scheduler_advertises_no_loopback_address(
     if is_network_up:
         subprocess.run(["ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
         subprocess.run(["ip", "route", "add", "192.0.2.0/24", "dev", "lo"], check=True)
-    cluster = ManualCluster(tmp_path, CLUSTER_FILE)
+    cluster = LocalCluster(tmp_path, CLUSTER_FILE)
     program = PROGRAM_DIRECTORY / "tfb"
     for key_file in ("cluster.key", "operator.key"):
         subprocess.run([program, "key", "generate", tmp_path / key_file], check=True)
@@ -78,7 +78,7 @@ def test_backup_is_fetched_after_its_holders_address_has_changed(tmp_path, monke
 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     set_source_address("198.51.100.1")
-    cluster = BackupCluster(tmp_path)
+    cluster = LocalCluster(tmp_path, BACKUP_CLUSTER_FILE)
     text = re.sub(
         r'addresses = "[\d.]+\.1"', 'addresses = "192.0.2.1"', cluster.cluster_file.read_text()
     )
@@ -88,12 +88,12 @@ def test_backup_is_fetched_after_its_holders_address_has_changed(tmp_path, monke
         subprocess.run(
             [PROGRAM_DIRECTORY / "tfb", "key", "generate", tmp_path / key_file], check=True
         )
-    cluster.save_frame()
-    cluster.destroy_node(cluster.owner)
+    save_frame(cluster)
+    destroy_node(cluster, cluster.owner)
     wait_until(lambda: len(cluster.select_records("backup_saved")) >= 2)
-    cluster.destroy_node("sender-0")
+    destroy_node(cluster, "sender-0")
     set_source_address("198.51.100.2")
     run_ip("address delete 198.51.100.1/32 dev lo")
     cluster.start_node(cluster.owner)
     wait_until(lambda: len(cluster.select_records("frame_saved")) == 2)
-    assert cluster.reconstruct_frame()
+    assert reconstruct_frame(cluster)

@@ -1,8 +1,8 @@
 """A slot is damaged while a worker holds it."""
 
 import pytest
-from cluster_harness import wait_until
-from test_backups import PAYLOADS, RECEIVERS, TIMEOUT_S, BackupCluster
+from cluster_harness import TIMEOUT_S, wait_until
+from frame_backups import PAYLOADS, RECEIVERS
 
 import tfb
 
@@ -12,7 +12,7 @@ def test_damaged_slot_is_fetched_again_before_its_next_use(
     run_with_saved_frame, earlier_exit_count
 ):
     """The next use is a redelivery, or the file of a failed frame."""
-    cluster = run_with_saved_frame(BackupCluster)
+    cluster = run_with_saved_frame()
     others = set(RECEIVERS) - {cluster.owner}
     for name in others:
         cluster.kill_node(name)

@@ -4,8 +4,8 @@ import time
 from contextlib import suppress
 
 import pytest
-from cluster_harness import wait_until
-from test_backups import RECEIVERS, TIMEOUT_S, BackupCluster
+from cluster_harness import TIMEOUT_S, wait_until
+from frame_backups import RECEIVERS
 
 import tfb
 
@@ -19,7 +19,7 @@ class WorkerError(Exception):
 
 @pytest.mark.parametrize("exit_count", [MAX_DELIVERY_COUNT - 1, MAX_DELIVERY_COUNT])
 def test_frame_of_a_failing_receiver_is_offered_on_its_next_owner(run_with_saved_frame, exit_count):
-    cluster = run_with_saved_frame(BackupCluster)
+    cluster = run_with_saved_frame()
     successor, *other_receivers = [name for name in RECEIVERS if name != cluster.owner]
     for name in other_receivers:
         cluster.kill_node(name)

@@ -4,13 +4,13 @@ import resource
 from pathlib import Path
 
 from cluster_harness import wait_until
-from test_backup_memory import FRAME_BYTES, LargeFrameCluster
-from test_sender_buffers import restart_nodes, start_run, wait_for_outcomes
+from frame_clients import start_run, wait_for_outcomes
+from large_frames import FRAME_BYTES, LARGE_FRAME_CLUSTER_FILE, save_large_frames
 
 
 # See journal/bugs/backup-allocation-ends-receiver.md.
 def test_holder_survives_a_backup_that_it_cannot_allocate(run_with_saved_frame):
-    cluster = run_with_saved_frame(LargeFrameCluster)
+    cluster = run_with_saved_frame(LARGE_FRAME_CLUSTER_FILE, save_large_frames)
     holder = cluster.nodes["receiver-1"]
     page_count = int(Path(f"/proc/{holder.pid}/statm").read_text().split()[0])
     limit_bytes = page_count * resource.getpagesize() + FRAME_BYTES * 9 // 10
@@ -29,7 +29,7 @@ def test_frame_that_fits_only_retired_receivers_is_too_large(operator_cluster):
     names = ["receiver-0", "receiver-1"]
     text = cluster.cluster_file.read_text()
     cluster.cluster_file.write_text(text.replace("slot_bytes = 4096", "slot_bytes = 16384", 1))
-    restart_nodes(cluster, names)
+    cluster.restart_nodes(names)
     wait_until(lambda: len(cluster.select_records("receiver_registered")) == 6)
     for name in names:
         cluster.kill_node(name)

@@ -7,12 +7,10 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster_harness import wait_until
-from manual_cluster import ManualCluster
+from cluster_harness import TIMEOUT_S, wait_until
 
 import tfb
 
-TIMEOUT_S = 60
 SUPERSEDED = 4
 PAYLOAD = b"detector data"
 CLUSTER_FILE = """
@@ -38,40 +36,39 @@ capacity_hz = 1000
 """
 
 
-class RecoveryCluster(ManualCluster):
-    def __init__(self, directory):
-        super().__init__(directory, CLUSTER_FILE)
+def save_frame(cluster):
+    cluster.run_operator("bootstrap", "--name", "scheduler-0")
+    for name in ("scheduler-0", "sender-0", "receiver-0"):
+        cluster.start_node(name)
+    cluster.run_operator("run", "start", "--wait")
+    with tfb.PieceProducer(cluster.directory / "data/sender-0") as producer:
+        loan = producer.loan_buffer(len(PAYLOAD))
+        loan.payload[:] = list(PAYLOAD)
+        producer.publish_loan(1, 0, loan)
+        wait_until(lambda: cluster.select_records("frame_saved"))
 
-    def save_frame(self):
-        self.run_operator("bootstrap", "--name", "scheduler-0")
-        for name in ("scheduler-0", "sender-0", "receiver-0"):
-            self.start_node(name)
-        self.run_operator("run", "start", "--wait")
-        with tfb.PieceProducer(self.directory / "data/sender-0") as producer:
-            loan = producer.loan_buffer(len(PAYLOAD))
-            loan.payload[:] = list(PAYLOAD)
-            producer.publish_loan(1, 0, loan)
-            wait_until(lambda: self.select_records("frame_saved"))
 
-    def wipe_sender(self):
-        self.kill_node("sender-0")
-        shutil.rmtree(self.directory / "data/sender-0")
-        self.start_node("sender-0")
+def wipe_sender(cluster):
+    cluster.kill_node("sender-0")
+    shutil.rmtree(cluster.directory / "data/sender-0")
+    cluster.start_node("sender-0")
 
-    def start_second_receiver(self):
-        other_file = self.directory / "other.toml"
-        other_file.write_text(self.cluster_file.read_text().replace("buffers/", "other/"))
-        self.start_node("receiver-0", other_file)
-        wait_until(lambda: self.select_records("frame_assigned", is_saved=True))
 
-    def wait_for_result(self):
-        (release,) = wait_until(lambda: self.select_records("frame_released"))
-        return release["result"]
+def start_second_receiver(cluster):
+    other_file = cluster.directory / "other.toml"
+    other_file.write_text(cluster.cluster_file.read_text().replace("buffers/", "other/"))
+    cluster.start_node("receiver-0", other_file)
+    wait_until(lambda: cluster.select_records("frame_assigned", is_saved=True))
+
+
+def wait_for_result(cluster):
+    (release,) = wait_until(lambda: cluster.select_records("frame_released"))
+    return release["result"]
 
 
 @pytest.fixture
 def cluster(run_with_saved_frame):
-    return run_with_saved_frame(RecoveryCluster)
+    return run_with_saved_frame(CLUSTER_FILE, save_frame)
 
 
 @pytest.fixture
@@ -83,21 +80,21 @@ def consumer(cluster):
 def test_last_copy_on_a_superseded_receiver_is_reconstructed(cluster, consumer, is_held):
     frame = consumer.acquire_frame(TIMEOUT_S) if is_held else None
     first_receiver = cluster.nodes["receiver-0"]
-    cluster.wipe_sender()
+    wipe_sender(cluster)
     first_receiver.send_signal(signal.SIGSTOP)
-    cluster.start_second_receiver()
+    start_second_receiver(cluster)
     first_receiver.send_signal(signal.SIGCONT)
     with frame or wait_until(lambda: consumer.acquire_frame(0)) as acquired:
         assert bytes(acquired.pieces[0]) == PAYLOAD
-    assert cluster.wait_for_result() == "reconstructed"
+    assert wait_for_result(cluster) == "reconstructed"
     assert first_receiver.wait(TIMEOUT_S) == SUPERSEDED
 
 
 def test_frame_without_any_copy_is_lost(cluster):
-    cluster.wipe_sender()
+    wipe_sender(cluster)
     cluster.kill_node("receiver-0")
-    cluster.start_second_receiver()
-    assert cluster.wait_for_result() == "lost"
+    start_second_receiver(cluster)
+    assert wait_for_result(cluster) == "lost"
 
 
 def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer):
@@ -108,7 +105,7 @@ def test_frame_survives_repeated_losses_of_receiver_and_worker(cluster, consumer
         cluster.start_node("receiver-0")
     frame = wait_until(lambda: consumer.acquire_frame(0))
     frame.release_frame()
-    assert cluster.wait_for_result() == "reconstructed"
+    assert wait_for_result(cluster) == "reconstructed"
 
 
 @pytest.mark.parametrize("outage_s", [0, 2])
@@ -127,13 +124,13 @@ def test_frame_survives_workers_that_exit_just_after_their_start(cluster, outage
             assert worker.acquire_frame(0.05) is None
     with tfb.FrameConsumer(data_directory) as worker, worker.acquire_frame(TIMEOUT_S) as frame:
         assert frame.is_possible_redelivery
-    assert cluster.wait_for_result() == "reconstructed"
+    assert wait_for_result(cluster) == "reconstructed"
 
 
 def test_failed_frame_survives_the_loss_of_tmpfs(cluster, consumer):
     for _ in range(3):
         consumer.acquire_frame(TIMEOUT_S).abandon_frame()
-    assert cluster.wait_for_result() == "failed"
+    assert wait_for_result(cluster) == "failed"
     cluster.kill_node("receiver-0")
     shutil.rmtree(cluster.directory / "buffers/receiver-0")
     path = Path("state/tfb/recovery-test/receiver-0/quarantine/run-1-frame-0.tfb")

@@ -1,7 +1,6 @@
 """The leader fails while a frame's second backup is in transfer on a slow link."""
 
-from cluster_harness import make_event
-from test_degraded_receiver_links import run_to_completion
+from cluster_harness import make_event, run_to_completion
 
 
 def test_slow_backup_does_not_block_the_ring_after_a_failover(tmp_path):

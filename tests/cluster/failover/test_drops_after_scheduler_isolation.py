@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_harness import RECEIVERS, load_run_output, make_event, run_launcher, write_scenario
-from test_known_issues import KnownIssueError
+from known_issues import KnownIssueError
 
 
 @pytest.mark.xfail(raises=KnownIssueError, reason="a race: drops continue after the election")

@@ -5,12 +5,11 @@ import time
 from collections import Counter
 
 import pytest
-from cluster_harness import get_loopback_prefix, make_event
+from cluster_harness import get_loopback_prefix, make_event, run_to_completion
+from frame_clients import publish_frames, publish_pieces, wait_for_outcomes
 from isolated_host import run_on_isolated_host
-from manual_cluster import ManualCluster
-from test_degraded_receiver_links import run_to_completion
-from test_known_issues import KnownIssueError
-from test_sender_buffers import publish_frames, publish_pieces, wait_for_outcomes
+from known_issues import KnownIssueError
+from local_cluster import LocalCluster
 
 import tfb
 
@@ -68,7 +67,7 @@ def block_established_connections(address):
 
 @run_on_isolated_host
 def record_outcomes(directory):
-    cluster = ManualCluster(directory, CLUSTER_FILE)
+    cluster = LocalCluster(directory, CLUSTER_FILE)
     senders = ["sender-0", "sender-1"]
     receivers = [f"receiver-{index + 1}" for index in range(RECEIVER_COUNT)]
     cluster.run_operator("bootstrap", "--name", "scheduler-0")

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from cluster_harness import get_loopback_prefix, wait_until
 from isolated_host import replace_system_file, run_on_isolated_host
-from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
+from local_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, LocalCluster
 
 DNS_ADDRESS = "127.0.0.53"
 
@@ -47,7 +47,7 @@ class DnsServer:
 
 def create_named_cluster(directory, sender_count=2):
     """Returns a cluster whose schedulers and senders have host names, and its DNS server."""
-    cluster = OperatorCluster(directory)
+    cluster = LocalCluster(directory)
     senders = f"sender-[0-{sender_count - 1}]"
     text = cluster.cluster_file.read_text().replace("sender-[0-1]", senders)
     text = text.replace(f"{get_loopback_prefix()}.[11-13]", "scheduler-[0-2].test")
@@ -132,7 +132,7 @@ def test_connections_outlast_a_firewall_that_forgets_idle_ones(tmp_path):
         Path(f"/proc/sys/net/netfilter/nf_conntrack_tcp_{name}").write_text(str(value))
     server = socket.create_server(("127.0.0.1", 0))
     idle_client = socket.create_connection(server.getsockname(), timeout=0.2)
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.start_cluster()
     time.sleep(idle_timeout_s + 2)
     server.accept()[0].send(b"a connection without keepalives is dropped")
@@ -205,7 +205,7 @@ def open_full_device(_):
 @pytest.mark.parametrize("open_stream", [open_full_pipe, open_broken_pipe, open_full_device])
 @pytest.mark.parametrize("arguments", [("sender", "--name", "absent"), ("sender", "--absent")])
 def test_exit_status_does_not_depend_on_standard_error(tmp_path, open_stream, arguments):
-    command = [PROGRAM, *arguments, "--config", OperatorCluster(tmp_path).cluster_file]
+    command = [PROGRAM, *arguments, "--config", LocalCluster(tmp_path).cluster_file]
     with ExitStack() as stack:
         stream = open_stream(stack)
         stack.callback(os.close, stream)

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from cluster_harness import get_loopback_prefix, wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import OperatorCluster
+from local_cluster import LocalCluster
 
 DATA_PORT = 7500
 
@@ -27,7 +27,7 @@ def set_data_path(*, is_cut):
 @pytest.mark.parametrize("command", ["start", "restart --include sender-1"])
 @run_on_isolated_host
 def test_run_refuses_a_sender_whose_idle_data_path_has_failed(tmp_path, command):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.start_cluster()
     cluster.run_json("run", "start", "--senders", "sender-0", "--wait")
     if command == "start":

@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from cluster_harness import get_loopback_prefix, wait_until
-from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
+from local_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, LocalCluster
 
 SUPERSEDED = 4
 
@@ -28,7 +28,7 @@ def move_scheduler(cluster, index, host_number):
 
 
 def wait_for_all_replicas(cluster):
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.wait_for_voters()
 
 
 def test_every_replica_is_replaced_during_a_run_and_nodes_remember_it(operator_cluster):
@@ -184,7 +184,7 @@ def test_node_whose_cluster_file_numbers_the_nodes_differently_is_refused(
 
 
 def test_start_up_errors_name_their_cause(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     arguments = ("sender", "--name", SENDERS[0])
     result = cluster.run_command(*arguments)
     assert (result.returncode, "cluster.key: No such file" in result.stderr) == (2, True)
@@ -206,7 +206,7 @@ def test_start_up_errors_name_their_cause(tmp_path):
 
 
 def test_bootstrap_and_recovery_are_idempotent_and_recovery_needs_force(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
 
     def run_twice(*arguments):
         return [cluster.run_json(*arguments, "--name", SCHEDULERS[0])["result"] for _ in range(2)]

@@ -4,8 +4,8 @@ import signal
 import time
 
 import pytest
-from operator_cluster import SCHEDULERS
-from test_known_issues import KnownIssueError
+from known_issues import KnownIssueError
+from local_cluster import SCHEDULERS
 
 
 @pytest.mark.xfail(raises=KnownIssueError, reason="a race: the backlog is not assigned in a gap")

@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import PROGRAM, RECEIVERS
+from local_cluster import PROGRAM, RECEIVERS
 
 FRAME_COUNT = 400
 
 
 def wait_for_redundancy(cluster):
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.wait_for_voters()
 
 
 def wait_for_saved_frames(cluster, count):

@@ -13,6 +13,8 @@ from tfb_cluster.toml_table import format_table
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[3]
 PROGRAM_DIRECTORY = PROJECT_DIRECTORY / "build" / "bin"
 LAUNCHER = PROGRAM_DIRECTORY / "tfb-cluster"
+RECORDING_SAMPLE = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
+TIMEOUT_S = 60
 RUN_TIMEOUT_S = 240
 
 # 100 frames/s on a farm that is half used.
@@ -132,3 +134,10 @@ def run_passing_scenario(directory, *events, allows_drops=False, options=(), **k
     if not allows_drops:
         assert output.report["frames_saved"] == output.report["frames_offered"] > 0
     return output
+
+
+def run_to_completion(directory, *events, **keys):
+    scenario_file = write_scenario(directory, *events, **keys)
+    result = run_launcher("run", scenario_file, "--output-directory", directory / "out")
+    assert result.returncode in (0, 1), result.stdout + result.stderr
+    return load_run_output(directory / "out")

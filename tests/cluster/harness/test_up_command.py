@@ -8,19 +8,61 @@ from contextlib import suppress
 
 import pytest
 from cluster_harness import (
+    LAUNCHER,
     PROGRAM_DIRECTORY,
     find_processes,
     run_launcher,
     wait_until,
 )
-from manual_cluster import FRAME_COUNT, ManualCluster
+from local_cluster import LocalCluster
 
 from tfb_cluster.toml_table import format_table
+
+FRAME_COUNT = 100
+CLUSTER_FILE = """
+cluster_id = "up-test"
+
+[[scheduler_group]]
+names = "scheduler-[0-2]"
+hosts = ["left", "left", "right"]
+addresses = "{prefix}.[1-3]"
+data_directory = "data/{{name}}"
+
+[[sender_group]]
+names = "sender-0"
+hosts = "left"
+addresses = "{prefix}.4"
+data_directory = "data/{{name}}"
+buffer_bytes = 2_000_000
+
+[[receiver_group]]
+names = "receiver-[0-1]"
+hosts = "right"
+addresses = "{prefix}.[5-6]"
+data_directory = "data/{{name}}"
+slot_bytes = 4096
+slot_count = 64
+capacity_hz = 100
+"""
+
+
+def start_nodes(cluster, *options):
+    return cluster.start_program(LAUNCHER, "up", cluster.cluster_file, *options)
+
+
+def start_load(cluster, *events):
+    """Returns the reconstruction emulators."""
+    cluster.write_plan(1, 2, FRAME_COUNT, events)
+    cluster.run_operator("run", "start", "--wait")
+    cluster.start_emulator("readout", 0, "data/sender-0")
+    emulators = [cluster.start_emulator("reconstruction", i, f"data/receiver-{i}") for i in (0, 1)]
+    cluster.release_emulators()
+    return emulators
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    instance = ManualCluster(tmp_path)
+    instance = LocalCluster(tmp_path, CLUSTER_FILE)
     yield instance
     for pid in find_processes(tmp_path):
         with suppress(ProcessLookupError):
@@ -30,25 +72,25 @@ def cluster(tmp_path):
 
 
 def test_up_builds_frames_and_keeps_the_ledger_across_a_restart(cluster):
-    launcher = cluster.start_nodes()
-    cluster.start_load()
+    launcher = start_nodes(cluster)
+    start_load(cluster)
     wait_until(lambda: cluster.get_status()["frames"]["reconstructed"] == FRAME_COUNT)
     launcher.send_signal(signal.SIGINT)
     assert launcher.wait(60) == 0
     assert not find_processes(cluster.cluster_file)
-    cluster.start_nodes()
+    start_nodes(cluster)
     wait_until(cluster.has_majority)
     assert cluster.get_status()["frames"]["reconstructed"] == FRAME_COUNT
 
 
 def test_host_shares_form_one_cluster_and_an_empty_share_rejoins(cluster):
-    cluster.start_nodes("--host", "left", "--bootstrap")
-    right = cluster.start_nodes("--host", "right", "--bootstrap")
+    start_nodes(cluster, "--host", "left", "--bootstrap")
+    right = start_nodes(cluster, "--host", "right", "--bootstrap")
     cluster.run_operator("run", "start", "--wait")
     right.terminate()
     assert right.wait(60) == 0
     shutil.rmtree(cluster.directory / "data" / "scheduler-2")
-    cluster.start_nodes("--host", "right")
+    start_nodes(cluster, "--host", "right")
     wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 1)
     assert cluster.get_status()["run"]["state"] == "running"
 
@@ -63,7 +105,7 @@ def test_jobs_are_checked_and_started_by_name(cluster):
     }
     with cluster.cluster_file.open("a") as output:
         output.write("\n" + format_table("[[receiver_group]]", group))
-    cluster.start_nodes("--job", "job-1")
+    start_nodes(cluster, "--job", "job-1")
     wait_until(cluster.has_majority)
     wait_until(lambda: cluster.select_records("receiver_registered", receiver="job-1"))
     command = [
@@ -90,7 +132,7 @@ def test_unknown_host_and_bad_cluster_file_exit_with_status_2(cluster):
 
 
 def test_second_process_on_one_data_directory_is_refused(cluster):
-    cluster.start_nodes()
+    start_nodes(cluster)
     cluster.run_operator("run", "start", "--wait")
     for role in ("scheduler", "sender", "receiver"):
         options = ("--config", cluster.cluster_file, "--name", f"{role}-0")
@@ -99,8 +141,8 @@ def test_second_process_on_one_data_directory_is_refused(cluster):
 
 
 def test_second_receiver_with_one_name_supersedes_a_paused_first(cluster):
-    cluster.start_nodes()
-    emulators = cluster.start_load()
+    start_nodes(cluster)
+    emulators = start_load(cluster)
     (first_pid,) = (
         pid for pid, words in find_processes(cluster.cluster_file).items() if "receiver-0" in words
     )
@@ -131,8 +173,8 @@ def test_frame_that_crashes_reconstruction_is_recorded_as_failed(
 ):
     if has_quarantine_directory:
         monkeypatch.setenv("TFB_QUARANTINE_DIRECTORY", str(cluster.directory / "disk/quarantine"))
-    cluster.start_nodes()
-    emulators = cluster.start_load({"action": "crash_on_frame", "at_s": 0, "frame_id": 20})
+    start_nodes(cluster)
+    emulators = start_load(cluster, {"action": "crash_on_frame", "at_s": 0, "frame_id": 20})
     crashed_indexes = []
 
     def restart_crashed_emulators():

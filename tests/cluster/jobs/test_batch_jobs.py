@@ -1,13 +1,21 @@
 """Receivers that join and leave under names that no cluster file lists."""
 
 import collections
-import json
+import shutil
 import signal
+import subprocess
 import time
 import urllib.request
 
-from cluster_harness import get_loopback_prefix, select_records, wait_until
-from job_cluster import TIMEOUT_S
+import pytest
+from cluster_harness import (
+    PROGRAM_DIRECTORY,
+    TIMEOUT_S,
+    get_loopback_prefix,
+    select_records,
+    wait_until,
+)
+from local_cluster import SENDERS, LocalCluster
 
 import tfb
 
@@ -15,10 +23,119 @@ JOB_COUNT = 20
 REPLACEMENT_PERIOD_S = 10
 ROUND_COUNT = 3
 FRAME_COUNT = 8000  # 22.4 s, in which each readout's ring wraps.
+PIECE_BYTES = 1000
+CLUSTER_FILE = """
+cluster_id = "job-test"
+cluster_key_file = "cluster.key"
+operator_key_file = "operator.key"
+
+[[scheduler_group]]
+names = "scheduler-[0-2]"
+addresses = "{prefix}.[11-13]"
+metrics_port = 7490
+data_directory = "data/{{name}}"
+
+[[sender_group]]
+names = "sender-[0-1]"
+addresses = "{prefix}.[14-15]"
+data_directory = "data/{{name}}"
+buffer_bytes = 6_000_000
+""" + "".join(
+    f"""
+[[receiver_group]]
+job_names = "{pattern}"
+job_count = 20
+{retirement}
+data_directory = "data/{{{{name}}}}"
+slot_bytes = 2048
+slot_count = 32
+capacity_hz = 100
+"""
+    for pattern, retirement in [("receiver-job-*", "retire_after_s = 5"), ("receiver-kept-*", "")]
+)
 
 
-def read_ledger(cluster):
-    return [json.loads(line) for line in cluster.run_operator("ledger", "export").splitlines()]
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """Running schedulers and senders, whose receivers are batch jobs."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = LocalCluster(tmp_path, CLUSTER_FILE, receivers=[])
+    try:
+        cluster.start_cluster()
+        yield cluster
+    finally:
+        cluster.stop_cluster()
+
+
+def start_job(cluster, name, has_worker=True):
+    cluster.start_node(name)
+    if not has_worker:
+        return
+    command = [PROGRAM_DIRECTORY / "example-reconstruction", cluster.get_data_directory(name)]
+    with open(cluster.directory / f"{name}.out", "w") as output:
+        cluster.workers[name] = subprocess.Popen(command, stdout=output, stderr=output)
+    cluster.children.append(cluster.workers[name])
+
+
+def wait_for_jobs(cluster, names):
+    """Waits until the status lists exactly `names`, and all are ready."""
+    cluster.wait_for_status(
+        lambda status: (
+            {node["name"] for node in status["receiver_nodes"]} == set(names)
+            and status["receivers"]["ready"] == len(names)
+        )
+    )
+
+
+def end_job(cluster, name):
+    cluster.nodes[name].terminate()
+    assert cluster.nodes[name].wait(TIMEOUT_S) == 0
+    if name in cluster.workers:
+        if read_worker_output(cluster, name):
+            wait_until(lambda: read_worker_output(cluster, name)[-1].endswith("has ended"))
+        cluster.workers[name].kill()
+    shutil.rmtree(cluster.get_data_directory(name))
+
+
+def fill_job(cluster, name):
+    """Pauses the job's worker until the job has saved frames."""
+    cluster.workers[name].send_signal(signal.SIGSTOP)
+    cluster.wait_for_status(
+        lambda status: any(
+            node["name"] == name and node["saved_count"] >= 3 for node in status["receiver_nodes"]
+        )
+    )
+
+
+def preempt_job(cluster, name):
+    fill_job(cluster, name)
+    cluster.workers[name].kill()
+    cluster.kill_node(name, wipes_disk=True)
+
+
+def start_readouts(cluster, frame_count):
+    cluster.run_json("run", "start", "--first-frame-id", 0, "--wait")
+    program = PROGRAM_DIRECTORY / "example-ring-readout"
+    return [
+        cluster.start_program(program, cluster.get_data_directory(name), frame_count, PIECE_BYTES)
+        for name in SENDERS
+    ]
+
+
+def read_worker_output(cluster, name):
+    return (cluster.directory / f"{name}.out").read_text().splitlines()
+
+
+def collect_deliveries(cluster):
+    """Returns the jobs that have processed each frame id. It verifies the payloads."""
+    deliveries = collections.defaultdict(list)
+    for name in cluster.workers:
+        for words in map(str.split, read_worker_output(cluster, name)):
+            if words[2] == "frame":
+                frame_id = int(words[3])
+                assert int(words[5]) == frame_id % 256 * PIECE_BYTES * len(SENDERS)
+                deliveries[frame_id].append(name)
+    return deliveries
 
 
 def list_absences(ledger):
@@ -26,35 +143,34 @@ def list_absences(ledger):
     return {record["node"] for record in conditions if record["condition"] == "disconnected"}
 
 
-def test_replacing_a_tenth_of_the_receivers_every_10_s_costs_no_frame(job_cluster):
-    cluster = job_cluster
+def test_replacing_a_tenth_of_the_receivers_every_10_s_costs_no_frame(cluster):
     new_names = (f"receiver-job-{index}" for index in range(100))
     jobs = collections.deque(next(new_names) for _ in range(JOB_COUNT))
     for name in jobs:
-        cluster.start_job(name)
-    cluster.wait_for_jobs(jobs)
-    readouts = cluster.start_readouts(FRAME_COUNT)
+        start_job(cluster, name)
+    wait_for_jobs(cluster, jobs)
+    readouts = start_readouts(cluster, FRAME_COUNT)
     start_s = time.monotonic()
     ended, preempted = [], []
     for round_index in range(ROUND_COUNT):
         time.sleep(max(start_s + round_index * REPLACEMENT_PERIOD_S - time.monotonic(), 0))
         preempted.append(jobs.popleft())
-        cluster.preempt_job(preempted[-1])
+        preempt_job(cluster, preempted[-1])
         ended.append(jobs.popleft())
-        cluster.end_job(ended[-1])
+        end_job(cluster, ended[-1])
         for _ in range(2):
             jobs.append(next(new_names))
-            cluster.start_job(jobs[-1])
+            start_job(cluster, jobs[-1])
         if round_index == 1:
             cluster.kill_node(cluster.get_status()["leader"])
     assert [readout.wait(TIMEOUT_S) for readout in readouts] == [0, 0]
     report = cluster.finish_run(FRAME_COUNT)
     assert report["saved"] == report["reconstructed"] == FRAME_COUNT
-    cluster.wait_for_jobs(jobs)
+    wait_for_jobs(cluster, jobs)
 
     # The names in the ledger must hold although later jobs have reused the ids.
-    ledger = read_ledger(cluster)
-    deliveries = cluster.collect_deliveries()
+    ledger = cluster.export_ledger()
+    deliveries = collect_deliveries(cluster)
     assert sorted(deliveries) == list(range(FRAME_COUNT))
     for release in select_records(ledger, "frame_released"):
         names = deliveries[release["frame_id"]]
@@ -66,19 +182,18 @@ def test_replacing_a_tenth_of_the_receivers_every_10_s_costs_no_frame(job_cluste
     assert sorted(record["receiver"] for record in departures) == sorted(ended + preempted)
     assert not list_absences(ledger) & set(ended)
     for name in jobs:
-        if cluster.read_worker_output(name):
-            wait_until(lambda name=name: cluster.read_worker_output(name)[-1] == "run 1 has ended")
+        if read_worker_output(cluster, name):
+            wait_until(lambda name=name: read_worker_output(cluster, name)[-1] == "run 1 has ended")
 
 
-def test_ended_job_leaves_no_absence_and_a_killed_one_blocks_no_run(job_cluster):
-    cluster = job_cluster
+def test_ended_job_leaves_no_absence_and_a_killed_one_blocks_no_run(cluster):
     names = [f"receiver-kept-{index}" for index in range(3)]
     for name in names:
-        cluster.start_job(name, has_worker=False)
-    cluster.wait_for_jobs(names)
-    cluster.end_job(names.pop())
-    cluster.wait_for_jobs(names)
-    assert not list_absences(read_ledger(cluster))
+        start_job(cluster, name, has_worker=False)
+    wait_for_jobs(cluster, names)
+    end_job(cluster, names.pop())
+    wait_for_jobs(cluster, names)
+    assert not list_absences(cluster.export_ledger())
     assert cluster.run_json("diagnose")["findings"] == []
     leader_index = int(cluster.get_status()["leader"][-1])
     url = f"http://{get_loopback_prefix()}.{11 + leader_index}:7490/metrics"
@@ -93,21 +208,20 @@ def test_ended_job_leaves_no_absence_and_a_killed_one_blocks_no_run(job_cluster)
     cluster.wait_for_status(lambda status: status["receivers"]["down_nodes"] == [killed_name])
     cluster.run_json("run", "start", "--wait")
     cluster.run_json("retire", killed_name)
-    cluster.wait_for_jobs(names)
+    wait_for_jobs(cluster, names)
 
 
 def test_paused_job_offers_nothing_once_it_is_retired_and_the_run_ends_after_its_frames(
-    job_cluster,
+    cluster,
 ):
-    cluster = job_cluster
     paused_name, other_name = names = ["receiver-job-paused", "receiver-job-other"]
     for name in names:
-        cluster.start_job(name, has_worker=False)
-    cluster.wait_for_jobs(names)
+        start_job(cluster, name, has_worker=False)
+    wait_for_jobs(cluster, names)
     frame_count = 10
-    assert [readout.wait(TIMEOUT_S) for readout in cluster.start_readouts(frame_count)] == [0, 0]
+    assert [readout.wait(TIMEOUT_S) for readout in start_readouts(cluster, frame_count)] == [0, 0]
     cluster.run_json("run", "stop", "--wait")
-    saves = select_records(read_ledger(cluster), "frame_saved", receiver=paused_name)
+    saves = select_records(cluster.export_ledger(), "frame_saved", receiver=paused_name)
     assert saves
     cluster.nodes[paused_name].send_signal(signal.SIGSTOP)
 
@@ -123,4 +237,4 @@ def test_paused_job_offers_nothing_once_it_is_retired_and_the_run_ends_after_its
     assert tfb.FrameConsumer(cluster.get_data_directory(paused_name)).acquire_frame(0) is None
     cluster.nodes[paused_name].send_signal(signal.SIGCONT)
     assert cluster.nodes[paused_name].wait(TIMEOUT_S) == 4
-    cluster.wait_for_jobs([other_name])
+    wait_for_jobs(cluster, [other_name])

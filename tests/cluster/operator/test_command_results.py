@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import PROGRAM, RECEIVERS, SENDERS
+from local_cluster import PROGRAM, RECEIVERS, SENDERS
 
 import tfb
 

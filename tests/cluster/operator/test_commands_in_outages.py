@@ -8,32 +8,13 @@ from contextlib import ExitStack
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-
-import tfb
+from frame_clients import open_producers, publish_empty_pieces
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 
 def stop_run(cluster, *options):
     result = cluster.run_command("run", "stop", *options)
     assert result.returncode == 0, result.stdout + result.stderr
-
-
-def restart_nodes(cluster, names, down_time_s=0):
-    for name in names:
-        cluster.kill_node(name)
-    time.sleep(down_time_s)
-    for name in names:
-        cluster.start_node(name)
-
-
-def open_producers(stack, cluster):
-    return [stack.enter_context(tfb.PieceProducer(cluster.get_data_directory(n))) for n in SENDERS]
-
-
-def publish_frames(producers, frame_ids):
-    for frame_id in frame_ids:
-        for producer in producers:
-            producer.publish_piece(1, frame_id, [])
 
 
 def test_retirement_that_waits_through_an_outage_is_refused(operator_cluster):
@@ -73,7 +54,7 @@ def test_run_waits_for_a_dead_sender_through_an_election(operator_cluster, comma
     with ThreadPoolExecutor() as pool:
         result = pool.submit(cluster.run_json, "run", *command, "--timeout", 30)
         time.sleep(0.3)
-        restart_nodes(cluster, [cluster.get_status()["leader"]])
+        cluster.restart_nodes([cluster.get_status()["leader"]])
         time.sleep(1.5)
         assert cluster.get_status()["run"] == run
         cluster.start_node("sender-1")
@@ -85,14 +66,14 @@ def test_planned_stop_survives_a_pause_and_a_restart(operator_cluster):
     cluster.run_json("run", "start", "--wait")
     with ExitStack() as stack:
         producers = open_producers(stack, cluster)
-        publish_frames(producers, range(10))
+        publish_empty_pieces(producers, range(10))
         cluster.run_json("run", "stop", "--last-frame-id", 19)
-        restart_nodes(cluster, SCHEDULERS)
+        cluster.restart_nodes(SCHEDULERS)
         refusal = cluster.run_json(
             "run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 3, exit_status=3
         )
         assert "error" in refusal
-        publish_frames(producers, range(10, 20))
+        publish_empty_pieces(producers, range(10, 20))
         cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait")
     report = cluster.run_json("run", "report")
     assert (report["total"], report["saved"]) == (20, 20)
@@ -117,7 +98,7 @@ def test_long_history_survives_a_failover_and_a_restart(operator_cluster):
             return {outcomes[frame_id] for frame_id in frame_ids}
 
         producers[0].skip_frame(1, 77)
-        publish_frames(producers, range(5000, 5010))
+        publish_empty_pieces(producers, range(5000, 5010))
         cluster.wait_for_status(lambda status: status["run"]["first_frame_id"] == 5000)
         next_id = 5010
         for _ in range(34):
@@ -125,7 +106,7 @@ def test_long_history_survives_a_failover_and_a_restart(operator_cluster):
                 producers[0].skip_frame(1, frame_id)
                 producers[0].report_overflow(1, frame_id + 1)
             next_id += 1000
-            publish_frames(producers, [next_id])
+            publish_empty_pieces(producers, [next_id])
             wait_for_outcomes([next_id])
             next_id += 1
         cluster.wait_for_output(
@@ -136,7 +117,7 @@ def test_long_history_survives_a_failover_and_a_restart(operator_cluster):
             ),
         )
         for names in ([cluster.get_status()["leader"]], SCHEDULERS):
-            restart_nodes(cluster, names)
+            cluster.restart_nodes(names)
             cluster.wait_for_status(
                 lambda status: (
                     status["receivers"]["ready"] == len(RECEIVERS)
@@ -144,7 +125,7 @@ def test_long_history_survives_a_failover_and_a_restart(operator_cluster):
                 )
             )
             frame_ids = range(next_id, next_id := next_id + 10)
-            publish_frames(producers, frame_ids)
+            publish_empty_pieces(producers, frame_ids)
             assert wait_for_outcomes(frame_ids) == {"saved"}
 
 
@@ -174,14 +155,14 @@ def test_wait_for_a_planned_end_follows_a_continuation(operator_cluster):
     cluster.run_json("run", "start", "--wait")
     with ExitStack() as stack, ThreadPoolExecutor() as pool:
         producers = open_producers(stack, cluster)
-        publish_frames(producers, range(10))
+        publish_empty_pieces(producers, range(10))
         stop = pool.submit(cluster.run_json, "run", "stop", "--last-frame-id", 19, "--wait")
         cluster.wait_for_status(lambda status: status["run"]["state"] == "stopping")
         cluster.run_json("run", "restart", "--exclude", "sender-1")
         restart = pool.submit(cluster.run_json, "run", "restart", "--run-id", 7, "--timeout", 30)
         time.sleep(0.5)
         assert not stop.done()
-        publish_frames(producers, range(10, 20))
+        publish_empty_pieces(producers, range(10, 20))
         assert stop.result()["run"]["run_id"] == 2
         assert restart.result()["run"]["run_id"] == 7
     assert cluster.run_json("run", "report", "--run-id", 2)["saved"] == 10

@@ -6,7 +6,7 @@ import time
 from datetime import UTC, datetime
 
 from cluster_harness import wait_until
-from operator_cluster import PROGRAM, SCHEDULERS
+from local_cluster import PROGRAM, SCHEDULERS
 
 
 def format_current_time():

@@ -4,11 +4,8 @@ import json
 import shutil
 
 from cluster_harness import wait_until
-from operator_cluster import SCHEDULERS
-
-
-def wait_for_voters(cluster):
-    return cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+from ledger_archives import archive_replica, start_idle_run
+from local_cluster import SCHEDULERS
 
 
 def test_archived_run_is_read_from_the_archive(operator_cluster, tmp_path):
@@ -24,7 +21,7 @@ def test_archived_run_is_read_from_the_archive(operator_cluster, tmp_path):
         cluster.kill_node(name)
         assert cluster.run_json(*arguments)["record_count"] > 300
         cluster.start_node(name)
-        wait_for_voters(cluster)
+        cluster.wait_for_voters()
 
     archived = cluster.run_json(
         "run", "report", "--run-id", 1, "--data-directory", tmp_path / "archive" / SCHEDULERS[0]
@@ -44,22 +41,6 @@ def test_archived_run_is_read_from_the_archive(operator_cluster, tmp_path):
     )
     records = [json.loads(line) for line in export.stdout.splitlines()]
     assert {record["run_id"] for record in records if "run_id" in record} == {1}
-
-
-def start_idle_run(cluster, run_id):
-    if run_id > 1:
-        cluster.run_json("run", "stop", "--wait")
-    cluster.run_json("run", "start", "--allow-unready-receivers", "--wait")
-    for name in SCHEDULERS:
-        cluster.wait_for_output(
-            ["run", "report", "--data-directory", cluster.get_data_directory(name)],
-            lambda report: report["run_id"] == run_id,
-        )
-
-
-def archive_replica(cluster, name, run_id, output_directory):
-    arguments = ["--name", name, "--before-run", run_id, "--output-directory", output_directory]
-    cluster.run_json("ledger", "archive", *arguments)
 
 
 def test_repeat_restores_the_names_file_of_its_copy(operator_cluster, tmp_path):
@@ -94,7 +75,7 @@ def test_receiver_restart_is_diagnosed_after_an_archive(operator_cluster, tmp_pa
     cluster.kill_node("receiver-3")
     for name in ["receiver-3", *SCHEDULERS]:
         cluster.start_node(name)
-    leader = wait_for_voters(cluster)["leader"]
+    leader = cluster.wait_for_voters()["leader"]
     wait_until(lambda: cluster.select_records("receiver_registered"))
 
     def list_down_receivers():

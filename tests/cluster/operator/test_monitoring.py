@@ -15,20 +15,20 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, get_loopback_prefix, wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
-from test_sender_buffers import restart_nodes, start_run
+from frame_clients import start_run
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from metrics_endpoints import (
+    LABEL_VALUE,
+    create_monitored_cluster,
+    fetch_text,
+    list_metrics_addresses,
+)
 
 import tfb
 
 MONITORING_DIRECTORY = PROJECT_DIRECTORY / "monitoring"
 ALERT_RULES = (MONITORING_DIRECTORY / "alerts.yml").read_text()
-LABEL_VALUE = 'a"} 1\n\\ü'
 PROMETHEUS_ADDRESS = f"{get_loopback_prefix()}.30:9190"
-
-
-def fetch_text(url):
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=30) as page:
-        return page.read().decode()
 
 
 def query_labels(expression):
@@ -39,17 +39,6 @@ def query_labels(expression):
     except OSError:
         return None
     return [result["metric"] for result in reply["data"]["result"]]
-
-
-def list_metrics_addresses(cluster):
-    return [entry["targets"][0] for entry in cluster.run_json("config", "targets")]
-
-
-def create_monitored_cluster(directory):
-    cluster = OperatorCluster(directory)
-    text = cluster.cluster_file.read_text().replace("\nnames", "\nmetrics_port = 9400\nnames")
-    cluster.cluster_file.write_text(text.replace('"a"', json.dumps(LABEL_VALUE)))
-    return cluster
 
 
 @pytest.fixture
@@ -96,11 +85,8 @@ def start_prometheus(cluster, alertmanager):
 
 
 def restart_schedulers(cluster):
-    for name in SCHEDULERS:
-        cluster.kill_node(name)
-    for name in SCHEDULERS:
-        cluster.start_node(name)
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.restart_nodes(SCHEDULERS)
+    cluster.wait_for_voters()
 
 
 def test_every_alert_has_a_passing_rule_test_and_a_runbook_entry():
@@ -246,7 +232,7 @@ def test_status_shows_a_recent_drop_after_a_restart_of_all_schedulers(operator_c
     for producer in producers:
         producer.skip_frame(1, 0)
     operator_cluster.wait_for_status(lambda status: status["frames"]["dropped"] == 1)
-    restart_nodes(operator_cluster, SCHEDULERS)
+    operator_cluster.restart_nodes(SCHEDULERS)
 
     status = operator_cluster.wait_for_status(lambda status: status["frames"]["dropped"] == 1)
     if time.monotonic() - start_time >= 2:

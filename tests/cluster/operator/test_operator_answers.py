@@ -6,22 +6,12 @@ import subprocess
 import pytest
 from cluster_harness import wait_until
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, SCHEDULERS, SENDERS, OperatorCluster
-from test_changing_senders import EditedCluster
+from local_cluster import PROGRAM, SCHEDULERS, SENDERS, LocalCluster
+from sender_lists import change_senders
 
 import tfb
 
 FRAME_COUNT = 20
-
-
-@pytest.fixture
-def edited_cluster(tmp_path):
-    cluster = EditedCluster(tmp_path)
-    try:
-        cluster.start_cluster()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
 
 
 def publish_frames(cluster, repeat_count=1):
@@ -95,7 +85,7 @@ def test_killed_sender_is_down_for_every_leader(operator_cluster):
     for name in SCHEDULERS:  # No replica keeps the senders' first subscriptions.
         cluster.kill_node(name)
         cluster.start_node(name)
-        cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+        cluster.wait_for_voters()
     cluster.run_json("run", "start", "--wait")
     cluster.kill_node("sender-1")
     cluster.wait_for_status(lambda status: status["sender_nodes"][1]["condition"])
@@ -118,9 +108,9 @@ def test_replica_without_a_majority_does_not_deny_a_run(operator_cluster):
         assert "no scheduler majority, so that may be out of date" in report["error"]
 
 
-def test_piece_before_an_open_start_names_no_readout(edited_cluster):
-    cluster = edited_cluster
-    cluster.change_senders([*SENDERS, "sender-2"])
+def test_piece_before_an_open_start_names_no_readout(operator_cluster):
+    cluster = operator_cluster
+    change_senders(cluster, [*SENDERS, "sender-2"])
     cluster.run_json("run", "start", "--wait")
     for name, frame_ids in {"sender-0": [7, 8], "sender-1": [7, 8], "sender-2": [8]}.items():
         with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
@@ -163,7 +153,7 @@ def test_repeated_restart_after_a_stop_starts_no_run(operator_cluster):
     ["frames --limit 0", "drain", "capacity receiver-0 --hz 0", "capacity receiver-0 --hz 0,5"],
 )
 def test_bad_option_gives_a_json_error(tmp_path, arguments):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     for key_file in ("cluster.key", "operator.key"):
         subprocess.run([PROGRAM, "key", "generate", tmp_path / key_file], check=True)
     assert cluster.run_json(*arguments.split(), exit_status=2)["error"]
@@ -171,7 +161,7 @@ def test_bad_option_gives_a_json_error(tmp_path, arguments):
 
 @run_on_isolated_host
 def test_sender_starts_in_the_space_that_the_host_check_requires(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     subprocess.run([PROGRAM, "key", "generate", tmp_path / "cluster.key"], check=True)
     (tmp_path / "data").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", tmp_path / "data"], check=True)

@@ -4,7 +4,7 @@ import signal
 import subprocess
 
 import pytest
-from operator_cluster import PROGRAM, RECEIVERS, SENDERS
+from local_cluster import PROGRAM, RECEIVERS, SENDERS
 
 
 def get_receiver(status, name):

@@ -5,8 +5,7 @@ import signal
 import subprocess
 
 from cluster_harness import wait_until
-from manual_cluster import PIECE_BYTES
-from operator_cluster import PROGRAM, SCHEDULERS, SENDERS
+from local_cluster import PIECE_BYTES, PROGRAM, SCHEDULERS, SENDERS
 
 OMISSION = {"action": "omit_pieces", "at_s": 0.195, "duration_s": 0.1, "first_index": 1}
 
@@ -115,7 +114,7 @@ def test_replicas_restore_an_empty_and_a_damaged_ledger(operator_cluster):
     cluster.kill_node(emptied, wipes_disk=True)
     cluster.start_node(emptied)
     wait_until(lambda: export_ledger(cluster, "--replica", emptied)[1][: len(expected)] == expected)
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.wait_for_voters()
 
     cluster.kill_node(damaged)
     directory = cluster.get_data_directory(damaged)
@@ -144,6 +143,6 @@ def test_forced_recovery_keeps_the_ledger(operator_cluster):
     cluster.run_json("replica", "recover", "--name", survivor, "--force")
     for name in SCHEDULERS:
         cluster.start_node(name)
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.wait_for_voters()
     for name in SCHEDULERS:
         assert cluster.run_json("run", "report", "--replica", name) == report

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from cluster_harness import RECEIVERS, make_event, run_passing_scenario, wait_until
-from operator_cluster import SCHEDULERS
+from local_cluster import SCHEDULERS
 
 
 def test_pause_of_a_receiver_just_after_an_outage_is_diagnosed(operator_cluster):

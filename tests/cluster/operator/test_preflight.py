@@ -3,7 +3,7 @@
 import subprocess
 
 from isolated_host import run_on_isolated_host
-from operator_cluster import PROGRAM, OperatorCluster
+from local_cluster import PROGRAM, LocalCluster
 
 HOST_CHECK = ("host", "check", "--host", "receiver-0")
 
@@ -23,7 +23,7 @@ def write_edited_file(cluster, old_text, new_text):
 
 
 def test_config_check_exit_status_tells_errors_from_bad_input(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     assert cluster.run_json("config", "check")["passed"]
     slow_file = write_edited_file(cluster, "capacity_hz = 100", "capacity_hz = 50")
     report = cluster.run_json("config", "check", config=slow_file, exit_status=1)
@@ -33,7 +33,7 @@ def test_config_check_exit_status_tells_errors_from_bad_input(tmp_path):
 
 
 def test_host_check_before_the_first_start(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     report = cluster.run_json(*HOST_CHECK, exit_status=1)
     assert "No such file" in select_messages(report, "error", "keys")
     subprocess.run([PROGRAM, "key", "generate", tmp_path / "cluster.key"], check=True)
@@ -49,7 +49,7 @@ def test_host_check_before_the_first_start(tmp_path):
 
 @run_on_isolated_host
 def test_host_check_refuses_a_port_without_its_privilege(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     cluster.initialize_cluster()
     config = write_edited_file(cluster, "slot_count = 64", "slot_count = 64\nmetrics_port = 900")
     cluster.run_json(*HOST_CHECK, config=config)

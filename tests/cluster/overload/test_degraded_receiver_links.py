@@ -3,15 +3,11 @@
 import json
 
 import pytest
-from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
-from test_known_issues import KnownIssueError
-
-
-def run_to_completion(directory, *events, **keys):
-    scenario_file = write_scenario(directory, *events, **keys)
-    result = run_launcher("run", scenario_file, "--output-directory", directory / "out")
-    assert result.returncode in (0, 1), result.stdout + result.stderr
-    return load_run_output(directory / "out")
+from cluster_harness import (
+    make_event,
+    run_to_completion,
+)
+from known_issues import KnownIssueError
 
 
 @pytest.fixture(scope="module")

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_harness import load_run_output, make_event, run_launcher, write_scenario
-from test_known_issues import KnownIssueError
+from known_issues import KnownIssueError
 
 RECEIVERS = {"count": 60, "processing_time_s": 0.2}
 

@@ -4,8 +4,8 @@ import json
 
 import pytest
 from cluster_harness import run_launcher
+from known_issues import KnownIssueError
 from network_sweep import draw_scenario
-from test_known_issues import KnownIssueError
 
 
 # See journal/path-round-trips.md.

@@ -5,7 +5,7 @@ import struct
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import SCHEDULERS
+from local_cluster import SCHEDULERS
 
 DIVERGED, PEER, THIRD = SCHEDULERS
 HEADER = struct.Struct("<QQ")  # Of the file, and of each record: payload_bytes and checksum.
@@ -45,7 +45,7 @@ def test_diverged_replica_exits_until_its_directory_is_emptied(cluster):
     cluster.start_node(DIVERGED)
     cluster.start_run(FRAME_COUNT)
     assert cluster.finish_run(FRAME_COUNT)["reconstructed"] == FRAME_COUNT
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
+    cluster.wait_for_voters()
 
 
 def test_two_replicas_that_differ_decide_nothing_until_the_third_returns(cluster, tmp_path):

@@ -2,9 +2,15 @@
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_forced_restoration import RecoveryCluster
-from test_lost_decisions import NEW_RECEIVER, SURVIVOR
+from decision_loss import (
+    NEW_RECEIVER,
+    SURVIVOR,
+    restart_until_registered,
+    start_run_at_zero,
+    start_without_new_receiver,
+    wait_for_owner,
+)
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
 
@@ -12,14 +18,9 @@ OWNER, HOLDER, EARLIER_HOLDER = RECEIVERS[:-1]
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    cluster = RecoveryCluster(tmp_path)
-    try:
-        cluster.start_without_new_receiver()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
+def cluster(unstarted_cluster):
+    start_without_new_receiver(unstarted_cluster)
+    return unstarted_cluster
 
 
 def are_nodes_ready(status):
@@ -29,13 +30,13 @@ def are_nodes_ready(status):
 def create_backups(cluster, payload, holders):
     """Saves frame 0 of run 1, and leaves the backups on `holders` as its only copies."""
     cluster.run_operator("drain", *holders, "--force")
-    cluster.start_run_at_zero()
+    start_run_at_zero(cluster)
     for name in SENDERS:
         with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
             loan = producer.loan_buffer(len(payload))
             loan.payload[:] = list(payload)
             producer.publish_loan(1, 0, loan)
-    assert cluster.wait_for_owner() == OWNER
+    assert wait_for_owner(cluster) == OWNER
     cluster.run_operator("undrain", *holders)
     cluster.kill_node(OWNER, wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
@@ -54,7 +55,7 @@ def test_backup_of_an_earlier_cluster_is_not_delivered_after_a_recovery(cluster,
     cluster.wait_for_status(are_nodes_ready)
     create_backups(cluster, b"present", [HOLDER])
     for name in SENDERS * 2:  # This replaces the journal segment with the run's start.
-        cluster.restart_node(name)
+        restart_until_registered(cluster, name)
     cluster.kill_node(HOLDER)
     for name in SCHEDULERS:
         cluster.kill_node(name, wipes_disk=True)

@@ -1,97 +1,67 @@
 """The restoration that follows a forced recovery."""
 
-import shutil
 import signal
 import time
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_lost_decisions import NEW_RECEIVER, SURVIVOR, TIMEOUT_S
-from test_restored_replicas import RestoredCluster
-from test_sender_buffers import wait_for_outcomes
+from decision_loss import (
+    NEW_RECEIVER,
+    SURVIVOR,
+    deliver_frame,
+    force_recovery,
+    read_next_frame,
+    restart_until_registered,
+    save_frame,
+    save_journaled_frame,
+    start_run_at_zero,
+    start_without_new_receiver,
+    stop_survivor,
+    wait_for_nodes,
+    wait_for_result,
+)
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from replica_copies import copy_replicas, install_copies
+from sender_lists import change_senders
 
 import tfb
 
 
-class RecoveryCluster(RestoredCluster):
-    def copy_replicas(self, label):
-        self.wait_for_replicas()
-        self.reboot_replicas(lambda directory, copy: shutil.copytree(directory, copy / label))
-        self.wait_for_replicas()
-        self.wait_for_nodes()
-
-    def install_copies(self, label):
-        for name in SCHEDULERS:
-            self.kill_node(name, wipes_disk=True)
-            shutil.copytree(self.directory / f"{name}.copy" / label, self.get_data_directory(name))
-
-    def save_journaled_frame(self, frame_id=0):
-        """Returns the owner once its journal and every sender's have the save."""
-        owner = self.save_frame(frame_id)
-        for name in self.senders:
-            with tfb.PieceProducer(self.get_data_directory(name)) as producer:
-                assert wait_for_outcomes(producer, 1) == {frame_id: "saved"}
-        with tfb.FrameMonitor(self.get_data_directory(owner)) as monitor:
-            assert monitor.sample_frame(TIMEOUT_S)
-        return owner
-
-    def read_next_frame(self):
-        """Returns the payloads by piece id of the next frame that any receiver offers."""
-
-        def try_acquire_frame():
-            for name in sorted(set(RECEIVERS) & set(self.nodes)):
-                with tfb.FrameConsumer(self.get_data_directory(name)) as consumer:
-                    if frame := consumer.acquire_frame(0.2):
-                        with frame:
-                            return {
-                                key: bytes(piece).decode() for key, piece in frame.pieces.items()
-                            }
-            return None
-
-        return wait_until(try_acquire_frame)
-
-
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    cluster = RecoveryCluster(tmp_path)
-    try:
-        cluster.start_without_new_receiver()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
+def cluster(unstarted_cluster):
+    start_without_new_receiver(unstarted_cluster)
+    return unstarted_cluster
 
 
 def test_frame_released_while_the_senders_were_down_is_not_restored_as_lost(cluster):
-    cluster.start_run_at_zero()
-    cluster.stop_survivor()
-    owner = cluster.save_journaled_frame()
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
+    owner = save_journaled_frame(cluster)
     for name in SENDERS:
         cluster.kill_node(name)
-    cluster.deliver_frame(owner)
-    assert cluster.wait_for_result() == "reconstructed"
+    deliver_frame(cluster, owner)
+    assert wait_for_result(cluster) == "reconstructed"
     for name in SENDERS:
-        cluster.restart_node(name)
+        restart_until_registered(cluster, name)
         with tfb.PieceProducer(cluster.get_data_directory(name)) as producer:
             wait_until(lambda: any(event.is_release for event in producer.poll_events()))
-    cluster.force_recovery()
+    force_recovery(cluster)
 
     report = cluster.run_json("run", "report")
     assert (report["total"], report["reconstructed"]) == (1, 1)
 
 
 def test_frame_of_a_receiver_that_returned_from_retirement_is_restored(cluster):
-    cluster.start_run_at_zero()
+    start_run_at_zero(cluster)
     for name in RECEIVERS[:-1]:
         cluster.kill_node(name)
     cluster.run_operator("retire", RECEIVERS[1], "--timeout", "30")
-    cluster.stop_survivor()
+    stop_survivor(cluster)
     cluster.start_node(RECEIVERS[1])
     cluster.wait_for_status(lambda status: status["receiver_nodes"][1]["is_ready"])
-    assert cluster.save_journaled_frame() == RECEIVERS[1]
+    assert save_journaled_frame(cluster) == RECEIVERS[1]
     cluster.kill_node(RECEIVERS[1], wipes_disk=True)
-    cluster.force_recovery()
+    force_recovery(cluster)
 
     report = cluster.wait_for_output(["run", "report"], lambda report: report["total"] == 1)
     assert (report["pending"], report["unknown"]) == (1, 0)
@@ -99,22 +69,22 @@ def test_frame_of_a_receiver_that_returned_from_retirement_is_restored(cluster):
 
 @pytest.mark.parametrize("restart_count", [1, 2])
 def test_restored_run_keeps_its_sender_ids_after_a_later_sender_restart(cluster, restart_count):
-    cluster.copy_replicas("before")
+    copy_replicas(cluster, "before")
     cluster.senders = SENDERS[::-1]
-    cluster.change_senders(cluster.senders)
-    cluster.start_run_at_zero()
-    owner = cluster.save_journaled_frame()
+    change_senders(cluster, cluster.senders)
+    start_run_at_zero(cluster)
+    owner = save_journaled_frame(cluster)
     cluster.run_operator("run", "stop", "--last-frame-id", "0", "--wait")
     for _ in range(restart_count):  # The second one replaces the journal segment with the run.
         for name in SENDERS:
-            cluster.restart_node(name)
-        cluster.wait_for_nodes()
-    cluster.install_copies("before")
+            restart_until_registered(cluster, name)
+        wait_for_nodes(cluster)
+    install_copies(cluster, "before")
     cluster.kill_node(owner, wipes_disk=True)
     cluster.start_node(owner)
-    cluster.force_recovery()
+    force_recovery(cluster)
 
-    assert cluster.read_next_frame() == dict(enumerate(cluster.senders))
+    assert read_next_frame(cluster) == dict(enumerate(cluster.senders))
     names = cluster.run_json("run", "report")["senders"]
     assert names == cluster.senders
 
@@ -127,9 +97,9 @@ def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
         cluster.start_node(name)
         wait_until(lambda: path.read_bytes() != content)
 
-    cluster.copy_replicas("before")
+    copy_replicas(cluster, "before")
     cluster.senders = SENDERS[::-1]
-    cluster.change_senders(cluster.senders)
+    change_senders(cluster, cluster.senders)
     included, excluded = cluster.senders
     cluster.kill_node(excluded)
     options = ["--first-frame-id", "0", "--allow-unready-receivers", "--wait"]
@@ -140,80 +110,80 @@ def test_restored_run_keeps_its_senders_if_one_was_down_at_its_start(cluster):
     cluster.kill_node(included)
     start_sender(included)
     time.sleep(0.5)  # Both senders must reach the last position, which no interface shows.
-    cluster.install_copies("before")
-    cluster.force_recovery()
+    install_copies(cluster, "before")
+    force_recovery(cluster)
 
     names = cluster.run_json("run", "report")["senders"]
     assert names == [included]
 
 
 def test_restored_run_keeps_its_senders_if_the_list_has_changed_twice(cluster):
-    cluster.copy_replicas("before")
+    copy_replicas(cluster, "before")
     included, excluded = SENDERS[::-1]
-    cluster.change_senders([included, excluded])
+    change_senders(cluster, [included, excluded])
     options = ["--first-frame-id", "0", "--allow-unready-receivers", "--wait"]
     cluster.run_operator("run", "start", "--exclude-senders", excluded, *options)
     cluster.run_operator("run", "stop", "--wait")
-    cluster.change_senders(SENDERS)
-    cluster.install_copies("before")
-    cluster.force_recovery()
+    change_senders(cluster, SENDERS)
+    install_copies(cluster, "before")
+    force_recovery(cluster)
 
     names = cluster.run_json("run", "report")["senders"]
     assert names == [included]
 
 
 def test_receivers_are_up_after_a_second_recovery_from_a_newer_copy(cluster):
-    cluster.copy_replicas("older")
+    copy_replicas(cluster, "older")
     for name in RECEIVERS[:-1]:
-        cluster.restart_node(name)
-    cluster.start_run_at_zero()
-    cluster.copy_replicas("newer")
+        restart_until_registered(cluster, name)
+    start_run_at_zero(cluster)
+    copy_replicas(cluster, "newer")
     for label in ("older", "newer"):
-        cluster.wait_for_nodes()
-        cluster.install_copies(label)
-        cluster.force_recovery()
+        wait_for_nodes(cluster)
+        install_copies(cluster, label)
+        force_recovery(cluster)
     time.sleep(4)  # A receiver counts as down 3 s after an election.
 
     assert cluster.get_status()["receivers"]["ready"] == 3
 
 
 def test_frame_of_an_earlier_lost_run_on_a_running_receiver_enters_no_restored_run(cluster):
-    cluster.copy_replicas("before")
-    cluster.start_run_at_zero()
-    owner = cluster.save_journaled_frame(frame_id=1)
-    cluster.install_copies("before")
+    copy_replicas(cluster, "before")
+    start_run_at_zero(cluster)
+    owner = save_journaled_frame(cluster, frame_id=1)
+    install_copies(cluster, "before")
     for name in SENDERS + RECEIVERS[:-1]:
         cluster.kill_node(name, wipes_disk=name != owner)
     for name in set(SENDERS + RECEIVERS) - {owner, NEW_RECEIVER}:
         cluster.start_node(name)
-    cluster.force_recovery()
-    cluster.start_run_at_zero()
-    cluster.save_journaled_frame()
-    cluster.install_copies("before")
+    force_recovery(cluster)
+    start_run_at_zero(cluster)
+    save_journaled_frame(cluster)
+    install_copies(cluster, "before")
     cluster.start_node(owner)
-    cluster.force_recovery()
+    force_recovery(cluster)
 
     saves = wait_until(lambda: cluster.select_records("frame_saved"))
     assert {save["frame_id"] for save in saves} == {0}
 
 
 def test_senders_quarantine_the_last_copy_of_a_frame_whose_run_id_is_reused(cluster):
-    cluster.copy_replicas("before")
-    cluster.start_run_at_zero()
-    cluster.copy_replicas("first_run")
-    cluster.install_copies("before")
+    copy_replicas(cluster, "before")
+    start_run_at_zero(cluster)
+    copy_replicas(cluster, "first_run")
+    install_copies(cluster, "before")
     for name in SENDERS + RECEIVERS[:-1]:
         cluster.kill_node(name, wipes_disk=True)
     for name in [*SENDERS, RECEIVERS[0]]:  # One receiver, so the frame gets no backup.
         cluster.start_node(name)
-    cluster.force_recovery()
-    cluster.start_run_at_zero()
-    cluster.kill_node(cluster.save_journaled_frame(), wipes_disk=True)
-    cluster.install_copies("first_run")
+    force_recovery(cluster)
+    start_run_at_zero(cluster)
+    cluster.kill_node(save_journaled_frame(cluster), wipes_disk=True)
+    install_copies(cluster, "first_run")
     cluster.kill_node(SENDERS[0])
     for name in (SENDERS[0], RECEIVERS[0]):
         cluster.start_node(name)
-    cluster.force_recovery()
+    force_recovery(cluster)
     cluster.wait_for_status(
         lambda status: (status["senders"]["up"], status["receivers"]["ready"]) == (2, 1)
     )
@@ -223,13 +193,13 @@ def test_senders_quarantine_the_last_copy_of_a_frame_whose_run_id_is_reused(clus
         (path,) = directory.glob("run-1-frame-0-*.piece")
         assert path.read_text() == name
     assert not cluster.select_records("frame_saved")
-    cluster.deliver_frame(cluster.save_frame())
+    deliver_frame(cluster, save_frame(cluster))
 
 
 @pytest.mark.parametrize("deletes_journals", [False, True])
 def test_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster, deletes_journals):
-    cluster.start_run_at_zero()
-    owner = cluster.save_journaled_frame()
+    start_run_at_zero(cluster)
+    owner = save_journaled_frame(cluster)
     cluster.kill_node(owner, wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
     holders = sorted(set(RECEIVERS) - {owner, NEW_RECEIVER})
@@ -242,26 +212,26 @@ def test_holder_delivers_its_backup_after_a_recovery_from_empty_logs(cluster, de
     cluster.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
     for name in RECEIVERS[:-1] + SCHEDULERS:
         cluster.start_node(name)
-    cluster.wait_for_nodes()
+    wait_for_nodes(cluster)
 
-    assert cluster.read_next_frame() == dict(enumerate(SENDERS))
+    assert read_next_frame(cluster) == dict(enumerate(SENDERS))
 
 
 def test_restored_frame_has_its_aligned_size_after_a_lost_increase_of_slot_bytes(cluster):
     def restart_receivers(slot_bytes):
         cluster.cluster_file.write_text(text.replace("= 4096", f"= {slot_bytes}"))
         for name in RECEIVERS[:-1]:
-            cluster.restart_node(name)
-        cluster.wait_for_nodes()
+            restart_until_registered(cluster, name)
+        wait_for_nodes(cluster)
 
     text = cluster.cluster_file.read_text()
     restart_receivers(slot_bytes=64)
-    cluster.start_run_at_zero()
-    cluster.stop_survivor()
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
     restart_receivers(slot_bytes=4096)
-    owner = cluster.save_journaled_frame()
+    owner = save_journaled_frame(cluster)
     cluster.kill_node(owner, wipes_disk=True)
-    cluster.force_recovery()
+    force_recovery(cluster)
     cluster.start_node(owner)
 
     refetch = wait_until(lambda: cluster.select_records("frame_assigned", is_saved=True))[0]
@@ -270,22 +240,22 @@ def test_restored_frame_has_its_aligned_size_after_a_lost_increase_of_slot_bytes
 
 
 def test_elections_keep_the_final_report_of_a_run_with_a_late_receiver(cluster):
-    cluster.start_run_at_zero()
-    cluster.copy_replicas("before")
-    owner = cluster.save_journaled_frame()
+    start_run_at_zero(cluster)
+    copy_replicas(cluster, "before")
+    owner = save_journaled_frame(cluster)
     # The other receivers get lost positions, so that the recovery records the loss at once.
     for name in set(RECEIVERS) - {owner, NEW_RECEIVER}:
-        cluster.restart_node(name)
-    cluster.wait_for_nodes()
-    cluster.install_copies("before")
+        restart_until_registered(cluster, name)
+    wait_for_nodes(cluster)
+    install_copies(cluster, "before")
     cluster.kill_node(owner)
     for name in SENDERS:
         cluster.kill_node(name, wipes_disk=True)
         cluster.start_node(name)
-    cluster.force_recovery()
+    force_recovery(cluster)
     cluster.start_node(owner)
-    cluster.wait_for_nodes()
-    cluster.deliver_frame(owner)
+    wait_for_nodes(cluster)
+    deliver_frame(cluster, owner)
     cluster.run_operator("run", "stop", "--wait")
     final_report = cluster.wait_for_output(["run", "report"], lambda report: report["is_final"])
 
@@ -294,5 +264,5 @@ def test_elections_keep_the_final_report_of_a_run_with_a_late_receiver(cluster):
         leader.send_signal(signal.SIGSTOP)
         cluster.run_operator("undrain", owner, "--timeout", "30")  # It commits in the next term.
         leader.send_signal(signal.SIGCONT)
-        cluster.wait_for_replicas()
+        cluster.wait_for_voters()
         assert cluster.run_json("run", "report")["total"] == final_report["total"]

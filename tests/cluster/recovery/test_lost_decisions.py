@@ -1,163 +1,92 @@
 """Saved frames and running nodes outlive a forced recovery that loses decisions about them."""
 
-import signal
-
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_changing_senders import EditedCluster
-
-import tfb
-
-TIMEOUT_S = 60
-SURVIVOR = SCHEDULERS[0]
-NEW_RECEIVER = RECEIVERS[-1]
-
-
-class LossCluster(EditedCluster):
-    """No worker runs. A test stops SURVIVOR where the lost decisions begin."""
-
-    senders = SENDERS
-
-    def start_without_new_receiver(self):
-        self.initialize_cluster()
-        for name in SCHEDULERS + SENDERS + RECEIVERS[:-1]:
-            self.start_node(name)
-        self.wait_for_nodes()
-
-    def wait_for_nodes(self):
-        receiver_count = sum(name in RECEIVERS for name in self.nodes)
-        self.wait_for_status(
-            lambda status: (
-                status["receivers"]["ready"] == receiver_count
-                and status["senders"]["up"] == len(self.senders)
-            )
-        )
-
-    def stop_survivor(self):
-        self.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
-        # Without this replica, the command is committed only when SURVIVOR has the whole log.
-        self.nodes[SCHEDULERS[1]].send_signal(signal.SIGSTOP)
-        self.run_operator("undrain", RECEIVERS[0], "--timeout", "30")
-        self.nodes[SCHEDULERS[1]].send_signal(signal.SIGCONT)
-        self.kill_node(SURVIVOR)
-
-    def force_recovery(self):
-        for name in SCHEDULERS[1:]:
-            self.kill_node(name, wipes_disk=True)
-        self.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
-        for name in SCHEDULERS:
-            self.start_node(name)
-        self.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
-        self.run_operator("undrain", RECEIVERS[0], "--timeout", "30")  # After the restoration.
-
-    def restart_node(self, name, wipes_disk=False):
-        role = name.partition("-")[0]
-        count = len(self.select_records(f"{role}_registered"))
-        self.kill_node(name, wipes_disk)
-        self.start_node(name)
-        wait_until(lambda: len(self.select_records(f"{role}_registered")) > count)
-
-    def start_run_at_zero(self):
-        self.run_operator(
-            "run", "start", "--first-frame-id", "0", "--allow-unready-receivers", "--wait"
-        )
-
-    def save_frame(self, frame_id=0, run_id=1):
-        """Returns the owner. Each piece is its sender's name."""
-        for name in self.senders:
-            with tfb.PieceProducer(self.get_data_directory(name)) as producer:
-                loan = producer.loan_buffer(len(name))
-                loan.payload[:] = list(name.encode())
-                producer.publish_loan(run_id, frame_id, loan)
-        return self.wait_for_owner(frame_id=frame_id)
-
-    def wait_for_owner(self, **fields):
-        return wait_until(lambda: self.select_records("frame_saved", **fields))[0]["receiver"]
-
-    def deliver_frame(self, owner):
-        with (
-            tfb.FrameConsumer(self.get_data_directory(owner)) as consumer,
-            consumer.acquire_frame(TIMEOUT_S) as frame,
-        ):
-            assert [bytes(piece).decode() for piece in frame.pieces.values()] == self.senders
-
-    def wait_for_result(self):
-        return wait_until(lambda: self.select_records("frame_released"))[0]["result"]
+from decision_loss import (
+    NEW_RECEIVER,
+    SURVIVOR,
+    deliver_frame,
+    force_recovery,
+    restart_until_registered,
+    save_frame,
+    start_run_at_zero,
+    start_without_new_receiver,
+    stop_survivor,
+    wait_for_nodes,
+    wait_for_owner,
+    wait_for_result,
+)
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from sender_lists import change_senders
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    cluster = LossCluster(tmp_path)
-    try:
-        cluster.start_without_new_receiver()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
+def cluster(unstarted_cluster):
+    start_without_new_receiver(unstarted_cluster)
+    return unstarted_cluster
 
 
 @pytest.mark.parametrize("known_to", ["senders", "new_owner"])
 def test_moved_frame_stays_with_its_new_owner(cluster, known_to):
-    cluster.start_run_at_zero()
-    first_owner = cluster.save_frame()
-    cluster.stop_survivor()
+    start_run_at_zero(cluster)
+    first_owner = save_frame(cluster)
+    stop_survivor(cluster)
     cluster.kill_node(first_owner, wipes_disk=True)
     cluster.run_operator("retire", first_owner)
-    owner = cluster.wait_for_owner(is_copy=True)
+    owner = wait_for_owner(cluster, is_copy=True)
     for name in SENDERS:
-        cluster.restart_node(name, wipes_disk=known_to == "new_owner")
+        restart_until_registered(cluster, name, wipes_disk=known_to == "new_owner")
     if known_to == "senders":
         cluster.kill_node(owner)
-    cluster.force_recovery()
+    force_recovery(cluster)
     if known_to == "senders":  # A summary has no owners, so the receiver claims the frame.
         cluster.start_node(owner)
-    assert cluster.wait_for_owner(is_copy=True) == owner
-    cluster.restart_node(owner)
-    cluster.deliver_frame(owner)
-    assert cluster.wait_for_result() == "reconstructed"
+    assert wait_for_owner(cluster, is_copy=True) == owner
+    restart_until_registered(cluster, owner)
+    deliver_frame(cluster, owner)
+    assert wait_for_result(cluster) == "reconstructed"
 
 
 def test_processes_whose_registrations_are_lost_register_again(cluster):
-    cluster.start_run_at_zero()
-    cluster.stop_survivor()
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
     for name in SENDERS + RECEIVERS[:-1]:
-        cluster.restart_node(name)
-    cluster.wait_for_nodes()
-    owner = cluster.save_frame()
-    cluster.force_recovery()
-    cluster.wait_for_nodes()
-    cluster.deliver_frame(owner)
-    assert cluster.wait_for_result() == "reconstructed"
-    cluster.deliver_frame(cluster.save_frame(1))
+        restart_until_registered(cluster, name)
+    wait_for_nodes(cluster)
+    owner = save_frame(cluster)
+    force_recovery(cluster)
+    wait_for_nodes(cluster)
+    deliver_frame(cluster, owner)
+    assert wait_for_result(cluster) == "reconstructed"
+    deliver_frame(cluster, save_frame(cluster, 1))
 
 
 def test_receiver_whose_name_is_lost_delivers_its_frame_after_a_restart(cluster):
-    cluster.start_run_at_zero()
-    cluster.stop_survivor()
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
     cluster.start_node(NEW_RECEIVER)
-    cluster.wait_for_nodes()
+    wait_for_nodes(cluster)
     for name in RECEIVERS[:-1]:
         cluster.run_operator("drain", name)
-    assert cluster.save_frame() == NEW_RECEIVER
-    cluster.force_recovery()
-    cluster.wait_for_nodes()
-    cluster.restart_node(NEW_RECEIVER)
-    cluster.wait_for_nodes()
-    cluster.deliver_frame(NEW_RECEIVER)
+    assert save_frame(cluster) == NEW_RECEIVER
+    force_recovery(cluster)
+    wait_for_nodes(cluster)
+    restart_until_registered(cluster, NEW_RECEIVER)
+    wait_for_nodes(cluster)
+    deliver_frame(cluster, NEW_RECEIVER)
 
 
 def test_frame_is_restored_on_a_receiver_whose_undrain_is_lost(cluster):
-    cluster.start_run_at_zero()
+    start_run_at_zero(cluster)
     for name in RECEIVERS[1:-1]:
         cluster.run_operator("drain", name)
-    cluster.stop_survivor()
+    stop_survivor(cluster)
     cluster.run_operator("drain", RECEIVERS[0])
     cluster.run_operator("undrain", RECEIVERS[1])
-    assert cluster.save_frame() == RECEIVERS[1]
-    cluster.force_recovery()
-    cluster.deliver_frame(RECEIVERS[1])
-    assert cluster.wait_for_result() == "reconstructed"
+    assert save_frame(cluster) == RECEIVERS[1]
+    force_recovery(cluster)
+    deliver_frame(cluster, RECEIVERS[1])
+    assert wait_for_result(cluster) == "reconstructed"
 
 
 def test_nodes_start_with_damaged_journals(cluster):
@@ -165,41 +94,41 @@ def test_nodes_start_with_damaged_journals(cluster):
         cluster.kill_node(name)
         path = cluster.get_data_directory(name) / "decisions.journal"
         path.write_bytes(content)
-        cluster.restart_node(name)
+        restart_until_registered(cluster, name)
         assert path.with_suffix(".journal.damaged").read_bytes() == content
 
 
 def test_frame_that_only_its_holders_know_is_delivered(cluster):
-    cluster.start_run_at_zero()
-    cluster.stop_survivor()
-    cluster.kill_node(cluster.save_frame(), wipes_disk=True)
+    start_run_at_zero(cluster)
+    stop_survivor(cluster)
+    cluster.kill_node(save_frame(cluster), wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
     for name in SENDERS:
-        cluster.restart_node(name, wipes_disk=True)
-    cluster.force_recovery()
-    cluster.deliver_frame(cluster.wait_for_owner(is_copy=True))
-    assert cluster.wait_for_result() == "reconstructed"
+        restart_until_registered(cluster, name, wipes_disk=True)
+    force_recovery(cluster)
+    deliver_frame(cluster, wait_for_owner(cluster, is_copy=True))
+    assert wait_for_result(cluster) == "reconstructed"
 
 
 @pytest.mark.parametrize("senders", [["sender-1"], ["sender-2", "sender-1", "sender-0"]])
 def test_run_continues_with_a_sender_list_whose_change_is_lost(cluster, senders):
     cluster.start_node(NEW_RECEIVER)
-    cluster.wait_for_nodes()
-    cluster.stop_survivor()
+    wait_for_nodes(cluster)
+    stop_survivor(cluster)
     cluster.senders = senders
-    cluster.change_senders(senders, schedulers=SCHEDULERS[1:])
-    cluster.start_run_at_zero()
-    owner = cluster.save_frame()
-    cluster.force_recovery()
-    cluster.wait_for_nodes()
-    cluster.deliver_frame(owner)
-    assert cluster.wait_for_result() == "reconstructed"
-    cluster.deliver_frame(cluster.save_frame(1))
+    change_senders(cluster, senders, schedulers=SCHEDULERS[1:])
+    start_run_at_zero(cluster)
+    owner = save_frame(cluster)
+    force_recovery(cluster)
+    wait_for_nodes(cluster)
+    deliver_frame(cluster, owner)
+    assert wait_for_result(cluster) == "reconstructed"
+    deliver_frame(cluster, save_frame(cluster, 1))
 
 
 def test_saved_frame_is_delivered_after_every_log_is_lost(cluster):
-    cluster.start_run_at_zero()
-    owner = cluster.save_frame()
+    start_run_at_zero(cluster)
+    owner = save_frame(cluster)
     for name in SCHEDULERS:
         cluster.kill_node(name, wipes_disk=True)
     cluster.remove_restart_records()
@@ -217,7 +146,7 @@ def test_saved_frame_is_delivered_after_every_log_is_lost(cluster):
     cluster.run_operator("replica", "recover", "--force", "--name", SURVIVOR)
     for name in SCHEDULERS:
         cluster.start_node(name)
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
-    cluster.deliver_frame(owner)
-    cluster.wait_for_nodes()
-    cluster.deliver_frame(cluster.save_frame(1))
+    cluster.wait_for_voters()
+    deliver_frame(cluster, owner)
+    wait_for_nodes(cluster)
+    deliver_frame(cluster, save_frame(cluster, 1))

@@ -3,28 +3,26 @@
 import subprocess
 
 import pytest
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_lost_decisions import TIMEOUT_S, LossCluster
+from cluster_harness import TIMEOUT_S
+from decision_loss import (
+    deliver_frame,
+    force_recovery,
+    restart_until_registered,
+    save_frame,
+    start_run_at_zero,
+    start_without_new_receiver,
+    stop_survivor,
+    wait_for_nodes,
+)
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 import tfb
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    cluster = LossCluster(tmp_path)
-    try:
-        cluster.start_without_new_receiver()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
-
-
-def restart_replicas(cluster):
-    for name in SCHEDULERS:
-        cluster.kill_node(name)
-    for name in SCHEDULERS:
-        cluster.start_node(name)
+def cluster(unstarted_cluster):
+    start_without_new_receiver(unstarted_cluster)
+    return unstarted_cluster
 
 
 def expect_drain_timeout(cluster, name):
@@ -34,15 +32,15 @@ def expect_drain_timeout(cluster, name):
 
 @pytest.mark.parametrize("action", ["drain", "drain_late_receiver", "terminate"])
 def test_drain_waits_for_an_orphaned_frame(cluster, action):
-    cluster.stop_survivor()
-    cluster.start_run_at_zero()
-    owner = cluster.save_frame()
+    stop_survivor(cluster)
+    start_run_at_zero(cluster)
+    owner = save_frame(cluster)
     with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
         consumer.acquire_frame(TIMEOUT_S).abandon_frame()  # The owner knows of the save.
     for name in RECEIVERS[:-1] + SENDERS:
         if name != owner or action == "drain_late_receiver":
             cluster.kill_node(name, wipes_disk=name != owner)
-    cluster.force_recovery()
+    force_recovery(cluster)
     if action == "drain_late_receiver":
         expect_drain_timeout(cluster, owner)
         cluster.start_node(owner)
@@ -53,10 +51,10 @@ def test_drain_waits_for_an_orphaned_frame(cluster, action):
             cluster.nodes[owner].wait(2)
     else:
         expect_drain_timeout(cluster, owner)
-        restart_replicas(cluster)
+        cluster.restart_nodes(SCHEDULERS)
         cluster.run_operator("drain", owner, "--timeout", "30")  # After the election.
         expect_drain_timeout(cluster, owner)
-    cluster.deliver_frame(owner)
+    deliver_frame(cluster, owner)
     if action == "terminate":
         assert cluster.nodes[owner].wait(10) == 0
     cluster.run_operator("drain", owner, "--wait")
@@ -67,21 +65,21 @@ def test_drain_waits_for_a_receiver_whose_return_from_retirement_is_lost(cluster
     cluster.kill_node(owner)
     cluster.wait_for_status(lambda status: status["receivers"]["up"] == 2)
     cluster.run_operator("retire", owner, "--timeout", "30")
-    cluster.stop_survivor()
+    stop_survivor(cluster)
     cluster.start_node(owner)
-    cluster.wait_for_nodes()
+    wait_for_nodes(cluster)
     cluster.run_operator("drain", RECEIVERS[0], RECEIVERS[2])
-    cluster.start_run_at_zero()
-    assert cluster.save_frame() == owner
+    start_run_at_zero(cluster)
+    assert save_frame(cluster) == owner
     with tfb.FrameConsumer(cluster.get_data_directory(owner)) as consumer:
         consumer.acquire_frame(TIMEOUT_S).abandon_frame()  # The owner knows of the save.
     for name in RECEIVERS[:-1] + SENDERS:
         cluster.kill_node(name, wipes_disk=name != owner)
-    cluster.force_recovery()
+    force_recovery(cluster)
 
     exit_status = cluster.run_command("drain", owner, "--wait", "--timeout", 5).returncode
     cluster.start_node(owner)
-    cluster.deliver_frame(owner)
+    deliver_frame(cluster, owner)
     assert exit_status == 3
 
 
@@ -90,8 +88,8 @@ def test_repeated_retirement_ends_the_wait_of_a_drain_after_a_recovery(cluster):
     cluster.kill_node(name)
     cluster.wait_for_status(lambda status: status["receivers"]["up"] == 2)
     cluster.run_operator("retire", name, "--timeout", "30")
-    cluster.stop_survivor()
-    cluster.force_recovery()
+    stop_survivor(cluster)
+    force_recovery(cluster)
 
     assert cluster.run_command("drain", name, "--wait", "--timeout", 2).returncode == 3
     cluster.run_operator("retire", name, "--timeout", "30")
@@ -100,7 +98,7 @@ def test_repeated_retirement_ends_the_wait_of_a_drain_after_a_recovery(cluster):
 
 def test_drain_of_a_dead_receiver_completes_without_lost_decisions(cluster):
     cluster.kill_node(RECEIVERS[0])
-    restart_replicas(cluster)
+    cluster.restart_nodes(SCHEDULERS)
     cluster.run_operator("drain", RECEIVERS[0], "--wait")
 
 
@@ -114,15 +112,15 @@ def test_orphaned_frames_of_two_recoveries_are_delivered(cluster):
         for run_id in (1, 2):
             # The first recovery loses the whole run, and the second only the frame.
             if run_id == 1:
-                cluster.stop_survivor()
-            cluster.start_run_at_zero()
+                stop_survivor(cluster)
+            start_run_at_zero(cluster)
             if run_id == 2:
-                cluster.stop_survivor()
-            cluster.save_frame(run_id=run_id)
+                stop_survivor(cluster)
+            save_frame(cluster, run_id=run_id)
             frames.append(consumer.acquire_frame(TIMEOUT_S))
             for name in [owner, *SENDERS]:
                 cluster.kill_node(name, wipes_disk=name != owner)
-            cluster.force_recovery()
+            force_recovery(cluster)
             for name in SENDERS:
                 cluster.start_node(name)
             if run_id == 2:
@@ -131,8 +129,8 @@ def test_orphaned_frames_of_two_recoveries_are_delivered(cluster):
                 )
             cluster.start_node(owner)
             cluster.wait_for_status(lambda status: status["receivers"]["up"] == 1)
-        cluster.restart_node(owner)
+        restart_until_registered(cluster, owner)
         for frame in frames:
             frame.abandon_frame()
     for _ in frames:
-        cluster.deliver_frame(owner)
+        deliver_frame(cluster, owner)

@@ -8,14 +8,10 @@ from functools import partial
 
 import pytest
 from cluster_harness import get_loopback_prefix, wait_until
-from operator_cluster import PROGRAM, SCHEDULERS, OperatorCluster
+from local_cluster import PROGRAM, SCHEDULERS, LocalCluster
 
 MOVED = SCHEDULERS[2]
 SERVICE_USER_ID = 65534
-
-
-def wait_for_voters(cluster):
-    cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
 
 
 def test_replica_moves_back_to_a_machine_that_has_learned_of_its_replacement(operator_cluster):
@@ -38,7 +34,7 @@ def test_replica_moves_back_to_a_machine_that_has_learned_of_its_replacement(ope
                 cluster.start_node(MOVED, original_file)
                 assert cluster.nodes[MOVED].wait(60) == 4
         cluster.start_node(MOVED)
-        wait_for_voters(cluster)
+        cluster.wait_for_voters()
         assert cluster.nodes[MOVED].poll() is None
 
 
@@ -63,7 +59,7 @@ def test_new_position_is_refused_and_the_former_order_still_starts(operator_clus
     cluster.kill_node(SCHEDULERS[0])
     for name in SCHEDULERS:
         cluster.start_node(name)
-    wait_for_voters(cluster)
+    cluster.wait_for_voters()
 
 
 def test_forcing_every_replica_leaves_the_last_one_serving(operator_cluster):
@@ -79,7 +75,7 @@ def test_forcing_every_replica_leaves_the_last_one_serving(operator_cluster):
         assert cluster.nodes[name].wait(60) == 1
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.start_node(name)
-    wait_for_voters(cluster)
+    cluster.wait_for_voters()
 
 
 def test_recover_without_force_reports_damage_and_changes_no_file(operator_cluster):
@@ -99,7 +95,7 @@ def test_recover_without_force_reports_damage_and_changes_no_file(operator_clust
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create files for another user")
 def test_storage_commands_of_root_leave_the_files_to_the_directorys_owner(tmp_path):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     for key_file in ("cluster.key", "operator.key"):
         subprocess.run([PROGRAM, "key", "generate", tmp_path / key_file], check=True)
     (tmp_path / "data").mkdir()
@@ -144,7 +140,7 @@ def test_second_scheduler_with_the_same_name_exits(operator_cluster, name):
     original = cluster.nodes[name]
     cluster.start_node(name, write_duplicate_file(cluster, name))
     assert cluster.nodes[name].wait(60) == 4
-    wait_for_voters(cluster)
+    cluster.wait_for_voters()
     assert original.poll() is None
 
 

@@ -3,105 +3,85 @@
 import shutil
 
 import pytest
-from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
-from test_lost_decisions import NEW_RECEIVER, TIMEOUT_S, LossCluster
+from cluster_harness import TIMEOUT_S, wait_until
+from decision_loss import (
+    NEW_RECEIVER,
+    deliver_frame,
+    restart_until_registered,
+    save_frame,
+    start_run_at_zero,
+    start_without_new_receiver,
+    wait_for_nodes,
+)
+from local_cluster import RECEIVERS, SENDERS
+from replica_copies import reboot_replicas, restore_replicas
 
 import tfb
 
 
-class RestoredCluster(LossCluster):
-    def reboot_replicas(self, change_directory):
-        for name in SCHEDULERS:
-            self.kill_node(name)
-            change_directory(self.get_data_directory(name), self.directory / f"{name}.copy")
-        self.remove_restart_records()
-        for name in SCHEDULERS:
-            self.start_node(name)
-
-    def wait_for_replicas(self):
-        self.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
-
-    def restore_replicas(self):
-        def restore_directory(directory, copy):
-            shutil.rmtree(directory)
-            shutil.copytree(copy, directory)
-
-        for name in SENDERS:
-            self.kill_node(name, wipes_disk=True)
-        self.reboot_replicas(restore_directory)
-        for name in SENDERS:
-            self.start_node(name)
-        self.wait_for_replicas()
-
-
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    cluster = RestoredCluster(tmp_path)
-    try:
-        cluster.start_without_new_receiver()
-        cluster.wait_for_replicas()
-        cluster.reboot_replicas(shutil.copytree)
-        cluster.wait_for_replicas()
-        cluster.wait_for_nodes()
-        cluster.start_run_at_zero()
-        yield cluster
-    finally:
-        cluster.stop_cluster()
+def cluster(unstarted_cluster):
+    cluster = unstarted_cluster
+    start_without_new_receiver(cluster)
+    cluster.wait_for_voters()
+    reboot_replicas(cluster, shutil.copytree)
+    cluster.wait_for_voters()
+    wait_for_nodes(cluster)
+    start_run_at_zero(cluster)
+    return cluster
 
 
 def test_late_owner_keeps_its_frame_although_the_log_has_repeated_its_term(cluster):
-    owner = cluster.save_frame()
+    owner = save_frame(cluster)
     with tfb.FrameMonitor(cluster.get_data_directory(owner)) as monitor:
         assert monitor.sample_frame(TIMEOUT_S)
     for name in RECEIVERS[:-1]:
         cluster.kill_node(name)
-    cluster.restore_replicas()
-    cluster.restart_node(SENDERS[0])
+    restore_replicas(cluster)
+    restart_until_registered(cluster, SENDERS[0])
     for _ in range(30):  # More decisions than were lost.
         cluster.run_operator("drain", owner, "--force")
         cluster.run_operator("undrain", owner)
     cluster.start_node(owner)
     wait_until(lambda: cluster.select_records("condition_observed", condition="decisions_lost"))
-    cluster.deliver_frame(owner)
+    deliver_frame(cluster, owner)
 
 
 def test_backup_is_delivered_although_no_journal_shows_the_lost_decisions(cluster):
-    owner = cluster.save_frame()
+    owner = save_frame(cluster)
     cluster.kill_node(owner, wipes_disk=True)
     wait_until(lambda: cluster.select_records("pieces_released"))
     holder = cluster.select_records("backup_saved")[0]["receiver"]
     for name in set(RECEIVERS) - {owner, NEW_RECEIVER}:
         cluster.kill_node(name)
         (cluster.get_data_directory(name) / "decisions.journal").unlink()
-    cluster.restore_replicas()
+    restore_replicas(cluster)
     cluster.start_node(holder)
     wait_until(lambda: cluster.select_records("condition_observed", condition="decisions_lost"))
-    cluster.deliver_frame(holder)
+    deliver_frame(cluster, holder)
 
 
 @pytest.mark.parametrize("lost_reboot_count", [1, 2])
 def test_late_frame_enters_no_other_run_after_a_second_recovery(cluster, lost_reboot_count):
-    def reboot_replicas():
-        cluster.reboot_replicas(lambda directory, copy: None)
-        cluster.wait_for_replicas()
+    def reboot_and_wait():
+        reboot_replicas(cluster, lambda directory, copy: None)
+        cluster.wait_for_voters()
 
     for _ in range(lost_reboot_count):
-        reboot_replicas()
-    cluster.wait_for_nodes()
-    owner = cluster.save_frame()
+        reboot_and_wait()
+    wait_for_nodes(cluster)
+    owner = save_frame(cluster)
     with tfb.FrameMonitor(cluster.get_data_directory(owner)) as monitor:
         assert monitor.sample_frame(TIMEOUT_S)
     for name in RECEIVERS[:-1]:
         cluster.kill_node(name)
-    cluster.restore_replicas()
+    restore_replicas(cluster)
     cluster.start_node(NEW_RECEIVER)
     cluster.run_operator(
         "run", "start", "--allow-unready-receivers", "--wait", "--first-frame-id", "0"
     )
     assert cluster.get_status()["run"]["run_id"] == 1
-    reboot_replicas()
+    reboot_and_wait()
     cluster.start_node(owner)
     pattern = f"**/{owner}/quarantine/run-1-frame-0.tfb"
     wait_until(

@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SCHEDULERS, SENDERS
+from local_cluster import RECEIVERS, SCHEDULERS, SENDERS
 
 from tfb_cluster.checker.records import Outcome, parse_readout_record
 
@@ -31,10 +31,6 @@ def wait_for_blocked_recovery(cluster, reason):
     assert reason in [finding["cause"] for finding in findings if finding["is_active"]]
 
 
-def wait_for_recovery(cluster):
-    return cluster.wait_for_status(lambda status: status["tolerated_failure_count"] == 1)
-
-
 def restore_directory(copy, directory):
     shutil.rmtree(directory)
     shutil.copytree(copy, directory)
@@ -46,7 +42,7 @@ def run_between_copies(cluster, copy_directory):
     for name in SCHEDULERS:
         shutil.copytree(cluster.get_data_directory(name), copy_directory / "old" / name)
     start_schedulers(cluster)
-    wait_for_recovery(cluster)
+    cluster.wait_for_voters()
     cluster.start_run(100)
     report = cluster.finish_run(100)
     kill_schedulers(cluster)
@@ -84,7 +80,7 @@ def test_old_disk_forms_no_majority_with_a_lagging_replica(operator_cluster, tmp
     for _ in range(3):
         assert not cluster.wait_for_status(lambda status: True)["has_majority"]
     cluster.start_node(current)
-    wait_for_recovery(cluster)
+    cluster.wait_for_voters()
     assert cluster.run_json("run", "report") == report
 
 
@@ -120,7 +116,7 @@ def test_old_disks_wait_until_newer_ones_are_restored(operator_cluster, tmp_path
         restore_directory(tmp_path / "new" / name, cluster.get_data_directory(name))
     for name in SCHEDULERS[1:]:
         cluster.start_node(name)
-    wait_for_recovery(cluster)
+    cluster.wait_for_voters()
     assert cluster.run_json("run", "report") == report
 
 
@@ -138,7 +134,7 @@ def test_ledgers_that_are_ahead_of_the_logs_need_a_forced_recovery(operator_clus
     newest = max(ends, key=lambda name: (ends[name]["term"], ends[name]["index"]))
     cluster.run_json("replica", "recover", "--name", newest, "--force")
     start_schedulers(cluster)
-    assert wait_for_recovery(cluster)["run"]["run_id"] == 0
+    assert cluster.wait_for_voters()["run"]["run_id"] == 0
 
 
 def lose_first_frames(cluster, copy_directory, is_run_start_lost=False):
@@ -153,7 +149,7 @@ def lose_first_frames(cluster, copy_directory, is_run_start_lost=False):
     kill_schedulers(cluster)
     shutil.copy(cluster.get_data_directory(leader) / "consensus.log", copy_directory)
     start_schedulers(cluster)
-    wait_for_recovery(cluster)
+    cluster.wait_for_voters()
     if is_run_start_lost:
         cluster.run_json("run", "start", "--wait")
     for index, name in enumerate(SENDERS):
@@ -250,7 +246,7 @@ def test_nodes_that_missed_the_survey_restore_a_lost_run(operator_cluster, tmp_p
     for name in NODES:
         cluster.kill_node(name)
     start_schedulers(cluster)
-    assert wait_for_recovery(cluster)["run"]["run_id"] == 0
+    assert cluster.wait_for_voters()["run"]["run_id"] == 0
     for name in NODES:
         cluster.start_node(name)
     expect_restored_frames(cluster)
@@ -263,7 +259,7 @@ def test_frames_that_no_node_knows_are_not_recorded_as_dropped(operator_cluster,
         cluster.kill_node(name, wipes_disk=True)
         cluster.start_node(name)
     force_recovery(cluster)
-    wait_for_recovery(cluster)
+    cluster.wait_for_voters()
     cluster.run_json("run", "stop", "--last-frame-id", 59, "--readout-ended", "--wait")
     report = cluster.wait_for_output(["run", "report"], lambda report: report["is_final"])
     assert (report["total"], report["unknown"], report["dropped"]) == (60, 60, 0)
@@ -294,4 +290,4 @@ def test_recovery_in_a_run_waits_for_its_senders(operator_cluster):
     wait_for_blocked_recovery(cluster, "senders_absent")
     for name in SENDERS:
         cluster.start_node(name)
-    assert wait_for_recovery(cluster)["run"]["state"] == "running"
+    assert cluster.wait_for_voters()["run"]["state"] == "running"

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SENDERS
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 

@@ -6,8 +6,8 @@ from contextlib import ExitStack
 import pytest
 from cluster_harness import RECEIVERS as RECEIVER_GROUP
 from cluster_harness import make_event, wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_monitoring import create_monitored_cluster, fetch_text, list_metrics_addresses
+from local_cluster import RECEIVERS, SENDERS
+from metrics_endpoints import create_monitored_cluster, fetch_text, list_metrics_addresses
 
 import tfb
 

@@ -4,9 +4,9 @@ import re
 
 import pytest
 from cluster_harness import get_loopback_prefix
-from operator_cluster import SCHEDULERS, SENDERS
-from test_monitoring import create_monitored_cluster, fetch_text, list_metrics_addresses
-from test_sender_buffers import open_producer
+from frame_clients import open_producer
+from local_cluster import SCHEDULERS, SENDERS
+from metrics_endpoints import create_monitored_cluster, fetch_text, list_metrics_addresses
 
 INCLUDE = ("run", "include", SENDERS[1])
 

@@ -3,8 +3,8 @@
 import time
 
 import pytest
-from operator_cluster import SCHEDULERS, SENDERS
-from test_sender_buffers import open_producer, publish_frames, publish_pieces
+from frame_clients import open_producer, publish_frames, publish_pieces
+from local_cluster import SCHEDULERS, SENDERS
 
 
 @pytest.mark.parametrize("saved_count", [10, 0])

@@ -1,7 +1,7 @@
 """`tfb run restart --first-frame-id 0` on a run whose start is not settled."""
 
 import pytest
-from operator_cluster import SENDERS
+from local_cluster import SENDERS
 
 import tfb
 

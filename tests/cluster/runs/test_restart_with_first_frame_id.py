@@ -1,8 +1,8 @@
 """`tfb run restart --first-frame-id` on a running run."""
 
 import pytest
-from operator_cluster import PROGRAM, SCHEDULERS
-from test_sender_buffers import publish_frames, restart_nodes, start_run
+from frame_clients import publish_frames, start_run
+from local_cluster import PROGRAM, SCHEDULERS
 
 FIRST_FRAME_ID = 5000
 
@@ -43,7 +43,7 @@ def begin_pending_restart(cluster):
 def test_pending_run_starts_without_its_client_and_its_leader(operator_cluster):
     producers, restart = begin_pending_restart(operator_cluster)
     restart.kill()
-    restart_nodes(operator_cluster, SCHEDULERS)
+    operator_cluster.restart_nodes(SCHEDULERS)
     publish_frames(producers, range(10))
     run = operator_cluster.wait_for_status(lambda status: status["run"]["run_id"] == 2)["run"]
     assert (run["state"], run["first_frame_id"]) == ("running", FIRST_FRAME_ID)

@@ -1,10 +1,10 @@
 """Each frame id of a series of runs has one outcome, and counts in one report."""
 
 import subprocess
+import time
 
-from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
-from test_buffer_replacement import stop_node
-from test_sender_buffers import (
+from cluster_harness import wait_until
+from frame_clients import (
     consume_until_final,
     open_producer,
     publish_frames,
@@ -12,6 +12,7 @@ from test_sender_buffers import (
     start_run,
     wait_for_outcomes,
 )
+from local_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, LocalCluster
 
 from tfb_cluster.report.ledger_content import build_ledger_content
 
@@ -43,7 +44,7 @@ def test_report_counts_frames_published_while_the_senders_had_exited(operator_cl
     producers = start_run(cluster)
     publish_frames(producers, range(10))
     for name in SENDERS:
-        stop_node(cluster, name)
+        cluster.stop_node(name)
     publish_pieces(producers, range(10, 20))
     assert cluster.run_json("run", "stop", "--wait", "--timeout", 20)["nodes"] == SENDERS
     assert cluster.run_json("run", "report")["is_end_provisional"]
@@ -66,7 +67,7 @@ def test_report_counts_frames_published_while_the_senders_were_moved(operator_cl
         cluster.kill_node(name)
     publish_frames(producers, range(10, 20), "scheduler_unavailable")
     for name in SENDERS:
-        stop_node(cluster, name)
+        cluster.stop_node(name)
     text = cluster.cluster_file.read_text()
     group = text[text.index("[[sender_group]]") : text.index("[[receiver_group]]")]
     groups = [group.replace("[0-1]", f"{i}").replace("[14-15]", f"{14 + i}") for i in (1, 0)]
@@ -83,7 +84,7 @@ def test_report_counts_frames_published_while_the_senders_were_moved(operator_cl
 
 
 def test_replacement_of_a_dead_sender_saves_the_frames_that_wait_for_it(tmp_path, request):
-    cluster = OperatorCluster(tmp_path)
+    cluster = LocalCluster(tmp_path)
     request.addfinalizer(cluster.stop_cluster)
     text = cluster.cluster_file.read_text()
     text = text.replace("sender-[0-1]", "sender-[0-2]").replace("[14-15]", "[20-22]")
@@ -126,3 +127,19 @@ def test_short_run_with_sparse_ids_contains_all_its_saved_frames(operator_cluste
 
     report = operator_cluster.run_json("run", "report")
     assert (report["saved"], report["saved_beyond_end"]) == (3, 0)
+
+
+def test_piece_of_another_run_is_counted_before_a_planned_end(operator_cluster):
+    cluster = operator_cluster
+    producers = start_run(cluster)
+    cluster.run_json("run", "stop", "--last-frame-id", 19)
+    wait_until(lambda: producers[0].get_run().end_frame_id == 20)
+    publish_frames(producers, range(10))
+    time.sleep(3)  # Discards within one frame deadline of a run's start are never counted.
+    assert producers[0].publish_piece(1000, 10, [])
+    assert wait_for_outcomes(producers[0], 1) == {10: "outside_run"}
+    publish_frames(producers, range(10, 20))
+    assert consume_until_final(cluster) == list(range(20))
+
+    piece_count = cluster.run_json("run", "report")["discarded_pieces"]["outside_run"]
+    assert piece_count == 1

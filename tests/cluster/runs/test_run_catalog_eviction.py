@@ -1,8 +1,8 @@
 """Saved frames of a run that the run catalog has forgotten."""
 
 from cluster_harness import wait_until
-from operator_cluster import RECEIVERS, SENDERS
-from test_sender_buffers import make_payload, open_producer, publish_frames, restart_nodes
+from frame_clients import make_payload, open_producer, publish_frames
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 
@@ -18,8 +18,8 @@ def test_restarted_sender_keeps_pieces_that_were_stamped_with_an_evicted_run(ope
     for _ in range(MAX_RUN_COUNT):
         wait_until(lambda: cluster.run_command("run", "start").returncode == 0)
         cluster.run_json("run", "stop")
-    restart_nodes(cluster, SENDERS[:1])
-    restart_nodes(cluster, RECEIVERS, wipes_disk=True)
+    cluster.restart_nodes(SENDERS[:1])
+    cluster.restart_nodes(RECEIVERS, wipes_disk=True)
 
     consumers = [tfb.FrameConsumer(cluster.get_data_directory(name)) for name in RECEIVERS]
     payloads = {}

@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 from cluster_harness import SENDERS as SENDER_GROUP
 from cluster_harness import make_event, wait_until
-from operator_cluster import RECEIVERS, SENDERS
+from local_cluster import RECEIVERS, SENDERS
 
 import tfb
 

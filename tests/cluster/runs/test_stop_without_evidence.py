@@ -6,9 +6,8 @@ from contextlib import ExitStack
 
 import pytest
 from cluster_harness import wait_until
-from operator_cluster import SCHEDULERS, SENDERS
-from test_commands_in_outages import open_producers, publish_frames, restart_nodes
-from test_scheduler_recovery import start_schedulers, wait_for_recovery
+from frame_clients import open_producers, publish_empty_pieces
+from local_cluster import SCHEDULERS, SENDERS
 
 
 def stop_after_an_election_with_silent_senders(cluster):
@@ -25,8 +24,8 @@ def stop_after_an_election_with_silent_senders(cluster):
     for name in SENDERS:
         cluster.kill_node(name)
     time.sleep(1)
-    restart_nodes(cluster, [cluster.get_status()["leader"]])
-    wait_for_recovery(cluster)
+    cluster.restart_nodes([cluster.get_status()["leader"]])
+    cluster.wait_for_voters()
     start_time = time.monotonic()
     result = cluster.run_json("run", "stop", "--wait", "--timeout", 10)
     assert time.monotonic() - start_time >= 5
@@ -50,7 +49,7 @@ def test_planned_end_survives_a_pause_after_a_forced_recovery(operator_cluster, 
     cluster = operator_cluster
     cluster.run_json("run", "start", "--wait")
     with ExitStack() as stack:
-        publish_frames(open_producers(stack, cluster), range(frame_count))
+        publish_empty_pieces(open_producers(stack, cluster), range(frame_count))
         cluster.wait_for_output(["run", "report"], lambda report: report["saved"] == frame_count)
     # In this order, no other replica is elected, so the forced one has the newest log.
     leader = cluster.get_status()["leader"]
@@ -60,14 +59,15 @@ def test_planned_end_survives_a_pause_after_a_forced_recovery(operator_cluster, 
     for name in SENDERS:
         cluster.kill_node(name)
     cluster.run_json("replica", "recover", "--name", leader, "--force")
-    start_schedulers(cluster)
-    wait_for_recovery(cluster)
+    for name in SCHEDULERS:
+        cluster.start_node(name)
+    cluster.wait_for_voters()
     for name in SENDERS:
         cluster.start_node(name)
     cluster.wait_for_status(lambda status: status["senders"]["up"] == len(SENDERS))
     result = cluster.run_command("run", "stop", "--last-frame-id", 19, "--wait", "--timeout", 5)
     assert result.returncode == 3, result.stdout + result.stderr
     with ExitStack() as stack:
-        publish_frames(open_producers(stack, cluster), range(frame_count, 20))
+        publish_empty_pieces(open_producers(stack, cluster), range(frame_count, 20))
         cluster.run_json("run", "stop", "--last-frame-id", 19, "--wait")
     assert cluster.run_json("run", "report")["saved"] == 20

@@ -6,14 +6,17 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
 from pathlib import Path
 
-import manual_cluster
-import operator_cluster as operator_cluster_module
 import pytest
 from cluster_harness import PROJECT_DIRECTORY, wait_until
-from operator_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS, OperatorCluster
+from example_clients import (
+    create_example_cluster,
+    get_worker_output_file,
+    start_example,
+    start_workers,
+)
+from local_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS
 
 # The data directories of release 0.1.0 after two runs. No worker has seen the second run's frames.
 SAMPLE = PROJECT_DIRECTORY / "tests/samples/cluster-0.1.0.tar.xz"
@@ -28,69 +31,51 @@ PREVIOUS_CHECKOUT = os.environ.get("TFB_PREVIOUS_CHECKOUT")
 FRAME_COUNT = 20
 
 
-class ExampleCluster(OperatorCluster):
-    """Its clients are the Python examples of `checkout`."""
+def save_run(cluster, *start_options):
+    cluster.run_json("run", "start", "--wait", *start_options)
+    readouts = [
+        start_example(cluster, "readout", cluster.get_data_directory(name), str(FRAME_COUNT))
+        for name in SENDERS
+    ]
+    assert [readout.wait(60) for readout in readouts] == [0, 0]
+    cluster.run_json("run", "stop", "--last-frame-id", FRAME_COUNT - 1, "--wait")
 
-    def __init__(self, directory):
-        super().__init__(directory)
-        self.cluster_file.write_text(self.cluster_file.read_text().replace("4096", "8192"))
-        self.checkout = PROJECT_DIRECTORY
-        self.output_file = directory / "frames.txt"
 
-    def start_example(self, name, *arguments, **options):
-        command = [sys.executable, "-B", self.checkout / f"examples/{name}.py", *arguments]
-        # Unbuffered workers would interleave their lines.
-        environment = os.environ | {"PYTHONPATH": f"{self.checkout}/python", "PYTHONUNBUFFERED": ""}
-        self.children.append(subprocess.Popen(command, env=environment, **options))
-        return self.children[-1]
+def check_reconstruction(cluster, *run_ids):
+    """Requires that the workers have seen exactly the frames of these runs, once each."""
+    expected = []
+    for run_id in run_ids:
+        cluster.wait_for_output(
+            ["run", "report", "--run-id", run_id],
+            lambda report: report["reconstructed"] == FRAME_COUNT,
+        )
+        expected += [f"run {run_id} frame {i} sum {i * 8192}" for i in range(FRAME_COUNT)]
+    assert sorted(get_worker_output_file(cluster).read_text().splitlines()) == sorted(expected)
 
-    def start_workers(self):
-        self.output_file.write_text("")
-        with self.output_file.open("a") as output:
-            for name in RECEIVERS:
-                self.start_example("reconstruction", self.get_data_directory(name), stdout=output)
 
-    def save_run(self, *start_options):
-        self.run_json("run", "start", "--wait", *start_options)
-        readouts = [
-            self.start_example("readout", self.get_data_directory(name), str(FRAME_COUNT))
-            for name in SENDERS
-        ]
-        assert [readout.wait(60) for readout in readouts] == [0, 0]
-        self.run_json("run", "stop", "--last-frame-id", FRAME_COUNT - 1, "--wait")
+def terminate_processes(cluster):
+    """Stops clients, receivers, senders and schedulers, in that order."""
+    for child in reversed(cluster.children):
+        child.terminate()
+        child.send_signal(signal.SIGINT)  # Ends a receiver's wait for its workers.
+        child.wait(30)
 
-    def check_reconstruction(self, *run_ids):
-        """Requires that the workers have seen exactly the frames of these runs, once each."""
-        expected = []
-        for run_id in run_ids:
-            self.wait_for_output(
-                ["run", "report", "--run-id", run_id],
-                lambda report: report["reconstructed"] == FRAME_COUNT,
-            )
-            expected += [f"run {run_id} frame {i} sum {i * 8192}" for i in range(FRAME_COUNT)]
-        assert sorted(self.output_file.read_text().splitlines()) == sorted(expected)
 
-    def terminate_processes(self):
-        """Stops clients, receivers, senders and schedulers, in that order."""
-        for child in reversed(self.children):
-            child.terminate()
-            child.send_signal(signal.SIGINT)  # Ends a receiver's wait for its workers.
-            child.wait(30)
+def replace_key(cluster, name):
+    subprocess.run([PROGRAM, "key", "generate", cluster.directory / "new.key"], check=True)
+    (cluster.directory / name).rename(cluster.directory / "old.key")
+    (cluster.directory / "new.key").rename(cluster.directory / name)
 
-    def replace_key(self, name):
-        subprocess.run([PROGRAM, "key", "generate", self.directory / "new.key"], check=True)
-        (self.directory / name).rename(self.directory / "old.key")
-        (self.directory / "new.key").rename(self.directory / name)
 
-    def run_with_old_key(self, name, *arguments):
-        old_file = self.directory / "old.toml"
-        old_file.write_text(self.cluster_file.read_text().replace(name, "old.key"))
-        return self.run_command(*arguments, "--timeout", 1, config=old_file)
+def run_with_old_key(cluster, name, *arguments):
+    old_file = cluster.directory / "old.toml"
+    old_file.write_text(cluster.cluster_file.read_text().replace(name, "old.key"))
+    return cluster.run_command(*arguments, "--timeout", 1, config=old_file)
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    cluster = ExampleCluster(tmp_path)
+    cluster = create_example_cluster(tmp_path)
     yield cluster
     cluster.stop_cluster()
 
@@ -98,10 +83,10 @@ def cluster(tmp_path):
 def test_upgrade_keeps_the_ledger_and_the_unreleased_frames(cluster):
     shutil.unpack_archive(SAMPLE, cluster.directory)
     cluster.start_cluster()
-    cluster.start_workers()
+    start_workers(cluster)
     assert cluster.run_json("run", "report", "--run-id", 1)["reconstructed"] == FRAME_COUNT
-    cluster.save_run()
-    cluster.check_reconstruction(2, 3)
+    save_run(cluster)
+    check_reconstruction(cluster, 2, 3)
 
 
 @pytest.mark.parametrize("sample_name", BACKUP_SAMPLES)
@@ -111,10 +96,10 @@ def test_upgrade_keeps_pending_frames_and_backups(cluster, sample_name, is_owner
     if is_owner_disk_lost:
         shutil.rmtree(cluster.get_data_directory("receiver-0"))
     cluster.start_cluster()
-    cluster.start_workers()
+    start_workers(cluster)
     assert cluster.run_json("run", "report", "--run-id", 1)["reconstructed"] == FRAME_COUNT
-    cluster.save_run()
-    cluster.check_reconstruction(2, 3)
+    save_run(cluster)
+    check_reconstruction(cluster, 2, 3)
 
 
 @pytest.mark.parametrize("is_owner_disk_lost", [False, True])
@@ -125,36 +110,30 @@ def test_journals_of_format_version_3_restore_the_pending_frames(cluster, is_own
     cluster.run_operator("bootstrap", "--name", SCHEDULERS[0])
     cluster.run_operator("replica", "recover", "--force", "--name", SCHEDULERS[0])
     cluster.start_cluster()
-    cluster.start_workers()
-    cluster.save_run()
-    cluster.check_reconstruction(2, 3)
-
-
-def export_ledger(cluster, *options):
-    return list(map(json.loads, cluster.run_operator("ledger", "export", *options).splitlines()))
+    start_workers(cluster)
+    save_run(cluster)
+    check_reconstruction(cluster, 2, 3)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_log_entries_of_an_earlier_release_replay_to_its_ledger(cluster, release):
     shutil.unpack_archive(SAMPLE.with_name(f"cluster-{release}.tar.xz"), cluster.directory)
     directories = [cluster.get_data_directory(name) for name in SCHEDULERS]
-    stored = max(
-        (export_ledger(cluster, "--data-directory", path) for path in directories), key=len
-    )
+    stored = max((cluster.export_ledger("--data-directory", path) for path in directories), key=len)
     assert len(stored) > 5 * FRAME_COUNT
     for directory in directories:
         shutil.rmtree(directory / "ledger")
     cluster.start_cluster()
-    assert export_ledger(cluster)[: len(stored)] == stored
+    assert cluster.export_ledger()[: len(stored)] == stored
 
 
 @pytest.mark.parametrize("sample_name", [SAMPLE.name, *BACKUP_SAMPLES])
 def test_upgrade_gives_pending_frames_their_digests_and_deletes_their_backups(cluster, sample_name):
     shutil.unpack_archive(SAMPLE.with_name(sample_name), cluster.directory)
     cluster.start_cluster()
-    cluster.start_workers()
-    cluster.save_run()
-    cluster.check_reconstruction(2, 3)
+    start_workers(cluster)
+    save_run(cluster)
+    check_reconstruction(cluster, 2, 3)
     digests = [record["frame_digest"] for record in cluster.select_records("frame_released")]
     assert digests[:FRAME_COUNT] == [None] * FRAME_COUNT
     assert len(set(digests) - {None}) == 2 * FRAME_COUNT
@@ -178,7 +157,7 @@ def test_archive_indexes_and_salvage_file_of_an_earlier_release_are_read(cluster
         expected = list(
             map(json.loads, (cluster.directory / expected_name).read_text().splitlines())
         )
-        records = export_ledger(cluster, *options)[: len(expected)]
+        records = cluster.export_ledger(*options)[: len(expected)]
         for record, expected_record in zip(records, expected, strict=True):
             assert record | expected_record == record
 
@@ -200,18 +179,16 @@ def test_archive_indexes_and_salvage_file_of_an_earlier_release_are_read(cluster
 
 
 @pytest.mark.skipif(not PREVIOUS_CHECKOUT, reason="TFB_PREVIOUS_CHECKOUT is not set")
-def test_upgrade_rollback_and_second_upgrade(cluster, monkeypatch):
+def test_upgrade_rollback_and_second_upgrade(cluster):
     def run_release(checkout, run_id):
         """Returns the ids of the runs in the ledger."""
         cluster.checkout = Path(checkout)
-        monkeypatch.setattr(manual_cluster, "PROGRAM_DIRECTORY", cluster.checkout / "build/bin")
-        monkeypatch.setattr(operator_cluster_module, "PROGRAM", cluster.checkout / "build/bin/tfb")
         cluster.start_cluster()
-        cluster.start_workers()
-        cluster.save_run("--run-id", run_id)
-        cluster.check_reconstruction(run_id)
+        start_workers(cluster)
+        save_run(cluster, "--run-id", run_id)
+        check_reconstruction(cluster, run_id)
         run_ids = sorted({record["run_id"] for record in cluster.select_records("frame_saved")})
-        cluster.terminate_processes()
+        terminate_processes(cluster)
         return run_ids
 
     assert run_release(PREVIOUS_CHECKOUT, 1) == [1]
@@ -236,28 +213,28 @@ def test_documented_copy_replaces_that_of_an_earlier_upgrade(tmp_path):
 
 def test_cluster_key_changes_between_runs(cluster):
     cluster.start_cluster()
-    cluster.start_workers()
-    cluster.save_run()
-    cluster.replace_key("cluster.key")
+    start_workers(cluster)
+    save_run(cluster)
+    replace_key(cluster, "cluster.key")
     for name in RECEIVERS + SENDERS + SCHEDULERS:
         cluster.nodes[name].terminate()
         cluster.nodes[name].wait(60)
     cluster.start_cluster()
-    cluster.save_run()
-    cluster.check_reconstruction(1, 2)
-    result = cluster.run_with_old_key("cluster.key", "status")
+    save_run(cluster)
+    check_reconstruction(cluster, 1, 2)
+    result = run_with_old_key(cluster, "cluster.key", "status")
     assert (result.returncode, "key" in result.stdout + result.stderr) == (3, True)
 
 
 def test_operator_key_changes_during_a_run(cluster):
     cluster.start_cluster()
     cluster.start_run(300)
-    cluster.replace_key("operator.key")
+    replace_key(cluster, "operator.key")
     for name in SCHEDULERS:
         cluster.nodes[name].terminate()
         cluster.nodes[name].wait(30)
         cluster.start_node(name)
         wait_until(lambda: cluster.get_status()["tolerated_failure_count"] == 1)
-    result = cluster.run_with_old_key("operator.key", "run", "stop")
+    result = run_with_old_key(cluster, "operator.key", "run", "stop")
     assert (result.returncode, "key" in result.stderr) == (3, True)
     assert cluster.finish_run(300)["reconstructed"] == 300

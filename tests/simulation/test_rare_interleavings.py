@@ -1,7 +1,7 @@
 """The open bugs that only single seeds show. A change can move each to another seed."""
 
 import pytest
-from test_open_flow_control_bugs import BrokenPromiseError, run_seeds
+from simulator_runs import BrokenPromiseError, run_seeds
 
 
 def mark_rare_bug(reason):

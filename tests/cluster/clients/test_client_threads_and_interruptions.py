@@ -1,4 +1,4 @@
-"""Defects of clients, recordings and replays. The open ones are expected failures."""
+"""Clients beside other threads, and clients and replays that are interrupted or paused."""
 
 import ctypes
 import gc
@@ -8,10 +8,9 @@ import sys
 import time
 
 import pytest
-from cluster_harness import PROJECT_DIRECTORY, wait_until
-from operator_cluster import PROGRAM, RECEIVERS, SENDERS
-from test_buffer_replacement import SAMPLE
-from test_sender_buffers import publish_frames, start_run
+from cluster_harness import PROJECT_DIRECTORY, RECORDING_SAMPLE, wait_until
+from frame_clients import publish_frames, start_run
+from local_cluster import PROGRAM, RECEIVERS, SENDERS
 
 import tfb
 
@@ -87,7 +86,13 @@ os._exit(0)
 """
     directories = operator_cluster.get_data_directory(SENDERS[0]), tmp_path / "replay"
     start_process(
-        PROGRAM, "replay", SAMPLE, "--frame-count", 10**6, "--data-directory", directories[1]
+        PROGRAM,
+        "replay",
+        RECORDING_SAMPLE,
+        "--frame-count",
+        10**6,
+        "--data-directory",
+        directories[1],
     )
     assert start_process(sys.executable, "-c", script, *directories).wait(60) == 0
 
@@ -122,7 +127,7 @@ def test_explicit_and_collected_abandonments_keep_the_gil(
     record_gil_states, start_process, tmp_path
 ):
     abandonments, prefaults = map(record_gil_states, ["abandon_frame", "prefault_consumer_region"])
-    start_process(PROGRAM, "replay", SAMPLE, "--data-directory", tmp_path / "replay")
+    start_process(PROGRAM, "replay", RECORDING_SAMPLE, "--data-directory", tmp_path / "replay")
     with tfb.FrameConsumer(tmp_path / "replay") as consumer:
         consumer.prefault_region()
         consumer.acquire_frame(60).abandon_frame()
@@ -200,7 +205,7 @@ def test_interrupted_recording_reader_continues():
         if stack_frame.f_code.co_name == "check_status":
             raise KeyboardInterrupt
 
-    frames = tfb.read_recording(SAMPLE)
+    frames = tfb.read_recording(RECORDING_SAMPLE)
     assert next(frames).frame_id == 100
     previous_trace_function = sys.gettrace()
     sys.settrace(interrupt_status_check)
@@ -214,7 +219,9 @@ def test_interrupted_recording_reader_continues():
 
 def test_paced_replay_offers_an_abandoned_frame_before_the_next_is_due(tmp_path, start_process):
     directory = tmp_path / "buffer"
-    start_process(PROGRAM, "replay", SAMPLE, "--data-directory", directory, "--rate-hz", 0.01)
+    start_process(
+        PROGRAM, "replay", RECORDING_SAMPLE, "--data-directory", directory, "--rate-hz", 0.01
+    )
     with tfb.FrameConsumer(directory) as consumer:
         consumer.acquire_frame(60).abandon_frame()
         frame = consumer.acquire_frame(4)

@@ -3,7 +3,7 @@
 import os
 import sys
 
-from test_installation import BUILD_DIRECTORY, PROJECT_DIRECTORY, run_program
+from project_build import BUILD_DIRECTORY, PROJECT_DIRECTORY, run_program
 
 
 def write_project(directory, languages):
@@ -34,4 +34,11 @@ def test_fetch_content_configures_in_a_c_project(tmp_path):
 
 def test_fetch_content_links_in_a_project_with_hidden_visibility(tmp_path):
     run_program(*write_project(tmp_path, "C CXX"), "-DCMAKE_CXX_VISIBILITY_PRESET=hidden")
+    run_program("cmake", "--build", tmp_path / "build")
+
+
+def test_fetch_content_links_in_a_project_with_a_visibility_option(tmp_path):
+    options_path = tmp_path / "options.cmake"
+    options_path.write_text("add_compile_options(-fvisibility=hidden)\n")
+    run_program(*write_project(tmp_path, "C CXX"), f"-DCMAKE_PROJECT_user_INCLUDE={options_path}")
     run_program("cmake", "--build", tmp_path / "build")
