@@ -190,6 +190,11 @@ TEST_F(BackupStoreTest, OnlyTheDirectoryThatHadAFileShowsThatItIsDeleted) {
   expect_lasting_status(SlotStatus::kNotFound);
   rename(root_.get_path() / "unmounted", directory_);
   expect_lasting_status(SlotStatus::kComplete);
+  // A check that overlaps the rename identifies no directory. This waits for a later check.
+  disk_faults.set_unreadable(get_path(), 0, UINT64_MAX);
+  wait_for_status(SlotStatus::kUnreadable);
+  disk_faults.clear_faults();
+  wait_for_status(SlotStatus::kComplete);
   remove(get_path());
   wait_for_status(SlotStatus::kMissing);
 }

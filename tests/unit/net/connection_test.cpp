@@ -6,6 +6,7 @@
 #include "net/handshake.h"
 #include "net/listener.h"
 #include "support/loop_utilities.h"
+#include "support/reserved_port.h"
 #include "support/test_utilities.h"
 
 namespace tfb {
@@ -19,7 +20,7 @@ class ConnectionTest : public testing::Test {
                         accepted_socket_ = std::move(socket);
                         peers_.push_back(std::move(peer));
                       });
-    return listen_options_.endpoint.port = dial_options_.endpoint.port = listener_->get_port();
+    return dial_options_.endpoint.port = listener_->get_port();
   }
 
   void start_dialer() {
@@ -52,7 +53,8 @@ class ConnectionTest : public testing::Test {
   EventLoop loop_;
   Credentials listener_credentials_{"cluster", PeerRole::kSender, "listener", Key{1}};
   Credentials dialer_credentials_{"cluster", PeerRole::kReceiver, "dialer", Key{1}};
-  ListenOptions listen_options_{{"127.0.0.1"}};
+  ReservedPort port_;
+  ListenOptions listen_options_{port_.get_endpoint()};
   DialOptions dial_options_{{"127.0.0.1"}, "listener"};
   std::optional<Listener> listener_;
   std::optional<Dialer> dialer_;

@@ -11,6 +11,7 @@
 #include "protocol/messages.h"
 #include "support/cluster_file.h"
 #include "support/loop_utilities.h"
+#include "support/reserved_port.h"
 
 namespace tfb {
 namespace {
@@ -23,7 +24,8 @@ struct TestReplica {
   std::optional<Listener> listener;
   std::optional<Acceptor> rejector;  // Closes each connection without a handshake.
   FileDescriptor socket;
-  Endpoint endpoint{"127.0.0.1"};
+  ReservedPort port;
+  Endpoint endpoint = port.get_endpoint();
 };
 
 class ReplicaLinksTest : public testing::Test {
@@ -190,7 +192,8 @@ TEST_F(ReplicaLinksTest, ReceiverDelaysItsOtherDialsAfterTheFirstLinkAndRestores
   const TimePoint link_time = context_->loop.get_time();
   start_replica(1);
   start_replica(2);
-  wait_for_links(2);
+  // Both links may connect in one iteration of the loop.
+  wait_until(context_->loop, [&] { return connected_replicas_.size() > 1; });
   EXPECT_GE(context_->loop.get_time() - link_time, kSpareLinkDelay / 5);
   wait_for_links(kReplicaCount);
 }

@@ -37,8 +37,9 @@ TEST_F(TransferTest, DialsOneSenderOfASilentHostAtATimeAndAllOnceItAnswers) {
   const auto& failure_count = get_network_counters().failed_dial_count;
   const std::uint64_t initial_count = failure_count;
   wait_until([&] { return failure_count >= initial_count + kSenderCount; });
-  run_loop_for(3s);  // One more connect timeout.
-  EXPECT_LE(failure_count, initial_count + kSenderCount + 1);
+  const TimePoint start_time = loop_.get_time();
+  wait_until([&] { return failure_count >= initial_count + kSenderCount + 2; });
+  EXPECT_GT(loop_.get_time() - start_time, 3s);  // Two connect timeouts in sequence.
 
   listeners.clear();
   for (std::size_t index = 0; index < kSenderCount; ++index) start_sender(index);

@@ -48,7 +48,6 @@ void TransferTest::start_sender(std::size_t index) {
   sender.transport = std::make_unique<PieceSender>(
       loop_, sender.credentials,
       PieceSenderOptions{{"127.0.0.1", sender.port}, sender_thread_count_});
-  sender.port = sender.transport->get_port();
 }
 
 void TransferTest::start_receiver(PieceReceiverOptions options, Incarnation incarnation) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "support/reserved_port.h"
 #include "transfer/piece_receiver.h"
 #include "transfer/piece_sender.h"
 
@@ -20,7 +21,8 @@ struct TestSender {
 
   Credentials credentials;
   Bytes region;
-  std::uint16_t port = 0;
+  ReservedPort reserved_port;
+  const std::uint16_t port = reserved_port.get_endpoint().port;
   std::unique_ptr<PieceSender> transport;
 };
 
@@ -36,7 +38,7 @@ class TransferTest : public testing::Test {
   static constexpr std::uint8_t kUnwrittenByte = 0xEE;
 
   void add_senders(std::size_t sender_count);
-  // Starts the sender, on its earlier port if it had one.
+  // Starts the sender, or restarts it on the same port.
   void start_sender(std::size_t index);
   // Uses the senders of add_senders, unless options.senders is set.
   void start_receiver(PieceReceiverOptions options = {}, Incarnation incarnation = kIncarnation);
