@@ -41,6 +41,10 @@ dial began before the lookup had answered, it went to the silent old address, an
 of 1.64 s. The test of a moved sender lost 1 to 4 frames in 26 of 60 runs on a busy machine. A changed address now ends the wait
 for such an attempt: 0 of 60.
 
+**A stored address that can still be bound.** If DNS answered after 100 ms and the name had moved to another interface of the
+same host, the listener stayed on the stored address for good. On a busy machine, the test of a moved sender lost all 185 frames
+after the restart. The listener now follows the answer of that lookup.
+
 ## Rules in detail
 
 A peer may return at another address. Its name is looked up again as soon as a frame waits for it, and

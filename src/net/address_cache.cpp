@@ -52,6 +52,13 @@ SocketAddress AddressCache::find_address(const Endpoint& endpoint) {
   return parse_numeric_address({entry.address, endpoint.port}).value();
 }
 
+AddressCache::LookupState AddressCache::get_lookup_state(const Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  const Entry& entry = entries_.at(endpoint.host);
+  return {parse_numeric_address({entry.address, endpoint.port}).value(),
+          entry.lookup.wait_for(0s) != std::future_status::ready};
+}
+
 void AddressCache::look_up_host(const std::string& host) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   std::string address;

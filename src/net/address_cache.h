@@ -21,6 +21,13 @@ class AddressCache {
   // fails or has taken kLookupTimeout.
   SocketAddress find_address(const Endpoint& endpoint);
 
+  struct LookupState {
+    SocketAddress last_address;
+    bool is_in_progress = false;
+  };
+  // For a host name for which find_address has returned an address. It does not block.
+  LookupState get_lookup_state(const Endpoint& endpoint);
+
  private:
   struct Entry {
     std::string address;  // Numeric. Empty: none is known.

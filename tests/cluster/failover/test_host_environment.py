@@ -89,6 +89,23 @@ def test_sender_returns_at_another_address_without_a_drop(tmp_path, is_old_addre
 
 
 @run_on_isolated_host
+def test_sender_moves_to_the_address_of_a_late_dns_answer(tmp_path):
+    def list_listening_addresses():
+        rows = subprocess.check_output(["ss", "-Htln"], text=True).splitlines()
+        return [row.split()[3] for row in rows]
+
+    cluster, dns_server = create_named_cluster(tmp_path)
+    cluster.initialize_cluster()
+    cluster.start_node(SENDERS[1])
+    wait_until(lambda: list_listening_addresses() == ["127.2.0.2:7500"])
+    cluster.kill_node(SENDERS[1])
+    dns_server.addresses["sender-1.test"] = "127.2.1.2"
+    dns_server.delay_s = 0.5  # After 0.1 s, the sender uses its stored address.
+    cluster.start_node(SENDERS[1])
+    wait_until(lambda: list_listening_addresses() == ["127.2.1.2:7500"])
+
+
+@run_on_isolated_host
 def test_nodes_restart_without_a_drop_while_dns_is_silent(tmp_path):
     cluster, dns_server = create_named_cluster(tmp_path)
     start_busy_run(cluster, 200)
