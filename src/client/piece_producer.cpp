@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "client/deletion_watcher.h"
 #include "client/descriptor_table.h"
 #include "client/loan_allocator.h"
@@ -26,14 +28,21 @@ bool is_buffer_usable(const MappedFile& file) {
 }
 
 MappedFile open_as_only_producer(const std::filesystem::path& data_directory, Duration timeout) {
-  MappedFile file = wait_for_buffer(data_directory / kPieceBufferName, kPieceBufferFormat, O_RDWR,
-                                    timeout, is_buffer_usable);
-  if (!file.try_lock(kProducerLockOffset)) {
-    throw std::runtime_error("another producer has opened " + file.get_path().string());
+  TimePoint deadline = kNever;
+  while (true) {
+    MappedFile file = wait_for_buffer(data_directory / kPieceBufferName, kPieceBufferFormat, O_RDWR,
+                                      timeout, is_buffer_usable);
+    if (file.try_lock(kProducerLockOffset)) {
+      const PieceLayout layout(file);
+      file.allow_writes(file.get_offset(layout.producer), file.get_offset(layout.clock));
+      return file;
+    }
+    deadline = std::min(deadline, get_deadline_after(std::min(timeout, kPredecessorLockTimeout)));
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error("another producer has opened " + file.get_path().string());
+    }
+    std::this_thread::sleep_for(kLockRetryPeriod);
   }
-  const PieceLayout layout(file);
-  file.allow_writes(file.get_offset(layout.producer), file.get_offset(layout.clock));
-  return file;
 }
 
 void check_frame_id(const char* name, FrameId frame_id) {

@@ -8,6 +8,11 @@
 
 namespace tfb {
 
+// The kernel can keep an exited process's mappings, and with them its locks, after waitpid has
+// returned. A successor waits this long. See journal/bugs/lock-outlives-process.md.
+inline constexpr Duration kPredecessorLockTimeout = 1s;
+inline constexpr Duration kLockRetryPeriod = 2ms;
+
 struct Publication {
   std::uint64_t sequence = 0;
   std::uint32_t index = 0;  // Of the descriptor.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <thread>
 #include <vector>
 
 #include "base/check.h"
@@ -81,6 +82,16 @@ struct Piece final : ChecksumRecord {
   Segments segments;
 };
 
+void lock_as_only_sender(const MappedFile& file) {
+  const TimePoint deadline = get_deadline_after(kPredecessorLockTimeout);
+  while (!file.try_lock(kSenderLockOffset)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error("another sender process uses " + file.get_path().string());
+    }
+    std::this_thread::sleep_for(kLockRetryPeriod);
+  }
+}
+
 }  // namespace
 
 class PieceStore::Implementation {
@@ -94,9 +105,7 @@ class PieceStore::Implementation {
         producer_clock_(*layout_.clock),
         mapping_limiter_(layout_.region),
         event_count_(layout_.sender->event_count.load()) {
-    if (!file_.try_lock(kSenderLockOffset)) {
-      throw std::runtime_error("another sender process uses " + file_.get_path().string());
-    }
+    lock_as_only_sender(file_);
     // The state file is as old as a buffer that had to be replaced.
     const bool is_buffer_new = event_count_ == 0;
     const std::uint64_t state_version = layout_.state_version->load();

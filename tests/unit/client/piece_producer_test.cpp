@@ -23,6 +23,21 @@ TEST_F(PieceBufferTest, SegmentsAreConcatenatedWithoutACopy) {
   EXPECT_EQ(read_text(piece), "efabc");
 }
 
+TEST_F(PieceBufferTest, ProducerWaitsForTheLockOfItsPredecessor) {
+  auto successor =
+      std::async(std::launch::async, [&] { PieceProducer(directory.get_path(), 60s); });
+  successor.wait_for(20ms);
+  producer.reset();
+  EXPECT_NO_THROW(successor.get());
+}
+
+TEST_F(PieceBufferTest, SenderWaitsForTheLockOfItsPredecessor) {
+  auto successor = std::async(std::launch::async, [&] { const PieceStore second(options); });
+  successor.wait_for(20ms);
+  store.reset();
+  EXPECT_NO_THROW(successor.get());
+}
+
 TEST_F(PieceBufferTest, EmptySkippedAndOverflowedPiecesDiffer) {
   ASSERT_EQ(producer->publish_piece({1, 0}, {}), PublishResult::kQueued);
   ASSERT_EQ(producer->skip_frame({1, 1}), PublishResult::kQueued);
