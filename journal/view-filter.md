@@ -14,6 +14,10 @@ the views alone took a quarter of the leader's thread, and each receiver woke th
 An assignment has a milestone after 20 ms and a probe is answered at once, so 30 ms without a report is such evidence, and leaves 50 ms until a revocation.
 For a save, the receiver's repeat after 80 ms is. A silent follower costs each of its receivers one such delay, after which the echoes select the next.
 
+A revocation was first treated like a save. But a receiver that is still building repeats its report only after 1 s, so the death of its follower
+kept the slot that long: one run on overloaded CPUs refused 80 frames while two receivers were idle. The receiver reports the returned credit at once,
+so a revocation now expects an answer, as an assignment does.
+
 A release needs no view: its slot is credit already. The price is that reports repeat the released slots until the next view, and that a report that
 a follower has failed to forward is repeated after 1 s instead of 80 ms. The leader also gets few echoes, except from receivers that answer late.
 

@@ -89,6 +89,9 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
       stream_.record_wire_time(
           farm_.get_declared_wire_time(assigned->receiver_id, assigned->frame_bytes));
     }
+    // A receiver that is still building reports only once per heartbeat, and keeps the slot.
+    if (const auto* revocation = std::get_if<AttemptRevoked>(&event))
+      view_filter_.expect_answer(revocation->receiver_id, now);
     if (const auto* drop = std::get_if<FramesDropped>(&event);
         drop != nullptr && is_serving && !has_sender_list) {
       drops_.record_drop(*drop, state_, farm_, now);

@@ -30,9 +30,13 @@ bool ViewFilter::withhold_change(ReceiverId receiver_id, bool is_release, TimePo
   } else {
     receiver.other_change = {state_.position, now + farm_.get_timing().replica_timeout};
   }
-  if (has_assignment || has_probe)
-    answers_.push_back({now + farm_.get_timing().replica_timeout, receiver_id, state_.position});
+  if (has_assignment || has_probe) expect_answer(receiver_id, now);
   return true;
+}
+
+void ViewFilter::expect_answer(ReceiverId receiver_id, TimePoint now) {
+  if (get_receiver(receiver_id).known_position >= state_.position) return;
+  answers_.push_back({now + farm_.get_timing().replica_timeout, receiver_id, state_.position});
 }
 
 bool ViewFilter::record_report(const ReceiverReport& report, TimePoint now) {

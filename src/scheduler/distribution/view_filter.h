@@ -20,9 +20,12 @@ class ViewFilter {
   void set_replicas(const ConsensusOptions& options, std::optional<ReplicaIndex> leader);
   // Call after the entry that has changed the view. Returns false if the view must be sent now.
   bool withhold_change(ReceiverId receiver_id, bool is_release, TimePoint now);
+  // Call after withhold_change if the receiver must report at once on the current view.
+  void expect_answer(ReceiverId receiver_id, TimePoint now);
   // Returns true if the receiver's view must be sent now.
   bool record_report(const ReceiverReport& report, TimePoint now);
-  // Returns a receiver that has not answered an assignment or a probe within replica_timeout.
+  // Returns a receiver that has not answered an assignment, a revocation or a probe within
+  // replica_timeout.
   std::optional<ReceiverId> take_unanswered_receiver(TimePoint now);
   // Call when a snapshot has replaced the state.
   void forget_changes();
