@@ -22,6 +22,9 @@ the subscriptions. An id stays reserved while an ownerless frame names it. The l
 A wrong first guess: the leader removes a job as soon as the log shows it shut down and empty. Views coalesce, so the job could not tell that
 removal from a retirement, and the log does not list its unconfirmed copies. The job now asks for its removal.
 
+An empty job that is not registered waits only 1 s after SIGTERM. That also ended a job whose registration a forced recovery had lost, just after it
+had asked for the next one, which then stayed listed. A job that has ever been registered now waits for its removal.
+
 ## Retiring a vanished job
 
 A timeout on the last report alone is not enough: the job does not know which of its reports arrived, so it cannot stop its offers first.

@@ -526,6 +526,12 @@ std::optional<AttemptKey> Receiver::find_listed_backup(FrameKey key) const {
 
 bool Receiver::is_registered() const { return implementation_->is_registered(); }
 
+bool Receiver::is_awaiting_removal() const {
+  const Implementation& receiver = *implementation_;
+  return receiver.options_.profile.is_job &&
+         (receiver.is_registered() || (receiver.has_been_registered_ && !receiver.is_superseded_));
+}
+
 bool Receiver::is_drained() const {
   return implementation_->options_.profile.is_job ? implementation_->has_left_
                                                   : implementation_->is_empty_after_shutdown();

@@ -131,6 +131,8 @@ class Receiver {
   // See BackupTable::find_served_backup.
   std::optional<AttemptKey> find_listed_backup(FrameKey key) const;
   bool is_registered() const;
+  // It is a job that the log lists, or will list again after a recovery has lost its registration.
+  bool is_awaiting_removal() const;
   // After begin_shutdown: the scheduler assigns no more frames, and all earlier ones are released.
   // A job has also handed over its backups, and the log has removed it.
   bool is_drained() const;

@@ -128,8 +128,7 @@ class ReceiverNode final : ReceiverOutput {
     while (!receiver_.is_drained() && !receiver_.is_handed_over()) {
       const std::uint32_t frame_count =
           context_.node.settings.slot_count - receiver_.get_counters().free_slot_count;
-      const bool awaits_removal = is_job() && receiver_.is_registered();
-      const bool is_idle = (frame_count == 0 && !awaits_removal) ||
+      const bool is_idle = (frame_count == 0 && !receiver_.is_awaiting_removal()) ||
                            (has_deleted_file_ && store_.get_worker_status().held_slots.empty());
       const TimePoint deadline =
           start_time + (is_idle ? std::min(timeout, kEmptyDrainTimeout) : timeout);

@@ -15,7 +15,7 @@ from cluster_harness import (
     select_records,
     wait_until,
 )
-from local_cluster import SENDERS, LocalCluster
+from local_cluster import SCHEDULERS, SENDERS, LocalCluster
 
 import tfb
 
@@ -209,6 +209,27 @@ def test_ended_job_leaves_no_absence_and_a_killed_one_blocks_no_run(cluster):
     cluster.run_json("run", "start", "--wait")
     cluster.run_json("retire", killed_name)
     wait_for_jobs(cluster, names)
+
+
+def test_terminated_job_leaves_after_a_recovery_has_lost_its_registration(cluster):
+    name, survivor = "receiver-kept-0", SCHEDULERS[0]
+    cluster.wait_for_voters()
+    cluster.kill_node(survivor)
+    start_job(cluster, name, has_worker=False)
+    wait_for_jobs(cluster, [name])
+    for replica in SCHEDULERS[1:]:
+        cluster.kill_node(replica, wipes_disk=True)
+    cluster.nodes[name].terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.nodes[name].wait(2)  # Longer than an empty, unregistered receiver waits.
+
+    cluster.run_operator("replica", "recover", "--force", "--name", survivor)
+    for replica in SCHEDULERS:
+        cluster.start_node(replica)
+
+    assert cluster.nodes[name].wait(TIMEOUT_S) == 0
+    wait_for_jobs(cluster, [])
+    wait_until(lambda: cluster.select_records("receiver_changed", receiver=name, has_left=True))
 
 
 def test_paused_job_offers_nothing_once_it_is_retired_and_the_run_ends_after_its_frames(
