@@ -5,6 +5,7 @@
 #include "net/dialer.h"
 #include "net/handshake.h"
 #include "net/listener.h"
+#include "net/route.h"
 #include "support/loop_utilities.h"
 #include "support/reserved_port.h"
 #include "support/test_utilities.h"
@@ -81,6 +82,21 @@ TEST_F(ConnectionTest, ResolvesHostNames) {
   dial_options_.endpoint.host = dial_options_.source_address = "localhost";
   start_dialer();
   wait_for_peers(1);
+}
+
+TEST_F(ConnectionTest, ConcurrentLookupsOfOneHostKeepTheirPorts) {
+  std::vector<std::shared_ptr<RouteCallback>> callbacks;
+  std::size_t answer_count = 0;
+  for (std::uint16_t port = 1; port <= 600; ++port) {
+    callbacks.push_back(std::make_shared<RouteCallback>(
+        [&, port](const std::optional<Route>& route, const std::string& error) {
+          ++answer_count;
+          ASSERT_TRUE(route) << error;
+          EXPECT_EQ(route->destination.get_endpoint().port, port);
+        }));
+    resolve_route(loop_, {"localhost", port}, "", callbacks.back());
+  }
+  while (answer_count < callbacks.size()) loop_.run_once();
 }
 
 TEST_F(ConnectionTest, DialerMayBeDestroyedDuringALookup) {
