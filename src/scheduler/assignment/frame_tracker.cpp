@@ -46,7 +46,7 @@ void FrameTracker::begin_run(TimePoint now) {
   for (const auto& [key, record] : state_.frames) {
     if (record.is_saved || state_.find_partition(key.run_id) != &partition_) continue;
     Frame& frame =
-        add_frame({.frame_id = key.frame_id, .first_piece_time = now - record.assignment_age});
+        add_frame(key.frame_id, now - record.assignment_age, SenderId{}, /*was_expired=*/false);
     if (record.is_incomplete()) continue;
     std::ranges::fill(frame.piece_bits, UINT64_MAX);
     frame.piece_count = state_.get_senders(partition_, key.frame_id).size();
@@ -132,7 +132,7 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
   bool is_in_set = partition_.run.contains_sender(status.sender_id);
   const bool has_one_set =
       state_.list_stopping_runs(partition_).empty() && partition_.run.sender_sets.is_empty();
-  for (const PieceReport piece : PieceRangeReader(status.pieces)) {
+  for (const PieceReport& piece : PieceRangeReader(status.pieces)) {
     const std::vector<SenderId>& senders =
         has_one_set ? *latest_set : state_.get_senders(partition_, piece.frame_id);
     if (std::exchange(latest_set, &senders) != &senders)
@@ -202,21 +202,24 @@ FrameTracker::Frame* FrameTracker::find_or_add_frame(FrameId frame_id, SenderId 
       state_.history.find_outcome(key) || (started_count >= max_started_count_ && !is_expected)) {
     return nullptr;
   }
-  return &add_frame({.frame_id = frame_id,
-                     .first_piece_time = now - age,
-                     .first_sender = sender_id,
-                     .was_expired = is_expired});
+  return &add_frame(frame_id, now - age, sender_id, is_expired);
 }
 
-FrameTracker::Frame& FrameTracker::add_frame(const Frame& frame) {
+FrameTracker::Frame& FrameTracker::add_frame(FrameId frame_id, TimePoint first_piece_time,
+                                             SenderId first_sender, bool was_expired) {
   if (frames_.size() == frame_index_.size()) {
     frame_index_.assign(4 * frames_.size(), nullptr);
     for (auto& entry : frames_) index_frame(entry.second);
   }
-  ++started_frame_counts_.at(to_integer(frame.first_sender))[frame.was_expired];
-  age_order_.emplace_hint(age_order_.end(), get_age_rank(frame.first_piece_time), frame.frame_id);
-  Frame& added = frames_.emplace_hint(frames_.end(), frame.frame_id, frame)->second;
-  added.piece_bits.resize(state_.senders.size() / 64 + 1);
+  ++started_frame_counts_.at(to_integer(first_sender))[was_expired];
+  age_order_.emplace_hint(age_order_.end(), get_age_rank(first_piece_time), frame_id);
+  Frame frame{.frame_id = frame_id,
+              .first_piece_time = first_piece_time,
+              .first_sender = first_sender,
+              .was_expired = was_expired,
+              .piece_bits =
+                  std::pmr::vector<std::uint64_t>(state_.senders.size() / 64 + 1, &frame_memory_)};
+  Frame& added = frames_.emplace_hint(frames_.end(), frame_id, std::move(frame))->second;
   index_frame(added);
   return added;
 }

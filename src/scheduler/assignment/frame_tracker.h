@@ -3,6 +3,7 @@
 #include <array>
 #include <set>
 
+#include "base/sequential_resource.h"
 #include "protocol/timing.h"
 #include "scheduler/assignment/readout_position.h"
 #include "scheduler/state/cluster_state.h"
@@ -27,8 +28,8 @@ class FrameTracker {
     std::uint64_t payload_bytes = 0;
     SenderId first_sender{};
     SenderId last_sender{};
-    bool was_expired = false;               // When it was first reported.
-    std::vector<std::uint64_t> piece_bits;  // One bit for each SenderId.
+    bool was_expired = false;                    // When it was first reported.
+    std::pmr::vector<std::uint64_t> piece_bits;  // One bit for each SenderId.
   };
 
   struct Readout {
@@ -43,7 +44,7 @@ class FrameTracker {
     OmissionCounts omissions;
   };
 
-  using FrameMap = std::map<FrameId, Frame>;
+  using FrameMap = std::pmr::map<FrameId, Frame>;
 
   FrameTracker(const ClusterState& state, const PartitionState& partition, const Timing& timing);
 
@@ -108,14 +109,18 @@ class FrameTracker {
   }
   // Returns nullptr if the frame is not to be tracked.
   Frame* find_or_add_frame(FrameId frame_id, SenderId sender_id, Duration age, TimePoint now);
-  Frame& add_frame(const Frame& frame);
+  Frame& add_frame(FrameId frame_id, TimePoint first_piece_time, SenderId first_sender,
+                   bool was_expired);
   void lower_first_piece_time(Frame& frame, TimePoint time);
   FrameId find_passed_frame_id(TimePoint now);
 
   const ClusterState& state_;
   const PartitionState& partition_;
   Timing timing_;
-  FrameMap frames_;
+  // Each sender's status visits the frames in about the order of their creation. Scattered over the
+  // heap, every visit would miss the cache twice. See journal/leader-load.md.
+  SequentialResource frame_memory_;
+  FrameMap frames_{&frame_memory_};
   // A direct-mapped cache of frames_, by the low bits of the id. Its size is a power of two.
   std::vector<Frame*> frame_index_ = std::vector<Frame*>(1);
   std::set<std::pair<std::int64_t, FrameId>> age_order_;  // Of frames_, by get_age_rank.
