@@ -192,3 +192,22 @@ Open:
   revocations as `slow_transfer`. The suspect is `find_failed_attempts`: `ScanPacer` limits how often it visits the late attempts, but not how many, and each costs time
   for every missing sender. No profile confirms that yet. The 19 retention violations of the second run were drops after a receiver's failure; the 349 of the first were not kept.
 - An overload of five times the capacity was not run: a scenario's rate is at most 100 kHz.
+
+## The tracker's memory
+
+On separate machines, `record_pieces` took 37% of a saturated leader, or 100 ns a piece. On one machine, the repeats made it a quarter of the replicas' samples, and three quarters of that were two loads: the frame and its bits. My earlier benchmark had a fresh heap, on
+which they are adjacent. This one has a shuffled heap, 256 senders and a backlog of 9,000 frames, and evicts 128 KiB of the cache between statuses. The variants of
+a series shared one CPU, three times each; ns per piece:
+
+| Variant | New pieces | With four times as many repeats |
+|---|---|---|
+| Before; two series | 45 to 48; 41 to 47 | 230 to 299; 130 to 177 |
+| Two prefetch passes over a status; first series | 51 to 53 | 82 to 112 |
+| Prefetches 16 and 32 pieces ahead; two series | 31 to 32; 26 to 31 | 45 to 51; 31 to 32 |
+| **A pool for the frames and their bits**; second series | 23 to 25 | 17 |
+| The pool and the prefetches; second series | 23 to 26 | 16 to 17 |
+
+The pool keeps its peak size until the next run or term. Not built: an acknowledgement of statuses, with which a sender that changes its replica would repeat only those in flight.
+
+An allocator of our own, which places frames in the order of their creation, was no faster than the library's pool: 27 to 28 and 21 to 24 ns, against 27 to 29 and 20 to 23
+for the pool, and 39 to 43 and 96 to 123 before. It is the commit "Allocate the tracker's frames in the order of their creation".

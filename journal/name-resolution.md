@@ -45,6 +45,9 @@ for such an attempt: 0 of 60.
 same host, the listener stayed on the stored address for good. On a busy machine, the test of a moved sender lost all 185 frames
 after the restart. The listener now follows the answer of that lookup.
 
+**Threads.** Each dialer's lookup had a thread, although concurrent lookups of a name were shared. At 600 x 3,000 with 187 receivers on a
+machine, that reached the machine's task limit, and four of 16 machines could not start their processes. Requests for the same hosts now share a thread.
+
 ## Rules in detail
 
 A peer may return at another address. Its name is looked up again as soon as a frame waits for it, and

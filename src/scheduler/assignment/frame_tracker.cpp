@@ -35,6 +35,7 @@ void FrameTracker::set_frame_rate(double frame_rate_hz) {
 
 void FrameTracker::begin_run(TimePoint now) {
   frames_.clear();
+  frame_memory_.release();
   frame_index_.assign(1, nullptr);
   age_order_.clear();
   started_frame_counts_.assign(kMaxSenderCount, {});
@@ -132,7 +133,7 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
   bool is_in_set = partition_.run.contains_sender(status.sender_id);
   const bool has_one_set =
       state_.list_stopping_runs(partition_).empty() && partition_.run.sender_sets.is_empty();
-  for (const PieceReport& piece : PieceRangeReader(status.pieces)) {
+  for (const PieceReport piece : PieceRangeReader(status.pieces)) {
     const std::vector<SenderId>& senders =
         has_one_set ? *latest_set : state_.get_senders(partition_, piece.frame_id);
     if (std::exchange(latest_set, &senders) != &senders)
@@ -217,8 +218,7 @@ FrameTracker::Frame& FrameTracker::add_frame(FrameId frame_id, TimePoint first_p
               .first_piece_time = first_piece_time,
               .first_sender = first_sender,
               .was_expired = was_expired,
-              .piece_bits =
-                  std::pmr::vector<std::uint64_t>(state_.senders.size() / 64 + 1, &frame_memory_)};
+              .piece_bits = PieceBits(state_.senders.size() / 64 + 1, &frame_memory_)};
   Frame& added = frames_.emplace_hint(frames_.end(), frame_id, std::move(frame))->second;
   index_frame(added);
   return added;

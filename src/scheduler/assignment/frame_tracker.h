@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
+#include <memory_resource>
 #include <set>
 
-#include "base/sequential_resource.h"
 #include "protocol/timing.h"
 #include "scheduler/assignment/readout_position.h"
 #include "scheduler/state/cluster_state.h"
@@ -14,6 +14,8 @@ namespace tfb {
 // since when, and which ids the readout has passed over. The senders' reports rebuild it.
 class FrameTracker {
  public:
+  using PieceBits = std::pmr::vector<std::uint64_t>;  // One bit for each SenderId.
+
   struct Frame {
     bool has_piece_of(SenderId id) const {
       const std::size_t index = to_integer(id);
@@ -28,8 +30,8 @@ class FrameTracker {
     std::uint64_t payload_bytes = 0;
     SenderId first_sender{};
     SenderId last_sender{};
-    bool was_expired = false;                    // When it was first reported.
-    std::pmr::vector<std::uint64_t> piece_bits;  // One bit for each SenderId.
+    bool was_expired = false;  // When it was first reported.
+    PieceBits piece_bits;
   };
 
   struct Readout {
@@ -117,9 +119,8 @@ class FrameTracker {
   const ClusterState& state_;
   const PartitionState& partition_;
   Timing timing_;
-  // Each sender's status visits the frames in about the order of their creation. Scattered over the
-  // heap, every visit would miss the cache twice. See journal/leader-load.md.
-  SequentialResource frame_memory_;
+  // Every sender's status visits the frames. Scattered over the heap, each visit misses the TLB.
+  std::pmr::unsynchronized_pool_resource frame_memory_;
   FrameMap frames_{&frame_memory_};
   // A direct-mapped cache of frames_, by the low bits of the id. Its size is a power of two.
   std::vector<Frame*> frame_index_ = std::vector<Frame*>(1);
