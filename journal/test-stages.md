@@ -22,3 +22,13 @@
 
 With a filled compiler cache, a clean clone passed in 1,034 s, of which the tests in real time took 670 s. With an empty cache, the
 concurrent steps took 636 s without the two other toolchains, because a format error ended their sequence. A whole cold run is not measured.
+
+## The quick tests
+
+`./dev test quick` took 119 s on 8 cores after the build, while the host withheld about half of the virtual CPUs' time: 57 s for the unit
+tests and 59 s for 367 Python tests. With `test_lost_decisions.py` as its test of a recovery, it took 153 s.
+
+## A host that withholds CPU time
+
+The cluster tests check deadlines, and which node a drop names. With 15 to 35% of steal time, 1 of their 1,137 failed for that reason:
+a drop named senders that really lacked CPU. With 45 to 65%, 16 failed, and the stage took 671 s instead of 474.

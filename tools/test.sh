@@ -13,6 +13,15 @@ readonly LOG_DIRECTORY=build/test-logs
 readonly FAILURE_SUMMARY_LINE_COUNT=90
 readonly CLOCKLESS_CTEST_PATTERN='^(simulat|model|forced_recovery|(scheduler|receiver)(_shard|$))'
 readonly CLOCKLESS_PYTHON_DIRECTORIES=(tests/simulation tests/structure)
+readonly SLOW_CTEST_PATTERN='^(simulat|model|forced_recovery|fuzz)'
+readonly QUICK_PYTHON_TESTS=(
+  tests/structure
+  tests/checker
+  tests/cluster/copies/test_saved_frame_recovery.py
+  tests/cluster/harness/test_up_command.py
+  tests/cluster/recovery/test_late_copies.py
+  tests/cluster/runs/test_changing_senders.py
+)
 
 is_stage_selected() {
   [[ " ${selected_stages[*]} " == *" $1 "* ]]
@@ -207,13 +216,28 @@ select_stages() {
   done
 }
 
+start_logging() {
+  rm -rf "$LOG_DIRECTORY"
+  mkdir -p "$LOG_DIRECTORY"
+  trap '[[ ! -e $LOG_DIRECTORY/failures ]] || print_failure_summary' EXIT
+}
+
+run_quick_tests() {
+  (($# == 0)) || exit_with_error "'test quick' takes no stage; got '$*'"
+  install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
+  start_logging
+  run_step build build_target build all
+  run_step unit run_ctest build --exclude-regex "$SLOW_CTEST_PATTERN"
+  run_step python run_pytest "${QUICK_PYTHON_TESTS[@]}" \
+    --numprocesses $((JOB_COUNT / CORES_PER_PYTHON_WORKER))
+  echo "== the quick tests passed in $SECONDS s"
+}
+
 run_tests() {
   local stage
   select_stages "$@"
   install_packages "${BUILD_PACKAGES[@]}" "${LINT_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
-  rm -rf "$LOG_DIRECTORY"
-  mkdir -p "$LOG_DIRECTORY"
-  trap '[[ ! -e $LOG_DIRECTORY/failures ]] || print_failure_summary' EXIT
+  start_logging
   echo "Running ${selected_stages[*]}; each step's output is in $LOG_DIRECTORY/"
   run_clockless_steps
   sync --file-system build # Its writeback would delay the fsync calls of the schedulers.
