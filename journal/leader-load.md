@@ -187,11 +187,33 @@ Open:
 
 - **A busy host.** In the failed run of `fast`, the thread had 0.73 core and waited for 0.15, so it was at the limit's threshold. Most of its time does not depend on
   the admitted rate, so the limit sheds many frames for little time. A signal of the leader's own backlog might replace the waits.
-- **`fast_links` has elections without a fault** on a busy host: 26, 35 and 13 in three runs. I first suspected the killed replica's restart, but the later runs had them
-  from 3 to 5 s on. The deposed leader mostly logged its successor 20 to 130 ms after the other follower did, so it was probably in one long step. The runs had 7,500 to 16,900
-  revocations as `slow_transfer`. The suspect is `find_failed_attempts`: `ScanPacer` limits how often it visits the late attempts, but not how many, and each costs time
-  for every missing sender. No profile confirms that yet. The 19 retention violations of the second run were drops after a receiver's failure; the 349 of the first were not kept.
 - An overload of five times the capacity was not run: a scenario's rate is at most 100 kHz.
+
+## Elections on a busy host
+
+`fast_links` had 26, 35 and 13 elections without a fault in three runs. I suspected the killed replica's restart, and then `find_failed_attempts`. Both
+guesses were wrong: that scan had 1 to 2% of the replicas' samples. A log of each long iteration, with the CPU time and the wall time of its phases, showed
+that a deposed leader had mostly stopped leading a few ms *before* its successor began. So it had stepped down, which a trace confirmed for the second version below.
+
+1. Followers forward two thirds of the statuses, at 6 bytes a piece. The leader read 64 KiB from each follower in an iteration, but as much from each of
+   32 nodes. With iterations of 20 ms that is 3 MB/s, and a follower has 2.9 MB/s with 128 senders.
+2. Raft's messages waited in the same queue. Above a round trip of 120 ms, the leader took its own backlog for a slow link. The senders behind the followers seemed
+   silent, and their pieces missing.
+3. Each new term or replica makes a sender repeat its undecided pieces, at four times the rate of new ones. So the next leader had the same backlog at once.
+
+These are single runs of 18 s (the first of 24 s) with a leader kill. Compilers shared the machine, and the cluster got 7 to 10 cores, so every run dropped over 75%. The last row also had prefetches in `FrameTracker`.
+
+| Version | Host wait, s | Elections without a fault | `missing_piece` drops | Latest outcome, ms |
+|---|---|---|---|---|
+| Before | 224 | 17 | 68,960 | 2,149 |
+| 32 reads from a follower, and heartbeats between the messages of a long iteration | 64 | 4 | 0 | 2,062 |
+| Also `ActiveClock` limits an iteration, not each input; two runs | 1; 210 | 0; 0 | 0; 15,144 | 1,732; 3,519 |
+
+Three of the four elections in the second row were step-downs again: an iteration of up to 338 ms counted in full, because Raft's messages were spread over it. The heartbeats that
+I had rejected above advance no timer, so they do not count unread messages as silence. They need no thread, and a leader that is stuck in one message still falls silent.
+
+The first run also had 131 retention violations. All were drops of a frame whose receiver had failed, in an overload. No piece was released early, and each saved
+frame was reconstructed. The earlier 349 were not kept.
 
 ## The tracker's memory
 

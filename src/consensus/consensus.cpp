@@ -91,11 +91,21 @@ class Consensus::Implementation : public RaftTransport {
       if (is_electable()) raft_->start_campaign();
     }
     end_input();
+    clock_.end_step();
   }
 
   TimePoint get_next_deadline() const {
     if (!can_campaign()) return clock_.get_real_time(heartbeat_time_);
     return clock_.get_real_time(std::min(heartbeat_time_, election_timer_.get_campaign_time()));
+  }
+
+  bool send_overdue_heartbeat(TimePoint now) {
+    // The margin leaves the regular heartbeats to advance_time.
+    if (!has_started_ || now - status_time_ < options_.timing.heartbeat_period * 3 / 2)
+      return false;
+    send_status();
+    status_time_ = now;
+    return true;
   }
 
   void submit_entry(Bytes entry, TimePoint now) {
@@ -357,6 +367,7 @@ class Consensus::Implementation : public RaftTransport {
   }
 
   void send_status() {
+    status_time_ = clock_.get_real_time(clock_.get_time());
     PeerStatus status{.last_entry = log_.get_last_entry(),
                       .forced_recovery = log_.get_metadata().forced_recovery,
                       .accepted_proposal = accepted_proposal_,
@@ -411,6 +422,7 @@ class Consensus::Implementation : public RaftTransport {
   bool is_id_obsolete_ = false;  // A forced recovery has replaced its membership.
   ProposalId accepted_proposal_;
   Duration heartbeat_time_{};
+  TimePoint status_time_ = kLongAgo;  // Of the latest send_status, in real time.
   Duration quorum_time_{};
   Duration fast_link_time_{};
   bool was_leader_ = false;
@@ -435,6 +447,9 @@ void Consensus::complete_writes(std::uint64_t sequence, TimePoint now) {
 }
 void Consensus::advance_time(TimePoint now) { implementation_->advance_time(now); }
 TimePoint Consensus::get_next_deadline() const { return implementation_->get_next_deadline(); }
+bool Consensus::send_overdue_heartbeat(TimePoint now) {
+  return implementation_->send_overdue_heartbeat(now);
+}
 void Consensus::submit_entry(Bytes entry, TimePoint now) {
   implementation_->submit_entry(std::move(entry), now);
 }

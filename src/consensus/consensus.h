@@ -84,6 +84,9 @@ class Consensus {
   void complete_writes(std::uint64_t sequence, TimePoint now);
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
+  // For a caller that is too busy with other input to call advance_time. Repeats the heartbeat and
+  // returns true if that is overdue. No timer advances: the peers' messages may be unread too.
+  bool send_overdue_heartbeat(TimePoint now);
 
   // Requires is_leader(). The entry is committed after all earlier ones, unless leadership ends.
   void submit_entry(Bytes entry, TimePoint now);

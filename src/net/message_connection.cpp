@@ -83,27 +83,29 @@ void MessageConnection::handle_events(std::uint32_t events) {
     is_blocked_ = false;
     flush_messages();
   }
-  if (watch_ && events != EPOLLOUT) read_messages();
+  if (events == EPOLLOUT) return;
+  // The watch is level-triggered, so the reads can be limited, and no peer can hold the loop.
+  for (std::size_t count = 0; watch_ && count < limits_.max_read_count; ++count) {
+    if (!read_messages()) return;
+  }
 }
 
-// One read for each wake-up: the watch is level-triggered, so no peer can hold the loop.
-void MessageConnection::read_messages() {
+bool MessageConnection::read_messages() {
   std::array<std::uint8_t, kReadBytes> buffer;  // NOLINT(*-member-init): recv writes it.
   const ssize_t count = recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (count == 0) return close_connection("the peer closed the connection");
-  if (count < 0) {
-    if (errno != EAGAIN) close_connection(std::generic_category().message(errno));
-    return;
-  }
+  if (count == 0) close_connection("the peer closed the connection");
+  if (count < 0 && errno != EAGAIN) close_connection(std::generic_category().message(errno));
+  if (count <= 0) return false;
   const ByteView received(buffer.data(), count);
   if (input_.empty()) {
     const ByteView incomplete = dispatch_messages(received);
     input_.assign(incomplete.begin(), incomplete.end());
-    return;
+  } else {
+    input_.insert(input_.end(), received.begin(), received.end());
+    input_.erase(input_.begin(), input_.end() - std::ssize(dispatch_messages(input_)));
+    if (input_.empty()) clear_buffer(input_);
   }
-  input_.insert(input_.end(), received.begin(), received.end());
-  input_.erase(input_.begin(), input_.end() - std::ssize(dispatch_messages(input_)));
-  if (input_.empty()) clear_buffer(input_);
+  return received.size() == buffer.size();
 }
 
 ByteView MessageConnection::dispatch_messages(ByteView input) {

@@ -11,6 +11,7 @@ namespace tfb {
 struct MessageLimits {
   std::size_t max_input_bytes = 1 << 20;   // Of one message. Memory grows only as bytes arrive.
   std::size_t max_queued_bytes = 4 << 20;  // A send onto a longer queue closes the connection.
+  std::size_t max_read_count = 1;          // Of 64 KiB each, for one wake-up.
 };
 
 class MessageConnection {
@@ -35,7 +36,8 @@ class MessageConnection {
 
  private:
   void handle_events(std::uint32_t events);
-  void read_messages();
+  // Returns true if the socket may have more input.
+  bool read_messages();
   // Returns the bytes of the incomplete last message.
   ByteView dispatch_messages(ByteView input);
 

@@ -45,6 +45,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   // its intervals.
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
+  // Call between the inputs of a batch. Returns true if messages to the replicas need a flush.
+  bool send_overdue_heartbeat(TimePoint now) { return consensus_.send_overdue_heartbeat(now); }
 
   bool is_leader() const { return consensus_.is_leader(); }
   bool is_caught_up() const {

@@ -142,6 +142,12 @@ class SchedulerNode final : ReplicaOutput {
     return get_time();
   }
 
+  // While CPUs are short, the input of one iteration can outlast the election timeout.
+  TimePoint begin_message() {
+    if (replica_.send_overdue_heartbeat(update_time())) mesh_.flush_messages();
+    return get_time();
+  }
+
   void run_iteration(TimePoint deadline) {
     if (nodes_.has_unflushed_messages()) deadline = get_time();
     context_.loop.run_once(
@@ -219,7 +225,7 @@ class SchedulerNode final : ReplicaOutput {
     return {[this](ReplicaIndex peer, ByteView message) {
               // A peer sends its addresses before any other message.
               if (!std::exchange(has_heard_peer_, true)) check_own_address();
-              return replica_.receive_replica_message(peer, message, update_time());
+              return replica_.receive_replica_message(peer, message, begin_message());
             },
             [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); },
             [this](const std::string& peer_name) {
@@ -231,7 +237,7 @@ class SchedulerNode final : ReplicaOutput {
 
   NodeConnections::Callbacks make_node_callbacks() {
     return {[this](ConnectionId connection, ByteView message) {
-              return replica_.receive_node_message(connection, message, update_time());
+              return replica_.receive_node_message(connection, message, begin_message());
             },
             [this](ConnectionId connection) {
               replica_.handle_node_disconnect(connection, get_time());

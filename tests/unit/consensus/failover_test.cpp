@@ -175,6 +175,20 @@ TEST_P(FailoverTest, StallOfTheWholeMachineCausesNoElection) {
   expect_no_election();
 }
 
+TEST_P(FailoverTest, LeaderThatRepeatsItsHeartbeatDuringALongStepKeepsItsTerm) {
+  SimulatedReplica& leader = cluster_.get_replica(leader_);
+  EXPECT_FALSE(leader.consensus->send_overdue_heartbeat(cluster_.now));
+  leader.pause_process(300ms);  // It gets no input, and its timers do not advance.
+  int heartbeat_count = 0;
+  for (int step = 0; step < 290; ++step) {
+    cluster_.run_for(1ms);
+    heartbeat_count += leader.consensus->send_overdue_heartbeat(cluster_.now);
+  }
+  EXPECT_NEAR(heartbeat_count, 32, 1);
+  cluster_.run_for(1s);
+  expect_no_election();
+}
+
 TEST_P(FailoverTest, SlowSyncsCauseNoElection) {
   cluster_.options.slow_sync_probability = 0.2;
   cluster_.run_for(20s);

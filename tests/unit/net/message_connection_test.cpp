@@ -56,6 +56,19 @@ TEST_F(MessageConnectionTest, KeepsOrderAndContentThroughPartialReadsAndWrites) 
   EXPECT_EQ(peer.get_queued_bytes(), 0);
 }
 
+TEST_F(MessageConnectionTest, OneWakeUpReadsAtMostMaxReadCountBuffers) {
+  constexpr std::size_t kMessageCount = 9;
+  for (const std::size_t read_count : {1, 2, 32}) {
+    MessageConnection peer(loop_, open_connection({.max_read_count = read_count}), {}, {}, {});
+    for (std::size_t index = 0; index < kMessageCount; ++index) peer.queue_message(Bytes(16'000));
+    peer.flush_messages();
+    ASSERT_EQ(peer.get_queued_bytes(), 0);
+    messages_.clear();
+    loop_.run_once(loop_.get_time());
+    EXPECT_EQ(messages_.size(), std::min(4 * read_count, kMessageCount));
+  }
+}
+
 TEST_F(MessageConnectionTest, RefusesAnOversizedMessageAtItsPrefix) {
   RawPeer peer(loop_, open_connection({.max_input_bytes = 2}));
   const std::uint64_t malformed_count = get_network_counters().malformed_message_count;
