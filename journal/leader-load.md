@@ -212,6 +212,10 @@ These are single runs of 18 s (the first of 24 s) with a leader kill. Compilers 
 Three of the four elections in the second row were step-downs again: an iteration of up to 338 ms counted in full, because Raft's messages were spread over it. The heartbeats that
 I had rejected above advance no timer, so they do not count unread messages as silence. They need no thread, and a leader that is stuck in one message still falls silent.
 
+The final version, with the pool below, had no election without a fault either, in a run with 449 s of host wait. But its cluster got 5 cores, the senders took 2.7 of them,
+and it saved 17 of 202,407 frames. So the change keeps the term, and does not make starved senders degrade in proportion.
+In three alternating runs of 24 x 32 at 11,245 Hz on that busy host, it saved 36, 51 and 55%, against 44, 47 and 54% before; neither version had such an election.
+
 The first run also had 131 retention violations. All were drops of a frame whose receiver had failed, in an overload. No piece was released early, and each saved
 frame was reconstructed. The earlier 349 were not kept.
 
