@@ -1,6 +1,8 @@
 #include "net/address_cache.h"
 
 #include <fstream>
+#include <functional>
+#include <thread>
 #include <utility>
 
 #include "base/log.h"
@@ -15,6 +17,14 @@ constexpr Duration kMinDnsTimeout = 1s;  // The least that resolv.conf can set.
 void record_failure(const std::string& host, std::string_view cause) {
   ++get_network_counters().failed_lookup_count;
   log_warning("lookup_failed", {{"host", host}, {"cause", cause}});
+}
+
+// The thread of std::async would stay unjoined if its result comes after every caller's timeout.
+std::future<void> run_detached(const std::function<void()>& function) {
+  std::packaged_task<void()> task(function);
+  std::future<void> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
 }
 
 }  // namespace
@@ -37,8 +47,8 @@ SocketAddress AddressCache::find_address(const Endpoint& endpoint) {
   const bool is_known = !entry.address.empty();
   if (!entry.lookup.valid() || entry.lookup.wait_for(0s) == std::future_status::ready) {
     entry.lookup_time = std::chrono::steady_clock::now();
-    entry.lookup = std::async(is_known ? std::launch::async : std::launch::deferred,
-                              &AddressCache::look_up_host, this, endpoint.host);
+    const auto look_up = [this, host = endpoint.host] { look_up_host(host); };
+    entry.lookup = is_known ? run_detached(look_up) : std::async(std::launch::deferred, look_up);
   }
   const std::shared_future<void> lookup = entry.lookup;
   const TimePoint deadline = entry.lookup_time + kLookupTimeout;
