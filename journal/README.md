@@ -124,6 +124,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [forced-drops](forced-drops.md): One rule for forced drops, and the check of goodput.
 - [test-tools-at-11-khz](test-tools-at-11-khz.md): Emulators and checker at 11 kHz.
 - [test-stages](test-stages.md): The order of the test stages.
+- [test-races](test-races.md): Races in the C++ tests, found with injected stalls.
 - [audit](audit.md): The independent audit.
 - [history-check-0.4](history-check-0.4.md): An independent check of credit in bytes, concurrent runs and the API.
 - [scenarios-0.4](scenarios-0.4.md): Scenario runs before release 0.4.0, and what viewers cost.

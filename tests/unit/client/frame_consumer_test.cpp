@@ -4,6 +4,7 @@
 
 #include "frame_fixture.h"
 #include "shm/notifier.h"
+#include "slot_lock.h"
 #include "tfb/frame_monitor.h"
 #include "tfb/recording.h"
 
@@ -69,6 +70,7 @@ TEST_F(FrameBufferTest, PausedWorkerKeepsItsFrameAndKilledWorkerLosesIt) {
   EXPECT_THAT(store->poll_events(), IsEmpty());
   EXPECT_FALSE(consumer->acquire_frame(0s));
   worker.reset();
+  wait_until_slot_is_unlocked(directory.get_path(), 0);
   EXPECT_FALSE(consumer->acquire_frame(0s));
   EXPECT_THAT(store->poll_events(), ElementsAre(SlotEvent{SlotEvent::Kind::kWorkerLost, 0}));
 

@@ -7,6 +7,7 @@
 
 #include "frame_fixture.h"
 #include "shm/frame_layout.h"
+#include "slot_lock.h"
 #include "tfb/frame_monitor.h"
 
 namespace tfb {
@@ -128,6 +129,7 @@ TEST_F(SharedRegionTest, ExitOfAWorkerWithManyFramesShowsWithinTheCheckPeriod) {
     _exit(0);
   };
   ASSERT_EXIT(acquire_and_exit(), testing::ExitedWithCode(0), "");
+  wait_until_slot_is_unlocked(directory.get_path(), 0);
   std::this_thread::sleep_for(FrameStore::kWorkerCheckPeriod / 2);
   EXPECT_EQ(store->poll_events().size(), 100);
 }

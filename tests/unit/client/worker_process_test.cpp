@@ -5,6 +5,7 @@
 
 #include "frame_fixture.h"
 #include "shm/frame_layout.h"
+#include "slot_lock.h"
 
 namespace tfb {
 namespace {
@@ -93,6 +94,7 @@ TEST_F(FrameBufferTest, ExitCountsForEveryFrameOfTheProcess) {
     const std::array frames{consumers[0].acquire_frame(0s), consumers[1].acquire_frame(0s)};
     _exit(0);
   }).wait_for_status();
+  for (const SlotIndex index : {0, 1}) wait_until_slot_is_unlocked(directory.get_path(), index);
   EXPECT_THAT(store->poll_events(), ElementsAre(make_loss(0), make_loss(1)));
   const auto has_one_loss = testing::Field(&StoredSlot::lost_worker_count, 1);
   EXPECT_THAT(store.emplace(options).get_stored_slots(), ElementsAre(has_one_loss, has_one_loss));
