@@ -101,19 +101,19 @@ void Replica::handle_node_disconnect(ConnectionId connection, TimePoint now) {
   restorer_.remove_node(connection);
   // A duplicate's exit says nothing about the registered process.
   const auto token = process_tokens_.extract(connection);
-  const ClusterState& state = update_term() ? term_->get_leader().get_state() : get_state();
+  const ClusterState& state = update_term() ? leader_->get_state() : get_state();
   const auto is_registered = [&](const auto& nodes, auto id) {
     return token && to_integer(id) < nodes.size() &&
            nodes[to_integer(id)].process_token == token.mapped();
   };
   if (const auto sender = sender_ids_.extract(connection);
-      sender && term_ && is_registered(state.senders, sender.mapped())) {
+      sender && leader_ && is_registered(state.senders, sender.mapped())) {
     farm_.record_sender_disconnect(sender.mapped(), now_);
   }
   const auto receiver_id = committed_.get_views().remove_subscriber(connection);
   if (!receiver_id || !is_registered(state.receivers, *receiver_id)) return;
   farm_.record_receiver_disconnect(*receiver_id);
-  if (update_term()) term_->get_leader().propose_command(ProbeReceiver{*receiver_id}, now);
+  if (update_term()) leader_->handle_receiver_disconnect(*receiver_id, now);
 }
 
 bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimePoint now) {
@@ -179,7 +179,7 @@ void Replica::complete_writes(std::uint64_t sequence, TimePoint now) {
 
 void Replica::complete_release_lookup(const ReleaseLookup& lookup, TimePoint now) {
   set_time(now);
-  if (update_term()) term_->get_leader().get_claim_arbiter().complete_lookup(lookup, now);
+  if (update_term()) leader_->complete_release_lookup(lookup, now);
 }
 
 void Replica::submit_command(std::uint64_t request_id, const OperatorCommand& command,
@@ -188,7 +188,7 @@ void Replica::submit_command(std::uint64_t request_id, const OperatorCommand& co
   // A new leader first lets the queued reports arrive. A command waits longer if it lacks evidence.
   if (update_term() && !comparator_.is_disputed() &&
       now - farm_.get_restart_time() >= get_timing().replica_timeout) {
-    term_->submit_command(request_id, command, committed_.get_rates().frame_rate_hz, now);
+    leader_->submit_command(request_id, command, committed_.get_rates().frame_rate_hz, now);
   } else {
     output_.complete_command(request_id, make_redirection(consensus_));
   }
@@ -209,16 +209,12 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   if (!comparator_.is_disputed()) restorer_.advance_time(consensus_, now, unix_time);
   if (update_term() && !comparator_.is_disputed()) {
     const auto defer_submission = [&] {
-      term_->defer_submission(committed_.get_stream().get_submission_time(
-          term_->get_last_submit_time(), term_->get_leader().has_retry_command()));
+      leader_->defer_submission(committed_.get_stream().get_submission_time(
+          leader_->get_last_submit_time(), leader_->has_retry_command()));
     };
     defer_submission();
-    term_->get_supervisor().advance_time(committed_.get_rates().frame_rate_hz, now);
-    term_->advance_time(now, unix_time);
-    if (term_->get_leader().has_retry_command()) defer_submission();
-    if (const auto lookup =
-            term_->get_leader().get_claim_arbiter().take_lookup(get_state().position))
-      output_.look_up_releases(*lookup);
+    leader_->advance_time(committed_.get_rates().frame_rate_hz, now, unix_time);
+    if (leader_->has_retry_command()) defer_submission();
   }
   const auto leader_index = consensus_.get_leader_index();
   committed_.get_view_filter().set_replicas(options_.consensus, leader_index);
@@ -235,7 +231,7 @@ TimePoint Replica::get_next_deadline() const {
                    now_ + get_timing().replica_timeout / 2,
                    committed_.get_view_filter().get_next_deadline(),
                    is_serving_ ? committed_.get_stream().get_next_deadline() : kNever,
-                   term_ && !comparator_.is_disputed() ? term_->get_next_deadline() : kNever});
+                   leader_ && !comparator_.is_disputed() ? leader_->get_next_deadline() : kNever});
 }
 
 ClusterStatus Replica::get_status(TimePoint now) const {
@@ -252,7 +248,8 @@ ClusterStatus Replica::get_status(TimePoint now) const {
   status.histograms = committed_.get_histograms();
   status.recent_drops = committed_.get_drops().list_recent_drops(now);
   status.max_frame_age = rates.max_frame_age;
-  if (term_) status.max_frame_age = std::max(status.max_frame_age, term_->find_max_frame_age(now));
+  if (leader_)
+    status.max_frame_age = std::max(status.max_frame_age, leader_->find_max_frame_age(now));
   for (const ConsensusMember& member : consensus_.get_members()) {
     status.replicas.push_back({member.is_voter, member.is_reachable, member.lag_entry_count});
   }
@@ -262,30 +259,30 @@ ClusterStatus Replica::get_status(TimePoint now) const {
 void Replica::set_time(TimePoint now) {
   // A leader keeps its term through repeated stalls, and no timer would ever expire if each
   // counted.
-  const Duration usual_stall = term_ ? consensus_.get_leader_stall_time() : 0s;
+  const Duration usual_stall = leader_ ? consensus_.get_leader_stall_time() : 0s;
   if (now - now_ > get_timing().replica_timeout + usual_stall) farm_.restart_timers(now_, now);
   now_ = now;
 }
 
 bool Replica::update_term() {
   const bool is_restoring = restorer_.update_restoration(consensus_, now_);
-  if (term_ && (is_restoring || !term_->is_current())) {
-    term_->redirect_pending_commands();
-    term_.reset();
+  if (leader_ && (is_restoring || !leader_->is_current())) {
+    leader_->redirect_pending_commands();
+    leader_.reset();
   }
-  if (!term_ && !is_restoring && consensus_.is_leader()) {
+  if (!leader_ && !is_restoring && consensus_.is_leader()) {
     // Probes that the old leader committed just before it failed may never have been sent.
     farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
     farm_.begin_term(now_);
-    term_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
-                  unix_time_);
+    leader_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
+                    unix_time_);
   }
-  return term_.has_value();
+  return leader_.has_value();
 }
 
 void Replica::answer_handover(ConnectionId connection, const HandoverReport& report) {
   if (!has_current_state()) return;
-  const LossMonitor* losses = update_term() ? &term_->get_leader().get_loss_monitor() : nullptr;
+  const LossMonitor* losses = update_term() ? &leader_->get_loss_monitor() : nullptr;
   HandoverReply reply = create_handover_reply(report, get_state(), farm_, losses, now_);
   add_deferred_frames(report, get_state(), reply);
   output_.send_to_node(connection, encode(ReceiverMessage{std::move(reply)}));
@@ -294,7 +291,7 @@ void Replica::answer_handover(ConnectionId connection, const HandoverReport& rep
 template <typename Message, typename Registration>
 void Replica::handle_registration(const Registration& registration,
                                   std::optional<ConnectionId> connection) {
-  if (term_ && !term_->get_supervisor().handle_registration(registration, now_) && connection) {
+  if (leader_ && !leader_->handle_registration(registration, now_) && connection) {
     output_.send_to_node(*connection, encode(Message{RegistrationRefused{}}));
   }
 }
@@ -324,17 +321,17 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
   if (own_report != nullptr && !unpack_sender_lists(own_report->slots)) return false;
   if (is_direct) time_echoes(report);
   bool is_stored = false;
-  Leader* const leader = update_term() ? &term_->get_leader() : nullptr;
+  update_term();
   const auto get_latest_state = [&]() -> const ClusterState& {
-    return leader != nullptr ? leader->get_state() : get_state();
+    return leader_ ? leader_->get_state() : get_state();
   };
   std::visit(Overloaded{
                  [&](const ReceiverReport& receiver_report) {
                    is_stored =
                        farm_.record_report(receiver_report, is_direct, now_, &get_latest_state());
                    if (is_stored) committed_.record_report(receiver_report, now_);
-                   if (is_stored && leader != nullptr) {
-                     leader->handle_receiver_change(receiver_report.receiver_id, now_);
+                   if (is_stored && leader_) {
+                     leader_->handle_receiver_change(receiver_report.receiver_id, now_);
                    }
                  },
                  [&](const SenderStatus& status) {
@@ -346,18 +343,13 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                    }
                    if (!farm_.record_status(status, now_)) return;
                    if (is_direct) committed_.get_stream().record_status(status, now_);
-                   if (leader == nullptr) return;
-                   term_->handle_sender_status(status, now_);
+                   if (leader_) leader_->handle_sender_status(status, now_);
                  },
                  [&](const HandoverReport& handover) {
-                   if (leader == nullptr) return;
-                   leader->handle_handover(handover, now_);
-                   term_->get_supervisor().handle_handover(handover, now_);
+                   if (leader_) leader_->handle_handover(handover, now_);
                  },
                  [&](const DiscardReport& discards) {
-                   if (leader != nullptr && !leader->get_state().is_run_final(discards.run_id)) {
-                     leader->propose_command(discards, now_);
-                   }
+                   if (leader_) leader_->handle_discards(discards, now_);
                  },
                  [&](const RegisterSender& request) {
                    handle_registration<SenderMessage>(request, connection);
@@ -367,7 +359,7 @@ bool Replica::receive_report(NodeReport report, std::optional<ConnectionId> conn
                  },
              },
              report);
-  if (leader != nullptr || !is_direct) return true;
+  if (leader_ || !is_direct) return true;
   is_stored ? link_.announce_report(*own_report) : link_.forward_report(std::move(report));
   return true;
 }
@@ -402,10 +394,10 @@ void Replica::serve_nodes() {
         now_ - farm_.get_position_clock().get_min_age(position, now_),
         /*is_exact=*/runs.back().stop_term == get_term());
   }
-  if (!committed_.get_stream().send_batches(get_term(), now_) || !term_) return;
+  if (!committed_.get_stream().send_batches(get_term(), now_) || !leader_) return;
   std::vector<LeaderEstimates> estimates;
-  for (const PartitionState& partition : term_->get_leader().get_state().partitions) {
-    estimates.push_back(term_->get_leader().get_estimates(now_, partition.get_index()));
+  for (const PartitionState& partition : leader_->get_state().partitions) {
+    estimates.push_back(leader_->get_estimates(now_, partition.get_index()));
     farm_.set_estimates(estimates.back(), partition.get_index());
   }
   const ReplicaMessage round{
@@ -446,7 +438,7 @@ Duration Replica::get_busy_time(bool is_copy_imminent) const {
 
 void Replica::apply_entry(ByteView entry) {
   committed_.apply_entry(entry, is_serving_, now_);
-  if (term_) term_->record_commit(get_state().position, now_);
+  if (leader_) leader_->record_commit(get_state().position, now_);
 }
 
 }  // namespace tfb

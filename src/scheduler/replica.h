@@ -7,7 +7,7 @@
 #include "scheduler/distribution/committed_state.h"
 #include "scheduler/distribution/leader_link.h"
 #include "scheduler/distribution/state_comparator.h"
-#include "scheduler/leader/leader_term.h"
+#include "scheduler/leader/leader.h"
 #include "scheduler/recovery/decision_restorer.h"
 #include "scheduler/recovery/recovery_survey.h"
 
@@ -69,7 +69,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
  private:
   // Call before each input. A long gap between inputs means that this process did not run.
   void set_time(TimePoint now);
-  // Begins or ends term_, to follow the consensus layer. Returns whether this replica leads.
+  // Begins or ends leader_, to follow the consensus layer. Returns whether this replica leads.
   bool update_term();
   // `connection` is empty for a forwarded report.
   bool receive_report(NodeReport report, std::optional<ConnectionId> connection);
@@ -119,7 +119,7 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   std::map<ConnectionId, SenderId> sender_ids_;
   std::map<ConnectionId, std::uint64_t> process_tokens_;
   std::chrono::microseconds unix_time_{};  // At the latest advance_time.
-  std::optional<LeaderTerm> term_;
+  std::optional<Leader> leader_;
   bool is_serving_ = false;
   bool is_starting_ = true;  // The nodes may still be connecting to this process.
   TimePoint service_start_time_ = kLongAgo;

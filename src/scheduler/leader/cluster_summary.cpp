@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "scheduler/copies/waiting_frames.h"
-#include "scheduler/leader/run_supervisor.h"
+#include "scheduler/leader/run_controller.h"
 #include "scheduler/state/usable_slots.h"
 
 namespace tfb {

@@ -19,10 +19,10 @@ constexpr std::size_t kResetFractionDivisor = 4;
 
 }  // namespace
 
-ConditionObserver::ConditionObserver(const Leader& leader, const FarmMonitor& farm,
+ConditionObserver::ConditionObserver(const CommandProposer& proposer, const FarmMonitor& farm,
                                      TimePoint outage_start_time, TimePoint now)
-    : state_(leader.get_state()),
-      leader_(leader),
+    : state_(proposer.get_state()),
+      proposer_(proposer),
       farm_(farm),
       start_time_(now),
       search_time_(now) {
@@ -155,7 +155,7 @@ std::vector<ConditionObserver::SenderTraffic> ConditionObserver::survey_senders(
         now - health.path_loss_time < 2 * kSearchPeriod ? health.path_loss_count : 0;
   }
   for (const PartitionState& partition : state_.partitions)
-    find_late_readouts(leader_.get_tracker(partition.get_index()), traffic, now);
+    find_late_readouts(proposer_.get_tracker(partition.get_index()), traffic, now);
   return traffic;
 }
 
@@ -265,7 +265,7 @@ ConditionObserved ConditionObserver::find_receiver_condition(ReceiverId receiver
     return observe(NodeCondition::kLeaderPath);
   }
   if (worker_condition) return observe(*worker_condition);
-  if (leader_.get_uplinks(receiver.partition_index).is_limited(receiver_id, now))
+  if (proposer_.get_uplinks(receiver.partition_index).is_limited(receiver_id, now))
     return observe(NodeCondition::kSlowUplink);
   // A full receiver recovers with its second free slot, so that it does not alternate per frame.
   const std::size_t margin = receiver.condition == NodeCondition::kFull ? 1 : 0;

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "consensus/consensus.h"
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 
 namespace tfb {
 
@@ -11,8 +11,8 @@ namespace tfb {
 class ConditionObserver {
  public:
   // `outage_start_time` is that of Leader.
-  ConditionObserver(const Leader& leader, const FarmMonitor& farm, TimePoint outage_start_time,
-                    TimePoint now);
+  ConditionObserver(const CommandProposer& proposer, const FarmMonitor& farm,
+                    TimePoint outage_start_time, TimePoint now);
 
   // Returns nothing until a period after the previous search.
   std::vector<Command> find_changes(const Consensus& consensus, TimePoint now);
@@ -36,7 +36,7 @@ class ConditionObserver {
   ConditionObserved find_receiver_condition(ReceiverId receiver_id, TimePoint now);
 
   const ClusterState& state_;
-  const Leader& leader_;
+  const CommandProposer& proposer_;
   const FarmMonitor& farm_;
   TimePoint start_time_;
   TimePoint search_time_;

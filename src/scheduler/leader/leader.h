@@ -1,98 +1,110 @@
 #pragma once
 
-#include "scheduler/copies/backup_planner.h"
-#include "scheduler/copies/claim_arbiter.h"
-#include "scheduler/copies/loss_monitor.h"
-#include "scheduler/health/retry_tracker.h"
-#include "scheduler/leader/partition_leader.h"
+#include <deque>
+
+#include "scheduler/distribution/replica_interface.h"
+#include "scheduler/leader/condition_observer.h"
+#include "scheduler/leader/node_registrar.h"
+#include "scheduler/leader/outage_observer.h"
+#include "scheduler/leader/receiver_scanner.h"
+#include "scheduler/leader/run_controller.h"
 
 namespace tfb {
 
-// Turns reports and time into commands, for one term. It applies each command at once to its own
-// copy of the state, which is what the committed state will be if the term lasts.
+// With more entries in flight, new commands wait and share one entry. find_committed_index relies
+// on this limit, also for the logs of earlier releases.
+inline constexpr std::uint64_t kMaxUncommittedEntryCount = 8;
+
+// Exists only while a replica leads, for one term. It passes reports, requests and time to its
+// components, submits their commands to the log, and answers requests once they are committed.
 class Leader {
  public:
-  // `outage_start_time` is when this replica last had a lasting leader.
-  Leader(ClusterState committed_state, const BeginTerm& term, const FarmMonitor& farm,
-         const Timing& timing, TimePoint outage_start_time, TimePoint now,
-         std::uint64_t random_seed = 0);
+  // Begins the current term of `consensus`. `outage_start_time` is when this replica last had
+  // a lasting leader. `committed_state` follows the log, and outlives the object.
+  Leader(const ClusterState& committed_state, const FarmMonitor& farm,
+         const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
+         TimePoint outage_start_time, TimePoint now, std::chrono::microseconds unix_time);
 
-  // Returns false, and proposes nothing, if the state does not allow `command`. A run that it
-  // starts gets its run_uid here.
-  bool propose_command(Command command, TimePoint now);
-  RunUid draw_run_uid(TimePoint now) const;
-  // The commands share one entry, so all of them are committed or none.
-  void propose_commands(const std::vector<Command>& commands, TimePoint now);
+  void submit_command(std::uint64_t request_id, const OperatorCommand& command,
+                      double frame_rate_hz, TimePoint now);
+  // Returns false if the process must exit.
+  template <typename Registration>
+  [[nodiscard]] bool handle_registration(const Registration& registration, TimePoint now) {
+    return registrar_.handle_registration(registration, now);
+  }
   void handle_sender_status(const SenderStatus& status, TimePoint now);
-  // Acts on the FarmMonitor's latest knowledge of the receiver.
-  void handle_receiver_change(ReceiverId receiver_id, TimePoint now);
+  void handle_discards(const DiscardReport& report, TimePoint now);
+  // Call after the FarmMonitor has stored a report of the receiver.
+  void handle_receiver_change(ReceiverId receiver_id, TimePoint now) {
+    proposer_.handle_receiver_change(receiver_id, now);
+  }
+  void handle_receiver_disconnect(ReceiverId receiver_id, TimePoint now) {
+    proposer_.propose_command(ProbeReceiver{receiver_id}, now);
+  }
   void handle_handover(const HandoverReport& report, TimePoint now);
-  // Proposes a PathTest, unless a request that its client is still repeating has one that covers
-  // it.
-  void request_path_test(const TestPaths& test, TimePoint now);
-  // The next request needs a new test.
-  void end_path_test() { path_request_time_ = kLongAgo; }
+  void complete_release_lookup(const ReleaseLookup& lookup, TimePoint now) {
+    proposer_.get_claim_arbiter().complete_lookup(lookup, now);
+  }
+  // Call after each applied entry.
   void record_commit(LogPosition position, TimePoint now);
-  void advance_time(TimePoint now);
+  // `frame_rate_hz` is the sum of all runs.
+  void advance_time(double frame_rate_hz, TimePoint now, std::chrono::microseconds unix_time);
   TimePoint get_next_deadline() const;
+  // Commands wait until `time`, so that they share one entry.
+  void defer_submission(TimePoint time) { min_submit_time_ = time; }
+  TimePoint get_last_submit_time() const { return last_submit_time_; }
+  bool has_retry_command() const { return proposer_.has_retry_command(); }
 
-  // When the proposed commands should be submitted.
-  TimePoint get_submit_time() const { return submit_time_; }
-  bool has_retry_command() const { return has_retry_command_; }
-  // Exceeds `max_count` only to complete the commands of one propose_commands.
-  std::vector<Command> take_commands(std::size_t max_count);
+  bool is_current() const { return consensus_.is_leader() && consensus_.get_term() == term_; }
+  // Call before destroying a leader that is not current.
+  void redirect_pending_commands();
 
-  const ClusterState& get_state() const { return state_; }
-  std::uint64_t get_term() const { return term_; }
-  const FrameTracker& get_tracker(PartitionIndex index = 0) const {
-    return partitions_.at(index).get_tracker();
+  // The committed state with every proposed command.
+  const ClusterState& get_state() const { return proposer_.get_state(); }
+  const LossMonitor& get_loss_monitor() const { return proposer_.get_loss_monitor(); }
+  LeaderEstimates get_estimates(TimePoint now, PartitionIndex index) const {
+    return proposer_.get_estimates(now, index);
   }
-  const UplinkAccounts& get_uplinks(PartitionIndex index) const {
-    return partitions_.at(index).get_uplinks();
-  }
-  const LossMonitor& get_loss_monitor() const { return losses_; }
-  ClaimArbiter& get_claim_arbiter() { return claims_; }
-  LeaderEstimates get_estimates(TimePoint now, PartitionIndex index = 0) const {
-    return partitions_.at(index).get_estimates(now);
-  }
-  bool is_congested() const {
-    return std::ranges::any_of(partitions_, &PartitionLeader::is_congested);
-  }
+  // Of the frames without an outcome.
+  std::chrono::microseconds find_max_frame_age(TimePoint now) const;
 
  private:
-  void handle_event(const LedgerEvent& event, TimePoint now);
-  void handle_slot_report(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
-  void handle_other_content(const ReceiverReport& report, const SlotReport& slot, TimePoint now);
-  void handle_unserved_attempt(SenderId sender_id, const AttemptKey& unserved, TimePoint now);
-  // Returns the first.
-  PartitionLeader& add_partitions(TimePoint now);
-  PartitionLeader& get_serving_partition(RunId run_id) {
-    return partitions_[state_.get_serving_partition(run_id).get_index()];
-  }
-  void update_receiver(ReceiverId receiver_id, TimePoint now);
+  struct PendingRequest {
+    std::uint64_t request_id = 0;
+    LogPosition position = 0;  // The request is done when this is committed.
+    CommandResult result;
+  };
 
-  ClusterState state_;
+  // Returns kNever while there is no command, or no room for an entry.
+  TimePoint get_submit_time() const;
+  void add_run_controllers(TimePoint now);
+  bool must_defer_command(const OperatorCommand& command, TimePoint now);
 
-  std::uint64_t random_seed_;
-  std::uint64_t term_;
+  const ClusterState& committed_state_;
   const FarmMonitor& farm_;
-  Timing timing_;
-  TimePoint outage_start_time_;
-  LoadLimiter limiter_;
-  std::deque<PartitionLeader> partitions_;           // One for each of state_.
-  std::vector<PartitionIndex> receiver_partitions_;  // At each receiver's last update.
-  LossMonitor losses_;
-  BackupPlanner backups_;
-  ClaimArbiter claims_;
-  std::deque<Command> commands_;
-  std::size_t taken_command_count_ = 0;
-  // The first and the end index of each propose_commands, among all commands of the term.
-  std::deque<std::pair<std::size_t, std::size_t>> command_groups_;
-  RetryTracker retries_;
-  bool has_retry_command_ = false;  // In commands_.
-  TimePoint submit_time_ = kNever;
-  TimePoint path_request_time_ = kLongAgo;
-  std::size_t first_partition_index_ = 0;
+  const ReplicaOptions& options_;
+  Consensus& consensus_;
+  ReplicaOutput& output_;
+  std::uint64_t term_;
+  CommandProposer proposer_;
+  std::deque<RunController> runs_;  // One for each partition.
+  NodeRegistrar registrar_;
+  ReceiverScanner scanner_;
+  ConditionObserver observer_;
+  OutageObserver outages_;
+  std::deque<PendingRequest> requests_;
+  RunUid committed_run_uid_ = committed_state_.get_latest_partition().run.run_uid;
+  std::uint64_t submitted_entry_count_ = 0;  // Of this term, like the next two.
+  std::uint64_t committed_entry_count_ = 0;
+  // Up to the first entry that is submitted after the commit of the latest run start, which may be
+  // empty. Without it, a forced recovery discards the start, so no request is answered before it.
+  // A repeated request also requires an entry.
+  std::uint64_t required_entry_count_ = 0;
+  TimePoint min_submit_time_ = kLongAgo;
+  TimePoint last_submit_time_ = kLongAgo;
 };
+
+// The answer of a replica that cannot execute an operator command now.
+CommandResult make_redirection(const Consensus& consensus);
 
 }  // namespace tfb

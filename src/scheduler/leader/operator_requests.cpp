@@ -18,7 +18,9 @@ namespace {
 class RequestPlanner : public RequestPlan {
  public:
   RequestPlanner(const RequestContext& context, std::optional<PartitionIndex> partition_index)
-      : context_(context), state_(context.leader.get_state()), partition_index_(partition_index) {}
+      : context_(context),
+        state_(context.proposer.get_state()),
+        partition_index_(partition_index) {}
 
   // The run that the result describes.
   const RunInfo& get_run() const {
@@ -161,7 +163,7 @@ class RequestPlanner : public RequestPlan {
             "the leader does not know yet whether the nodes with a copy of frame_id={} are up",
             wait.key.frame_id));
       }
-      if (context_.leader.get_loss_monitor().is_claimed(wait.key, context_.now)) {
+      if (context_.proposer.get_loss_monitor().is_claimed(wait.key, context_.now)) {
         refusal = fmt::format(
             "a superseded receiver process has frame_id={}: start a worker for it, or stop it",
             wait.key.frame_id);
@@ -290,8 +292,8 @@ class RequestPlanner : public RequestPlan {
   // The rate of the outcomes falls during an outage and overshoots after it, so it comes last.
   double estimate_frame_rate_hz(PartitionIndex index) const {
     const double rate_hz =
-        std::max(context_.leader.get_tracker(index).estimate_frame_rate_hz(context_.now),
-                 context_.leader.get_estimates(context_.now, index).frame_rate_hz);
+        std::max(context_.proposer.get_tracker(index).estimate_frame_rate_hz(context_.now),
+                 context_.proposer.get_estimates(context_.now, index).frame_rate_hz);
     // That rate is the sum of all runs.
     return rate_hz > 0 || state_.partitions.size() > 1 ? rate_hz : context_.frame_rate_hz;
   }
@@ -374,7 +376,7 @@ CommandResult repeat_result(const RecordRequest& record, const RunInfo& run) {
 
 CommandResult execute_operator_command(const OperatorCommand& command,
                                        const RequestContext& context) {
-  const ClusterState& state = context.leader.get_state();
+  const ClusterState& state = context.proposer.get_state();
   RequestPlanner planner(context, select_partition(state, context.options, command));
   if (const RecordRequest* record = state.operator_state.find_request(command.request_token)) {
     return repeat_result(*record, planner.get_run());
@@ -390,7 +392,7 @@ CommandResult execute_operator_command(const OperatorCommand& command,
   planner.commands.emplace(planner.commands.begin(), OperatorCommandLogged{command.description});
   planner.commands.emplace_back(
       RecordRequest{command.request_token, planner.message, planner.wait});
-  context.leader.propose_commands(planner.commands, context.now);
+  context.proposer.propose_commands(planner.commands, context.now);
   return {.status = CommandStatus::kDone,
           .message = std::move(planner.message),
           .node_names = std::move(planner.node_names),

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "scheduler/distribution/replica_interface.h"
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 
 namespace tfb {
 
 struct RequestContext {
-  Leader& leader;
+  CommandProposer& proposer;
   const FarmMonitor& farm;
   const ReplicaOptions& options;
   double frame_rate_hz = 0;

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "scheduler/leader/partition_selection.h"
-#include "scheduler/leader/run_supervisor.h"
+#include "scheduler/leader/run_controller.h"
 #include "scheduler/leader/sender_changes.h"
 
 namespace tfb {
@@ -73,7 +73,7 @@ std::vector<std::string> list_sender_names(const ClusterState& state,
 
 RunPlanner::RunPlanner(const RequestContext& context, PartitionIndex index, RequestPlan& plan)
     : context_(context),
-      state_(context.leader.get_state()),
+      state_(context.proposer.get_state()),
       new_partition_{.run = {.partition_index = index}},
       partition_(index < state_.partitions.size() ? state_.partitions[index] : new_partition_),
       plan_(plan) {}
@@ -207,7 +207,7 @@ Refusal RunPlanner::plan_sender_change(const ContinueRunRequest& request, bool i
   if (auto refusal = check_inclusion(change.senders, request.allow_unready_receivers))
     return refusal;
   plan_.commands =
-      prepare_sender_change(context_.leader, get_tracker(), context_.farm, change, context_.now);
+      prepare_sender_change(context_.proposer, get_tracker(), context_.farm, change, context_.now);
   for (const Command& command : plan_.commands) {
     if (const auto* set = std::get_if<ChangeSenders>(&command)) {
       plan_.message =
@@ -247,7 +247,7 @@ Refusal RunPlanner::plan_continuation(const ContinueRunRequest& request,
       .starts_run = true,
       .run_id = request.run_id};
   plan_.commands =
-      prepare_sender_change(context_.leader, get_tracker(), context_.farm, change, context_.now);
+      prepare_sender_change(context_.proposer, get_tracker(), context_.farm, change, context_.now);
   for (const Command& command : plan_.commands) {
     if (const auto* continuation = std::get_if<ContinueRun>(&command)) {
       plan_.message = fmt::format("run {} is running{}", continuation->run.run_id,
@@ -530,14 +530,14 @@ Refusal RunPlanner::require_path_test(const std::vector<std::string>& receivers,
     return get_test_position(name).has_value();
   };
   if (std::ranges::none_of(receivers, can_test)) return std::nullopt;
-  context_.leader.request_path_test({senders, senders.empty() ? count_path_groups(receivers) : 1},
-                                    context_.now);
+  context_.proposer.request_path_test({senders, senders.empty() ? count_path_groups(receivers) : 1},
+                                      context_.now);
   std::vector<std::string> names;
   std::ranges::copy_if(receivers, std::back_inserter(names), [&](const std::string& name) {
     return can_test(name) && get_test_position(name) != state_.path_test.position;
   });
   if (names.empty()) {
-    context_.leader.end_path_test();
+    context_.proposer.end_path_test();
     return std::nullopt;
   }
   plan_.node_names = std::move(names);
@@ -591,7 +591,7 @@ Refusal RunPlanner::check_silent_senders(bool accepts_provisional_end) {
   plan_.node_names = std::move(names);
   plan_.message = describe_stop(state_, partition_.run.run_id, /*is_end_provisional=*/true);
   plan_.commands.emplace_back(
-      OpenRunEnd{partition_.run.run_id, std::move(down_senders), context_.leader.get_term()});
+      OpenRunEnd{partition_.run.run_id, std::move(down_senders), context_.proposer.get_term()});
   return std::nullopt;
 }
 

@@ -29,7 +29,7 @@ class RunPlanner {
   Refusal check_included_senders(const std::vector<SenderId>& senders);
   RunBoundaries get_boundaries() const;
   const FrameTracker& get_tracker() const {
-    return context_.leader.get_tracker(partition_.get_index());
+    return context_.proposer.get_tracker(partition_.get_index());
   }
   // These refuse the nodes of another partition.
   Refusal check_sender_owners(const std::vector<SenderId>& senders);

@@ -37,10 +37,10 @@ void revoke_blocked_attempts(const ClusterState& state, const FrameTracker& trac
 
 // A sender without data paths still reports its pieces, so the frames before the boundary would be
 // retried until the drop age, in the slots and the window that the frames after it need.
-void drop_unbuildable_frames(const Leader& leader, const FrameTracker& tracker,
+void drop_unbuildable_frames(const CommandProposer& proposer, const FrameTracker& tracker,
                              const FarmMonitor& farm, const PlannedSet& next, TimePoint now,
                              std::vector<Command>& commands) {
-  const ClusterState& state = leader.get_state();
+  const ClusterState& state = proposer.get_state();
   const PartitionState& partition = tracker.get_partition();
   std::vector<SenderId> cut_senders = list_cut_senders(state, tracker, farm, now);
   // If a sender has returned within the age of these frames, its outage explains the same reports.
@@ -66,15 +66,15 @@ void drop_unbuildable_frames(const Leader& leader, const FrameTracker& tracker,
 }
 
 // True if the sender keeps frames from completing. A readout with a constant latency does not.
-bool is_blocking_frames(const Leader& leader, const FrameTracker& tracker, const FarmMonitor& farm,
-                        SenderId id, TimePoint now) {
+bool is_blocking_frames(const CommandProposer& proposer, const FrameTracker& tracker,
+                        const FarmMonitor& farm, SenderId id, TimePoint now) {
   const Timing& timing = farm.get_timing();
   const FrameTracker::Readout& readout = tracker.get_readout(id);
   if (farm.get_sender(id).is_disconnected || farm.get_sender_liveness(id, now) == Liveness::kDown ||
       readout.skip_duration > timing.drop_margin) {
     return true;
   }
-  if (std::ranges::count(list_cut_senders(leader.get_state(), tracker, farm, now), id) > 0)
+  if (std::ranges::count(list_cut_senders(proposer.get_state(), tracker, farm, now), id) > 0)
     return true;
   return std::ranges::any_of(tracker.get_frames(), [&](const auto& entry) {
     const FrameTracker::Frame& frame = entry.second;
@@ -88,8 +88,8 @@ bool is_blocking_frames(const Leader& leader, const FrameTracker& tracker, const
 
 // An inclusion takes effect only after a delay, in which a failed sender would block every frame.
 // Returns the set that excludes it at once, if `next` replaces senders in such a state.
-std::optional<PlannedSet> plan_early_exclusion(const Leader& leader, const FrameTracker& tracker,
-                                               const FarmMonitor& farm,
+std::optional<PlannedSet> plan_early_exclusion(const CommandProposer& proposer,
+                                               const FrameTracker& tracker, const FarmMonitor& farm,
                                                const RunBoundaries& boundaries,
                                                const PlannedSet& next, TimePoint now) {
   const PartitionState& partition = tracker.get_partition();
@@ -99,7 +99,7 @@ std::optional<PlannedSet> plan_early_exclusion(const Leader& leader, const Frame
     return std::nullopt;
   const auto has_failed = [&](SenderId id) {
     return !std::ranges::binary_search(next.senders, id) &&
-           is_blocking_frames(leader, tracker, farm, id, now);
+           is_blocking_frames(proposer, tracker, farm, id, now);
   };
   if (std::ranges::none_of(partition.run.senders, has_failed)) return std::nullopt;
   return PlannedSet{std::min(boundaries.find_boundary(remaining), next.first_frame_id), remaining};
@@ -132,26 +132,28 @@ void add_continuations(const ClusterState& state, const PartitionState& partitio
 
 }  // namespace
 
-std::vector<Command> prepare_sender_change(Leader& leader, const FrameTracker& tracker,
+std::vector<Command> prepare_sender_change(CommandProposer& proposer, const FrameTracker& tracker,
                                            const FarmMonitor& farm, const SenderChange& change,
                                            TimePoint now) {
-  const ClusterState& state = leader.get_state();
+  const ClusterState& state = proposer.get_state();
   const PartitionState& partition = tracker.get_partition();
   const RunBoundaries boundaries(state, tracker, farm.get_timing(), now);
   const bool was_start_open = partition.is_run_start_open;
   const FrameId lower_bound = partition.run.first_frame_id;
-  if (was_start_open) leader.propose_command(boundaries.find_continued_start(change.senders), now);
+  if (was_start_open)
+    proposer.propose_command(boundaries.find_continued_start(change.senders), now);
   std::vector<PlannedSet> sets{{boundaries.find_boundary(change.senders), change.senders}};
   const FrameId boundary = sets.back().first_frame_id;
   if (boundary >= partition.run.end_frame_id.value_or(kMaxFrameId + 1)) return {};
   // Without a frame before the boundary, the start stays open.
   const bool stays_open = was_start_open && boundary == lower_bound;
   if (!stays_open) {
-    if (auto exclusion = plan_early_exclusion(leader, tracker, farm, boundaries, sets.back(), now))
+    if (auto exclusion =
+            plan_early_exclusion(proposer, tracker, farm, boundaries, sets.back(), now))
       sets.insert(sets.begin(), std::move(*exclusion));
   }
   std::vector<Command> commands;
-  drop_unbuildable_frames(leader, tracker, farm, sets.front(), now, commands);
+  drop_unbuildable_frames(proposer, tracker, farm, sets.front(), now, commands);
   revoke_blocked_attempts(state, tracker, sets.front(), commands);
   RunId run_id = partition.run.run_id;
   if (change.starts_run) {

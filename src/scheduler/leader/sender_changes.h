@@ -1,7 +1,7 @@
 // Plans a change of the senders at a frame boundary, within the latest run or with the next one.
 #pragma once
 
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 
 namespace tfb {
 
@@ -16,7 +16,7 @@ struct SenderChange {
 // Returns no command if the latest run ends before the boundary. It first proposes an open start,
 // on which the boundary depends. If `change` replaces a sender that blocks the frames, a set or a
 // run without either comes first.
-std::vector<Command> prepare_sender_change(Leader& leader, const FrameTracker& tracker,
+std::vector<Command> prepare_sender_change(CommandProposer& proposer, const FrameTracker& tracker,
                                            const FarmMonitor& farm, const SenderChange& change,
                                            TimePoint now);
 

@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 #include "scheduler/distribution/committed_state.h"
-#include "scheduler/leader/leader_term.h"
+#include "scheduler/leader/leader.h"
 
 namespace tfb {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "scheduler/leader/epoch_id.h"
-#include "scheduler/leader/leader_term.h"
+#include "scheduler/leader/leader.h"
 
 namespace tfb {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cluster_fixture.h"
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 
 namespace tfb {
 
@@ -14,12 +14,13 @@ inline constexpr std::size_t kSenderCount = 3;
 inline const QueueReport kOverloadedLink{
     .link_busy_percent = 100, .published_bytes_per_s = 10'000, .link_bytes_per_s = 5'000};
 
-// Drives a Leader in steps of 1 ms. Commands commit at once, and receivers answer in one step.
+// Drives a CommandProposer in steps of 1 ms. Commands commit at once, and receivers answer in one
+// step.
 class LeaderTest : public testing::Test {
  protected:
   void start_leader(const std::vector<double>& capacities_hz) {
-    leader_.emplace(make_running_cluster(kSenderCount, capacities_hz), BeginTerm{1}, farm_, timing_,
-                    now_, now_);
+    proposer_.emplace(make_running_cluster(kSenderCount, capacities_hz), BeginTerm{1}, farm_,
+                      timing_, now_, now_);
     for (std::uint32_t index = 0; index < capacities_hz.size(); ++index) {
       send_report(ReceiverId{index});
     }
@@ -41,15 +42,15 @@ class LeaderTest : public testing::Test {
   void advance_by(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (std::size_t index = 0; index < up_sender_count_; ++index) send_status(index, {});
-      leader_->advance_time(now_);
-      leader_->record_commit(leader_->get_state().position, now_);
-      for (const Command& command : leader_->take_commands(SIZE_MAX)) {
+      proposer_->advance_time(now_);
+      proposer_->record_commit(proposer_->get_state().position, now_);
+      for (const Command& command : proposer_->take_commands(SIZE_MAX)) {
         commands_.push_back(command);
         if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
           farm_.record_probe(probe->receiver_id, now_);
         }
       }
-      for (const auto& entry : leader_->get_state().receiver_ids) {
+      for (const auto& entry : proposer_->get_state().receiver_ids) {
         if (!silent_receivers_.contains(entry.second)) send_report(entry.second);
       }
     }
@@ -71,17 +72,17 @@ class LeaderTest : public testing::Test {
   }
 
   std::uint64_t count_outcomes(Outcome outcome) const {
-    return leader_->get_state().partitions[0].counters.outcome_counts.at(to_integer(outcome));
+    return proposer_->get_state().partitions[0].counters.outcome_counts.at(to_integer(outcome));
   }
 
   std::uint64_t count_assignments(std::uint32_t receiver_index) const {
-    return leader_->get_state().receivers.at(receiver_index).assignment_count;
+    return proposer_->get_state().receivers.at(receiver_index).assignment_count;
   }
 
   const Timing timing_{};
   TimePoint now_{1h};
   FarmMonitor farm_{timing_};
-  std::optional<Leader> leader_;
+  std::optional<CommandProposer> proposer_;
   std::set<ReceiverId> silent_receivers_;
   std::set<ReceiverId> receivers_missing_a_piece_;
   std::map<ReceiverId, std::uint64_t> link_rates_;
@@ -95,15 +96,15 @@ class LeaderTest : public testing::Test {
 
   void send_status(std::size_t sender_index, std::vector<PieceRange> pieces) {
     SenderStatus status{static_cast<SenderId>(sender_index), {}, kRunId, std::move(pieces)};
-    status.position = leader_->get_state().position;
+    status.position = proposer_->get_state().position;
     if (edit_status_) edit_status_(status);
     farm_.record_status(status, now_);
-    leader_->handle_sender_status(status, now_);
+    proposer_->handle_sender_status(status, now_);
   }
 
  private:
   void send_report(ReceiverId receiver_id) {
-    const ClusterState& state = leader_->get_state();
+    const ClusterState& state = proposer_->get_state();
     const ReceiverRecord& receiver = state.get_receiver(receiver_id);
     ReceiverReport report{receiver_id, receiver.incarnation, ++sequence_,
                           receiver.assignment_count + kSlotCount - receiver.frames.size()};
@@ -135,7 +136,7 @@ class LeaderTest : public testing::Test {
     report.link_bytes_per_s = link_rates_[receiver_id];
     if (edit_report_) edit_report_(report);
     farm_.record_report(report, true, now_);
-    leader_->handle_receiver_change(receiver_id, now_);
+    proposer_->handle_receiver_change(receiver_id, now_);
   }
 
   std::vector<Command> commands_;

@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "cluster_fixture.h"
 #include "scheduler/leader/operator_requests.h"
-#include "scheduler/leader/run_supervisor.h"
+#include "scheduler/leader/run_controller.h"
 #include "sender/omission_meter.h"
 #include "sender/readout_history.h"
 
@@ -47,7 +47,7 @@ class RunTest : public testing::Test {
       options_.senders.push_back(state.senders[index].profile = {std::to_string(index)});
     }
     begin_term(std::move(state));
-    if (is_start_open) leader_->propose_command(SetRunStart{kRunId}, now_);
+    if (is_start_open) proposer_->propose_command(SetRunStart{kRunId}, now_);
   }
 
   void enable_auto_exclusion(Duration delay = 3s) {
@@ -61,8 +61,8 @@ class RunTest : public testing::Test {
     farm_->begin_term(now_);
     farm_->record_position(state.position, now_ - 1min);
     committed_state_ = state;
-    leader_.emplace(std::move(state), BeginTerm{++term_}, *farm_, get_timing(), now_, now_);
-    supervisor_.emplace(*leader_, *farm_, options_, now_);
+    proposer_.emplace(std::move(state), BeginTerm{++term_}, *farm_, get_timing(), now_, now_);
+    run_controller_.emplace(*proposer_, *farm_, options_, now_);
     reported_set_ = {};
   }
 
@@ -114,9 +114,9 @@ class RunTest : public testing::Test {
 
   // Returns kNotLeader if the command is deferred.
   CommandResult submit_command(const OperatorCommand& command) {
-    if (supervisor_->must_defer_command(command, now_)) return {CommandStatus::kNotLeader};
+    if (run_controller_->must_defer_command(command, now_)) return {CommandStatus::kNotLeader};
     if (get_state().partitions[0].provisional_runs.empty()) stop_time_ = now_;
-    return execute_operator_command(command, {*leader_, *farm_, options_, 0, now_});
+    return execute_operator_command(command, {*proposer_, *farm_, options_, 0, now_});
   }
 
   // Repeats a deferred request while the detector pauses, as the operator's client does.
@@ -145,7 +145,7 @@ class RunTest : public testing::Test {
     EXPECT_EQ(unsaved_count, 0) << "of the frames from " << first_frame_id;
   }
 
-  const ClusterState& get_state() const { return leader_->get_state(); }
+  const ClusterState& get_state() const { return proposer_->get_state(); }
   const RunInfo& get_run() const { return get_state().partitions[0].run; }
   const Timing& get_timing() const { return options_.consensus.timing; }
   std::uint64_t count_outcomes(Outcome outcome) const {
@@ -155,7 +155,7 @@ class RunTest : public testing::Test {
   ReplicaOptions options_;
   TimePoint now_{1h};
   std::optional<FarmMonitor> farm_{options_.consensus.timing};
-  std::optional<Leader> leader_;
+  std::optional<CommandProposer> proposer_;
   std::vector<Source> sources_;
   std::set<ReceiverId> silent_receivers_;
   // Applies to each receiver's report.
@@ -179,19 +179,19 @@ class RunTest : public testing::Test {
     const bool is_full_status = std::exchange(reported_set_, set) != set;
     for (std::size_t index = 0; index < sources_.size(); ++index)
       send_status(index, is_full_status);
-    supervisor_->advance_time(now_);
-    leader_->advance_time(now_);
+    run_controller_->advance_time(now_);
+    proposer_->advance_time(now_);
     for (const auto& [key, frame] : std::map(get_state().frames)) {
       if (list_cut_senders(key).empty() &&
-          leader_->propose_command(SaveFrame{key, frame.attempt}, now_)) {
+          proposer_->propose_command(SaveFrame{key, frame.attempt}, now_)) {
         saved_ids_.insert(key.frame_id);
         record_omissions(key);
       }
       if (is_reconstruction_stalled_ || !frame.receiver_id) continue;
-      leader_->propose_command(
+      proposer_->propose_command(
           ReleaseFrame{key, get_state().get_receiver(*frame.receiver_id).incarnation}, now_);
     }
-    for (const Command& command : leader_->take_commands(SIZE_MAX)) {
+    for (const Command& command : proposer_->take_commands(SIZE_MAX)) {
       if (const auto* drop = std::get_if<DropFrames>(&command)) {
         drops_.push_back(*drop);
       }
@@ -206,7 +206,7 @@ class RunTest : public testing::Test {
         farm_->record_probe(probe->receiver_id, now_);
       }
     }
-    leader_->record_commit(get_state().position, now_);
+    proposer_->record_commit(get_state().position, now_);
     now_ += kFramePeriod;
   }
 
@@ -237,7 +237,7 @@ class RunTest : public testing::Test {
     }
     change_report_(report);
     farm_->record_report(report, true, now_);
-    leader_->handle_receiver_change(id, now_);
+    proposer_->handle_receiver_change(id, now_);
   }
 
   void send_status(std::size_t index, bool is_full_status) {
@@ -271,10 +271,10 @@ class RunTest : public testing::Test {
           source.history.find_timed_end(get_state().run_catalog, status.run_id, stop_time_)};
     }
     farm_->record_status(status, now_);
-    leader_->handle_sender_status(status, now_);
+    proposer_->handle_sender_status(status, now_);
   }
 
-  std::optional<RunSupervisor> supervisor_;
+  std::optional<RunController> run_controller_;
   ClusterState committed_state_;
   TimePoint stop_time_;  // Valid while an end is provisional.
   std::pair<RunId, std::uint64_t> reported_set_;

@@ -6,7 +6,7 @@
 namespace tfb {
 namespace {
 
-// Takes turns without a Leader, and saves each frame at once.
+// Takes turns without a FrameDispatcher, and saves each frame at once.
 class BalanceWindowTest : public testing::Test {
  protected:
   // Returns the largest deviation over its bound, in any window of two minutes of frames. Receiver

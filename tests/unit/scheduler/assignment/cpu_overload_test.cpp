@@ -29,7 +29,7 @@ class CpuOverloadTest : public LeaderTest {
     for (Duration time{}; time < duration; time += 1ms) {
       if (is_publishing && time % kFramePeriod == 0ms) publish_frame(next_frame_id_++);
       std::vector<AttemptId> attempts;
-      for (const auto& [key, frame] : leader_->get_state().frames) {
+      for (const auto& [key, frame] : proposer_->get_state().frames) {
         if (!frame.is_saved && frame.attempt != AttemptId{}) attempts.push_back(frame.attempt);
       }
       for (const AttemptId id : attempts) {
@@ -72,7 +72,7 @@ TEST_F(CpuOverloadTest, WindowDoesNotGrowWhileTheStatusesAreOverdue) {
   publish_backlog(1s);
   now_ += 100ms;
   silence_senders(1ms);
-  EXPECT_LE(leader_->get_state().frames.size(), 5);
+  EXPECT_LE(proposer_->get_state().frames.size(), 5);
 }
 
 TEST_F(CpuOverloadTest, StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWindow) {
@@ -83,7 +83,7 @@ TEST_F(CpuOverloadTest, StatusesThatStayOverdueAfterAStallOfTheLeaderLimitTheWin
   silence_senders(timing_.batch_period);
   publish_backlog(1s);
   silence_senders(1ms);
-  EXPECT_LE(leader_->get_state().frames.size(), 5);
+  EXPECT_LE(proposer_->get_state().frames.size(), 5);
 }
 
 TEST_F(CpuOverloadTest, ReceiversThatStallWithTheSendersKeepTheirAttempts) {
@@ -108,7 +108,7 @@ TEST_F(CpuOverloadTest, ShortStallsOfTheLeaderDoNotHideTheOverload) {
     farm_.restart_timers(now_ - 40ms, now_);
     run_farm(100ms);
   }
-  EXPECT_TRUE(leader_->get_estimates(now_).flow.has_met_limit);
+  EXPECT_TRUE(proposer_->get_estimates(now_).flow.has_met_limit);
 }
 
 TEST_F(CpuOverloadTest, SheddingLeavesTimeForTheStallsOfTheSenders) {
@@ -134,7 +134,7 @@ TEST_F(CpuOverloadTest, KnownIssueOutcomesAreLateIfSendersStallLongerThanTheDrop
   for (int count = 0; count < 8; ++count) {
     // The senders run now, and learn the outcomes of the frames that are still open only next time.
     publish_backlog(kStall);
-    const auto open = leader_->get_state().history.ranges.find_holes(kRunId, {0, next_frame_id_});
+    const auto open = proposer_->get_state().history.ranges.find_holes(kRunId, {0, next_frame_id_});
     const auto open_count = static_cast<std::int64_t>(next_frame_id_ - open.front().first);
     max_age = std::max(max_age, open_count * kFramePeriod + kStall);
     run_farm(kStall, /*is_publishing=*/false);
@@ -241,7 +241,7 @@ TEST_F(CpuOverloadTest, SenderThatKeepsStallingDoesNotHideASilentReceiver) {
     }
     run_farm(99ms, /*is_publishing=*/false);
   }
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, kFrameId}), Outcome::kSaved);
+  EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, kFrameId}), Outcome::kSaved);
 }
 
 // The latency of each attempt rises from the first parameter to the second, both in ms. The farm's
@@ -272,7 +272,7 @@ TEST_P(LatencyIncreaseTest, BacklogUpToTheDropAgeDrains) {
   run_farm(timing_.get_drop_age(), /*is_publishing=*/false);
   int unsaved_count = 0;
   for (FrameId id = first_frame_id; id < next_frame_id_; ++id)
-    unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+    unsaved_count += proposer_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
   EXPECT_EQ(unsaved_count, 0);
 }
 
@@ -310,7 +310,7 @@ class SenderOutageBacklogTest : public CpuOverloadTest {
     edit_report_ = nullptr;
     int unsaved_count = 0;
     for (FrameId id = first_frame_id; id < next_frame_id_; ++id)
-      unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+      unsaved_count += proposer_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
     return unsaved_count;
   }
 };
@@ -356,7 +356,7 @@ class LateReadoutTest : public CpuOverloadTest {
     publish_frames(timing_.frame_deadline);
     int unsaved_count = 0;
     for (FrameId id = first_frame_id; id < end_frame_id; ++id)
-      unsaved_count += leader_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
+      unsaved_count += proposer_->get_state().history.find_outcome({kRunId, id}) != Outcome::kSaved;
     return unsaved_count;
   }
 };
@@ -378,7 +378,7 @@ TEST_F(CpuOverloadTest, DropAfterALateRetryNamesTheCutSender) {
   publish_frame(frame_id);
   advance_by(timing_.get_drop_age() - 15ms);
   // The other paths to sender 1 heal. The retry expires before its receiver reports it.
-  const AttemptId stalled_attempt = leader_->get_state().frames.at({kRunId, frame_id}).attempt;
+  const AttemptId stalled_attempt = proposer_->get_state().frames.at({kRunId, frame_id}).attempt;
   receivers_missing_a_piece_ = {list_commands<AssignFrame>().back().receiver_id};
   edit_report_ = [=](ReceiverReport& report) {
     std::erase_if(report.slots, [&](const SlotReport& slot) {

@@ -10,9 +10,10 @@ using testing::IsEmpty;
 class DropAttributionTest : public LeaderTest {
  protected:
   void replace_leader() {
-    farm_.set_estimates(leader_->get_estimates(now_));
+    farm_.set_estimates(proposer_->get_estimates(now_));
     farm_.restart_timers(now_, now_);
-    leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+    proposer_.emplace(ClusterState(proposer_->get_state()), BeginTerm{2}, farm_, timing_, now_,
+                      now_);
   }
 
   void publish_backlog(FrameId frame_count, std::chrono::milliseconds age) {
@@ -34,9 +35,9 @@ class DropAttributionTest : public LeaderTest {
     };
     for (Duration time{}; time < duration; time += 1ms) {
       if (time % 10ms == 0ms) publish_frame(next_frame_id_++);
-      for (const auto& entry : leader_->get_state().receiver_ids)
+      for (const auto& entry : proposer_->get_state().receiver_ids)
         receivers_missing_a_piece_.insert(entry.second);
-      const auto& frames = leader_->get_state().frames;
+      const auto& frames = proposer_->get_state().frames;
       const auto oldest = std::ranges::find_if(
           frames, [](const auto& entry) { return entry.second.attempt != AttemptId{}; });
       if (time % 20ms == 0ms && oldest != frames.end())
@@ -60,7 +61,7 @@ class DropAttributionTest : public LeaderTest {
 TEST_F(DropAttributionTest, SilentReceiversAreNamedInsteadOfSenders) {
   start_leader(std::vector<double>(200, 1));
   publish_frames(50, 10ms);
-  for (const auto& entry : leader_->get_state().receiver_ids)
+  for (const auto& entry : proposer_->get_state().receiver_ids)
     silent_receivers_.insert(entry.second);
   publish_frames(250, 10ms);
   ASSERT_GT(count_outcomes(Outcome::kTransferTimeout), 50);
@@ -93,7 +94,7 @@ TEST_F(DropAttributionTest, DropsOfFullAndUnreachableReceiversNameNoSender) {
   for (std::uint32_t index = 48; index < 64; ++index) {
     silent_receivers_.insert(ReceiverId{index});
     farm_.record_receiver_disconnect(ReceiverId{index});
-    leader_->handle_receiver_change(ReceiverId{index}, now_);
+    proposer_->handle_receiver_change(ReceiverId{index}, now_);
   }
   publish_frames(50, 10ms);
   ASSERT_THAT(list_commands<DropFrames>(), IsEmpty());
@@ -151,7 +152,7 @@ TEST_F(DropAttributionTest, AShortQueueIsNotNamedBesideALastingOne) {
 TEST_F(DropAttributionTest, ACutSenderIsNamedUntilItsBacklogHasGone) {
   start_leader(std::vector<double>(200, 1));
   publish_frames(50, 10ms);
-  for (const auto& entry : leader_->get_state().receiver_ids)
+  for (const auto& entry : proposer_->get_state().receiver_ids)
     receivers_missing_a_piece_.insert(entry.second);
   publish_frames(250, 10ms);
   const std::size_t cut_drop_count = list_commands<DropFrames>().size();
@@ -170,7 +171,7 @@ TEST_F(DropAttributionTest, ASenderWithDataContactIsNotUnreachableAlthoughEveryA
   state_sender_queues({{SenderId{1}, {.has_data_contact = true}}});
   start_leader(std::vector<double>(200, 1));
   publish_frames(50, 10ms);
-  for (const auto& entry : leader_->get_state().receiver_ids)
+  for (const auto& entry : proposer_->get_state().receiver_ids)
     receivers_missing_a_piece_.insert(entry.second);
   publish_frames(250, 10ms);
   ASSERT_GT(count_outcomes(Outcome::kTransferTimeout), 50);
@@ -227,8 +228,8 @@ TEST_F(DropAttributionTest, ABrokenPathIsNoOverloadAfterAFailover) {
   receivers_missing_a_piece_ = {ReceiverId{0}};
   publish_frames(290, 10ms);
   std::vector<PieceRange> pieces;
-  for (const auto& [key, frame] : leader_->get_state().frames)
-    pieces.push_back({key.frame_id, 100, leader_->get_tracker().get_age(key, now_)});
+  for (const auto& [key, frame] : proposer_->get_state().frames)
+    pieces.push_back({key.frame_id, 100, proposer_->get_tracker().get_age(key, now_)});
   replace_leader();
   for (std::size_t index = 0; index < kSenderCount; ++index) send_status(index, pieces);
   advance_by(700ms);

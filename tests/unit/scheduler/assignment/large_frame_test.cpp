@@ -21,7 +21,7 @@ class LargeFrameTest : public LeaderTest {
         return slot.status == SlotStatus::kReleased && !released_ids_.contains(slot.key.frame_id);
       });
     };
-    leader_.emplace(state, BeginTerm{1}, farm_, timing_, now_, now_);
+    proposer_.emplace(state, BeginTerm{1}, farm_, timing_, now_, now_);
     advance_by(100ms);
     for (int index = 0; index < 8; ++index) publish_units(1);
   }

@@ -28,7 +28,7 @@ class LeaderAdmissionTest : public LeaderTest {
     for (Duration time{}; time < duration; time += 1ms) {
       if (time % 10ms == 0ms) publish_frame(next_frame_id_++);
       stall_all_attempts();
-      const auto& frames = leader_->get_state().frames;
+      const auto& frames = proposer_->get_state().frames;
       const auto oldest = std::ranges::find_if(
           frames, [](const auto& entry) { return entry.second.attempt != AttemptId{}; });
       if (time % service_period == 0ms && oldest != frames.end()) {
@@ -44,7 +44,7 @@ TEST_F(LeaderAdmissionTest, SilenceDoesNotOpenTheWindow) {
   stall_all_attempts();
   publish_frames(300, 0ms);
   advance_by(1100ms);
-  EXPECT_EQ(leader_->get_state().frames.size(), kWindowCount);
+  EXPECT_EQ(proposer_->get_state().frames.size(), kWindowCount);
   EXPECT_LE(list_commands<RevokeAttempt>().size(), 3);
   receivers_missing_a_piece_.clear();
   advance_by(10ms);
@@ -63,7 +63,7 @@ TEST_F(LeaderAdmissionTest, AnOverloadShedsFramesUnsentAndNamesTheBottleneck) {
   }
   EXPECT_LT(list_commands<SaveFrame>().back().age, 1350ms);
   EXPECT_EQ(list_commands<AssignFrame>().size(),
-            count_outcomes(Outcome::kSaved) + leader_->get_state().frames.size());
+            count_outcomes(Outcome::kSaved) + proposer_->get_state().frames.size());
 }
 
 TEST_F(LeaderAdmissionTest, AStallLongerThanTheDeadlineSparesTheFramesOfAToleratedOutage) {
@@ -78,13 +78,13 @@ TEST_F(LeaderAdmissionTest, AStallLongerThanTheDeadlineSparesTheFramesOfATolerat
 TEST_F(LeaderAdmissionTest, ANewLeaderKeepsTheWindow) {
   start_leader(std::vector<double>(kReceiverCount, 1));
   run_with_bottleneck(2s, 20ms);
-  const std::size_t open_count = leader_->get_state().frames.size();
+  const std::size_t open_count = proposer_->get_state().frames.size();
   ASSERT_LT(open_count, kWindowCount / 2);
-  farm_.set_estimates(leader_->get_estimates(now_));
-  leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+  farm_.set_estimates(proposer_->get_estimates(now_));
+  proposer_.emplace(ClusterState(proposer_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
   publish_frames(100, 0ms);
   advance_by(5ms);
-  EXPECT_EQ(leader_->get_state().frames.size(), open_count);
+  EXPECT_EQ(proposer_->get_state().frames.size(), open_count);
 }
 
 TEST_F(LeaderAdmissionTest, ANewLeaderReplacesAnInheritedAttemptOfASilentReceiver) {
@@ -92,7 +92,7 @@ TEST_F(LeaderAdmissionTest, ANewLeaderReplacesAnInheritedAttemptOfASilentReceive
   silent_receivers_ = {ReceiverId{0}};
   publish_frames(1, 10ms);
   ASSERT_EQ(count_assignments(0), 1);
-  leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+  proposer_.emplace(ClusterState(proposer_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
   advance_by(timing_.stall_timeout + timing_.progress_period);
   EXPECT_EQ(count_assignments(1), 1);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
@@ -142,14 +142,14 @@ TEST_F(LeaderAdmissionTest, AYoungFrameThatNoLinkCanCarryLacksNoPiece) {
 TEST_F(LeaderAdmissionTest, TheTimeBehindTheWindowIsNoWaitForCredit) {
   start_leader({1});
   is_reconstruction_stalled_ = true;
-  ASSERT_TRUE(leader_->propose_command(
+  ASSERT_TRUE(proposer_->propose_command(
       RegisterReceiver{{"second", {}, kSlotCount, kSlotBytes, 1}, 1}, now_));
   advance_by(100ms);
   stall_all_attempts();
   up_sender_count_ = 0;  // No attempt is revoked while a sender is silent.
   publish_frames(10, 0ms);
   advance_by(2 * timing_.credit_wait);
-  ASSERT_EQ(leader_->get_state().frames.size(), 2);
+  ASSERT_EQ(proposer_->get_state().frames.size(), 2);
   receivers_missing_a_piece_.clear();
   advance_by(timing_.credit_wait / 2);
   is_reconstruction_stalled_ = false;
@@ -162,12 +162,12 @@ TEST_F(LeaderAdmissionTest, AFinishedAttemptIsNotSavedOnAReceiverThatIsKnownToBe
   start_leader({1, 1});
   silent_receivers_ = {ReceiverId{0}};
   publish_frames(1, 1ms);
-  const ClusterState state = leader_->get_state();
+  const ClusterState state = proposer_->get_state();
   ReceiverReport report{ReceiverId{0}, state.receivers[0].incarnation, UINT64_MAX, kSlotCount};
   report.slots = {{{kRunId, 0}, state.frames.begin()->second.attempt, SlotStatus::kComplete}};
   farm_.record_report(report, true, now_);
   farm_.record_receiver_disconnect(ReceiverId{0});
-  leader_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
+  proposer_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
   advance_by(50ms);
   EXPECT_EQ(count_assignments(1), 1);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);

@@ -68,10 +68,10 @@ TEST_F(LeaderLoadTest, ABurstThatTheDeadlineCanAbsorbCostsNoFrame) {
 
 TEST_F(LeaderLoadTest, RoundsAreLongOnlyWhileTheThreadIsBusy) {
   offer_frames(kHeldRateHz, 1s);
-  EXPECT_EQ(leader_->get_estimates(now_).min_batch_period, 2 * timing_.batch_period);
+  EXPECT_EQ(proposer_->get_estimates(now_).min_batch_period, 2 * timing_.batch_period);
   fixed_cost_ = 0us;
   offer_frames(kHeldRateHz / 2, 2s);
-  EXPECT_LT(leader_->get_estimates(now_).min_batch_period, kMinBatchPeriod);
+  EXPECT_LT(proposer_->get_estimates(now_).min_batch_period, kMinBatchPeriod);
 }
 
 TEST_F(LeaderLoadTest, ALoadThatTheFramesDoNotCauseLeavesTheMinimumRate) {
@@ -87,9 +87,9 @@ TEST_F(LeaderLoadTest, OneStepExpiresOnlyAPartOfALargeBacklog) {
   for (FrameId frame_id = 0; frame_id < 5000; ++frame_id) pieces.push_back({frame_id, 100, 1800ms});
   send_status(0, pieces);
   advance_by(5ms);
-  EXPECT_GT(leader_->get_tracker().get_frames().size(), 3000);
+  EXPECT_GT(proposer_->get_tracker().get_frames().size(), 3000);
   advance_by(25ms);
-  EXPECT_TRUE(leader_->get_tracker().get_frames().empty());
+  EXPECT_TRUE(proposer_->get_tracker().get_frames().empty());
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       state.receivers[index].copy_address = "10.0.0." + std::to_string(index) + ":1";
       state.receivers[index].profile.slot_count = kLargeSlotCount;
     }
-    leader_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
+    proposer_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
     edit_report_ = [this](ReceiverReport& report) { advance_link(report); };
     advance_by(100ms);
     publish_frames(duration / 10ms, 10ms);
@@ -51,7 +51,7 @@ class ReceiverLinkOverloadTest : public LeaderTest {
       Duration& rest = remaining_times_.try_emplace(slot.attempt, kWireTime).first->second;
       if (end_delay == 0ns) rest -= std::min<Duration>(rest, 1ms);
       end_delay += rest;
-      frame_bytes_ = leader_->get_state().frames.at(slot.key).frame_bytes;
+      frame_bytes_ = proposer_->get_state().frames.at(slot.key).frame_bytes;
       if (rest == 0ns) continue;
       slot.status = SlotStatus::kBuilding;
       slot.missing_senders = missing_senders_;
@@ -130,7 +130,8 @@ TEST_F(StalePeakRateTest, DropsNameNoSender) {
 
 TEST_F(StalePeakRateTest, WindowHasTwoAttemptsPerLink) {
   run_overload(8s);
-  EXPECT_GE(leader_->get_estimates(now_).flow.open_count, 0.95 * kMinWindowCount * kReceiverCount);
+  EXPECT_GE(proposer_->get_estimates(now_).flow.open_count,
+            0.95 * kMinWindowCount * kReceiverCount);
 }
 
 TEST_F(ReceiverLinkOverloadTest, AReceiverWhoseRateIsOverestimatedKeepsItsShare) {

@@ -14,8 +14,8 @@ class ReconnectingFarmTest : public LeaderTest {
   // Only the first two receivers have reconnected.
   void start_term(Duration outage_duration) {
     farm_.set_estimates({.frame_rate_hz = 1 / to_seconds(kFramePeriod)});
-    leader_.emplace(make_running_cluster(kSenderCount, std::vector<double>(kReceiverCount, 2)),
-                    BeginTerm{1}, farm_, timing_, now_ - outage_duration, now_);
+    proposer_.emplace(make_running_cluster(kSenderCount, std::vector<double>(kReceiverCount, 2)),
+                      BeginTerm{1}, farm_, timing_, now_ - outage_duration, now_);
     for (std::uint32_t index = 2; index < kReceiverCount; ++index)
       silent_receivers_.insert(ReceiverId{index});
     advance_by(timing_.replica_timeout);

@@ -9,7 +9,7 @@ class RetiredSlotTest : public LeaderTest {
   // The frame fits only the first receiver.
   void publish_large_frame() {
     state_.receivers[0].profile.slot_bytes = 10 * kSlotBytes;
-    leader_.emplace(state_, BeginTerm{1}, farm_, timing_, now_, now_);
+    proposer_.emplace(state_, BeginTerm{1}, farm_, timing_, now_, now_);
     advance_by(100ms);
     for (std::size_t index = 0; index < kSenderCount; ++index)
       send_status(index, {{0, kSlotBytes}});

@@ -164,7 +164,7 @@ TEST_F(RetryTest, ALargeFrameKeepsAnAttemptThatIsAsSlowAsItsLast) {
 TEST_F(RetryTest, AnAttemptStaysUntilItsMissingSenderHasTheAssignment) {
   start_leader(std::vector<double>(12, 100));
   publish_frames(20, 10ms);
-  edit_status_ = [position = leader_->get_state().position](SenderStatus& status) {
+  edit_status_ = [position = proposer_->get_state().position](SenderStatus& status) {
     if (status.sender_id == SenderId{1}) status.position = position;
   };
   receivers_missing_a_piece_ = {ReceiverId{0}};

@@ -14,7 +14,7 @@ class SecondOutageTest : public LeaderTest {
     edit_report_ = [this](ReceiverReport& report) {
       for (SlotReport& slot : report.slots) {
         if (slot.status == SlotStatus::kComplete &&
-            leader_->get_state().frames.at(slot.key).is_incomplete())
+            proposer_->get_state().frames.at(slot.key).is_incomplete())
           slot = {slot.key, slot.attempt, SlotStatus::kBuilding, 256, {SenderId{2}}};
       }
     };
@@ -45,7 +45,7 @@ TEST_F(SecondOutageTest, FrameIsSaved) {
 TEST_F(SecondOutageTest, KnownIssueFrameIsDroppedIfTheLeaderFailsToo) {
   ASSERT_EQ(list_commands<AssignFrame>().size(), 1);
   farm_.restart_timers(now_, now_);
-  leader_.emplace(ClusterState(leader_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
+  proposer_.emplace(ClusterState(proposer_->get_state()), BeginTerm{2}, farm_, timing_, now_, now_);
   swap_outages();
   const std::uint64_t saved_count = count_outcomes(Outcome::kSaved);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved_count, 1), "saved_count");

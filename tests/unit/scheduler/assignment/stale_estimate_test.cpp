@@ -69,8 +69,8 @@ TEST_F(StaleEstimateTest, ARestartWithAHigherCapacityEndsTheOldStride) {
   publish_frames(10, 10ms);
   RegisterReceiver registration = make_registration(0, 20);
   registration.process_token = 2;
-  registration.previous_incarnation = leader_->get_state().receivers[0].incarnation;
-  ASSERT_TRUE(leader_->propose_command(registration, now_));
+  registration.previous_incarnation = proposer_->get_state().receivers[0].incarnation;
+  ASSERT_TRUE(proposer_->propose_command(registration, now_));
   publish_frames(20, 10ms);
   EXPECT_NEAR(count_assignments(0), 10, 1);
 }
@@ -82,8 +82,8 @@ TEST_F(StaleEstimateTest, AFrameWaitsForTheCreditOfARevokedAttempt) {
   receivers_missing_a_piece_ = {ReceiverId{0}};
   publish_frames(1, 10ms);
   const FrameKey key{kRunId, next_frame_id_ - 1};
-  const AttemptId attempt = leader_->get_state().frames.at(key).attempt;
-  ASSERT_TRUE(leader_->propose_command(RevokeAttempt{key, attempt}, now_));
+  const AttemptId attempt = proposer_->get_state().frames.at(key).attempt;
+  ASSERT_TRUE(proposer_->propose_command(RevokeAttempt{key, attempt}, now_));
   edit_report_ = [](ReceiverReport& report) { report.credit_limit = kSlotCount; };
   advance_by(timing_.credit_wait * 3 / 2);
   edit_report_ = nullptr;

@@ -13,7 +13,7 @@ TEST_F(LeaderTest, TheTurnsThatALargeFrameCostsAreMadeUp) {
     report.link_bytes_per_s = 3000;
     for (SlotReport& slot : report.slots) {
       if (slot.status != SlotStatus::kComplete) continue;
-      const std::uint64_t frame_bytes = leader_->get_state().frames.at(slot.key).frame_bytes;
+      const std::uint64_t frame_bytes = proposer_->get_state().frames.at(slot.key).frame_bytes;
       TimePoint& idle_time = idle_times[report.receiver_id];
       if (!end_times.contains(slot.attempt)) {
         idle_time = std::max(idle_time, now_) + compute_wire_time(frame_bytes, 3000);

@@ -8,8 +8,8 @@ class UnheardReceiverTest : public LeaderTest {
  protected:
   UnheardReceiverTest() {
     farm_.begin_term(now_);
-    leader_.emplace(make_running_cluster(kSenderCount, {100, 100}), BeginTerm{1}, farm_, timing_,
-                    now_, now_);
+    proposer_.emplace(make_running_cluster(kSenderCount, {100, 100}), BeginTerm{1}, farm_, timing_,
+                      now_, now_);
     silent_receivers_ = {ReceiverId{0}, ReceiverId{1}};
   }
 };

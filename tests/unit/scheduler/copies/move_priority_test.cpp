@@ -1,6 +1,6 @@
 // Moves in a farm whose slots are all in use.
 #include "leader_fixture.h"
-#include "scheduler/leader/supervisor.h"
+#include "scheduler/leader/receiver_scanner.h"
 
 namespace tfb {
 namespace {
@@ -10,15 +10,15 @@ class MovePriorityTest : public LeaderTest {
  protected:
   void SetUp() override {
     start_leader({1, 1});
-    supervisor_.emplace(*leader_, farm_, timing_, now_);
+    scanner_.emplace(*proposer_, farm_, timing_, now_);
     for (FrameId frame_id = 0; frame_id < 4; ++frame_id) {
       const FrameKey key{kRunId, frame_id};
       const ReceiverId id{static_cast<std::uint32_t>(frame_id / kSlotCount)};
-      leader_->propose_command(AssignFrame{key, id, get_state().get_receiver(id).incarnation,
-                                           frame_id % kSlotCount + 1, kSlotCount, 64, 64},
-                               now_);
+      proposer_->propose_command(AssignFrame{key, id, get_state().get_receiver(id).incarnation,
+                                             frame_id % kSlotCount + 1, kSlotCount, 64, 64},
+                                 now_);
       ASSERT_TRUE(
-          leader_->propose_command(SaveFrame{key, get_state().frames.at(key).attempt}, now_));
+          proposer_->propose_command(SaveFrame{key, get_state().frames.at(key).attempt}, now_));
     }
     for (std::uint32_t index = 0; index < 2; ++index) {
       reports_.push_back(
@@ -34,10 +34,10 @@ class MovePriorityTest : public LeaderTest {
     for (ReceiverReport& report : reports_) {
       ++report.sequence;
       farm_.record_report(report, true, now_);
-      leader_->handle_receiver_change(report.receiver_id, now_);
+      proposer_->handle_receiver_change(report.receiver_id, now_);
     }
-    supervisor_->advance_time(0, now_);
-    leader_->advance_time(now_);
+    scanner_->advance_time(0, now_);
+    proposer_->advance_time(now_);
   }
 
   void release_frame(FrameId frame_id) {
@@ -46,9 +46,9 @@ class MovePriorityTest : public LeaderTest {
     run_round(1ms);
   }
 
-  const ClusterState& get_state() const { return leader_->get_state(); }
+  const ClusterState& get_state() const { return proposer_->get_state(); }
 
-  std::optional<Supervisor> supervisor_;
+  std::optional<ReceiverScanner> scanner_;
   std::vector<ReceiverReport> reports_;
 };
 

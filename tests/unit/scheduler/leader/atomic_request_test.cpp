@@ -19,12 +19,12 @@ struct AtomicRequestTest : RunTest {
 };
 
 TEST_F(AtomicRequestTest, CommandsOfOneRequestShareOneEntry) {
-  leader_->propose_command(ProbeReceiver{}, now_);
+  proposer_->propose_command(ProbeReceiver{}, now_);
   ASSERT_EQ(execute_request(DrainRequest{.is_forced = true}).status, CommandStatus::kDone);
-  leader_->propose_command(ProbeReceiver{}, now_);
-  EXPECT_EQ(leader_->take_commands(1).size(), 1);
-  EXPECT_EQ(leader_->take_commands(10).size(), 1 + get_state().receivers.size());
-  EXPECT_EQ(leader_->take_commands(10).size(), 1);
+  proposer_->propose_command(ProbeReceiver{}, now_);
+  EXPECT_EQ(proposer_->take_commands(1).size(), 1);
+  EXPECT_EQ(proposer_->take_commands(10).size(), 1 + get_state().receivers.size());
+  EXPECT_EQ(proposer_->take_commands(10).size(), 1);
 }
 
 TEST_F(AtomicRequestTest, RetryAtTheNextLeaderDoesNotUndoALaterRequest) {

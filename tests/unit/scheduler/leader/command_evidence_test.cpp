@@ -76,7 +76,7 @@ TEST_F(RunTest, LargeFarmTestsEveryPathOnlyAfterAGroupHasFailed) {
 
 TEST_F(CommandEvidenceTest, ConcurrentRequestsShareOnePathTest) {
   const auto request_tests = [&] {
-    for (const SenderId id : {SenderId{2}, SenderId{1}}) leader_->request_path_test({{id}}, now_);
+    for (const SenderId id : {SenderId{2}, SenderId{1}}) proposer_->request_path_test({{id}}, now_);
     return get_state().path_test.position;
   };
   const LogPosition position = request_tests();
@@ -116,8 +116,8 @@ TEST_F(CommandEvidenceTest, HungReceiverWithAnOrphanedFrameOrBackupIsNotRetired)
   stop_run();
   const AttemptId lost_attempt{get_state().position + 10};
   ASSERT_TRUE(
-      leader_->propose_command(BeginRestoration{EpochId{2}, get_state().position + 100}, now_));
-  ASSERT_TRUE(leader_->propose_command(EndRestoration{}, now_));
+      proposer_->propose_command(BeginRestoration{EpochId{2}, get_state().position + 100}, now_));
+  ASSERT_TRUE(proposer_->propose_command(EndRestoration{}, now_));
   const auto retire_receiver = [&](std::uint32_t frame_count, std::size_t backup_count) {
     change_report_ = [=](ReceiverReport& report) {
       if (report.receiver_id != ReceiverId{0}) return;
@@ -193,7 +193,7 @@ TEST_F(CommandEvidenceTest, AbandonmentWaitsForSendersThatHaveNotReconnected) {
   advance_by(kFramePeriod);
   const ReceiverRecord& owner = get_state().get_receiver(*get_state().frames.at(key).receiver_id);
   sources_[1].has_cut_paths = true;
-  ASSERT_TRUE(leader_->propose_command(RefetchFrame{key, owner.incarnation}, now_));
+  ASSERT_TRUE(proposer_->propose_command(RefetchFrame{key, owner.incarnation}, now_));
   sources_[1].is_up = false;
   restart_replicas();
   pause_detector(500ms);

@@ -25,7 +25,7 @@ TEST_F(LeaderStallTest, QueuedReportStillCountsAfterEachSingleStall) {
     publish_frame(frame_id, kSenderCount - 1);
     stall_leader(timing_.get_drop_age());
     advance_by(timing_.replica_timeout - 1ms);
-    EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, frame_id}), std::nullopt);
+    EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, frame_id}), std::nullopt);
     advance_by(100ms);
   }
 }
@@ -36,7 +36,7 @@ TEST_F(LeaderStallTest, SecondStallDoesNotShortenTheWaitForQueuedReports) {
   advance_by(2ms);
   stall_leader(100ms);
   advance_by(timing_.replica_timeout - 1ms);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, next_frame_id_}), std::nullopt);
+  EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, next_frame_id_}), std::nullopt);
 }
 
 TEST_F(LeaderStallTest, ShortStallDoesNotHideTheLongOneBeforeIt) {
@@ -56,7 +56,7 @@ TEST_F(LeaderStallTest, QueuedSaveStillCountsAfterASecondStall) {
   stall_leader(timing_.get_drop_age());
   silent_receivers_.clear();
   advance_by(20ms);
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, next_frame_id_}), Outcome::kSaved);
+  EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, next_frame_id_}), Outcome::kSaved);
 }
 
 TEST_F(LeaderStallTest, ReceiversWhoseReportsAreQueuedBehindTwoStallsKeepTheirAttempts) {
@@ -81,7 +81,7 @@ TEST_F(LeaderStallTest, DropAfterSeveralMediumStallsNamesNoSender) {
     advance_by(4ms);
   }
   advance_by(100ms);
-  const auto outcome = leader_->get_state().history.find_outcome({kRunId, next_frame_id_});
+  const auto outcome = proposer_->get_state().history.find_outcome({kRunId, next_frame_id_});
   EXPECT_EQ(outcome, Outcome::kSchedulerUnavailable);
 }
 
@@ -119,7 +119,7 @@ TEST_F(LeaderStallTest, KnownIssueFrameOfASilentReceiverIsNotRetriedBetweenStall
     stall_leader(250ms);
     publish_frames(2, 10ms);
   }
-  const auto outcome = leader_->get_state().history.find_outcome(key);
+  const auto outcome = proposer_->get_state().history.find_outcome(key);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kSaved), "outcome");
 }
 

@@ -7,9 +7,9 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-FrameId find_end_frame_id(const Leader& leader) {
-  const ClusterState& state = leader.get_state();
-  return RunBoundaries(state, leader.get_tracker(), {}, {})
+FrameId find_end_frame_id(const CommandProposer& proposer) {
+  const ClusterState& state = proposer.get_state();
+  return RunBoundaries(state, proposer.get_tracker(), {}, {})
       .find_end_frame_id(state.partitions[0].run);
 }
 
@@ -39,9 +39,9 @@ class EarlyAssignmentTest : public LeaderTest {
 
   void report_unserved_attempt(SenderId sender_id) {
     SenderStatus status{sender_id, {}, kRunId};
-    status.unserved_attempts = {{kKey, leader_->get_state().frames.at(kKey).attempt}};
+    status.unserved_attempts = {{kKey, proposer_->get_state().frames.at(kKey).attempt}};
     farm_.record_status(status, now_);
-    leader_->handle_sender_status(status, now_);
+    proposer_->handle_sender_status(status, now_);
   }
 
   static constexpr FrameKey kKey{kRunId, 0};
@@ -51,18 +51,18 @@ TEST_F(EarlyAssignmentTest, FrameIsSavedWithItsSizeWhenTheSenderReturns) {
   send_status(2, {{0, 100}});
   advance_by(1ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 1);
-  EXPECT_EQ(leader_->get_state().partitions[0].counters.saved_bytes, 300);
+  EXPECT_EQ(proposer_->get_state().partitions[0].counters.saved_bytes, 300);
 }
 
 TEST_F(EarlyAssignmentTest, NewLeaderCollectsTheSizesAgain) {
-  const ClusterState state = leader_->get_state();
-  leader_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
+  const ClusterState state = proposer_->get_state();
+  proposer_.emplace(state, BeginTerm{2}, farm_, timing_, now_, now_);
   send_status(2, {{0, 100}});
   advance_by(1ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 0);
   publish_frame(0);
   advance_by(1ms);
-  EXPECT_EQ(leader_->get_state().partitions[0].counters.saved_bytes, 300);
+  EXPECT_EQ(proposer_->get_state().partitions[0].counters.saved_bytes, 300);
 }
 
 TEST_F(EarlyAssignmentTest, FrameThatOutgrowsTheSlotsIsRefused) {
@@ -75,10 +75,10 @@ TEST_F(EarlyAssignmentTest, SenderThatReturnsWithoutThePieceFreesTheSlot) {
   up_sender_count_ = kSenderCount;
   report_unserved_attempt(SenderId{2});
   advance_by(200ms);
-  EXPECT_EQ(leader_->get_state().frames.at(kKey).receiver_id, std::nullopt);
+  EXPECT_EQ(proposer_->get_state().frames.at(kKey).receiver_id, std::nullopt);
   send_status(2, {{0, 100}});
   advance_by(10ms);
-  EXPECT_EQ(leader_->get_state().partitions[0].counters.saved_bytes, 300);
+  EXPECT_EQ(proposer_->get_state().partitions[0].counters.saved_bytes, 300);
 }
 
 TEST_F(EarlyAssignmentTest, SenderThatHasLostItsPieceDropsTheFrame) {
@@ -120,22 +120,23 @@ TEST_F(LeaderTest, ReassignsAFrameWhileNewerFramesWaitForCredit) {
     publish_frame(next_frame_id_++);
     publish_frames(1, 1ms);
   }
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 0}), Outcome::kSaved);
+  EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, 0}), Outcome::kSaved);
 }
 
 TEST_F(LeaderTest, EndsTheRunAtTheLastFrameOfMostSenders) {
   start_leader({1});
   publish_frames(3, 5ms);
   publish_frame(50, 1);
-  EXPECT_EQ(find_end_frame_id(*leader_), 3);
+  EXPECT_EQ(find_end_frame_id(*proposer_), 3);
   publish_frame(5000);
   advance_by(5ms);
-  EXPECT_EQ(find_end_frame_id(*leader_), 3);
+  EXPECT_EQ(find_end_frame_id(*proposer_), 3);
   publish_frame(5001);
   advance_by(5ms);
-  EXPECT_EQ(find_end_frame_id(*leader_), 5002);
-  const Leader next_leader(leader_->get_state(), BeginTerm{2}, farm_, timing_, now_, now_);
-  EXPECT_EQ(find_end_frame_id(next_leader), 5002);
+  EXPECT_EQ(find_end_frame_id(*proposer_), 5002);
+  const CommandProposer next_proposer(proposer_->get_state(), BeginTerm{2}, farm_, timing_, now_,
+                                      now_);
+  EXPECT_EQ(find_end_frame_id(next_proposer), 5002);
 }
 
 TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
@@ -144,9 +145,9 @@ TEST_F(LeaderTest, EndsTheRunAfterASavedFrameThatFollowsAJumpAndPrecedesDrops) {
   publish_frame(5000);
   advance_by(5ms);
   publish_frame(5001);
-  ASSERT_TRUE(leader_->propose_command(
+  ASSERT_TRUE(proposer_->propose_command(
       DropFrames{kRunId, {5001, 5001}, Outcome::kSchedulerUnavailable}, now_));
-  EXPECT_EQ(find_end_frame_id(*leader_), 5002);
+  EXPECT_EQ(find_end_frame_id(*proposer_), 5002);
 }
 
 TEST_F(LeaderTest, DropsAWholeUnavailableRangeWhoseFirstFrameHasExpired) {
@@ -154,9 +155,10 @@ TEST_F(LeaderTest, DropsAWholeUnavailableRangeWhoseFirstFrameHasExpired) {
   send_status(0, {{0, 100, to_microseconds(timing_.get_drop_age())}});
   SenderStatus status{SenderId{1}, {}, kRunId};
   status.unavailable.fill_range(kRunId, {0, 3}, Outcome::kSchedulerUnavailable);
-  leader_->handle_sender_status(status, now_);
-  EXPECT_TRUE(leader_->get_state().history.find_outcome({kRunId, 0}));
-  EXPECT_EQ(leader_->get_state().history.find_outcome({kRunId, 3}), Outcome::kSchedulerUnavailable);
+  proposer_->handle_sender_status(status, now_);
+  EXPECT_TRUE(proposer_->get_state().history.find_outcome({kRunId, 0}));
+  EXPECT_EQ(proposer_->get_state().history.find_outcome({kRunId, 3}),
+            Outcome::kSchedulerUnavailable);
 }
 
 TEST_F(LeaderTest, DoesNotNameALateSenderIfTheAttemptWaitsForAnother) {
@@ -257,7 +259,7 @@ TEST_F(LeaderTest, ANewLeaderNamesNoSenderThatHasNotReportedYet) {
   farm_.restart_timers(now_, now_);
   up_sender_count_ = 1;
   const SenderStatus status{SenderId{0}, {}, kRunId, {{0, 100, 1690ms}}};
-  leader_->handle_sender_status(status, now_);
+  proposer_->handle_sender_status(status, now_);
   advance_by(50ms);
   EXPECT_THAT(list_commands<DropFrames>(), IsEmpty());
   up_sender_count_ = 2;
@@ -272,10 +274,10 @@ TEST_F(LeaderTest, AFrameThatExpiresBetweenTwoAttemptsNamesNodes) {
   publish_frame(0);
   advance_by(timing_.get_drop_age() - 20ms);
   const FrameKey key{kRunId, 0};
-  const Incarnation incarnation = leader_->get_state().receivers[0].incarnation;
-  ASSERT_TRUE(leader_->propose_command(ShutDownReceiver{ReceiverId{0}, incarnation}, now_));
-  ASSERT_TRUE(leader_->propose_command(
-      RevokeAttempt{key, leader_->get_state().frames.at(key).attempt}, now_));
+  const Incarnation incarnation = proposer_->get_state().receivers[0].incarnation;
+  ASSERT_TRUE(proposer_->propose_command(ShutDownReceiver{ReceiverId{0}, incarnation}, now_));
+  ASSERT_TRUE(proposer_->propose_command(
+      RevokeAttempt{key, proposer_->get_state().frames.at(key).attempt}, now_));
   advance_by(30ms);
   ASSERT_EQ(count_outcomes(Outcome::kTransferTimeout), 1);
   EXPECT_THAT(list_commands<DropFrames>()[0].senders, testing::ElementsAre(SenderId{1}));
@@ -293,8 +295,8 @@ TEST_F(LeaderTest, RefusesOnlyWhileEverySlotIsInUse) {
 }
 
 TEST_F(LeaderTest, RefusesNoFrameUntilTheReceiversHaveReconnectedAfterAnOutage) {
-  leader_.emplace(make_running_cluster(kSenderCount, {1}), BeginTerm{1}, farm_, timing_, kLongAgo,
-                  now_);
+  proposer_.emplace(make_running_cluster(kSenderCount, {1}), BeginTerm{1}, farm_, timing_, kLongAgo,
+                    now_);
   is_reconstruction_stalled_ = true;
   silent_receivers_ = {ReceiverId{0}};
   publish_frames(kSlotCount + 1, 0ms);
@@ -323,7 +325,7 @@ TEST_F(LeaderTest, AStrayIdAffectsOnlyItsOwnFrame) {
   publish_frames(40, 100ms);
   EXPECT_EQ(count_outcomes(Outcome::kSaved), 41);
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
-  EXPECT_EQ(find_end_frame_id(*leader_), 40);
+  EXPECT_EQ(find_end_frame_id(*proposer_), 40);
 }
 
 TEST_F(LeaderTest, ReportsAJumpOfAllSendersAsOneRange) {

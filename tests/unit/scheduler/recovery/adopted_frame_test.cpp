@@ -13,13 +13,13 @@ class AdoptedFrameTest : public LeaderTest {
  protected:
   AdoptedFrameTest() {
     is_reconstruction_stalled_ = true;
-    leader_.emplace(make_running_cluster(kSenderCount, {1, 1}),
-                    BeginTerm{.term = 1, .epoch_id = EpochId{to_integer(kClusterUid)}}, farm_,
-                    timing_, now_, now_);
+    proposer_.emplace(make_running_cluster(kSenderCount, {1, 1}),
+                      BeginTerm{.term = 1, .epoch_id = EpochId{to_integer(kClusterUid)}}, farm_,
+                      timing_, now_, now_);
     advance_by(10ms);
   }
 
-  const ClusterState& get_state() const { return leader_->get_state(); }
+  const ClusterState& get_state() const { return proposer_->get_state(); }
 
   AttachCopy make_copy(ReceiverId receiver_id) const {
     return {receiver_id, get_state().get_receiver(receiver_id).incarnation, claim_};
@@ -27,7 +27,7 @@ class AdoptedFrameTest : public LeaderTest {
 
   void adopt_slot() {
     claim_.is_run_journaled = true;
-    ASSERT_TRUE(leader_->propose_command(AdoptFrame{make_copy(kOwner)}, now_));
+    ASSERT_TRUE(proposer_->propose_command(AdoptFrame{make_copy(kOwner)}, now_));
   }
 
   CopyClaim claim_{.key = {kRunId + 1, 0},
@@ -49,15 +49,15 @@ TEST_F(AdoptedFrameTest, BackupWithoutAJournalIsAdoptedOnlyByItsOwnCluster) {
 
 TEST_F(AdoptedFrameTest, FrameThatItsOwnerCannotRefetchIsAssignedOnceABackupIsKnown) {
   adopt_slot();
-  ASSERT_TRUE(leader_->propose_command(RefetchFrame{.key = claim_.key,
-                                                    .incarnation = make_copy(kOwner).incarnation,
-                                                    .view_position = get_state().position},
-                                       now_));
+  ASSERT_TRUE(proposer_->propose_command(RefetchFrame{.key = claim_.key,
+                                                      .incarnation = make_copy(kOwner).incarnation,
+                                                      .view_position = get_state().position},
+                                         now_));
   advance_by(1s);
   ASSERT_EQ(get_state().frames.at(claim_.key).receiver_id, std::nullopt);
 
   claim_.backup_attempt = AttemptId{1};
-  ASSERT_TRUE(leader_->propose_command(make_copy(kClaimant), now_));
+  ASSERT_TRUE(proposer_->propose_command(make_copy(kClaimant), now_));
   advance_by(1s);
   EXPECT_NE(get_state().frames.at(claim_.key).receiver_id, std::nullopt);
 }

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
-#include "scheduler/leader/leader_term.h"
+#include "scheduler/leader/leader.h"
 
 namespace tfb {
 namespace {

@@ -7,8 +7,8 @@ namespace {
 class RecoveredLeaderTest : public LeaderTest {
  protected:
   void record_loss() {
-    ASSERT_TRUE(leader_->propose_command(BeginRestoration{EpochId{1}}, now_));
-    ASSERT_TRUE(leader_->propose_command(EndRestoration{}, now_));
+    ASSERT_TRUE(proposer_->propose_command(BeginRestoration{EpochId{1}}, now_));
+    ASSERT_TRUE(proposer_->propose_command(EndRestoration{}, now_));
   }
 };
 
@@ -17,9 +17,9 @@ TEST_F(RecoveredLeaderTest, AFrameThatIsAbandonedAsUnknownLeavesTheQueue) {
   is_reconstruction_stalled_ = true;
   publish_frames(1, 20ms);
   record_loss();
-  ASSERT_TRUE(leader_->propose_command(ReceiverChanged{ReceiverId{0}, false, true, 1}, now_));
-  ASSERT_TRUE(leader_->propose_command(AbandonFrame{{kRunId, 0}, ReceiverId{0}}, now_));
-  EXPECT_EQ(leader_->get_state()
+  ASSERT_TRUE(proposer_->propose_command(ReceiverChanged{ReceiverId{0}, false, true, 1}, now_));
+  ASSERT_TRUE(proposer_->propose_command(AbandonFrame{{kRunId, 0}, ReceiverId{0}}, now_));
+  EXPECT_EQ(proposer_->get_state()
                 .partitions[0]
                 .counters.release_counts[to_integer(ReleaseResult::kUnknown)],
             1);
@@ -30,12 +30,12 @@ TEST_F(RecoveredLeaderTest, AFrameThatIsSettledAsUnknownLeavesEveryTable) {
   start_leader({1});
   record_loss();
   publish_frame(0);
-  ASSERT_TRUE(leader_->propose_command(
+  ASSERT_TRUE(proposer_->propose_command(
       DropFrames{
-          kRunId, {0, 0}, Outcome::kMissingPiece, leader_->get_state().partitions[0].run.senders},
+          kRunId, {0, 0}, Outcome::kMissingPiece, proposer_->get_state().partitions[0].run.senders},
       now_));
   ASSERT_EQ(count_outcomes(Outcome::kUnknown), 1);
-  ASSERT_TRUE(leader_->get_tracker().get_frames().empty());
+  ASSERT_TRUE(proposer_->get_tracker().get_frames().empty());
   advance_by(100ms);
   EXPECT_EQ(count_assignments(0), 0);
 }
@@ -47,10 +47,10 @@ class OpenFramesAtRestorationTest : public RecoveredLeaderTest {
     start_leader({1, 1, 1});
     receivers_missing_a_piece_ = {ReceiverId{0}, ReceiverId{1}, ReceiverId{2}};
     publish_frames(1, 5ms);
-    ASSERT_EQ(leader_->get_state().frames.size(), 1);
+    ASSERT_EQ(proposer_->get_state().frames.size(), 1);
     record_loss();
     publish_frames(1, 5ms);
-    ASSERT_EQ(leader_->get_state().frames.size(), 2);
+    ASSERT_EQ(proposer_->get_state().frames.size(), 2);
   }
 };
 
@@ -63,7 +63,7 @@ TEST_F(OpenFramesAtRestorationTest, ExpireAsUnknownIfLostDecisionsMayHaveSavedTh
 
 TEST_F(OpenFramesAtRestorationTest, AreUnknownWithinTheRangeOfAnyDrop) {
   restore_during_transfers();
-  ASSERT_TRUE(leader_->propose_command(
+  ASSERT_TRUE(proposer_->propose_command(
       DropFrames{kRunId, {0, 2}, Outcome::kMissingPiece, {SenderId{1}}}, now_));
   EXPECT_EQ(count_outcomes(Outcome::kUnknown), 1);
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 2);
@@ -79,13 +79,13 @@ TEST_F(OpenFramesAtRestorationTest, AreSavedIfTheSendersHaveTheirPieces) {
 TEST_F(RecoveredLeaderTest, ARevokedFrameBeyondABoundaryIsBuiltInTheNextRun) {
   start_leader({1});
   publish_frame(0);
-  leader_->advance_time(now_ += 1ms);
+  proposer_->advance_time(now_ += 1ms);
   const FrameKey key{kRunId, 0};
-  ASSERT_TRUE(leader_->propose_command(
-      RevokeAttempt{key, leader_->get_state().frames.at(key).attempt}, now_));
-  RunInfo next = leader_->get_state().partitions[0].run;
+  ASSERT_TRUE(proposer_->propose_command(
+      RevokeAttempt{key, proposer_->get_state().frames.at(key).attempt}, now_));
+  RunInfo next = proposer_->get_state().partitions[0].run;
   ++next.run_id;
-  ASSERT_TRUE(leader_->propose_command(ContinueRun{kRunId, next}, now_));
+  ASSERT_TRUE(proposer_->propose_command(ContinueRun{kRunId, next}, now_));
   ASSERT_NO_THROW(advance_by(10ms));
   publish_frame(0);  // The senders report their pieces again after a run change.
   advance_by(100ms);

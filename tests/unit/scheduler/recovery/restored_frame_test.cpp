@@ -10,7 +10,7 @@ TEST_F(LeaderTest, RestoredFrameGetsASlotThatOnlyTheBoundOfItsPaddingExceeds) {
       apply_command(state, RestoreFrame{{kRunId, 0}, kSlotBytes + 128, kSlotBytes}, effects));
   ASSERT_TRUE(
       apply_command(state, RestoreFrame{{kRunId, 1}, kSlotBytes + 192, kSlotBytes + 1}, effects));
-  leader_.emplace(state, BeginTerm{1}, farm_, timing_, now_, now_);
+  proposer_.emplace(state, BeginTerm{1}, farm_, timing_, now_, now_);
   advance_by(1s);
   const std::vector<AssignFrame> assignments = list_commands<AssignFrame>();
   ASSERT_EQ(assignments.size(), 1);

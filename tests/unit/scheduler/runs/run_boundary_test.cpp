@@ -69,7 +69,7 @@ TEST_F(RunBoundaryTest, DropsPrecedeTheBoundaryAlthoughRestartedSendersKnowNoPie
   for (const SenderId id : {SenderId{0}, SenderId{1}}) {
     const SenderRecord record = get_state().senders.at(to_integer(id));
     sources_[to_integer(id)] = {};
-    ASSERT_TRUE(leader_->propose_command(
+    ASSERT_TRUE(proposer_->propose_command(
         RegisterSender{id, record.profile, record.process_token + 1000, record.incarnation}, now_));
   }
   restart_replicas();

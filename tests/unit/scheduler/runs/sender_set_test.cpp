@@ -148,8 +148,8 @@ TEST_F(SenderSetTest, ManyChangesLeaveTheRunBoundedAndAnUnreleasedFrameItsSender
   for (FrameId count = 0; count < 1000; ++count) {
     const std::vector senders{SenderId{0}, count % 2 == 0 ? SenderId{1} : SenderId{3}};
     const FrameId frame_id = key.frame_id + 1 + count;
-    ASSERT_TRUE(leader_->propose_command(ChangeSenders{kRunId, frame_id, senders}, now_));
-    leader_->propose_command(DropFrames{kRunId, {frame_id, frame_id}, Outcome::kNoCredit}, now_);
+    ASSERT_TRUE(proposer_->propose_command(ChangeSenders{kRunId, frame_id, senders}, now_));
+    proposer_->propose_command(DropFrames{kRunId, {frame_id, frame_id}, Outcome::kNoCredit}, now_);
   }
   EXPECT_LT(get_run().sender_sets.spans.size(), 300);
   EXPECT_THAT(get_state().get_senders(key),
@@ -163,10 +163,10 @@ TEST_F(SenderSetTest, SenderOfAnEarlierSetKeepsItsIdUntilTheRunHasStopped) {
   change_senders({"3"});
   advance_by(100ms);
   const ListSenders reversed{{"3", "2", "1", "0"}};
-  EXPECT_FALSE(leader_->propose_command(ListSenders{{"0", "1", "2"}}, now_));
+  EXPECT_FALSE(proposer_->propose_command(ListSenders{{"0", "1", "2"}}, now_));
   execute_request(StopRunRequest{});
   pause_detector(3s);
-  ASSERT_TRUE(leader_->propose_command(reversed, now_));
+  ASSERT_TRUE(proposer_->propose_command(reversed, now_));
   const FrameKey late_key{kRunId, next_frame_id_ - 1};
   EXPECT_EQ(get_state().get_senders(early_key).size(), 4);
   EXPECT_THAT(get_state().get_senders(late_key),

@@ -70,7 +70,7 @@ TEST_F(FullTablesTest, BacklogThatFillsTheTrackerDisplacesNoNewFrame) {
   SenderStatus backlog{SenderId{0}, {}, kRunId};
   for (int count = 0; count < 20'000; ++count)
     backlog.pieces.push_back({next_frame_id_++, 100, 4s});
-  leader_->handle_sender_status(backlog, now_);
+  proposer_->handle_sender_status(backlog, now_);
   expect_building();
 }
 
@@ -82,7 +82,7 @@ TEST_F(FullTablesTest, FullRunCatalog) {
     for (const RunState state : {RunState::kStopping, RunState::kStopped, RunState::kRunning}) {
       run.state = state;
       run.run_id += state == RunState::kRunning;
-      ASSERT_TRUE(leader_->propose_command(RunChanged{run}, now_));
+      ASSERT_TRUE(proposer_->propose_command(RunChanged{run}, now_));
     }
   }
   stamped_run_id_ = get_run().run_id;

@@ -18,7 +18,7 @@ class SavedFrameCopiesTest : public LeaderTest {
   }
 
   void propose_command(const Command& command) {
-    ASSERT_TRUE(leader_->propose_command(command, now_));
+    ASSERT_TRUE(proposer_->propose_command(command, now_));
   }
 
   void save_backup(ReceiverId holder_id) {
@@ -27,24 +27,25 @@ class SavedFrameCopiesTest : public LeaderTest {
   }
 
   void report_missing_frame() {
-    propose_command(RefetchFrame{kKey, get_incarnation(0), leader_->get_state().position});
+    propose_command(RefetchFrame{kKey, get_incarnation(0), proposer_->get_state().position});
   }
 
   CommandStatus retire_hung_receivers(const std::vector<std::uint32_t>& indices) {
     RetireRequest request;
     for (const std::uint32_t index : indices) {
       propose_command(ConditionObserved{NodeRole::kReceiver, index, NodeCondition::kWorkerHung});
-      request.receivers.name_patterns.push_back(leader_->get_state().receivers[index].profile.name);
+      request.receivers.name_patterns.push_back(
+          proposer_->get_state().receivers[index].profile.name);
     }
     const ReplicaOptions options{};
-    return execute_operator_command({"retire", request}, {*leader_, farm_, options, 0, now_})
+    return execute_operator_command({"retire", request}, {*proposer_, farm_, options, 0, now_})
         .status;
   }
 
   Incarnation get_incarnation(std::size_t index) const {
-    return leader_->get_state().receivers[index].incarnation;
+    return proposer_->get_state().receivers[index].incarnation;
   }
-  const FrameRecord& get_frame() const { return leader_->get_state().frames.at(kKey); }
+  const FrameRecord& get_frame() const { return proposer_->get_state().frames.at(kKey); }
 };
 
 TEST_F(SavedFrameCopiesTest, RunningHolderOfTheLastCopyIsNotRetired) {
@@ -69,7 +70,7 @@ TEST_F(SavedFrameCopiesTest, PiecesOfTheSendersPermitARetirement) {
 TEST_F(SavedFrameCopiesTest, MoveEndsWhenItsSourceLacksTheFrame) {
   propose_command(BeginMove{kKey, ReceiverId{1}, get_incarnation(1), 1});
   report_missing_frame();
-  EXPECT_TRUE(leader_->get_state().moves.empty());
+  EXPECT_TRUE(proposer_->get_state().moves.empty());
   EXPECT_NE(get_frame().attempt, AttemptId{});
 }
 

@@ -1,6 +1,6 @@
 // A frame is neither fetched again nor recorded as lost while its owner may have it.
 #include "cluster_fixture.h"
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 
 namespace tfb {
 namespace {
@@ -23,39 +23,39 @@ class SavedFrameLossTest : public testing::Test {
   }
 
   void elect_leader(ClusterState state) {
-    leader_.emplace(std::move(state), BeginTerm{++term_}, farm_, timing_, now_, now_);
+    proposer_.emplace(std::move(state), BeginTerm{++term_}, farm_, timing_, now_, now_);
   }
 
   void send_report(const SlotReport& slot) {
-    const ClusterState& state = leader_->get_state();
+    const ClusterState& state = proposer_->get_state();
     ReceiverReport report{kOwner, state.get_receiver(kOwner).incarnation, ++sequence_};
     report.slots = {slot};
     report.view_position = state.position;
     farm_.record_report(report, true, now_);
-    leader_->handle_receiver_change(kOwner, now_);
+    proposer_->handle_receiver_change(kOwner, now_);
   }
 
   void report_missing_piece_for(Duration duration) {
     SenderStatus status{SenderId{0}, {}, kRunId};
     status.unserved_attempts = {{kKey, find_frame()->attempt}};
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
-      leader_->handle_sender_status(status, now_);
+      proposer_->handle_sender_status(status, now_);
     }
   }
 
-  const FrameRecord* find_frame() const { return leader_->get_state().find_frame(kKey); }
+  const FrameRecord* find_frame() const { return proposer_->get_state().find_frame(kKey); }
 
   const Timing timing_{};
   TimePoint now_{1h};
   FarmMonitor farm_{timing_};
-  std::optional<Leader> leader_;
+  std::optional<CommandProposer> proposer_;
   std::uint64_t term_ = 0;
   std::uint64_t sequence_ = 0;
 };
 
 TEST_F(SavedFrameLossTest, NewLeaderIgnoresAReportFromBeforeTheLatestSave) {
-  ASSERT_TRUE(leader_->propose_command(SaveFrame{kKey, find_frame()->attempt}, now_));
-  elect_leader(leader_->get_state());
+  ASSERT_TRUE(proposer_->propose_command(SaveFrame{kKey, find_frame()->attempt}, now_));
+  elect_leader(proposer_->get_state());
   EXPECT_EQ(find_frame()->attempt, AttemptId{});
   report_missing_piece_for(10s);
   EXPECT_NE(find_frame(), nullptr);
@@ -69,9 +69,10 @@ TEST_F(SavedFrameLossTest, FrameIsLostOnlyIfItsOwnerReportsThatItLacksThePiece) 
   send_report(building);
   report_missing_piece_for(10ms);
   EXPECT_EQ(find_frame(), nullptr);
-  EXPECT_EQ(
-      leader_->get_state().partitions[0].counters.release_counts[to_integer(ReleaseResult::kLost)],
-      1);
+  EXPECT_EQ(proposer_->get_state()
+                .partitions[0]
+                .counters.release_counts[to_integer(ReleaseResult::kLost)],
+            1);
 }
 
 }  // namespace

@@ -5,17 +5,17 @@
 
 namespace tfb {
 
-// The part of a Leader that assigns and drops the frames of one partition. Only the limit of the
+// Assigns, revokes and drops the frames of one partition. Only the limit of the
 // leader's own thread is shared, so a run's backlog delays no frame of another.
-class PartitionLeader {
+class FrameDispatcher {
  public:
   using ProposeCommand = FrameAssigner::ProposeCommand;
 
-  PartitionLeader(const ClusterState& state, const PartitionState& partition,
+  FrameDispatcher(const ClusterState& state, const PartitionState& partition,
                   const FarmMonitor& farm, const Timing& timing, LoadLimiter& limiter,
                   ProposeCommand propose_command, TimePoint outage_start_time, TimePoint now);
-  PartitionLeader(const PartitionLeader&) = delete;
-  PartitionLeader& operator=(const PartitionLeader&) = delete;
+  FrameDispatcher(const FrameDispatcher&) = delete;
+  FrameDispatcher& operator=(const FrameDispatcher&) = delete;
 
   // Call these with the events of every partition, and with its present and former receivers.
   void handle_event(const LedgerEvent& event, TimePoint now);

@@ -1,4 +1,4 @@
-#include "scheduler/leader/run_supervisor.h"
+#include "scheduler/leader/run_controller.h"
 
 #include <utility>
 
@@ -58,11 +58,11 @@ std::vector<SenderId> select_next_senders(const ClusterState& state,
   return senders;
 }
 
-RunSupervisor::RunSupervisor(Leader& leader, const FarmMonitor& farm, const ReplicaOptions& options,
-                             TimePoint now, PartitionIndex index)
-    : leader_(leader),
-      state_(leader.get_state()),
-      tracker_(leader.get_tracker(index)),
+RunController::RunController(CommandProposer& proposer, const FarmMonitor& farm,
+                             const ReplicaOptions& options, TimePoint now, PartitionIndex index)
+    : proposer_(proposer),
+      state_(proposer.get_state()),
+      tracker_(proposer.get_tracker(index)),
       farm_(farm),
       options_(options),
       timing_(options.consensus.timing),
@@ -70,30 +70,30 @@ RunSupervisor::RunSupervisor(Leader& leader, const FarmMonitor& farm, const Repl
       costs_(state_, partition_, options.auto_exclusion_loss_fractions),
       inclusions_(state_, tracker_, farm, options.auto_inclusion_delays,
                   options.auto_exclusion_loss_fractions, now) {
-  leader_.propose_command(make_sender_list(options_), now);
+  proposer_.propose_command(make_sender_list(options_), now);
 }
 
-void RunSupervisor::advance_time(TimePoint now) {
+void RunController::advance_time(TimePoint now) {
   start_pending_run(now);
   // A list that moves a sender of the active run waits for the end of that run.
   is_list_due_ |= partition_.run.is_active();
   if (!partition_.run.is_active() && std::exchange(is_list_due_, false)) {
-    leader_.propose_command(make_sender_list(options_), now);
+    proposer_.propose_command(make_sender_list(options_), now);
   }
   // A new leader first lets the senders' reports arrive.
   if (partition_.is_run_start_open && now - farm_.get_restart_time() >= timing_.replica_timeout) {
     if (const auto start = get_boundaries(now).find_due_start()) {
-      leader_.propose_command(*start, now);
+      proposer_.propose_command(*start, now);
     }
   }
   if (const auto runs = state_.list_stopping_runs(partition_); !runs.empty()) {
-    leader_.propose_command(RunChanged{{runs.front().run_id, RunState::kStopped}}, now);
+    proposer_.propose_command(RunChanged{{runs.front().run_id, RunState::kStopped}}, now);
   }
   confirm_provisional_end(now);
   if (now < check_time_ || !can_continue_run(partition_)) return;
   check_time_ = now + timing_.stall_timeout;
   if (partition_.run.state == RunState::kStopping && get_boundaries(now).has_reached_end()) {
-    leader_.propose_command(ReachRunEnd{partition_.run.run_id}, now);
+    proposer_.propose_command(ReachRunEnd{partition_.run.run_id}, now);
   } else if (!options_.auto_exclusion_delays.empty() &&
              now - farm_.get_restart_time() >= timing_.drop_margin) {
     exclude_failed_senders(now);
@@ -101,7 +101,7 @@ void RunSupervisor::advance_time(TimePoint now) {
   }
 }
 
-bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint now) {
+bool RunController::must_defer_command(const OperatorCommand& command, TimePoint now) {
   if (const auto* stop = std::get_if<StopRunRequest>(&command.request)) {
     return must_defer_stop(*stop, now);
   }
@@ -129,7 +129,7 @@ bool RunSupervisor::must_defer_command(const OperatorCommand& command, TimePoint
 // A stall of all readouts looks like a pause, but puts the position in the past. So an inclusion
 // waits until the stall's first frames are at their deadline, by when the readouts have caught up.
 // It waits only once, because a detector with bursts pauses all the time.
-bool RunSupervisor::must_defer_inclusion(const ContinueRunRequest& request, TimePoint now) {
+bool RunController::must_defer_inclusion(const ContinueRunRequest& request, TimePoint now) {
   TimePoint publish_time = kLongAgo;
   bool is_inclusion = false;
   for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
@@ -150,7 +150,7 @@ bool RunSupervisor::must_defer_inclusion(const ContinueRunRequest& request, Time
 
 // The end needs reports from the request's round, and must not discard a complete frame. After the
 // drop age, none of the pieces that were published before the request can be saved any more.
-bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now) {
+bool RunController::must_defer_stop(const StopRunRequest& request, TimePoint now) {
   if (!partition_.run.is_active() || (request.last_frame_id && !request.drop_incomplete_frames)) {
     return false;
   }
@@ -173,7 +173,7 @@ bool RunSupervisor::must_defer_stop(const StopRunRequest& request, TimePoint now
 }
 
 // The next run would make a provisional end final just before returned senders can raise it.
-bool RunSupervisor::must_defer_start(TimePoint now) {
+bool RunController::must_defer_start(TimePoint now) {
   if (partition_.run.is_active()) return false;
   confirm_provisional_end(now);
   return !partition_.provisional_runs.empty() &&
@@ -183,29 +183,29 @@ bool RunSupervisor::must_defer_start(TimePoint now) {
          });
 }
 
-void RunSupervisor::start_pending_run(TimePoint now) {
+void RunController::start_pending_run(TimePoint now) {
   const auto& pending = partition_.pending_run;
   if (!pending || partition_.run.is_active()) return;
   // The start ends the pending run. The second command applies only if the start is refused.
   std::vector<Command> commands{RunChanged{pending->run},
                                 SetPendingRun{.partition_index = partition_.get_index()}};
   if (pending->is_start_open) commands.emplace_back(SetRunStart{pending->run.run_id});
-  leader_.propose_commands(commands, now);
+  proposer_.propose_commands(commands, now);
 }
 
-void RunSupervisor::confirm_provisional_end(TimePoint now) {
+void RunController::confirm_provisional_end(TimePoint now) {
   if (partition_.run.is_active() || partition_.provisional_runs.empty()) return;
   if (const auto confirmation = get_boundaries(now).plan_end_confirmation()) {
-    leader_.propose_command(*confirmation, now);
+    proposer_.propose_command(*confirmation, now);
   }
 }
 
-void RunSupervisor::exclude_failed_senders(TimePoint now) {
+void RunController::exclude_failed_senders(TimePoint now) {
   std::map<SenderId, Duration> durations = exclusions_.update_failures(now);
   for (const auto& [id, duration] : costs_.update_costs(now)) {
     durations[id] = std::max(durations[id], duration);
   }
-  if (exclusions_.take_path_test_request()) leader_.request_path_test({}, now);
+  if (exclusions_.take_path_test_request()) proposer_.request_path_test({}, now);
   SenderChange change{.senders = partition_.run.senders,
                       .auto_exclusion_counts = partition_.run.auto_exclusion_counts,
                       .is_automatic = true};
@@ -217,22 +217,23 @@ void RunSupervisor::exclude_failed_senders(TimePoint now) {
     change.auto_exclusion_counts[name] = inclusions_.count_next_exclusion(id, now);
   }
   if (change.senders == partition_.run.senders || change.senders.empty()) return;
-  leader_.propose_commands(prepare_sender_change(leader_, tracker_, farm_, change, now), now);
+  proposer_.propose_commands(prepare_sender_change(proposer_, tracker_, farm_, change, now), now);
 }
 
 // It passes the checks of an operator's inclusion, or is repeated at the next check.
-void RunSupervisor::include_healthy_senders(TimePoint now) {
+void RunController::include_healthy_senders(TimePoint now) {
   const std::vector<SenderId> senders = inclusions_.update_health(now);
-  if (senders.empty() || leader_.get_claim_arbiter().awaits_claims(now)) return;
+  if (senders.empty() || proposer_.get_claim_arbiter().awaits_claims(now)) return;
   const ContinueRunRequest request{.previous_run_id = partition_.run.run_id,
                                    .included_patterns = list_sender_names(state_, senders),
                                    .keeps_run_id = true};
   if (must_defer_command({.request = request}, now)) return;
-  const RequestContext context{.leader = leader_, .farm = farm_, .options = options_, .now = now};
+  const RequestContext context{
+      .proposer = proposer_, .farm = farm_, .options = options_, .now = now};
   RequestPlan plan;
   if (!RunPlanner(context, partition_.get_index(), plan)
            .plan_sender_change(request, /*is_automatic=*/true))
-    leader_.propose_commands(plan.commands, now);
+    proposer_.propose_commands(plan.commands, now);
 }
 
 }  // namespace tfb

@@ -1,4 +1,4 @@
-#include "scheduler/leader/run_supervisor.h"
+#include "scheduler/leader/run_controller.h"
 
 #include <gmock/gmock.h>
 
@@ -17,7 +17,7 @@ constexpr FrameId kFirstFrameId = 1'000'000;
 constexpr Duration kFramePeriod = 10ms;
 
 // Five readouts with free-running counters, and a run with an open start. Attempts succeed at once.
-class RunSupervisorTest : public testing::Test {
+class RunControllerTest : public testing::Test {
  protected:
   struct Readout {
     FrameId next_frame_id = kFirstFrameId;
@@ -28,28 +28,28 @@ class RunSupervisorTest : public testing::Test {
     Duration skip_duration{};
   };
 
-  RunSupervisorTest() {
+  RunControllerTest() {
     ClusterState state = make_running_cluster(readouts_.size(), std::vector(100, 1.0));
     for (std::size_t index = 0; index < readouts_.size(); ++index) {
       options_.senders.push_back(state.senders[index].profile = {std::to_string(index)});
     }
     begin_term(state);
-    leader_->propose_command(SetRunStart{kRunId}, now_);
+    proposer_->propose_command(SetRunStart{kRunId}, now_);
   }
 
   void advance_by(Duration duration) {
-    const ClusterState& state = leader_->get_state();
+    const ClusterState& state = proposer_->get_state();
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kFramePeriod) {
       for (const auto& [name, id] : state.receiver_ids) send_report(id);
       for (std::size_t index = 0; index < readouts_.size(); ++index) send_status(index);
-      supervisor_->advance_time(now_);
-      leader_->advance_time(now_);
+      run_controller_->advance_time(now_);
+      proposer_->advance_time(now_);
       for (const auto& [key, frame] : std::map(state.frames)) {
-        if (!leader_->propose_command(SaveFrame{key, frame.attempt}, now_)) continue;
-        leader_->propose_command(
+        if (!proposer_->propose_command(SaveFrame{key, frame.attempt}, now_)) continue;
+        proposer_->propose_command(
             ReleaseFrame{key, state.get_receiver(*frame.receiver_id).incarnation}, now_);
       }
-      for (const Command& command : leader_->take_commands(SIZE_MAX)) {
+      for (const Command& command : proposer_->take_commands(SIZE_MAX)) {
         if (const auto* drop = std::get_if<DropFrames>(&command)) {
           drop_count_ += drop->range.last - drop->range.first + 1;
           for (const SenderId id : drop->senders) named_senders_.insert(to_integer(id));
@@ -65,15 +65,15 @@ class RunSupervisorTest : public testing::Test {
 
   void begin_term(ClusterState state) {
     farm_.restart_timers(now_, now_);
-    leader_.emplace(std::move(state), BeginTerm{++term_}, farm_, options_.consensus.timing, now_,
-                    now_);
-    supervisor_.emplace(*leader_, farm_, options_, now_);
+    proposer_.emplace(std::move(state), BeginTerm{++term_}, farm_, options_.consensus.timing, now_,
+                      now_);
+    run_controller_.emplace(*proposer_, farm_, options_, now_);
   }
 
   // Repeats `command` until the leader accepts it, as the operator's client does.
   void execute_command(const OperatorCommand& command) {
-    while (supervisor_->must_defer_command(command, now_)) advance_by(kFramePeriod);
-    ASSERT_EQ(execute_operator_command(command, {*leader_, farm_, options_, 0, now_}).status,
+    while (run_controller_->must_defer_command(command, now_)) advance_by(kFramePeriod);
+    ASSERT_EQ(execute_operator_command(command, {*proposer_, farm_, options_, 0, now_}).status,
               CommandStatus::kDone);
   }
 
@@ -91,8 +91,8 @@ class RunSupervisorTest : public testing::Test {
     }
   }
 
-  void receive_status(const SenderStatus& status) { leader_->handle_sender_status(status, now_); }
-  const ClusterState& get_state() const { return leader_->get_state(); }
+  void receive_status(const SenderStatus& status) { proposer_->handle_sender_status(status, now_); }
+  const ClusterState& get_state() const { return proposer_->get_state(); }
   const RunInfo& get_run() const { return get_state().partitions[0].run; }
 
   std::array<Readout, 5> readouts_;
@@ -101,11 +101,11 @@ class RunSupervisorTest : public testing::Test {
 
  private:
   void send_report(ReceiverId id) {
-    const ReceiverRecord& receiver = leader_->get_state().get_receiver(id);
+    const ReceiverRecord& receiver = proposer_->get_state().get_receiver(id);
     farm_.record_report(
         {id, receiver.incarnation, ++sequence_, receiver.assignment_count + kSlotCount}, true,
         now_);
-    leader_->handle_receiver_change(id, now_);
+    proposer_->handle_receiver_change(id, now_);
   }
 
   void send_status(std::size_t index) {
@@ -133,19 +133,19 @@ class RunSupervisorTest : public testing::Test {
       status.skip_duration = to_microseconds(readout.skip_duration);
     }
     farm_.record_status(status, now_);
-    leader_->handle_sender_status(status, now_);
+    proposer_->handle_sender_status(status, now_);
   }
 
   ReplicaOptions options_;
   TimePoint now_{1h};
   FarmMonitor farm_{options_.consensus.timing};
-  std::optional<Leader> leader_;
-  std::optional<RunSupervisor> supervisor_;
+  std::optional<CommandProposer> proposer_;
+  std::optional<RunController> run_controller_;
   std::uint64_t sequence_ = 0;
   std::uint64_t term_ = 0;
 };
 
-TEST_F(RunSupervisorTest, RunStartsAtTheFirstFrameOfAllReadouts) {
+TEST_F(RunControllerTest, RunStartsAtTheFirstFrameOfAllReadouts) {
   readouts_[2] = {.next_frame_id = kFirstFrameId + 3, .is_publishing = false};
   advance_by(3 * kFramePeriod);
   readouts_[2].is_publishing = true;
@@ -154,7 +154,7 @@ TEST_F(RunSupervisorTest, RunStartsAtTheFirstFrameOfAllReadouts) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
+TEST_F(RunControllerTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
   readouts_.fill({.next_frame_id = 0});
   readouts_[2].next_frame_id = 3;
   advance_by(4s);
@@ -163,7 +163,7 @@ TEST_F(RunSupervisorTest, ReadoutsThatCountFromTheAnnouncedIdOweEveryFrame) {
   EXPECT_THAT(named_senders_, ElementsAre(2));
 }
 
-TEST_F(RunSupervisorTest, AnEarlyStopKeepsAFirstFrameWithADelayedPiece) {
+TEST_F(RunControllerTest, AnEarlyStopKeepsAFirstFrameWithADelayedPiece) {
   delay_first_piece();
   execute_command({"stop", StopRunRequest{}});
   advance_by(500ms);
@@ -175,7 +175,7 @@ TEST_F(RunSupervisorTest, AnEarlyStopKeepsAFirstFrameWithADelayedPiece) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, AnEarlyStopOmitsAFrameThatPrecedesOneReadoutsStart) {
+TEST_F(RunControllerTest, AnEarlyStopOmitsAFrameThatPrecedesOneReadoutsStart) {
   delay_first_piece();
   execute_command({"stop", StopRunRequest{}});
   advance_by(1700ms);
@@ -184,7 +184,7 @@ TEST_F(RunSupervisorTest, AnEarlyStopOmitsAFrameThatPrecedesOneReadoutsStart) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, AStopThatPrecedesTheFirstFrameLeavesTheStartOpen) {
+TEST_F(RunControllerTest, AStopThatPrecedesTheFirstFrameLeavesTheStartOpen) {
   execute_command({"stop", StopRunRequest{.last_frame_id = kFirstFrameId + 9}});
   advance_by(2s);
   EXPECT_EQ(get_run().state, RunState::kStopped);
@@ -192,7 +192,7 @@ TEST_F(RunSupervisorTest, AStopThatPrecedesTheFirstFrameLeavesTheStartOpen) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, ARunWithoutPiecesStopsAtItsLastFrameId) {
+TEST_F(RunControllerTest, ARunWithoutPiecesStopsAtItsLastFrameId) {
   readouts_.fill({.is_publishing = false});
   execute_command({"stop", StopRunRequest{.last_frame_id = 9, .has_readout_ended = true}});
   advance_by(2s);
@@ -200,7 +200,7 @@ TEST_F(RunSupervisorTest, ARunWithoutPiecesStopsAtItsLastFrameId) {
   EXPECT_EQ(drop_count_, 10);
 }
 
-TEST_F(RunSupervisorTest, AFailoverKeepsAFirstFrameWithADelayedPiece) {
+TEST_F(RunControllerTest, AFailoverKeepsAFirstFrameWithADelayedPiece) {
   delay_first_piece();
   begin_term(get_state());
   advance_by(500ms);
@@ -210,7 +210,7 @@ TEST_F(RunSupervisorTest, AFailoverKeepsAFirstFrameWithADelayedPiece) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, AContinuationWaitsUntilTheStartIsSettled) {
+TEST_F(RunControllerTest, AContinuationWaitsUntilTheStartIsSettled) {
   delay_first_piece();
   execute_command({"restart", ContinueRunRequest{.previous_run_id = kRunId, .run_id = kRunId + 1}});
   EXPECT_GE(get_run().first_frame_id, kFirstFrameId + Timing().get_drop_age() / kFramePeriod);
@@ -218,7 +218,7 @@ TEST_F(RunSupervisorTest, AContinuationWaitsUntilTheStartIsSettled) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, ARunWithoutFramesPassesItsOpenStartOn) {
+TEST_F(RunControllerTest, ARunWithoutFramesPassesItsOpenStartOn) {
   readouts_.fill({.is_publishing = false});
   advance_by(kFramePeriod);
   execute_command({"restart", ContinueRunRequest{.previous_run_id = kRunId, .run_id = kRunId + 1}});
@@ -228,7 +228,7 @@ TEST_F(RunSupervisorTest, ARunWithoutFramesPassesItsOpenStartOn) {
   EXPECT_EQ(drop_count_, 0);
 }
 
-TEST_F(RunSupervisorTest, FramesThatExpireBecauseOfALateStartAreOutsideTheRun) {
+TEST_F(RunControllerTest, FramesThatExpireBecauseOfALateStartAreOutsideTheRun) {
   constexpr RunId kLateRunId = kRunId + 1;
   readouts_.fill({.is_publishing = false});
   execute_command({"stop", StopRunRequest{}});
@@ -256,7 +256,7 @@ TEST(RunBoundariesTest, ANewLeaderEndsTheRunAfterAFrameThatWasAssignedEarly) {
             6);
 }
 
-TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {
+TEST_F(RunControllerTest, ReadoutThatNeverStartsIsNamed) {
   readouts_[2].is_publishing = false;
   advance_by(4s);
   EXPECT_EQ(get_run().first_frame_id, kFirstFrameId);
@@ -264,7 +264,7 @@ TEST_F(RunSupervisorTest, ReadoutThatNeverStartsIsNamed) {
   EXPECT_THAT(named_senders_, ElementsAre(2));
 }
 
-TEST_F(RunSupervisorTest, DropsNameOnlyTheReadoutWhoseCounterDisagrees) {
+TEST_F(RunControllerTest, DropsNameOnlyTheReadoutWhoseCounterDisagrees) {
   advance_by(2s);
   for (const FrameId offset : {300, 1'000'000}) {
     readouts_[3].next_frame_id += offset;
@@ -273,7 +273,7 @@ TEST_F(RunSupervisorTest, DropsNameOnlyTheReadoutWhoseCounterDisagrees) {
   }
 }
 
-TEST_F(RunSupervisorTest, MajorityThatFallsBehindIsNamedButNotExcluded) {
+TEST_F(RunControllerTest, MajorityThatFallsBehindIsNamedButNotExcluded) {
   enable_auto_exclusion();
   advance_by(2s);
   for (const bool is_publishing : {false, true}) {
@@ -284,7 +284,7 @@ TEST_F(RunSupervisorTest, MajorityThatFallsBehindIsNamedButNotExcluded) {
   EXPECT_EQ(get_run().senders.size(), 5);
 }
 
-TEST_F(RunSupervisorTest, EachBlockingReadoutIsExcludedAfterItsOwnDelay) {
+TEST_F(RunControllerTest, EachBlockingReadoutIsExcludedAfterItsOwnDelay) {
   enable_auto_exclusion();
   advance_by(2s);
   EXPECT_THAT(named_senders_, IsEmpty());

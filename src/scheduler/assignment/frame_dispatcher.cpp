@@ -1,4 +1,4 @@
-#include "scheduler/leader/partition_leader.h"
+#include "scheduler/assignment/frame_dispatcher.h"
 
 #include "base/overloaded.h"
 
@@ -29,7 +29,7 @@ std::vector<FrameId> list_settled_frames(const ClusterState& state, const FrameT
 
 }  // namespace
 
-PartitionLeader::PartitionLeader(const ClusterState& state, const PartitionState& partition,
+FrameDispatcher::FrameDispatcher(const ClusterState& state, const PartitionState& partition,
                                  const FarmMonitor& farm, const Timing& timing,
                                  LoadLimiter& limiter, ProposeCommand propose_command,
                                  TimePoint outage_start_time, TimePoint now)
@@ -63,19 +63,19 @@ PartitionLeader::PartitionLeader(const ClusterState& state, const PartitionState
   }
 }
 
-void PartitionLeader::record_completion(const CompleteFrame& completion, TimePoint now) {
+void FrameDispatcher::record_completion(const CompleteFrame& completion, TimePoint now) {
   const FrameKey key = completion.key;
   assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
   const AttemptId attempt = state_.frames.at(key).attempt;
   if (attempt != AttemptId{}) attempts_.complete_frame(attempt, completion.frame_bytes, now);
 }
 
-void PartitionLeader::record_commit(LogPosition position, TimePoint now) {
+void FrameDispatcher::record_commit(LogPosition position, TimePoint now) {
   prober_.record_commit(position);
   attempts_.record_commit(position, now);
 }
 
-bool PartitionLeader::concerns_receivers(const LedgerEvent& event) const {
+bool FrameDispatcher::concerns_receivers(const LedgerEvent& event) const {
   if (state_.partitions.size() == 1) return true;
   return std::visit(
       [&](const auto& content) {
@@ -90,7 +90,7 @@ bool PartitionLeader::concerns_receivers(const LedgerEvent& event) const {
       event);
 }
 
-void PartitionLeader::handle_event(const LedgerEvent& event, TimePoint now) {
+void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
   if (concerns_receivers(event)) turns_.record_event(event, now);
   const auto handle_assignment = [&](const FrameAssigned& assignment) {
     const FrameKey key = assignment.key;
@@ -171,7 +171,7 @@ void PartitionLeader::handle_event(const LedgerEvent& event, TimePoint now) {
       event);
 }
 
-void PartitionLeader::drop_unavailable_frames(SenderId sender_id, RunFrames frames, Outcome reason,
+void FrameDispatcher::drop_unavailable_frames(SenderId sender_id, RunFrames frames, Outcome reason,
                                               TimePoint now) {
   if (!tracker_.admit_drop(frames, now)) return;
   // A drop covers one expired frame whose cause the leader knows, or the rest of the range.
@@ -183,14 +183,14 @@ void PartitionLeader::drop_unavailable_frames(SenderId sender_id, RunFrames fram
   }
 }
 
-void PartitionLeader::record_pieces(const SenderStatus& status, TimePoint now) {
+void FrameDispatcher::record_pieces(const SenderStatus& status, TimePoint now) {
   for (const FrameId frame_id : tracker_.record_pieces(status, now)) {
     load_.record_arrival(tracker_.get_frame(frame_id).first_piece_time);
     assigner_.queue_frame(state_.get_frame_key(partition_, frame_id), now);
   }
 }
 
-void PartitionLeader::check_frames(bool awaits_claims, TimePoint now) {
+void FrameDispatcher::check_frames(bool awaits_claims, TimePoint now) {
   is_check_step_ = is_check_due(now);
   if (is_check_step_) {
     check_time_ = now + timing_.batch_period / 2;
@@ -212,7 +212,7 @@ void PartitionLeader::check_frames(bool awaits_claims, TimePoint now) {
   }
 }
 
-void PartitionLeader::assign_frames(TimePoint now) {
+void FrameDispatcher::assign_frames(TimePoint now) {
   assigner_.assign_frames(now);
   step_time_ = assigner_.is_step_full() ? now : kNever;
   if (is_check_step_) assigner_.assign_blocked_frames(now);
@@ -220,7 +220,7 @@ void PartitionLeader::assign_frames(TimePoint now) {
 
 // The receivers' links, if the offered rate needs an attempt on each and nothing shows that the
 // limit is elsewhere. More attempts would only lengthen a sender's queue, or one for CPUs.
-std::size_t PartitionLeader::count_parallel_links(TimePoint now) {
+std::size_t FrameDispatcher::count_parallel_links(TimePoint now) {
   const DropAttribution::Result& bottleneck = attribution_.get_bottleneck();
   const SenderMonitor& senders = attempts_.get_senders();
   const auto is_recent = [&](TimePoint time) { return now - time <= timing_.get_drop_age(); };
@@ -239,14 +239,14 @@ std::size_t PartitionLeader::count_parallel_links(TimePoint now) {
 }
 
 // The attempts of a group are one failure.
-void PartitionLeader::begin_backoff(const FrameRecord& frame, bool is_own_fault, TimePoint now) {
+void FrameDispatcher::begin_backoff(const FrameRecord& frame, bool is_own_fault, TimePoint now) {
   const AttemptId group_id = attempts_.get_group_id(frame.attempt);
   if (group_id != AttemptId{} && std::exchange(failed_group_id_, group_id) == group_id) return;
   turns_.begin_backoff(*frame.receiver_id, is_own_fault, now);
 }
 
 // An attempt is revoked only in favour of another receiver that can take the frame.
-void PartitionLeader::revoke_failed_attempts(TimePoint now) {
+void FrameDispatcher::revoke_failed_attempts(TimePoint now) {
   const auto can_retry = [&](FrameKey key, ReceiverId receiver_id, TimePoint end_time,
                              bool is_advancing) {
     return assigner_.can_retry(key, receiver_id, end_time - now, is_advancing);
@@ -260,18 +260,18 @@ void PartitionLeader::revoke_failed_attempts(TimePoint now) {
   }
 }
 
-TimePoint PartitionLeader::get_next_deadline() const {
+TimePoint FrameDispatcher::get_next_deadline() const {
   return std::min({check_time_, probe_time_, step_time_});
 }
 
-LeaderEstimates PartitionLeader::get_estimates(TimePoint now) const {
+LeaderEstimates FrameDispatcher::get_estimates(TimePoint now) const {
   return {admission_.get_estimate(),          load_.get_frame_rate_hz(),
           attempts_.get_recent_lag(now),      assigner_.is_shedding(now),
           attempts_.get_time_since_save(now), limiter_.get_max_rate_hz(),
           limiter_.get_min_batch_period(),    turns_.get_uplinks().list_limits(now)};
 }
 
-void PartitionLeader::drop_expired_frames(TimePoint now) {
+void FrameDispatcher::drop_expired_frames(TimePoint now) {
   const RunInfo& run = partition_.run;
   // After an election or a stall, the queued reports arrive first. If stalls keep interrupting that
   // wait, its parts add up, or expired frames would never get an outcome.

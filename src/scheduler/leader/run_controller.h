@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scheduler/distribution/replica_interface.h"
-#include "scheduler/leader/leader.h"
+#include "scheduler/leader/command_proposer.h"
 #include "scheduler/runs/exclusion_monitor.h"
 #include "scheduler/runs/inclusion_monitor.h"
 #include "scheduler/runs/run_boundaries.h"
@@ -12,12 +12,12 @@ namespace tfb {
 // The run control that a leader does by itself in one partition: it records the senders of its
 // cluster file, fixes an open start, notices a planned end, confirms a provisional one, finishes
 // continued runs, and excludes and includes senders automatically.
-class RunSupervisor {
+class RunController {
  public:
-  RunSupervisor(Leader& leader, const FarmMonitor& farm, const ReplicaOptions& options,
+  RunController(CommandProposer& proposer, const FarmMonitor& farm, const ReplicaOptions& options,
                 TimePoint now, PartitionIndex index = 0);
 
-  // Call before Leader::advance_time, which would drop the frames before an open start.
+  // Call before CommandProposer::advance_time, which would drop the frames before an open start.
   void advance_time(TimePoint now);
   // True if the frame ids that `command` depends on are not known yet. That ends within the frame
   // deadline, if the command is repeated meanwhile.
@@ -33,7 +33,7 @@ class RunSupervisor {
   void include_healthy_senders(TimePoint now);
   RunBoundaries get_boundaries(TimePoint now) const { return {state_, tracker_, timing_, now}; }
 
-  Leader& leader_;
+  CommandProposer& proposer_;
   const ClusterState& state_;
   const FrameTracker& tracker_;
   const PartitionState& partition_ = tracker_.get_partition();
