@@ -1,4 +1,4 @@
-/* The receiver (receiver.cpp, slot_table.cpp) and the sender (piece_table.cpp). */
+/* The receiver (receiver.cpp, slot_allocator.cpp) and the sender (piece_table.cpp). */
 
 #define node nodes[r]
 #define view views[r]

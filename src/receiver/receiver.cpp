@@ -11,8 +11,9 @@
 #include "receiver/offer_lease.h"
 #include "receiver/progress_forecaster.h"
 #include "receiver/queue_meter.h"
+#include "receiver/requeue_requester.h"
 #include "receiver/run_tracker.h"
-#include "receiver/slot_table.h"
+#include "receiver/slot_reports.h"
 #include "receiver/speed_meter.h"
 #include "receiver/view_journal.h"
 
@@ -29,8 +30,7 @@ constexpr Duration kConnectionReportDelay = 50ms;
 class Receiver::Implementation {
  public:
   Implementation(ReceiverOptions options, ReceiverOutput& output)
-      : options_(std::move(options)), output_(output), table_(options_, output) {
-    table_.apply_journal(journal_.get_record().slots);
+      : options_(std::move(options)), output_(output) {
     for (std::uint32_t index = 0; index < options_.sender_count; ++index) {
       disconnected_senders_.insert(static_cast<SenderId>(index));
     }
@@ -88,12 +88,12 @@ class Receiver::Implementation {
     }
     // No replica sends a view before it has the journal's point, or has recorded a loss above it.
     if (view_.loss_position > journal_.get_record().point.position) {
-      table_.record_decision_loss(view_.frames);
+      claims_.record_decision_loss(view_.frames);
       backups_.record_decision_loss();
     }
     if (is_superseded_) {
       forecaster_.apply_view({}, now);
-      table_.begin_handover();
+      handover_.begin_handover();
       return output_.set_offer_deadline(kNever);  // For the last copies.
     }
     if (!was_registered || is_new_incarnation)
@@ -106,18 +106,18 @@ class Receiver::Implementation {
     if (view_.capacity_hz > 0) watchdog_.set_capacity(view_.capacity_hz);
     runs_.apply_view(view_);
     if (!view_.lease_token) output_.set_offer_deadline(lease_.get_offer_deadline({}));
-    table_.apply_view(view_.frames);
+    allocator_.apply_view(view_.frames);
     // This follows the withdrawals, which must not be acquired under the new lease.
     output_.set_offer_deadline(lease_.get_offer_deadline(view_.lease_token));
-    table_.apply_verdicts(view_.verdicts);
+    claims_.apply_verdicts(view_.verdicts);
     // No slot changes if one view has both the assignment of a frame and its revocation.
-    if (get_credit_limit() > reported_credit_limit_ + table_.count_unreported_releases())
+    if (get_credit_limit() > reported_credit_limit_ + allocator_.count_unreported_releases())
       report_time_ = kLongAgo;
     backups_.apply_view(view_);
     write_journal();
     output_.set_log_position(view_.position);
     forecaster_.apply_view(view_.frames, now);
-    if (!table_.has_reports() && is_repeat_ && report_time_ != kLongAgo) {
+    if (!has_unanswered_report() && is_repeat_ && report_time_ != kLongAgo) {
       report_time_ = send_time_ + kReceiverHeartbeatPeriod;
     }
   }
@@ -125,7 +125,7 @@ class Receiver::Implementation {
   // A replica that is behind may not know of the supersession, or of a frame's save.
   void receive_handover_reply(const HandoverReply& reply) {
     if (!is_superseded_ || reply.position < view_.position) return;
-    table_.apply_handover(reply.frames);
+    handover_.apply_reply(reply.frames);
     backups_.apply_handover(reply.backups);
   }
 
@@ -173,7 +173,7 @@ class Receiver::Implementation {
 
   void set_worker_status(WorkerStatus status) {
     if (watchdog_.is_worker_absent() != status.is_absent) report_time_ = kLongAgo;
-    table_.set_worker_absent(status.is_absent);
+    deliverer_.set_worker_absent(status.is_absent);
     watchdog_.set_status(std::move(status));
   }
 
@@ -181,7 +181,7 @@ class Receiver::Implementation {
   void receive_refusal() {
     if (is_registered() || std::exchange(is_superseded_, true)) return;
     report_time_ = kLongAgo;
-    table_.begin_handover();
+    handover_.begin_handover();
   }
 
   void begin_shutdown() {
@@ -192,8 +192,11 @@ class Receiver::Implementation {
   void advance_time(TimePoint now) {
     if (has_left_) return;
     if (watchdog_.advance_time(now)) report_time_ = kLongAgo;
-    table_.advance_deliveries(watchdog_, now);
-    if (is_registered() && !is_superseded_) table_.update_requeue_requests(view_, backups_);
+    deliverer_.count_losses(watchdog_, now);
+    allocator_.execute_verdicts();
+    if (!handover_.is_active()) deliverer_.deliver_sealed_frames();
+    deliverer_.advance_redeliveries(watchdog_, now);
+    if (is_registered() && !is_superseded_) requeues_.update_requests(view_, backups_);
     if (is_registered() && !is_superseded_) runs_.check_slots(view_);
     if (lease_.advance_time(now)) report_time_ = kLongAgo;
     if (is_removable() && !std::exchange(has_requested_removal_, true)) report_time_ = kLongAgo;
@@ -203,22 +206,23 @@ class Receiver::Implementation {
       report_time_ = std::min(report_time_, now + delay);
     }
     if (table_.take_change()) report_time_ = kLongAgo;
-    if (is_registered() && !is_superseded_ && table_.list_unlisted_extents() != reported_extents_)
+    if (is_registered() && !is_superseded_ && builder_.list_unlisted_extents() != reported_extents_)
       report_time_ = kLongAgo;
     if (is_release_report_due(now)) report_time_ = kLongAgo;
     if (backups_.take_change()) report_time_ = kLongAgo;
     if (now >= forecaster_.get_next_deadline() &&
-        forecaster_.check_progress(table_.create_reports(), now)) {
+        forecaster_.check_progress(create_slot_reports(table_, output_), now)) {
       report_time_ = std::min(report_time_, now);
     }
     if (now < report_time_) return;
     if (report_time_ == kLongAgo) change_time_ = now;
-    table_.mark_releases_reported();
+    allocator_.mark_releases_reported();
     release_report_time_ = kNever;
     if (is_superseded_) {
       report_time_ = now + kHandoverReportPeriod;
-      HandoverReport report = table_.create_handover_report();
-      report.held_frames = table_.list_held_frames(watchdog_, now);
+      HandoverReport report;
+      report.slots = handover_.list_required_slots();
+      report.held_frames = handover_.list_held_frames(watchdog_, now);
       report.backups = backups_.list_required_backups();
       report.copy_address = copy_address_;
       send_to_replicas(std::move(report));
@@ -243,7 +247,7 @@ class Receiver::Implementation {
   TimePoint get_next_deadline() const {
     if (has_left_) return kNever;
     return std::min({report_time_, release_report_time_, lease_.get_next_deadline(),
-                     table_.get_next_deadline(), forecaster_.get_next_deadline()});
+                     deliverer_.get_next_deadline(), forecaster_.get_next_deadline()});
   }
   bool is_registered() const { return view_.process_token == options_.process_token; }
 
@@ -260,7 +264,7 @@ class Receiver::Implementation {
 
   bool is_empty_after_shutdown() const {
     return is_registered() && !is_superseded_ && view_.is_shutting_down && view_.frames.empty() &&
-           view_.requeued_frame_count == 0 && table_.list_claims().empty();
+           view_.requeued_frame_count == 0 && claims_.list_claims().empty();
   }
 
   // A job's files are deleted after its exit, so no frame may depend on them.
@@ -271,45 +275,50 @@ class Receiver::Implementation {
     return view_.backups.empty() && claims.empty();
   }
 
+  bool has_unanswered_report() const {
+    return count_slot_reports(table_) > allocator_.count_unreported_releases();
+  }
+
   void write_journal() {
     ReceiverJournalRecord record{
-        {view_.epoch_id, view_.position}, view_.copy_token, table_.list_journaled_slots()};
+        {view_.epoch_id, view_.position}, view_.copy_token, claims_.list_journaled_slots()};
     backups_.add_to_journal(record);
     journal_.write_record(std::move(record));
   }
 
   std::uint64_t get_credit_limit() const {
-    return view_.assignment_count + table_.get_counters().free_slot_count;
+    return view_.assignment_count + allocator_.get_counters().free_slot_count;
   }
 
   // A release waits for the next ones, unless the leader lacks the credit for a group and a report
   // would double that credit. So a full receiver reports its first free slot at once.
   bool is_release_report_due(TimePoint now) {
-    const std::uint32_t release_count = table_.count_unreported_releases();
+    const std::uint32_t release_count = allocator_.count_unreported_releases();
     if (release_count == 0) return false;
     release_report_time_ = std::min(release_report_time_, now + kReleaseReportDelay);
     const std::uint64_t buffer_bytes = options_.profile.buffer_bytes;
     const bool is_credit_scarce =
         reported_credit_limit_ <
             view_.assignment_count + std::min(view_.max_group_size, release_count + 1) ||
-        (buffer_bytes != 0 && 2 * table_.get_counters().used_bytes > buffer_bytes);
+        (buffer_bytes != 0 && 2 * allocator_.get_counters().used_bytes > buffer_bytes);
     return now >= release_report_time_ || view_.max_group_size <= 1 || is_credit_scarce ||
            !table_.has_delivered_frame();
   }
 
   void send_report(TimePoint now) {
     write_journal();
-    std::vector<CopyClaim> claims = table_.list_claims();
+    std::vector<CopyClaim> claims = claims_.list_claims();
     backups_.append_claims(claims);
-    std::vector<SlotReport> slots = table_.create_reports();
+    std::vector<SlotReport> slots = create_slot_reports(table_, output_);
     forecaster_.add_forecasts(slots, now);
     send_time_ = now;
     report_time_ = now + get_repeat_period(slots, now);
     pack_sender_lists(slots);
-    const ReceiverCounters counters = table_.get_counters();
+    const ReceiverCounters counters = allocator_.get_counters();
     reported_credit_limit_ = get_credit_limit();
-    reported_extents_ = table_.list_unlisted_extents();
-    WorkerReport workers = table_.create_worker_report(watchdog_, view_.worker_fault, now);
+    reported_extents_ = builder_.list_unlisted_extents();
+    WorkerReport workers = deliverer_.create_worker_report(watchdog_, view_.worker_fault, now);
+    workers.requeue_requests = requeues_.get_requests();
     workers.measured_capacity_hz = speed_meter_.get_capacity_hz();
     send_to_replicas(ReceiverReport{
         .receiver_id = view_.receiver_id,
@@ -332,8 +341,8 @@ class Receiver::Implementation {
         .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
         .queues = queues_.create_report(),
         .view_echoes = queues_.take_echoes(),
-        .unplaced_frames = table_.list_unplaced_frames(),
-        .unlisted_digests = table_.list_unlisted_digests(),
+        .unplaced_frames = allocator_.list_unplaced_frames(),
+        .unlisted_digests = claims_.list_unlisted_digests(),
         .changed_copy_address = has_changed_copy_address_ ? copy_address_ : std::string(),
         .path_test_position =
             options_.can_test_paths ? std::optional(finished_test_position_) : std::nullopt,
@@ -389,9 +398,16 @@ class Receiver::Implementation {
   WorkerWatchdog watchdog_{options_.profile.capacity_hz, options_.profile.worker_count};
   SpeedMeter speed_meter_{options_.profile.worker_count, options_.profile.capacity_hz};
   ViewJournal journal_{options_.journal_memory, options_.stored_slots};
-  SlotTable table_;
+  // Each of these calls only those above it.
+  SlotTable table_{options_};
+  FrameBuilder builder_{options_, table_, output_};
+  FrameDeliverer deliverer_{options_, table_, output_};
+  ClaimTracker claims_{options_.stored_slots, journal_.get_record().slots, table_, deliverer_};
+  SlotHandover handover_{table_, builder_, deliverer_};
+  SlotAllocator allocator_{table_, builder_, deliverer_, claims_, handover_, output_};
+  RequeueRequester requeues_{options_.profile, table_, deliverer_, allocator_};
   BackupTable backups_{options_.sender_count, journal_.get_record(), output_};
-  RunTracker runs_{options_.sender_names, table_, output_};
+  RunTracker runs_{options_.sender_names, claims_, output_};
   OfferLease lease_{options_.profile.retire_after};
   bool has_requested_removal_ = false;
   bool has_left_ = false;
@@ -458,12 +474,12 @@ void Receiver::handle_sender_disconnect(SenderId sender_id) {
 
 void Receiver::complete_assembly(AttemptId attempt, FrameDigest frame_digest) {
   implementation_->record_link_use(attempt);
-  implementation_->table_.complete_assembly(attempt, frame_digest);
+  implementation_->builder_.complete_assembly(attempt, frame_digest);
 }
 
 void Receiver::release_slot(SlotIndex slot_index) {
   implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/true);
-  implementation_->table_.release_slot(slot_index);
+  implementation_->allocator_.release_slot(slot_index);
 }
 
 void Receiver::record_processing(ProcessingInterval interval) {
@@ -472,15 +488,15 @@ void Receiver::record_processing(ProcessingInterval interval) {
 
 void Receiver::record_worker_loss(SlotIndex slot_index, bool is_abandoned) {
   implementation_->watchdog_.record_delivery_end(slot_index, /*is_released=*/false);
-  implementation_->table_.record_worker_loss(slot_index, is_abandoned);
+  implementation_->allocator_.record_worker_loss(slot_index, is_abandoned);
 }
 
 void Receiver::complete_quarantine(SlotIndex slot_index) {
-  implementation_->table_.complete_quarantine(slot_index);
+  implementation_->allocator_.complete_quarantine(slot_index);
 }
 
 bool Receiver::discard_corrupt_frame(FrameKey key) {
-  return implementation_->table_.discard_corrupt_frame(key);
+  return implementation_->allocator_.discard_corrupt_frame(key);
 }
 
 void Receiver::set_worker_status(WorkerStatus status) {
@@ -488,7 +504,7 @@ void Receiver::set_worker_status(WorkerStatus status) {
 }
 
 void Receiver::discard_corrupt_slot(SlotIndex slot_index) {
-  implementation_->table_.discard_corrupt_slot(slot_index);
+  implementation_->allocator_.discard_corrupt_slot(slot_index);
 }
 
 void Receiver::add_stored_backup(const StoredBackup& backup) {
@@ -540,8 +556,8 @@ bool Receiver::is_drained() const {
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }
 
 bool Receiver::is_handed_over() const {
-  return is_superseded() && implementation_->table_.create_handover_report().slots.empty() &&
-         implementation_->table_.list_claims().empty() &&
+  return is_superseded() && implementation_->handover_.list_required_slots().empty() &&
+         implementation_->claims_.list_claims().empty() &&
          implementation_->backups_.list_required_backups().empty();
 }
 
@@ -551,6 +567,8 @@ std::optional<double> Receiver::get_measured_capacity_hz() const {
 
 QueueReport Receiver::get_queue_report() const { return implementation_->queues_.create_report(); }
 
-ReceiverCounters Receiver::get_counters() const { return implementation_->table_.get_counters(); }
+ReceiverCounters Receiver::get_counters() const {
+  return implementation_->allocator_.get_counters();
+}
 
 }  // namespace tfb

@@ -14,8 +14,8 @@ void RunTracker::apply_view(const ReceiverView& view) {
     std::ranges::any_of(view.frames, is_of_run) ? runs.push_back(run) : keep_run(run.run_id);
   }
   // The log may lack these frames, or get them back by a claim.
-  for (const JournaledSlot& slot : slots_.list_journaled_slots()) keep_run(slot.key.run_id);
-  for (const CopyClaim& claim : slots_.list_claims()) keep_run(claim.key.run_id);
+  for (const JournaledSlot& slot : claims_.list_journaled_slots()) keep_run(slot.key.run_id);
+  for (const CopyClaim& claim : claims_.list_claims()) keep_run(claim.key.run_id);
   publish_runs(std::move(runs), /*is_complete=*/!view.is_restoring);
 }
 

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "receiver/slot_table.h"
+#include "receiver/claim_tracker.h"
 
 namespace tfb {
 
 // Publishes the RunTable: the open runs of the view, and those of the frames in the slots.
 class RunTracker {
  public:
-  RunTracker(const std::vector<std::string>& sender_names, const SlotTable& slots,
+  RunTracker(const std::vector<std::string>& sender_names, const ClaimTracker& claims,
              ReceiverOutput& output)
-      : slots_(slots), output_(output), table_{.sender_names = sender_names} {}
+      : claims_(claims), output_(output), table_{.sender_names = sender_names} {}
 
   // Call it before the slots get the view, so that the table has a run before its first offer.
   void apply_view(const ReceiverView& view);
@@ -23,7 +23,7 @@ class RunTracker {
  private:
   void publish_runs(std::vector<OpenRun> runs, bool is_complete);
 
-  const SlotTable& slots_;
+  const ClaimTracker& claims_;
   ReceiverOutput& output_;
   RunTable table_;
 };

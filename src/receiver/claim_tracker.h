@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/receiver_journal.h"
+#include "receiver/frame_deliverer.h"
+
+namespace tfb {
+
+// Tracks whether the log knows the copy in each slot. An unconfirmed copy is neither offered nor
+// deleted until a view lists it or has its verdict. See CopyClaim.
+class ClaimTracker {
+ public:
+  // The stored slots that `journaled_slots` does not confirm are unconfirmed.
+  ClaimTracker(const std::vector<StoredSlot>& stored_slots,
+               const std::vector<JournaledSlot>& journaled_slots, SlotTable& table,
+               FrameDeliverer& deliverer);
+
+  // Every copy that is not one of `frames` becomes unconfirmed. Call it before applying that view.
+  void record_decision_loss(const std::vector<ListedFrame>& frames);
+  // Does nothing unless the unconfirmed `slot` has a copy of `frame`.
+  void confirm_copy(Slot& slot, const ListedFrame& frame);
+  // `frame` is the view's entry for the confirmed `slot`.
+  void apply_listing(Slot& slot, const ListedFrame& frame);
+  void apply_verdicts(const std::vector<CopyVerdict>& verdicts);
+  // Takes a HandoverReply as the verdict, because a superseded process gets no other.
+  static void apply_handover(Slot& slot);
+  // A copy with a wrong checksum needs no verdict.
+  static void withdraw_claim(Slot& slot) { slot.claim.is_unconfirmed = false; }
+
+  bool has_unconfirmed_copy(FrameKey key) const;
+  std::vector<CopyClaim> list_claims() const;
+  std::vector<JournaledSlot> list_journaled_slots() const;
+  std::vector<DigestReport> list_unlisted_digests() const;
+
+ private:
+  SlotTable& table_;
+  FrameDeliverer& deliverer_;
+};
+
+}  // namespace tfb

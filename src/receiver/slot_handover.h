@@ -1,0 +1,31 @@
+#pragma once
+
+#include "receiver/frame_builder.h"
+#include "receiver/frame_deliverer.h"
+
+namespace tfb {
+
+// Keeps the frames of a superseded process until their owner has them.
+class SlotHandover {
+ public:
+  SlotHandover(SlotTable& table, FrameBuilder& builder, FrameDeliverer& deliverer)
+      : table_(table), builder_(builder), deliverer_(deliverer) {}
+
+  // From now on, the process builds and offers nothing, except by apply_reply.
+  void begin_handover();
+  bool is_active() const { return is_active_; }
+  // Keeps only `frames` listed, and delivers those of which this is the last copy.
+  void apply_reply(const std::vector<RequiredFrame>& frames);
+  // The frames that their owner may still lack.
+  std::vector<SlotReport> list_required_slots() const;
+  // Those of workers that are not hung.
+  std::vector<FrameKey> list_held_frames(const WorkerWatchdog& watchdog, TimePoint now) const;
+
+ private:
+  SlotTable& table_;
+  FrameBuilder& builder_;
+  FrameDeliverer& deliverer_;
+  bool is_active_ = false;
+};
+
+}  // namespace tfb
