@@ -41,6 +41,7 @@ void FrameDeliverer::deliver_frame(SlotIndex slot_index) {
     redeliveries_.add_slot(
         {slot_index, slot.key, counter.is_delivery_decisive(), slot.losses.partner_keys});
   } else {
+    redeliveries_.remove_slot(slot_index);  // A recovered log may lack the loss that it waits for.
     offer_frame(slot_index);
   }
 }

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "protocol/frame_group.h"
 #include "protocol/handover_timing.h"
@@ -306,6 +307,8 @@ class Receiver::Implementation {
   }
 
   void send_report(TimePoint now) {
+    check_invariant(is_registered() && !handover_.is_active(),
+                    "only the registered process gives credit");
     write_journal();
     std::vector<CopyClaim> claims = claims_.list_claims();
     backups_.append_claims(claims);

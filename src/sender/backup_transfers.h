@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "protocol/messages.h"
 #include "sender/sender.h"
 
@@ -29,6 +30,8 @@ class BackupTransfers {
     const auto attempt = attempts_.extract(id);
     if (!attempt) return;
     attempts_by_key_.erase({attempt.mapped().key, id});
+    check_invariant(attempts_by_key_.size() == attempts_.size(),
+                    "every backup attempt is indexed by its key");
     if (attempt.mapped().is_served) output_.end_transfer(id);
   }
   // `is_ended` takes an AttemptKey.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 
 namespace tfb {
@@ -48,6 +49,7 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   // If the process was paused after it had read the clock, the publication is later than `now`.
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
   undecided_[key] = expiry_time;
+  check_invariant(undecided_.size() <= pieces_.size(), "every undecided key has a piece");
   next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
   if (published.kind == PieceKind::kData) {
     unreported_.push_back(key);
@@ -276,6 +278,8 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
     mark_unavailable(key.run_id, {key.frame_id, key.frame_id}, Outcome::kSchedulerUnavailable);
     return;
   }
+  check_invariant(piece.attempt == AttemptId{}, "a piece is in at most one attempt");
+  check_invariant(piece.published.key == key, "a piece is sent under its own key");
   piece.attempt = assignment.attempt;
   piece.is_sent = true;
   output_.start_transfer({assignment.attempt, key, assignment.receiver_id, assignment.incarnation,
@@ -313,7 +317,8 @@ void PieceTable::save_piece(FrameKey key) {
     return;
   }
   piece.is_saved = true;
-  undecided_.erase(key);
+  const bool was_undecided = undecided_.erase(key) > 0;
+  check_invariant(was_undecided, "a piece gets one outcome");
   report_outcome(piece, Outcome::kSaved);
 }
 
@@ -394,6 +399,7 @@ void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
     end_attempt(key);
     const Piece piece = pieces_.at(key);
     const TimePoint expiry_time = undecided_.at(key);
+    check_invariant(!piece.is_saved, "a saved piece keeps its key");
     pieces_.erase(key);
     undecided_.erase(key);
     pieces_[resolved] = piece;
@@ -444,7 +450,9 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
       continue;
     }
     expiry_time = kNever;
-    if (pieces_.at(key).may_have_been_sent() && !is_before_run(key)) continue;
+    const Piece& piece = pieces_.at(key);
+    check_invariant(!piece.is_saved, "a saved piece never expires");
+    if (piece.may_have_been_sent() && !is_before_run(key)) continue;
     if (!has_snapshot_ && unavailable_.may_be_released(key)) continue;
     const bool awaits_run_start = has_scheduler_contact && !catalog_.has_started(key.run_id);
     unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id},
@@ -479,6 +487,9 @@ Outcome PieceTable::get_expiry_reason(FrameKey key) const {
 }
 
 void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint now) {
+  check_invariant(removed_handles_.empty(), "every input releases the pieces that it removes");
+  check_invariant(!pieces_.empty() || counters_.held_bytes == 0,
+                  "only a held piece counts in held_bytes");
   status.run_id = run_.run_id;
   if (latest_piece_ && catalog_.find_last_of_series(latest_piece_->key.run_id) == run_.run_id) {
     status.latest_piece = {
@@ -612,6 +623,7 @@ void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
 }
 
 void PieceTable::finish_piece(const Piece& piece, Outcome outcome) {
+  check_invariant(piece.attempt == AttemptId{}, "a piece's transfer ends before its release");
   if (!piece.is_saved && outcome == Outcome::kUnknown) {
     forgotten_pieces_.emplace(piece.published.key, piece);
     return;
@@ -631,7 +643,8 @@ void PieceTable::remove_piece(FrameKey key, Outcome outcome) {
   if (outcome == Outcome::kSaved && unavailable_.record_release(std::max(key, stamped_key)))
     is_state_outdated_ = true;
   counters_.held_bytes -= piece.published.size_bytes;
-  if (!piece.is_saved) undecided_.erase(key);
+  const bool is_tracked = piece.is_saved || undecided_.erase(key) > 0;
+  check_invariant(is_tracked, "a held piece is saved or undecided");
   finish_piece(piece, outcome);
 }
 
@@ -664,7 +677,9 @@ PieceHandle PieceTable::extract_piece(FrameKey key, Outcome outcome) {
   const Piece piece = pieces_.at(key);
   pieces_.erase(key);
   counters_.held_bytes -= piece.published.size_bytes;
-  if (undecided_.erase(key) > 0) report_outcome(piece, outcome);
+  const bool was_undecided = undecided_.erase(key) > 0;
+  check_invariant(was_undecided != piece.is_saved, "a held piece is either saved or undecided");
+  if (was_undecided) report_outcome(piece, outcome);
   return piece.published.handle;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace tfb {
@@ -31,6 +32,7 @@ bool ReplicaSelector::record_batch(ReplicaIndex replica, TimePoint now) {
   const bool is_change = current_ != replica;
   batch_time_ = now;
   if (!is_change) return false;
+  check_invariant(links_[replica].is_connected, "a subscribed replica is connected");
   current_ = replica;
   is_path_slow_ = false;
   // The preferred replica may be unreliable.

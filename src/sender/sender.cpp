@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/sliding_windows.h"
 #include "sender/decision_journal.h"
@@ -215,6 +216,8 @@ class Sender::Implementation {
   }
 
   void send_status(ReplicaIndex replica, TimePoint now) {
+    check_invariant(is_registered() && !is_superseded_,
+                    "only the registered process sends a status");
     const auto scope = std::exchange(is_full_status_due_, false) ? PieceTable::ReportScope::kAll
                                                                  : PieceTable::ReportScope::kNew;
     SenderStatus status{options_.sender_id, incarnation_};

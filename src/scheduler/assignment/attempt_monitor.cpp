@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace tfb {
 
 AttemptMonitor::AttemptMonitor(const PolicyContext& context, AdmissionController& admission,
@@ -83,13 +85,18 @@ void AttemptMonitor::set_in_window(Attempt& attempt, bool is_in_window) {
   if (is_in_window) {
     available_times_.insert(attempt.available_time);
   } else {
-    available_times_.erase(available_times_.find(attempt.available_time));
+    const auto entry = available_times_.find(attempt.available_time);
+    check_invariant(entry != available_times_.end(), "the window has each of its attempts' times");
+    available_times_.erase(entry);
   }
 }
 
 void AttemptMonitor::set_check_time(AttemptId id, Attempt& attempt, TimePoint check_time) {
   if (attempt.check_time == check_time) return;
-  if (attempt.check_time != kNever) check_queue_.erase({attempt.check_time, id});
+  if (attempt.check_time != kNever) {
+    const bool was_queued = check_queue_.erase({attempt.check_time, id}) > 0;
+    check_invariant(was_queued, "an attempt with a check time is queued for it");
+  }
   attempt.check_time = check_time;
   if (check_time != kNever) check_queue_.emplace(check_time, id);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace tfb {
 
 namespace {
@@ -250,8 +252,13 @@ void FrameTracker::remove_frames(FrameRange range) {
         !has_wrong_frame_id(frame)) {
       lagging_frame_id_ = frame.frame_id;
     }
-    --started_frame_counts_.at(to_integer(frame.first_sender))[frame.was_expired];
-    age_order_.erase({get_age_rank(frame.first_piece_time), frame.frame_id});
+    auto& started_count =
+        started_frame_counts_.at(to_integer(frame.first_sender))[frame.was_expired];
+    check_invariant(started_count > 0, "a tracked frame counts for its first sender");
+    --started_count;
+    const bool was_ordered =
+        age_order_.erase({get_age_rank(frame.first_piece_time), frame.frame_id}) > 0;
+    check_invariant(was_ordered, "a tracked frame is ordered by its age");
     if (find_indexed_frame(frame.frame_id) != nullptr)
       frame_index_[frame.frame_id & (frame_index_.size() - 1)] = nullptr;
     entry = frames_.erase(entry);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/checksum.h"
 
 namespace tfb {
@@ -90,7 +91,11 @@ bool CommandProposer::propose_command(Command command, TimePoint now) {
     }
   }
   Effects effects;
-  if (!apply_command(state_, command, effects)) return has_settled_frame;
+  if (!apply_command(state_, command, effects)) {
+    check_invariant(effects.events.empty(),
+                    "a refused command, which no replica applies, has no event");
+    return has_settled_frame;
+  }
   queue_.add_command(command, now);
   // A partition that is added during the term has had no outage.
   if (dispatchers_.size() < state_.partitions.size()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tfb {
 
 namespace {
@@ -25,6 +27,7 @@ std::vector<Command> CommandQueue::take_commands(std::size_t max_count) {
   for (; !groups_.empty() && groups_.front().first < end_index; groups_.pop_front()) {
     end_index = std::max(end_index, groups_.front().second);
   }
+  check_invariant(end_index <= get_end_index(), "a group has only queued commands");
   const auto end =
       commands_.begin() + static_cast<std::ptrdiff_t>(end_index - taken_command_count_);
   taken_command_count_ = end_index;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "scheduler/leader/epoch_id.h"
 #include "scheduler/leader/operator_requests.h"
@@ -76,6 +77,7 @@ void Leader::handle_handover(const HandoverReport& report, TimePoint now) {
 
 void Leader::submit_command(std::uint64_t request_id, const OperatorCommand& command,
                             double frame_rate_hz, TimePoint now) {
+  check_invariant(is_current(), "only the leader of the current term executes a request");
   if (const auto* wait = std::get_if<WaitRequest>(&command.request)) {
     return output_.complete_command(request_id,
                                     answer_wait_request(*wait, committed_state_, farm_, now));
@@ -100,6 +102,7 @@ void Leader::submit_command(std::uint64_t request_id, const OperatorCommand& com
 
 void Leader::record_commit(LogPosition position, TimePoint now) {
   if (consensus_.get_term() != term_) return;
+  check_invariant(position <= get_state().position, "a term commits only what its leader proposes");
   proposer_.record_commit(position, now);
   const RunUid run_uid = committed_state_.get_latest_partition().run.run_uid;
   if (std::exchange(committed_run_uid_, run_uid) != run_uid) {
@@ -113,6 +116,7 @@ void Leader::record_commit(LogPosition position, TimePoint now) {
 
 void Leader::advance_time(double frame_rate_hz, TimePoint now,
                           std::chrono::microseconds unix_time) {
+  check_invariant(is_current(), "only the leader of the current term submits commands");
   scanner_.advance_time(frame_rate_hz, now);
   add_run_controllers(now);
   for (RunController& runs : runs_) runs.advance_time(now);

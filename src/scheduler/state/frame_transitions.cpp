@@ -1,3 +1,4 @@
+#include "base/check.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -82,6 +83,7 @@ bool Transition::operator()(const SaveFrame& command) {
       !matches_digest(command.frame_digest, frame->frame_digest)) {
     return false;
   }
+  check_invariant(frame->receiver_id.has_value(), "a frame with an open attempt has a receiver");
   frame->frame_digest = command.frame_digest;
   frame->attempt = {};
   change_receiver(*frame->receiver_id);
@@ -158,6 +160,7 @@ void Transition::end_attempt(FrameKey key, RevocationCause cause,
                              const std::vector<SenderId>& senders) {
   FrameRecord& frame = state_.frames.at(key);
   if (frame.attempt == AttemptId{}) return;
+  check_invariant(frame.receiver_id.has_value(), "a frame with an open attempt has a receiver");
   emit_event(
       AttemptRevoked{key, std::exchange(frame.attempt, {}), *frame.receiver_id, cause, senders});
   ReceiverRecord& receiver = change_receiver(*frame.receiver_id);
@@ -198,6 +201,8 @@ void Transition::drop_range(RunFrames frames, Outcome reason, const std::vector<
       ++entry;
       continue;
     }
+    check_invariant(!entry->second.is_saved || format_version_ < 4,
+                    "a saved frame is never dropped");
     if (reason == Outcome::kTransferTimeout && attribution == Attribution::kNone &&
         entry->second.receiver_id)
       receiver_id = entry->second.receiver_id;

@@ -129,6 +129,21 @@ TEST_F(ReceiverCopiesTest, RefetchCountsOnlyOnceAWorkerIsPresent) {
   EXPECT_EQ(output_.report.workers.deliveries.at(0).counts, (DeliveryCounts{0, 1}));
 }
 
+// A recovered log may lack the failure that has put the frame into the redelivery queue.
+TEST_F(ReceiverCopiesTest, WaitingFrameWhoseFailureIsWithdrawnIsOfferedOnce) {
+  start_receiver({}, 2);
+  const FrameKey other_key{1, 6};
+  std::vector<ListedFrame> frames{{.key = kKey, .attempt = kAttempt, .is_saved = true},
+                                  {.key = other_key, .attempt = AttemptId{12}, .is_saved = true}};
+  for (ListedFrame& frame : frames) frame.has_exhausted_receiver = true;
+  refetch_frames(frames);
+  ASSERT_EQ(output_.offer_count, 1);
+  receive_view({{.key = kKey, .is_saved = true}, {.key = other_key, .is_saved = true}});
+  receiver_->release_slot(0);
+  receiver_->advance_time(now_ += 1s);
+  EXPECT_EQ(output_.offer_count, 2);
+}
+
 TEST_F(ReceiverCopiesTest, ExitsAddUpAcrossMoves) {
   DeliveryCounts counts;
   int exit_count = 0;
