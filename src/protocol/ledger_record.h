@@ -109,6 +109,18 @@ enum class Attribution : std::uint8_t {
   kCount
 };
 
+struct PieceSize {
+  SenderId sender_id{};
+  std::uint64_t size_bytes = 0;
+};
+
+// Of the frame of a frame_too_large drop.
+struct FrameSize {
+  std::uint64_t frame_bytes = 0;  // With the pieces' padding, as a slot must hold it.
+  // Empty if an earlier leader has assigned the frame, because the log has only the sum.
+  std::optional<PieceSize> largest_piece;
+};
+
 // The outcome of every frame in `range`.
 struct FramesDropped {
   static constexpr std::size_t kVersion3FieldCount = 5;
@@ -121,6 +133,7 @@ struct FramesDropped {
   std::vector<SenderId> senders;
   std::optional<ReceiverId> receiver_id;
   Attribution attribution{};
+  std::optional<FrameSize> size{};  // Empty in a record that a recovery has restored.
 };
 
 enum class ReleaseResult : std::uint8_t {

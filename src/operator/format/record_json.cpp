@@ -168,6 +168,7 @@ struct FieldWriter {
     json["senders"] = nodes.get_names(event.senders);
     json["receiver"] = event.receiver_id ? Json(nodes.get_name(*event.receiver_id)) : Json();
     if (event.attribution != Attribution::kNone) json["attribution"] = get_name(event.attribution);
+    if (event.size) json.update(describe_frame_size(*event.size, nodes));
   }
 
   void operator()(const PiecesDiscarded& event) {
@@ -252,6 +253,15 @@ Json describe_record(const IndexedRecord& entry, const NodeDirectory& nodes) {
 
 Json describe_gap(RecordRange gap) {
   return {{"index", gap.first}, {"type", "records_missing"}, {"count", gap.end - gap.first}};
+}
+
+Json describe_frame_size(const FrameSize& size, const NodeDirectory& nodes) {
+  Json json{{"frame_bytes", size.frame_bytes}};
+  if (size.largest_piece) {
+    json["largest_piece_bytes"] = size.largest_piece->size_bytes;
+    json["largest_piece_sender"] = nodes.get_name(get_node_id(size.largest_piece->sender_id));
+  }
+  return json;
 }
 
 }  // namespace tfb

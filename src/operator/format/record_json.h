@@ -12,4 +12,7 @@ Json describe_run(const RunInfo& run);
 Json describe_record(const IndexedRecord& entry, const NodeDirectory& nodes);
 Json describe_gap(RecordRange gap);
 
+// The members that a frame_too_large drop adds.
+Json describe_frame_size(const FrameSize& size, const NodeDirectory& nodes);
+
 }  // namespace tfb

@@ -46,6 +46,7 @@ Json describe_outcome(const LedgerRecord& record, const NodeDirectory& nodes, Fr
   json["responsible_nodes"] = names;
   if (dropped.attribution != Attribution::kNone)
     json["attribution"] = get_name(dropped.attribution);
+  if (dropped.size) json.update(describe_frame_size(*dropped.size, nodes));
   return json;
 }
 
@@ -114,10 +115,13 @@ Json describe_outcomes(LedgerSession& ledger, const NodeDirectory& nodes,
 }
 
 std::string format_outcomes(const Json& report) {
-  return fill_template("Run {run_id}\n", report) +
-         format_objects(report["frames"],
-                        {"frame_id", "last_frame_id", "outcome", "time", "receiver",
-                         "payload_bytes", "latency_ms", "responsible_nodes", "attribution"}) +
+  std::vector<std::string> columns{"frame_id",   "last_frame_id",     "outcome",
+                                   "time",       "receiver",          "payload_bytes",
+                                   "latency_ms", "responsible_nodes", "attribution"};
+  const Json& frames = report["frames"];
+  if (std::ranges::any_of(frames, [](const Json& frame) { return frame.contains("frame_bytes"); }))
+    columns.insert(columns.end(), {"frame_bytes", "largest_piece_bytes", "largest_piece_sender"});
+  return fill_template("Run {run_id}\n", report) + format_objects(frames, columns) +
          (report["is_truncated"] == true ? "More frames match: raise --limit.\n" : "");
 }
 

@@ -516,9 +516,13 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
 
 void FrameAssigner::refuse_frame(FrameKey key, std::uint64_t frame_bytes, TimePoint now) {
   ++step_frame_count_;
-  const Outcome reason =
-      fits_any_receiver(frame_bytes) ? Outcome::kNoCredit : Outcome::kFrameTooLarge;
-  propose_command_(DropFrames{key.run_id, {key.frame_id, key.frame_id}, reason}, now);
+  DropFrames drop{key.run_id, {key.frame_id, key.frame_id}, Outcome::kNoCredit};
+  if (!fits_any_receiver(frame_bytes)) {
+    drop.reason = Outcome::kFrameTooLarge;
+    const PieceSize piece = context_.tracker.get_frame(key.frame_id).largest_piece;
+    drop.size = {frame_bytes, piece.size_bytes > 0 ? std::optional(piece) : std::nullopt};
+  }
+  propose_command_(drop, now);
 }
 
 std::optional<TurnQueue::Choice> FrameAssigner::extend_group(RunId run_id,

@@ -154,6 +154,8 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
     const std::uint64_t size_bytes = std::min(piece.size_bytes, kMaxPieceBytes);
     frame->frame_bytes += get_aligned_size(size_bytes);
     frame->payload_bytes += size_bytes;
+    if (size_bytes > frame->largest_piece.size_bytes)
+      frame->largest_piece = {status.sender_id, size_bytes};
     frame->last_sender = status.sender_id;
     frame->last_piece_time = now;
     ++frame->piece_count;

@@ -28,6 +28,7 @@ class FrameTracker {
     std::size_t piece_count = 0;
     std::uint64_t frame_bytes = 0;
     std::uint64_t payload_bytes = 0;
+    PieceSize largest_piece;  // Its size is 0 for a frame that an earlier leader has completed.
     SenderId first_sender{};
     SenderId last_sender{};
     bool was_expired = false;  // When it was first reported.

@@ -91,6 +91,7 @@ struct DropFrames {
   // Without an attribution, a transfer_timeout names the frame's own receiver if it has one.
   std::optional<ReceiverId> receiver_id;
   Attribution attribution{};
+  std::optional<FrameSize> size{};  // Only for frame_too_large.
 };
 
 struct ReleaseFrame {

@@ -142,7 +142,8 @@ bool Transition::drop_frames_of_set(const DropFrames& command, RunFrames frames,
         may_have_lost_outcomes({run_id, hole})) {
       settle_range({run_id, hole}, Outcome::kUnknown);
     } else {
-      drop_range({run_id, hole}, command.reason, senders, command.receiver_id, command.attribution);
+      drop_range({run_id, hole}, command.reason, senders, command.receiver_id, command.attribution,
+                 command.size);
     }
   }
   return !holes.empty();
@@ -190,7 +191,8 @@ void Transition::record_outcome(RunFrames frames, Outcome outcome) {
 
 // None of `frames` has an outcome.
 void Transition::drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders,
-                            std::optional<ReceiverId> receiver_id, Attribution attribution) {
+                            std::optional<ReceiverId> receiver_id, Attribution attribution,
+                            const std::optional<FrameSize>& size) {
   const auto [run_id, range] = frames;
   if (attribution != Attribution::kNone && attribution != Attribution::kSchedulerLoad &&
       senders.empty() && !receiver_id)
@@ -212,7 +214,7 @@ void Transition::drop_range(RunFrames frames, Outcome reason, const std::vector<
   if (format_version_ >= 4) inherit_drops(frames);
   for (const FrameRange hole : state_.history.ranges.find_holes(run_id, range)) {
     record_outcome({run_id, hole}, reason);
-    emit_event(FramesDropped{run_id, hole, reason, senders, receiver_id, attribution});
+    emit_event(FramesDropped{run_id, hole, reason, senders, receiver_id, attribution, size});
   }
 }
 

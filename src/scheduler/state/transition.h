@@ -147,7 +147,8 @@ class Transition {
   void record_first_save(FrameKey key, FrameRecord& frame);
   void record_outcome(RunFrames frames, Outcome outcome);
   void drop_range(RunFrames frames, Outcome reason, const std::vector<SenderId>& senders,
-                  std::optional<ReceiverId> receiver_id = {}, Attribution attribution = {});
+                  std::optional<ReceiverId> receiver_id = {}, Attribution attribution = {},
+                  const std::optional<FrameSize>& size = {});
   bool drop_frames_of_set(const DropFrames& command, RunFrames frames,
                           const std::vector<SenderId>& set);
   void inherit_drops(RunFrames frames);

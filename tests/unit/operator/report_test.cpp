@@ -167,6 +167,22 @@ TEST_F(ReportTest, AFrameHistoryHasEachAttempt) {
   EXPECT_THROW(describe_frame_history(ledger, nodes, {1, 101}), OperatorError);
 }
 
+TEST_F(ReportTest, TooLargeDropShowsTheFrameSizeAndTheLargestPiece) {
+  add_event(2s, FramesDropped{.run_id = 1,
+                              .range = {100, 100},
+                              .reason = Outcome::kFrameTooLarge,
+                              .size = FrameSize{9024, PieceSize{SenderId{2}, 8000}}});
+  LedgerSession ledger = open_ledger();
+  const char* const expected =
+      R"({"frame_bytes": 9024, "largest_piece_bytes": 8000, "largest_piece_sender": "s2"})";
+  const Json history = describe_frame_history(ledger, nodes, {1, 100});
+  expect_members(history, expected);
+  expect_members(history["records"][0], expected);
+  const Json outcomes = describe_outcomes(ledger, nodes, {{.frames = RunFrames{1}}, "dropped", 5});
+  expect_members(outcomes["frames"][0], expected);
+  EXPECT_THAT(format_outcomes(outcomes), testing::ContainsRegex("9024 +8000 +s2"));
+}
+
 TEST_F(ReportTest, TheLimitKeepsTheOldestOrTheNewestOutcomes) {
   save_frames({100, 5099}, ReleaseResult::kReconstructed);
   LedgerSession ledger = open_ledger();

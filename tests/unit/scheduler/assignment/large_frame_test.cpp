@@ -78,6 +78,18 @@ TEST_F(LargeFrameTest, FrameBeyondTheBufferIsTooLarge) {
   EXPECT_EQ(count_outcomes(Outcome::kFrameTooLarge), 1);
 }
 
+TEST_F(LargeFrameTest, TooLargeDropGivesTheFrameSizeAndTheLargestPiece) {
+  send_status(0, {{next_frame_id_, 64}});
+  send_status(1, {{next_frame_id_, 2000}});
+  send_status(2, {{next_frame_id_, 128}});
+  advance_by(2 * timing_.credit_wait + 20ms);
+  const auto& latest_drops = proposer_->get_state().operator_state.latest_drops;
+  const FrameSize size = latest_drops.at(Outcome::kFrameTooLarge).drop.size.value();
+  EXPECT_EQ(size.frame_bytes, 64 + 2048 + 128);
+  EXPECT_EQ(size.largest_piece.value().size_bytes, 2000);
+  EXPECT_EQ(size.largest_piece.value().sender_id, SenderId{1});
+}
+
 TEST_F(LargeFrameTest, ExtentThatTheReceiverStillUsesIsNoCredit) {
   unlisted_extents_ = {{0, kUnitBytes}};
   release_frames({0, 4, 5});
