@@ -129,3 +129,4 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [history-check-0.4](history-check-0.4.md): An independent check of credit in bytes, concurrent runs and the API.
 - [scenarios-0.4](scenarios-0.4.md): Scenario runs before release 0.4.0, and what viewers cost.
 - [source-review](source-review.md): A review of defaults, stored formats and dependencies.
+- [role-structure](role-structure.md): One leader, slot classes by job, and asserted invariants.
