@@ -31,11 +31,8 @@ void Detector::select_nodes(StartRunRequest& request) const {
     request.senders.name_patterns.push_back(context_.senders[index]->get_name());
   for (std::size_t index = index_; index < context_.receivers.size();
        index += context_.scenario.detector_count) {
-    if (index == index_ || next_frame_.run_id == 0) {
+    if (index == index_ || next_frame_.run_id == 0)
       request.receivers.name_patterns.push_back(make_receiver_name(index));
-    } else {
-      context_.history.receivers[index].may_have_moved = true;
-    }
   }
 }
 
@@ -52,7 +49,6 @@ void Detector::take_receivers(RunId run_id) {
         Random& random = context_.get_random();
         const std::size_t index = random.draw_integer(
             detector_count, static_cast<std::uint32_t>(context_.receivers.size() - 1));
-        context_.history.receivers[index].may_have_moved = true;
         const AssignRequest request{
             .run_id = random.draw_bool(0.15) ? 0 : context_.history.runs.at(run_id).info.run_id,
             .receivers = {{make_receiver_name(index)}},

@@ -1,6 +1,7 @@
 // What has happened in a simulation: the evidence that the checkers share.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -95,23 +96,53 @@ struct TimeInterval {
   Duration end{};
 };
 
+// The values that a variable has had, ascending by the time of each change.
+template <typename Value>
+class Timeline {
+ public:
+  explicit Timeline(Value initial_value) : changes_{{Duration::min(), initial_value}} {}
+
+  Value get_latest_value() const { return changes_.back().second; }
+  void record_value(Duration time, Value value) {
+    if (value != get_latest_value()) changes_.emplace_back(time, value);
+  }
+  // True if `predicate` holds for every value within `interval`.
+  bool holds_throughout(TimeInterval interval, const auto& predicate) const {
+    const auto first = std::ranges::lower_bound(changes_, interval.begin, {}, &Change::first);
+    const auto end = std::ranges::upper_bound(changes_, interval.end, {}, &Change::first);
+    return std::all_of(std::prev(first), end,
+                       [&](const Change& change) { return predicate(change.second); });
+  }
+
+ private:
+  using Change = std::pair<Duration, Value>;
+
+  std::vector<Change> changes_;
+};
+
 struct ReceiverHistory {
+  // True if the ledger proves a free slot, and space for `frame_bytes`, throughout `interval`.
+  bool has_space(TimeInterval interval, std::uint64_t frame_bytes) const;
+
   Incarnation incarnation{};
-  std::uint64_t assignment_count = 0;  // Of the incarnation.
-  std::set<FrameKey> frames;           // Assigned to the receiver, or saved and not released.
+  std::uint64_t buffer_bytes = 0;                  // Of the incarnation.
+  std::map<FrameKey, std::uint64_t> extent_bytes;  // Of each of `frames`.
+  std::uint64_t assignment_count = 0;              // Of the incarnation.
+  std::set<FrameKey> frames;  // Assigned to the receiver, or saved and not released.
   bool is_retired = false;
   bool has_been_retired = false;
   bool has_left = false;
   bool has_been_drained = false;
-  bool may_have_moved = false;                  // From the runs of its first detector.
-  std::optional<RunId> assigned_series_id;      // By the latest assignment; 0 for none.
-  bool has_had_worker_fault = false;            // One that did not hit the whole farm.
-  bool has_had_duplicate = false;               // Two machines have run a receiver with this name.
-  std::optional<Duration> free_slot_time = 0s;  // Since when a slot has been free.
+  // The series that has selected it, or to which it is assigned; 0 for none.
+  Timeline<RunId> series_ids{0};
+  std::optional<RunId> assigned_series_id;  // By the latest assignment; 0 for none.
+  bool has_had_worker_fault = false;        // One that did not hit the whole farm.
+  bool has_had_duplicate = false;           // Two machines have run a receiver with this name.
+  // A lower bound of its largest free extent: 0 without a free slot, unlimited with slot_bytes.
+  Timeline<std::uint64_t> free_extent_bytes{UINT64_MAX};
   std::vector<TimeInterval> fault_intervals;
   std::vector<TimeInterval> absence_intervals;   // A job has not started, or has been ended.
   std::vector<TimeInterval> takeover_intervals;  // It waits for the name of a killed duplicate.
-  std::vector<TimeInterval> full_intervals;
   std::vector<Duration> save_times;
 };
 
@@ -135,7 +166,8 @@ struct History {
   std::unordered_map<AttemptId, std::vector<SenderId>> attempt_senders;
   // Without Scenario::has_piece_transport: how many senders have started each attempt.
   std::unordered_map<AttemptId, std::size_t> modelled_transfer_counts;
-  std::set<std::pair<std::size_t, FrameKey>> synced_claims;  // With the receiver's index.
+  // The reported claims of synced slots, until that incarnation clears the slot.
+  std::set<std::pair<Incarnation, FrameKey>> synced_claims;
   std::unordered_set<AttemptId> completed_attempts;  // Complete and synced on their receiver.
   std::unordered_set<AttemptId> destroyed_backups;   // By a fault.
   std::unordered_map<Incarnation, std::uint64_t> credit_limits;  // The highest that was sent.
@@ -158,6 +190,9 @@ struct History {
   bool is_run_sender(FrameKey key, SenderId sender_id) const;
   // False for a frame id before the run's first, or after the last that its stop committed.
   bool is_in_run(FrameKey key) const;
+  // True if the receiver is in the run of `key`, and has space for it, throughout `interval`.
+  bool can_take_frame(const Scenario& scenario, std::size_t receiver_index, FrameKey key,
+                      TimeInterval interval) const;
 };
 
 bool overlaps_any_interval(const std::vector<TimeInterval>& intervals, TimeInterval interval);

@@ -43,12 +43,21 @@ void LedgerChecker::check_records(const Host& replica, std::uint64_t first_recor
     const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
     if (index == record_hashes_.size()) {
       record_hashes_.push_back(hash);
+      check_attachment(record.event);
       std::visit([this](const auto& event) { check_event(event); }, record.event);
     }
     require_property(record_hashes_[index] == hash, "ledger: record {} differs on {}", index,
                      replica.get_name());
     ++index;
   }
+}
+
+void LedgerChecker::check_attachment(const LedgerEvent& event) {
+  const AttemptId attempt = std::exchange(attached_attempt_, {});
+  const auto* save = std::get_if<FrameSaved>(&event);
+  require_property(attempt == AttemptId{} || (save != nullptr && save->attempt == attempt),
+                   "P4: attempt {} exceeds the credit, and attaches no claimed copy",
+                   to_integer(attempt));
 }
 
 std::uint64_t LedgerChecker::get_digest() const {
@@ -89,6 +98,12 @@ void LedgerChecker::check_event(const ReceiverRegistered& event) {
   receiver.incarnation = event.incarnation;
   receiver.assignment_count = 0;
   receiver.is_retired = receiver.has_left = false;
+  receiver.buffer_bytes = event.profile.buffer_bytes;
+  update_free_extent(index);
+  // After the stop of its run, a registration lets any other run's selector take it.
+  const auto run = history_.runs.find(receiver.series_ids.get_latest_value());
+  if (run != history_.runs.end() && !run->second.info.is_active())
+    receiver.series_ids.record_value(environment_.get_time(), 0);
 }
 
 void LedgerChecker::check_event(const RunChanged& event) {
@@ -96,6 +111,7 @@ void LedgerChecker::check_event(const RunChanged& event) {
   environment_.write_trace(TraceLevel::kFaults, "ledger: run {} is {}, frame ids [{}, {})",
                            info.run_id, kRunStateNames[to_integer(info.state)], info.first_frame_id,
                            info.end_frame_id.value_or(UINT64_MAX));
+  if (!history_.runs.contains(info.run_id)) select_receivers(info);
   RunHistory& run = history_.runs[info.run_id];
   if (info.state == RunState::kRunning) run.is_end_final = false;
   run.parts[info.run_id] = info;
@@ -114,6 +130,20 @@ void LedgerChecker::check_event(const RunChanged& event) {
     if (run.info.end_frame_id > part->second.first_frame_id) break;
   }
   if (run.info.state == RunState::kStopped) check_stopped_run(run);
+}
+
+// `run` starts a series. It replaces the previous one of its partition.
+void LedgerChecker::select_receivers(const RunInfo& run) {
+  for (std::size_t index = 0; index < history_.receivers.size(); ++index) {
+    Timeline<RunId>& series_ids = history_.receivers[index].series_ids;
+    const auto previous = history_.runs.find(series_ids.get_latest_value());
+    if (matches_selector(run.receivers, make_receiver_name(index), {})) {
+      series_ids.record_value(environment_.get_time(), get_series_id(run.run_id));
+    } else if (previous != history_.runs.end() &&
+               previous->second.info.partition_index == run.partition_index) {
+      series_ids.record_value(environment_.get_time(), 0);
+    }
+  }
 }
 
 // A real frame without a neighbour gives the same messages as a stray id of every readout. It must
@@ -292,8 +322,10 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
     require_property(event.number == receiver.assignment_count, "P4: {} has number {}, expected {}",
                      event.key, event.number, receiver.assignment_count);
     const std::uint64_t credit_limit = history_.credit_limits[event.incarnation];
-    // A copy that the receiver has claimed is in its slot already.
-    const bool is_claimed = event.is_saved && history_.synced_claims.contains({index, event.key});
+    // A copy that the receiver has claimed is in its slot already, so the next record saves it.
+    const bool is_claimed =
+        event.is_saved && history_.synced_claims.contains({event.incarnation, event.key});
+    if (event.number > credit_limit) attached_attempt_ = event.attempt;
     require_property(event.number <= credit_limit || is_claimed,
                      "P4: {} has number {}, but receiver-{} advertised credit_limit {}", event.key,
                      event.number, index, credit_limit);
@@ -310,7 +342,11 @@ void LedgerChecker::check_event(const FrameAssigned& event) {
   history_.attempts.emplace(event.attempt, event);
   if (is_in_group(history_, event.attempt)) ++history_.event_counts["joined_group"];
   history_.attempt_senders.emplace(event.attempt, history_.get_senders(event.key));
-  set_slot_used(index, event.key, true);
+  receiver.frames.insert(event.key);
+  // A refetch keeps the extent, which an early assignment may have made larger than the frame.
+  std::uint64_t& extent_bytes = receiver.extent_bytes[event.key];
+  extent_bytes = std::max(extent_bytes, get_extent_bytes(event.frame_bytes));
+  update_free_extent(index);
   on_assignment(index, event);
 }
 
@@ -343,7 +379,7 @@ void LedgerChecker::check_event(const AttemptRevoked& event) {
   FrameHistory& frame = history_.frames[event.key];
   require_property(std::exchange(frame.current_attempt, {}) == event.attempt,
                    "ledger: the revoked attempt of {} is not current", event.key);
-  if (!frame.owner_index) set_slot_used(index, event.key, false);
+  if (!frame.owner_index) free_slot(index, event.key);
   check_move_end(event.key, index, /*is_saved=*/false);
 }
 
@@ -357,7 +393,8 @@ void LedgerChecker::check_event(const FrameSaved& event) {
                        history_.attempts.at(event.attempt).receiver_id == event.receiver_id,
                    "P2: {} is saved by an attempt that is not current", event.key);
   require_property(history_.completed_attempts.contains(event.attempt) ||
-                       (event.is_copy && history_.synced_claims.erase({index, event.key}) > 0),
+                       (event.is_copy && history_.synced_claims.contains(
+                                             {history_.receivers[index].incarnation, event.key})),
                    "P2: {} is saved, but its receiver has not synced every piece", event.key);
   require_property(event.is_copy == frame.owner_index.has_value(), "P1: {} is saved twice",
                    event.key);
@@ -448,7 +485,7 @@ void LedgerChecker::check_event(const FrameReleased& event) {
   require_property(is_justified[to_integer(event.result)],
                    "P7: {} is released as {}, against the evidence", event.key, result);
   frame.current_attempt = {};
-  set_slot_used(*frame.owner_index, event.key, false);
+  free_slot(*frame.owner_index, event.key);
 }
 
 void LedgerChecker::check_event(const ReceiverChanged& event) {
@@ -461,6 +498,7 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
     ++history_
           .event_counts[*event.assigned_run_id != 0 ? "receiver.assigned" : "receiver.unassigned"];
     receiver.assigned_series_id = get_series_id(*event.assigned_run_id);
+    receiver.series_ids.record_value(environment_.get_time(), *receiver.assigned_series_id);
     return;
   }
   if (event.has_left) {
@@ -478,7 +516,7 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
   for (const FrameKey key : std::set(receiver.frames)) {
     FrameHistory& frame = history_.frames[key];
     if (frame.owner_index == index) frame.is_owner_retired = frame.is_copy_destroyed = true;
-    set_slot_used(index, key, false);
+    free_slot(index, key);
   }
 }
 
@@ -510,23 +548,25 @@ void LedgerChecker::check_first_outcome(RunId run_id, FrameRange range) const {
                    range.first, range.last);
 }
 
-void LedgerChecker::set_slot_used(std::size_t receiver_index, FrameKey key, bool is_used) {
+void LedgerChecker::free_slot(std::size_t receiver_index, FrameKey key) {
+  history_.receivers[receiver_index].frames.erase(key);
+  history_.receivers[receiver_index].extent_bytes.erase(key);
+  update_free_extent(receiver_index);
+}
+
+// The ledger has no offsets, but N frames divide the free bytes into at most N + 1 extents.
+void LedgerChecker::update_free_extent(std::size_t receiver_index) {
   ReceiverHistory& receiver = history_.receivers[receiver_index];
-  if (is_used) {
-    receiver.frames.insert(key);
-  } else {
-    receiver.frames.erase(key);
+  std::uint64_t free_bytes = UINT64_MAX;
+  if (receiver.frames.size() >= scenario_.receivers[receiver_index].slot_count) {
+    free_bytes = 0;
+  } else if (receiver.buffer_bytes != 0) {
+    free_bytes = receiver.buffer_bytes;
+    for (const auto& [key, size_bytes] : receiver.extent_bytes)
+      free_bytes -= std::min(free_bytes, size_bytes);
+    free_bytes /= receiver.frames.size() + 1;
   }
-  const Duration time = environment_.get_time();
-  // The ledger has no extents, so only an empty buffer is known to have space for any frame.
-  const ReceiverShape& shape = scenario_.receivers[receiver_index];
-  const bool is_full = receiver.frames.size() >= (shape.buffer_bytes == 0 ? shape.slot_count : 1);
-  if (is_full && receiver.free_slot_time) {
-    receiver.free_slot_time.reset();
-    receiver.full_intervals.push_back({time, Duration::max()});
-  } else if (!is_full && !receiver.free_slot_time) {
-    receiver.free_slot_time = receiver.full_intervals.back().end = time;
-  }
+  receiver.free_extent_bytes.record_value(environment_.get_time(), free_bytes);
 }
 
 std::size_t LedgerChecker::get_receiver_index(ReceiverId receiver_id) const {

@@ -56,6 +56,7 @@ class LedgerChecker {
   void check_event(const FrameReturned& event);
   void check_event(const CopyQuarantined& event);
 
+  void check_attachment(const LedgerEvent& event);
   void check_requeue(FrameKey key, std::size_t owner_index);
   void check_move_end(FrameKey key, std::size_t target_index, bool is_saved);
   void check_failure(FrameKey key);
@@ -66,7 +67,9 @@ class LedgerChecker {
   bool has_saved_frame_from(FrameKey first) const;
   void record_drop(const FramesDropped& event);
   void check_first_outcome(RunId run_id, FrameRange range) const;
-  void set_slot_used(std::size_t receiver_index, FrameKey key, bool is_used);
+  void select_receivers(const RunInfo& run);
+  void free_slot(std::size_t receiver_index, FrameKey key);
+  void update_free_extent(std::size_t receiver_index);
   std::size_t get_receiver_index(ReceiverId receiver_id) const;
 
   Environment& environment_;
@@ -77,6 +80,7 @@ class LedgerChecker {
   std::set<ReceiverId> vacant_ids_;  // Of the jobs that have left.
   std::uint64_t term_ = 0;
   AttemptId last_attempt_{};
+  AttemptId attached_attempt_{};  // Of the previous record, if that exceeded the credit.
 };
 
 }  // namespace tfb::simulation

@@ -38,7 +38,7 @@ void LedgerChecker::check_event(const FrameReturned& event) {
     require_property(frame.is_copy_destroyed, "P2: receiver-{} gives up {}, but has its copy",
                      index, event.key);
     frame.is_owner_retired = true;
-    return set_slot_used(index, event.key, false);
+    return free_slot(index, event.key);
   }
   frame.is_moving = true;
   frame.is_move_of_exhausted_frame = event.cause == ReturnCause::kExhausted;
@@ -65,13 +65,13 @@ void LedgerChecker::check_requeue(FrameKey key, std::size_t owner_index) {
           (frame.is_copy_destroyed || (frame.holder_count == 0 && !frame.is_reconstructed)),
       "P2: {} is requeued, but its last delivery is not lost", key);
   frame.is_requeued = frame.is_slot_given_up = true;
-  set_slot_used(owner_index, key, false);
+  free_slot(owner_index, key);
 }
 
 void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool is_saved) {
   FrameHistory& frame = history_.frames[key];
   if (!std::exchange(frame.is_moving, false)) return;
-  set_slot_used(is_saved ? *frame.owner_index : target_index, key, false);
+  free_slot(is_saved ? *frame.owner_index : target_index, key);
   if (!is_saved) return;
   ++history_.event_counts["moved"];
   if (frame.is_move_of_exhausted_frame) {
@@ -98,13 +98,9 @@ void LedgerChecker::check_failure(FrameKey key) {
     const bool is_absent_job =
         scenario_.receivers[index].job && (receiver.incarnation == Incarnation{} ||
                                            overlaps_any_interval(receiver.absence_intervals, wait));
-    const bool is_of_other_run =
-        receiver.may_have_moved ||
-        index % scenario_.detector_count != scenario_.get_detector_index(get_series_id(key.run_id));
-    require_property(index == frame.owner_index || is_of_other_run || receiver.has_been_retired ||
-                         is_absent_job ||
+    require_property(index == frame.owner_index || receiver.has_been_retired || is_absent_job ||
                          (receiver.has_been_drained && receiver.has_had_worker_fault) ||
-                         overlaps_any_interval(receiver.full_intervals, wait),
+                         !history_.can_take_frame(scenario_, index, key, wait),
                      "P7: {} fails on one receiver, although receiver-{} could try it", key, index);
   }
 }

@@ -144,7 +144,7 @@ void ReceiverProcess::record_report(ByteView message) {
       return slot.key == claim.key && slot.state >= SlotState::kSealed;
     };
     if (claim.is_slot() && std::ranges::any_of(host_.get_slots(), is_synced))
-      context_.history.synced_claims.emplace(host_.index_, claim.key);
+      context_.history.synced_claims.emplace(incarnation_, claim.key);
   }
   // The fetch of a saved frame needs no transfer if a slot already has that frame synced.
   for (const SlotReport& reported : report->slots) {
@@ -264,6 +264,7 @@ void ReceiverProcess::clear_slot(SlotIndex slot_index) {
                          frame.is_copy_destroyed || frame.is_slot_given_up,
                      "P7: {} discards {}, which it saved, before the release is committed",
                      host_.get_name(), slot.key);
+    context_.history.synced_claims.erase({incarnation_, slot.key});
   }
   slot = {};
 }

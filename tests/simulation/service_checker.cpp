@@ -29,10 +29,7 @@ std::optional<std::size_t> find_healthy_free_receiver(const History& history,
   const TimeInterval recovery_period{time - kRefusalRecoveryTime, time};
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history.receivers[index];
-    const bool is_in_run =
-        !receiver.may_have_moved &&
-        index % scenario.detector_count == scenario.get_detector_index(get_series_id(key.run_id));
-    if (is_in_run && receiver.free_slot_time.value_or(time) + kCreditDelay <= time &&
+    if (history.can_take_frame(scenario, index, key, {time - kCreditDelay, time}) &&
         !overlaps_any_interval(receiver.fault_intervals, recovery_period) &&
         !overlaps_any_interval(receiver.takeover_intervals, recovery_period)) {
       return index;
@@ -77,7 +74,7 @@ HealthyReceivers find_healthy_receivers(const History& history, const Scenario& 
   HealthyReceivers healthy;
   for (std::size_t index = 0; index < history.receivers.size(); ++index) {
     const ReceiverHistory& receiver = history.receivers[index];
-    if (overlaps_any_interval(receiver.full_intervals, window) ||
+    if (!receiver.has_space(window, scenario.get_slot_bytes()) ||
         overlaps_any_interval(receiver.fault_intervals,
                               {window.begin - kBalanceRecoveryTime, window.end})) {
       continue;

@@ -43,7 +43,8 @@ FaultInjector::Undo FaultInjector::hang_workers(const Fault& fault, std::size_t 
     const Duration idle_start_time = context_.environment.get_time() - kIdleCheckTime;
     const bool has_free_slot =
         std::ranges::any_of(context_.history.receivers, [&](const ReceiverHistory& other) {
-          return !other.has_had_worker_fault && other.full_intervals.empty();
+          return !other.has_had_worker_fault &&
+                 other.has_space({0s, Duration::max()}, scenario.get_slot_bytes());
         });
     if (must_return && has_free_slot && scenario.is_tolerated()) {
       ++context_.history.event_counts["checked.hung_queue"];
