@@ -117,6 +117,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [simulator](simulator.md): The deterministic simulator.
 - [simulated-links](simulated-links.md): Finite links in the simulator.
 - [recovery-profile](recovery-profile.md): A simulator profile for recoveries that lose decisions.
+- [rare-seeds](rare-seeds.md): Stricter rules of the simulator, and the causes of its rare failures.
 - [launcher](launcher.md): Launching 3,283 processes and leaving nothing behind.
 - [network-emulation](network-emulation.md): Emulating links and network faults.
 - [emulator-cost](emulator-cost.md): Keeping the emulators out of the measurement.

@@ -14,6 +14,8 @@ That cause was found by reading, and is not confirmed.
 
 ## Checks that are weaker than they should be
 
+The first three have since been [tightened](rare-seeds.md).
+
 - The simulator counts a receiver with `buffer_bytes` as full once it has one frame, which nearly disables P5, P6 and a rule of P7 for it.
   With N frames, a free extent of at least 1 / (N + 1) of the free bytes exists, which would be a sound bound.
 - With concurrent runs, it exempts a receiver that may have moved from P6 and P7 for the rest of the seed, although the ledger has its run.

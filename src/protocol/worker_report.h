@@ -108,12 +108,13 @@ enum class ReturnCause : std::uint8_t {
   kRecordsLost,   // A recovery has lost the records of the move, or of the owner's retirement.
   kFetchStalled,  // The receiver lacks the frame, and cannot fetch a copy that is available.
   kRequeued,      // See RequeueFrame. The frame has no owner until a later record assigns it.
+  kCopyClaimed,   // The receiver lacks the frame or is down, and another has it in a slot.
   kCount
 };
 
-// Except with kRequeued, the next record assigns a saved frame to another receiver, which fetches
-// it from `receiver_id`, or with kFetchStalled from that one's source. That stays the owner until
-// the attempt is saved, and also if it is revoked.
+// With kQueued, kExhausted and kFetchStalled, the next record assigns a saved frame to another
+// receiver, which fetches it from `receiver_id`, or with kFetchStalled from that one's source. That
+// stays the owner until the attempt is saved, and also if it is revoked.
 struct FrameReturned {
   FrameKey key;
   ReceiverId receiver_id{};

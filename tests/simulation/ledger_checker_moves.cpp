@@ -8,8 +8,8 @@ namespace tfb::simulation {
 
 namespace {
 
-constexpr std::string_view kReturnNames[] = {"queued", "exhausted", "records_lost", "fetch_stalled",
-                                             "requeued"};
+constexpr std::string_view kReturnNames[] = {"queued",        "exhausted", "records_lost",
+                                             "fetch_stalled", "requeued",  "copy_claimed"};
 static_assert(std::size(kReturnNames) == to_integer(ReturnCause::kCount));
 
 // The documented time for which a frame waits for a second receiver.
@@ -18,6 +18,12 @@ constexpr Duration kSecondReceiverWait = 30s;
 bool is_exhausted(const DeliveryHistory& deliveries) {
   const std::uint32_t max_count = ReceiverOptions{}.max_delivery_count;
   return deliveries.crash_count >= max_count || deliveries.delivery_count >= 4 * max_count;
+}
+
+// An old disk can bring back the slot, with its counts, of a frame that has left as exhausted.
+bool is_exhausted_on_owner(const FrameHistory& frame) {
+  return is_exhausted(frame.counted_deliveries) ||
+         (frame.is_copy_destroyed && frame.exhausted_indexes.contains(frame.owner_index.value()));
 }
 
 }  // namespace
@@ -34,9 +40,12 @@ void LedgerChecker::check_event(const FrameReturned& event) {
   require_property(frame.owner_index == index && !frame.is_moving && !frame.is_requeued,
                    "P2: {} is returned twice, or not by its owner", event.key);
   if (event.cause == ReturnCause::kRequeued) return check_requeue(event.key, index);
-  if (event.cause == ReturnCause::kRecordsLost) {
-    require_property(frame.is_copy_destroyed, "P2: receiver-{} gives up {}, but has its copy",
-                     index, event.key);
+  if (event.cause == ReturnCause::kRecordsLost || event.cause == ReturnCause::kCopyClaimed) {
+    // A requeued frame has not been in its next owner's slot yet.
+    const bool is_fetch_replaced =
+        event.cause == ReturnCause::kCopyClaimed && frame.is_slot_given_up;
+    require_property(frame.is_copy_destroyed || is_fetch_replaced,
+                     "P2: receiver-{} gives up {}, but has its copy", index, event.key);
     frame.is_owner_retired = true;
     return free_slot(index, event.key);
   }
@@ -47,10 +56,9 @@ void LedgerChecker::check_event(const FrameReturned& event) {
                             "P2: receiver-{} returns {} as missing, but has its copy", index,
                             event.key);
   }
-  require_property(is_queued ? history_.receivers[index].has_had_worker_fault
-                             : is_exhausted(frame.counted_deliveries),
-                   "P2: receiver-{} returns {} as {}, against the evidence", index, event.key,
-                   cause);
+  require_property(
+      is_queued ? history_.receivers[index].has_had_worker_fault : is_exhausted_on_owner(frame),
+      "P2: receiver-{} returns {} as {}, against the evidence", index, event.key, cause);
 }
 
 void LedgerChecker::check_requeue(FrameKey key, std::size_t owner_index) {
@@ -85,8 +93,7 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
 void LedgerChecker::check_failure(FrameKey key) {
   const FrameHistory& frame = history_.frames[key];
   const TimeInterval wait{frame.counted_deliveries.first_time, environment_.get_time()};
-  require_property(is_exhausted(frame.counted_deliveries), "P7: {} fails, but is not exhausted",
-                   key);
+  require_property(is_exhausted_on_owner(frame), "P7: {} fails, but is not exhausted", key);
   // A superseded process has no scheduler that could move its last copy.
   if (history_.receivers[*frame.owner_index].has_had_duplicate ||
       frame.exhausted_indexes.size() > frame.exhausted_indexes.count(*frame.owner_index) ||

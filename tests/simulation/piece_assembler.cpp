@@ -93,6 +93,9 @@ AssemblyProgress PieceAssembler::get_progress(AttemptId attempt) {
   const auto entry = frames_.find(attempt);
   if (entry == frames_.end()) return {};
   poll_partial_chunks(entry->second);
+  // As the probes of PathRepair do at the latest, also if the attempt is not revoked.
+  replace_stalled_connections(
+      grants_->list_overdue_senders(attempt, process_.get_local_time() - kMaxBackoff));
   return grants_->get_progress(entry->second, process_.get_local_time());
 }
 
@@ -112,12 +115,16 @@ void PieceAssembler::cancel_assembly(AttemptId attempt) {
   modelled_attempts_.erase(attempt);
   const auto entry = frames_.find(attempt);
   if (entry == frames_.end()) return;
-  for (const SenderId sender_id : entry->second.get_missing_senders()) {
+  replace_stalled_connections(entry->second.get_missing_senders());
+  grants_->remove_frame(attempt, process_.get_local_time());
+  frames_.erase(entry);
+}
+
+void PieceAssembler::replace_stalled_connections(const std::vector<SenderId>& senders) {
+  for (const SenderId sender_id : senders) {
     const Socket* socket = get_dialer(sender_id).get_socket();
     if (socket != nullptr && socket->is_stalled()) get_dialer(sender_id).replace_connection();
   }
-  grants_->remove_frame(attempt, process_.get_local_time());
-  frames_.erase(entry);
 }
 
 void PieceAssembler::set_sender_connected(SenderId sender_id, bool is_connected) {

@@ -28,6 +28,7 @@ class PieceAssembler {
   void poll_modelled_assembly(const Assembly& assembly);
   Dialer& get_dialer(SenderId sender_id) { return dialers_.at(to_integer(sender_id)); }
   void set_sender_connected(SenderId sender_id, bool is_connected);
+  void replace_stalled_connections(const std::vector<SenderId>& senders);
   void process_chunks();
   // Returns false if the chunk must wait for its assignment.
   bool receive_chunk(SenderId sender_id, const ChunkMessage& chunk);

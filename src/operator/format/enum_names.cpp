@@ -43,7 +43,8 @@ std::string get_name(BackupDiscardCause cause) {
 }
 
 std::string get_name(ReturnCause cause) {
-  return select_name(cause, {"queued", "exhausted", "records_lost", "fetch_stalled", "requeued"});
+  return select_name(
+      cause, {"queued", "exhausted", "records_lost", "fetch_stalled", "requeued", "copy_claimed"});
 }
 
 std::string get_name(ReleaseResult result) {

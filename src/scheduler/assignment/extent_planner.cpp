@@ -8,8 +8,7 @@ namespace tfb {
 
 namespace {
 
-// In an overload, every frame lacks an extent. These two bound the search.
-constexpr std::size_t kMaxWaitingFrameCount = 16;
+// With kMaxWaitingFrameCount, it bounds the search.
 constexpr std::size_t kMaxCandidateCount = 64;
 // The order of releases is only predicted, so a frame waits for the first of several extents.
 constexpr std::size_t kReservationsPerFrame = 4;
@@ -34,10 +33,17 @@ FreeExtents list_free_extents(const ClusterState& state, const FarmMonitor& farm
 }
 
 // Workers take frames in order, so the extent whose latest assignment is the oldest is free first.
-std::optional<Candidate> find_earliest_extent(const ClusterState& state, ReceiverId receiver_id,
-                                              std::uint64_t size_bytes) {
+// No worker takes an exhausted frame, which may itself wait for an extent.
+std::optional<Candidate> find_earliest_extent(const ClusterState& state, const FarmMonitor& farm,
+                                              ReceiverId receiver_id, std::uint64_t size_bytes) {
+  constexpr LogPosition kNeverReleased = UINT64_MAX;
   const ReceiverRecord& receiver = state.get_receiver(receiver_id);
-  const std::vector<FrameExtent>& entries = receiver.extents.entries;
+  const std::vector<FrameKey>& exhausted_keys =
+      farm.get_receiver(receiver_id).report.workers.exhausted_frames;
+  std::vector<FrameExtent> entries = receiver.extents.entries;
+  for (FrameExtent& entry : entries) {
+    if (std::ranges::count(exhausted_keys, entry.key) > 0) entry.position = kNeverReleased;
+  }
   std::optional<Candidate> best;
   std::deque<std::size_t> maxima;  // The sliding maximum of the overlapping entries' positions.
   for (std::size_t first = 0, next = 0; first <= entries.size(); ++first) {
@@ -53,7 +59,7 @@ std::optional<Candidate> find_earliest_extent(const ClusterState& state, Receive
     const LogPosition position = maxima.empty() ? 0 : entries[maxima.front()].position;
     if (!best || position < best->position) best = {0, position, receiver_id, extent};
   }
-  if (!best) return std::nullopt;
+  if (!best || best->position == kNeverReleased) return std::nullopt;
   const auto release_count = std::ranges::count_if(
       entries, [&](const FrameExtent& entry) { return entry.position <= best->position; });
   best->wait_s = static_cast<double>(release_count) / receiver.capacity_hz;
@@ -124,7 +130,7 @@ bool ExtentPlanner::reserve_extents(FrameKey key, std::uint64_t frame_bytes, Dur
   if (receiver_ids.empty()) {
     // A frame that has had an attempt comes first, as it does for a slot.
     const auto get_rank = [&](FrameKey frame_key, std::uint64_t size_bytes) {
-      return std::pair(state_.frames.contains(frame_key), size_bytes);
+      return std::tuple(is_saved(frame_key), state_.frames.contains(frame_key), size_bytes);
     };
     const auto smallest = std::ranges::min_element(waiting_frames_, {}, [&](const auto& entry) {
       return get_rank(entry.first, entry.second.frame_bytes);
@@ -145,19 +151,60 @@ bool ExtentPlanner::reserve_extents(FrameKey key, std::uint64_t frame_bytes, Dur
   return true;
 }
 
+void ExtentPlanner::reserve_extents(const ExtentRequest& request, TimePoint now) {
+  const FrameKey key = request.key;
+  cancel_reservations(key.run_id, {key.frame_id, key.frame_id});
+  const std::uint64_t frame_bytes = state_.frames.at(key).frame_bytes;
+  std::set<ReceiverId> taken_ids;
+  for (const auto& [other_key, frame] : waiting_frames_) {
+    if (is_saved(other_key)) taken_ids.insert(frame.receiver_ids.begin(), frame.receiver_ids.end());
+  }
+  std::vector<ReceiverId> receiver_ids;
+  for (const ReceiverId id : request.receiver_ids) {
+    if (receiver_ids.size() == kMaxCandidateCount) break;
+    if (!taken_ids.contains(id) && can_hold_reservation(id, frame_bytes))
+      receiver_ids.push_back(id);
+  }
+  receiver_ids = reserve_earliest_extents(frame_bytes, receiver_ids);
+  if (receiver_ids.empty()) return;
+  for (auto& [other_key, frame] : waiting_frames_) {
+    std::erase_if(frame.receiver_ids,
+                  [&](ReceiverId id) { return std::ranges::count(receiver_ids, id) > 0; });
+  }
+  waiting_frames_[key] = {frame_bytes, now, std::move(receiver_ids)};
+}
+
+bool ExtentPlanner::is_saved(FrameKey key) const {
+  const FrameRecord* frame = state_.find_frame(key);
+  return frame != nullptr && frame->is_saved;
+}
+
+bool ExtentPlanner::can_hold_reservation(ReceiverId receiver_id, std::uint64_t frame_bytes) const {
+  return state_.get_receiver(receiver_id).profile.buffer_bytes >= get_extent_bytes(frame_bytes) &&
+         farm_.get_receiver(receiver_id).report.unlisted_extents.empty();
+}
+
 std::vector<ReceiverId> ExtentPlanner::choose_reservations(std::uint64_t frame_bytes,
                                                            Duration spare_time) {
-  std::vector<Candidate> candidates;
+  std::vector<ReceiverId> receiver_ids;
   for (auto next = trusted_.begin();
-       next != trusted_.end() && candidates.size() < kMaxCandidateCount; ++next) {
+       next != trusted_.end() && receiver_ids.size() < kMaxCandidateCount; ++next) {
     const ReceiverId id = next->second;
-    const ReceiverReport& report = farm_.get_receiver(id).report;
-    if (!get_entry(id).reserved_extent.is_empty() || !report.unlisted_extents.empty() ||
-        state_.get_receiver(id).profile.buffer_bytes < frame_bytes ||
-        farm_.get_wire_time(id, frame_bytes) >= spare_time) {
-      continue;
+    if (get_entry(id).reserved_extent.is_empty() && can_hold_reservation(id, frame_bytes) &&
+        farm_.get_wire_time(id, frame_bytes) < spare_time) {
+      receiver_ids.push_back(id);
     }
-    if (const auto candidate = find_earliest_extent(state_, id, get_extent_bytes(frame_bytes))) {
+  }
+  return reserve_earliest_extents(frame_bytes, receiver_ids);
+}
+
+// Returns those of `receiver_ids` on which it has reserved an extent.
+std::vector<ReceiverId> ExtentPlanner::reserve_earliest_extents(
+    std::uint64_t frame_bytes, const std::vector<ReceiverId>& receiver_ids) {
+  std::vector<Candidate> candidates;
+  for (const ReceiverId id : receiver_ids) {
+    if (const auto candidate =
+            find_earliest_extent(state_, farm_, id, get_extent_bytes(frame_bytes))) {
       candidates.push_back(*candidate);
     }
   }
@@ -165,12 +212,12 @@ std::vector<ReceiverId> ExtentPlanner::choose_reservations(std::uint64_t frame_b
     return std::tuple(candidate.wait_s, candidate.position, candidate.receiver_id);
   });
   candidates.resize(std::min(candidates.size(), kReservationsPerFrame));
-  std::vector<ReceiverId> receiver_ids;
+  std::vector<ReceiverId> reserved_ids;
   for (const Candidate& candidate : candidates) {
     set_reservation(candidate.receiver_id, candidate.extent);
-    receiver_ids.push_back(candidate.receiver_id);
+    reserved_ids.push_back(candidate.receiver_id);
   }
-  return receiver_ids;
+  return reserved_ids;
 }
 
 void ExtentPlanner::collect_reservation(FrameKey key) {
@@ -187,7 +234,8 @@ bool ExtentPlanner::preempt_reservation(std::uint64_t frame_bytes) {
   WaitingFrame* smallest = nullptr;
   ReceiverId receiver_id{};
   for (auto& [key, frame] : waiting_frames_) {
-    if (smallest != nullptr && frame.frame_bytes >= smallest->frame_bytes) continue;
+    if (is_saved(key) || (smallest != nullptr && frame.frame_bytes >= smallest->frame_bytes))
+      continue;
     for (const ReceiverId id : frame.receiver_ids) {
       if (!get_entry(id).is_trusted || !find_extent_offset(state_, farm_, id, frame_bytes))
         continue;

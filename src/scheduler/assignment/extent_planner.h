@@ -11,6 +11,15 @@ namespace tfb {
 std::optional<std::uint64_t> find_extent_offset(const ClusterState& state, const FarmMonitor& farm,
                                                 ReceiverId receiver_id, std::uint64_t frame_bytes);
 
+// In an overload, every frame lacks an extent. This bounds the search.
+inline constexpr std::size_t kMaxWaitingFrameCount = 16;
+
+// A saved frame that waits for a slot and an extent on any of these receivers.
+struct ExtentRequest {
+  FrameKey key;
+  std::vector<ReceiverId> receiver_ids;
+};
+
 // The leader's choice of extents on the receivers with buffer_bytes. A frame that fits no free
 // extent reserves a few that will be free soon, so that smaller frames do not take them. Only this
 // leader knows the reservations. See journal/credit-in-bytes.md.
@@ -35,9 +44,12 @@ class ExtentPlanner {
   // Makes or renews the frame's reservations. Returns false if it has none: larger frames have
   // them all, or no receiver could build it within `spare_time`.
   bool reserve_extents(FrameKey key, std::uint64_t frame_bytes, Duration spare_time, TimePoint now);
+  // Replaces the frame's reservations. It takes those of unsaved frames, which can be refused.
+  void reserve_extents(const ExtentRequest& request, TimePoint now);
   // Cancels the frame's reservations if one of them is free, so that the frame fits.
   void collect_reservation(FrameKey key);
-  // Cancels a reservation without which the frame fits. Returns false if there is none.
+  // Cancels a reservation of an unsaved frame without which the frame fits. Returns false if there
+  // is none.
   bool preempt_reservation(std::uint64_t frame_bytes);
   void cancel_reservations(RunId run_id, FrameRange range);
   void expire_reservations(TimePoint now);
@@ -55,7 +67,11 @@ class ExtentPlanner {
   };
   using WaitingFrames = std::map<FrameKey, WaitingFrame>;
 
+  bool is_saved(FrameKey key) const;
+  bool can_hold_reservation(ReceiverId receiver_id, std::uint64_t frame_bytes) const;
   std::vector<ReceiverId> choose_reservations(std::uint64_t frame_bytes, Duration spare_time);
+  std::vector<ReceiverId> reserve_earliest_extents(std::uint64_t frame_bytes,
+                                                   const std::vector<ReceiverId>& receiver_ids);
   WaitingFrames::iterator cancel_reservations(WaitingFrames::iterator frame);
   void set_reservation(ReceiverId receiver_id, Extent extent);
   Entry& get_entry(ReceiverId receiver_id) { return entries_.at(to_integer(receiver_id)); }

@@ -483,7 +483,8 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
   if (!choice && awaits_extent(key, frame_bytes, now)) return;
   if (!choice && is_wait_over && parts_.turns.get_extents().preempt_reservation(frame_bytes))
     return assign_or_refuse(key, wait, now);
-  if (!choice && is_wait_over) choice = parts_.turns.choose_suspect(frame_bytes, now);
+  if (!choice && (is_wait_over || has_idle_backlog(now)))
+    choice = parts_.turns.choose_suspect(frame_bytes, now);
   // A receiver's delay before it reconnects grows with the outage, up to this.
   const Duration reconnect_delay = std::min(context_.term_start_time - context_.outage_start_time,
                                             kReceiverRedialPeriod * 5 / 3);
@@ -541,6 +542,12 @@ bool FrameAssigner::has_credit() const {
 // The time for which the window holds a frame is no wait for credit.
 bool FrameAssigner::is_credit_wait_over(const Wait& wait, TimePoint now) const {
   return now - std::max(wait.start_time, window_full_time_) >= context_.timing.credit_wait;
+}
+
+// If only the youngest frame is tried, each is replaced before its own wait for credit is over.
+bool FrameAssigner::has_idle_backlog(TimePoint now) const {
+  return parts_.attempts.get_open_count() == 0 && !new_frames_.empty() &&
+         is_credit_wait_over(new_frames_.begin()->second, now);
 }
 
 // While it has the time, a frame waits for credit that this leader cannot know yet: for a second

@@ -72,6 +72,7 @@ class FrameAssigner {
   bool must_prefer_young_frames(TimePoint now) const;
   bool has_room(std::size_t open_count, TimePoint now) const;
   bool is_credit_wait_over(const Wait& wait, TimePoint now) const;
+  bool has_idle_backlog(TimePoint now) const;
   bool awaits_credit(FrameKey key, const Wait& wait, TimePoint now);
   bool awaits_extent(FrameKey key, std::uint64_t frame_bytes, TimePoint now);
   std::uint64_t estimate_frame_bytes(FrameKey key, const FrameTracker::Frame& frame,

@@ -39,6 +39,7 @@ class FrameDispatcher {
   const FrameTracker& get_tracker() const { return tracker_; }
   const UplinkAccounts& get_uplinks() const { return turns_.get_uplinks(); }
   HostLinks& get_host_links() { return turns_.get_host_links(); }
+  ExtentPlanner& get_extents() { return turns_.get_extents(); }
   double get_frame_rate_hz() const { return load_.get_frame_rate_hz(); }
   LeaderEstimates get_estimates(TimePoint now) const;
   bool is_congested() const { return admission_.has_queue(); }

@@ -56,7 +56,8 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
                                                      const ReleaseLookup& lookup, TimePoint now) {
   const AttachCopy copy{report.receiver_id, report.incarnation, claim};
   if (is_copy_of_listed_frame(state_, claim)) {
-    if (claim.is_slot() && must_keep_owner(claim, now)) return std::nullopt;
+    if (claim.is_slot() && must_keep_owner(claim, now))
+      return blocks_move(claim.key, now) ? std::optional(CopyAction::kDelete) : std::nullopt;
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(copy, now);
     return std::nullopt;
@@ -124,6 +125,20 @@ bool ClaimArbiter::must_keep_owner(const CopyClaim& claim, TimePoint now) const 
   if (liveness != Liveness::kUp) return liveness != Liveness::kDown || !claim.is_saved;
   return farm_.get_receiver(*frame.receiver_id).report.view_position < frame.copies.slot_position ||
          CopyInventory(state_, farm_, now).is_in_owner_slot(key, frame);
+}
+
+// A spare copy normally stays until the frame's release. That of an exhausted frame may need a move
+// into this very slot, so the copy yields if the owner's slot and a backup elsewhere remain.
+bool ClaimArbiter::blocks_move(FrameKey key, TimePoint now) const {
+  const FrameRecord& frame = state_.frames.at(key);
+  const ReceiverId owner_id = frame.receiver_id.value();
+  if (std::ranges::count(farm_.get_receiver(owner_id).report.workers.exhausted_frames, key) == 0)
+    return false;
+  const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
+  return copies.slot_receiver_id == owner_id &&
+         std::ranges::any_of(copies.backups, [&](const BackupCopy& backup) {
+           return backup.state == BackupState::kAvailable && backup.holder_id != owner_id;
+         });
 }
 
 void ClaimArbiter::disown_unplaced_frames(const ReceiverReport& report, TimePoint now) {

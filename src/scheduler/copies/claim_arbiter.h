@@ -38,6 +38,7 @@ class ClaimArbiter {
   std::optional<CopyAction> decide_by_ledger(const CopyClaim& claim,
                                              const ReleaseLookup& lookup) const;
   bool must_keep_owner(const CopyClaim& claim, TimePoint now) const;
+  bool blocks_move(FrameKey key, TimePoint now) const;
   void disown_unplaced_frames(const ReceiverReport& report, TimePoint now);
 
   const ClusterState& state_;

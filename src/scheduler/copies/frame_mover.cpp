@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "scheduler/assignment/extent_planner.h"
-
 namespace tfb {
 
 namespace {
@@ -54,6 +52,7 @@ void FrameMover::advance_time(TimePoint now) {
     moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
   }
   is_target_awaited_ = false;
+  extent_requests_.clear();
   const CopyInventory inventory(state_, farm_, now);
   std::erase_if(fetches_, [&](const auto& entry) {
     const FrameRecord* frame = state_.find_frame(entry.first);
@@ -187,15 +186,22 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
   const auto find_offset = [&](const Target& target) {
     return find_extent_offset(state_, farm_, target.receiver_id, state_.frames.at(key).frame_bytes);
   };
-  const auto best = std::ranges::find_if(*targets_, [&](const Target& target) {
+  const auto is_eligible = [&](const Target& target) {
     return partition.has_receiver(state_.get_receiver(target.receiver_id)) &&
            target.receiver_id != owner_id &&
-           !contains_element(get_failures(key).receivers, target.receiver_id) &&
-           find_offset(target);
-  });
-  if (best == targets_->end()) return;
-  is_target_awaited_ = is_target_awaited_ || best->is_busy;
-  if (best->is_busy) return;
+           !contains_element(get_failures(key).receivers, target.receiver_id);
+  };
+  const auto best = std::ranges::find_if(
+      *targets_, [&](const Target& target) { return is_eligible(target) && find_offset(target); });
+  if (best == targets_->end() || best->is_busy) {
+    is_target_awaited_ = is_target_awaited_ || best != targets_->end();
+    if (extent_requests_.size() == kMaxWaitingFrameCount) return;
+    extent_requests_.push_back({key});
+    for (const Target& target : *targets_) {
+      if (is_eligible(target)) extent_requests_.back().receiver_ids.push_back(target.receiver_id);
+    }
+    return;
+  }
   const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
   if (!propose_command_(
           BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause,

@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "scheduler/assignment/extent_planner.h"
 #include "scheduler/copies/copy_inventory.h"
 
 namespace tfb {
@@ -31,6 +32,9 @@ class FrameMover {
   // True if a frame waits for a target, and one has got credit since advance_time. Call that again
   // before the leader assigns new frames, which would take every credit in a full farm.
   bool has_awaited_credit() const;
+  // Of the frames that waited for a target in the latest advance_time, oldest first. Without
+  // reservations, smaller new frames would take every extent in a full farm.
+  const std::vector<ExtentRequest>& get_extent_requests() const { return extent_requests_; }
 
  private:
   struct Progress {
@@ -83,6 +87,7 @@ class FrameMover {
   // These are as of the latest advance_time.
   bool is_target_awaited_ = false;
   std::vector<ReceiverId> full_targets_;
+  std::vector<ExtentRequest> extent_requests_;
   std::set<ReceiverId> moving_owners_;
   std::optional<std::set<Target>> targets_;
   std::vector<ReceiverId> possible_targets_;  // Those of the run, also if they are down.

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/check.h"
-#include "scheduler/assignment/extent_planner.h"
 #include "scheduler/copies/frame_mover.h"
 #include "scheduler/copies/holder_selector.h"
 
@@ -39,6 +38,7 @@ void FrameRequeuer::advance_time(TimePoint now) {
     }
   }
   full_targets_.clear();
+  extent_requests_.clear();
   if (!queue.empty()) assign_frames(queue, now);
 }
 
@@ -83,31 +83,69 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
                     workers.has_last_delivery_failed, state_.receivers[index].frames.size(), id});
   }
   const CopyInventory inventory(state_, farm_, now);
-  for (auto entry = queue.begin(); entry != queue.end() && !targets.empty(); ++entry) {
-    const FrameKey key = entry->second;
-    if (inventory.list_copies(key).awaits_holders()) continue;
-    const FrameRecord& frame = state_.frames.at(key);
-    const auto find_offset = [&](ReceiverId id) {
-      return find_extent_offset(state_, farm_, id, frame.frame_bytes);
+  for (const auto& entry : queue) {
+    const FrameKey key = entry.second;
+    const auto can_take_frame = [&](ReceiverId id) {
+      return has_free_credit(state_, farm_, id) && is_eligible(id, key, available_ids) &&
+             find_offset(id, key);
     };
-    const auto target = std::ranges::find_if(targets, [&](const Target& candidate) {
-      return is_eligible(candidate.receiver_id, key, available_ids) &&
-             find_offset(candidate.receiver_id);
-    });
-    if (target == targets.end()) continue;
-    const ReceiverId id = targets.extract(target).value().receiver_id;
-    const ReceiverRecord& receiver = state_.get_receiver(id);
-    AssignFrame command{key,
-                        id,
-                        receiver.incarnation,
-                        receiver.assignment_count + 1,
-                        farm_.get_receiver(id).report.credit_limit,
-                        frame.frame_bytes,
-                        frame.payload_bytes};
-    command.extent_offset = find_offset(id).value();
-    const bool is_assigned = propose_command_(command, now);
-    check_invariant(is_assigned, "a requeued frame can be assigned to a receiver with credit");
+    if (is_copy_unlikely(inventory, key)) {
+      if (const auto id = std::ranges::find_if(available_ids, can_take_frame);
+          id != available_ids.end()) {
+        assign_frame(key, *id, now);
+        continue;
+      }
+    }
+    const bool can_request =
+        extent_requests_.size() < kMaxWaitingFrameCount && !full_targets_.empty();
+    if ((targets.empty() && !can_request) || inventory.list_copies(key).awaits_holders()) continue;
+    const auto target = std::ranges::find_if(targets, can_take_frame, &Target::receiver_id);
+    if (target != targets.end()) {
+      assign_frame(key, targets.extract(target).value().receiver_id, now);
+    } else if (extent_requests_.size() < kMaxWaitingFrameCount) {
+      std::vector<ReceiverId> receiver_ids;
+      std::ranges::transform(targets, std::back_inserter(receiver_ids), &Target::receiver_id);
+      receiver_ids.insert(receiver_ids.end(), full_targets_.begin(), full_targets_.end());
+      std::erase_if(receiver_ids,
+                    [&](ReceiverId id) { return !is_eligible(id, key, available_ids); });
+      extent_requests_.push_back({key, std::move(receiver_ids)});
+    }
   }
+}
+
+// The attempt of such a frame mostly confirms its loss, so it need not wait for other redeliveries.
+bool FrameRequeuer::is_copy_unlikely(const CopyInventory& inventory, FrameKey key) const {
+  if (!state_.frames.at(key).copies.backups.empty()) return false;
+  const PieceState pieces = inventory.list_copies(key).pieces;
+  return pieces == PieceState::kUnverified || pieces == PieceState::kReleased;
+}
+
+// If one view had the requeue and the return, the former owner would keep the frame in its old
+// extent, which the log gives to other frames.
+std::optional<std::uint64_t> FrameRequeuer::find_offset(ReceiverId receiver_id,
+                                                        FrameKey key) const {
+  const FrameRecord& frame = state_.frames.at(key);
+  if (receiver_id == frame.copies.retired_owner_id &&
+      state_.get_receiver(receiver_id).profile.buffer_bytes != 0 &&
+      farm_.get_receiver(receiver_id).report.view_position < frame.copies.requeue_position) {
+    return std::nullopt;
+  }
+  return find_extent_offset(state_, farm_, receiver_id, frame.frame_bytes);
+}
+
+void FrameRequeuer::assign_frame(FrameKey key, ReceiverId receiver_id, TimePoint now) {
+  const FrameRecord& frame = state_.frames.at(key);
+  const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
+  AssignFrame command{key,
+                      receiver_id,
+                      receiver.incarnation,
+                      receiver.assignment_count + 1,
+                      farm_.get_receiver(receiver_id).report.credit_limit,
+                      frame.frame_bytes,
+                      frame.payload_bytes};
+  command.extent_offset = find_offset(receiver_id, key).value();
+  const bool is_assigned = propose_command_(command, now);
+  check_invariant(is_assigned, "a requeued frame can be assigned to a receiver with credit");
 }
 
 // The log decides for the frames that the receiver's report does not cover yet.

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "scheduler/assignment/extent_planner.h"
 #include "scheduler/copies/copy_inventory.h"
 
 namespace tfb {
@@ -19,12 +20,16 @@ class FrameRequeuer {
 
   // The log must have the reports' DeliveryCounts already, because a requeue deletes the slot's.
   void advance_time(TimePoint now);
-  // As in FrameMover.
+  // These two are as in FrameMover.
   bool has_awaited_credit() const;
+  const std::vector<ExtentRequest>& get_extent_requests() const { return extent_requests_; }
 
  private:
   void handle_request(const ReceiverReport& report, const RequeueRequest& request, TimePoint now);
   void assign_frames(const std::map<LogPosition, FrameKey>& queue, TimePoint now);
+  bool is_copy_unlikely(const CopyInventory& inventory, FrameKey key) const;
+  std::optional<std::uint64_t> find_offset(ReceiverId receiver_id, FrameKey key) const;
+  void assign_frame(FrameKey key, ReceiverId receiver_id, TimePoint now);
   bool has_redelivery(ReceiverId receiver_id) const;
   bool is_eligible(ReceiverId receiver_id, FrameKey key,
                    const std::vector<ReceiverId>& available_ids) const;
@@ -33,7 +38,9 @@ class FrameRequeuer {
   const FarmMonitor& farm_;
   ProposeCommand propose_command_;
   std::map<std::pair<ReceiverId, FrameKey>, TimePoint> write_times_;
-  std::vector<ReceiverId> full_targets_;  // As of the latest advance_time.
+  // These are as of the latest advance_time.
+  std::vector<ReceiverId> full_targets_;
+  std::vector<ExtentRequest> extent_requests_;
 };
 
 }  // namespace tfb

@@ -137,6 +137,13 @@ void CommandProposer::request_path_test(const TestPaths& test, TimePoint now) {
   }
 }
 
+void CommandProposer::reserve_extents(const std::vector<ExtentRequest>& requests, TimePoint now) {
+  for (const ExtentRequest& request : requests) {
+    const PartitionIndex index = state_.get_serving_partition(request.key.run_id).get_index();
+    dispatchers_[index].get_extents().reserve_extents(request, now);
+  }
+}
+
 void CommandProposer::record_commit(LogPosition position, TimePoint now) {
   for (FrameDispatcher& dispatcher : dispatchers_) dispatcher.record_commit(position, now);
 }

@@ -35,6 +35,7 @@ class CommandProposer {
   void request_path_test(const TestPaths& test, TimePoint now);
   // The next request needs a new test.
   void end_path_test() { path_request_time_ = kLongAgo; }
+  void reserve_extents(const std::vector<ExtentRequest>& requests, TimePoint now);
   void record_commit(LogPosition position, TimePoint now);
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;

@@ -43,6 +43,8 @@ void ReceiverScanner::advance_time(double frame_rate_hz, TimePoint now) {
   scan_pacer_.record_scan(kScanCount * proposer_.get_state().receivers.size(), now);
   mover_.advance_time(now);
   requeuer_.advance_time(now);
+  proposer_.reserve_extents(mover_.get_extent_requests(), now);
+  proposer_.reserve_extents(requeuer_.get_extent_requests(), now);
 }
 
 void ReceiverScanner::check_workers(double frame_rate_hz, TimePoint now) {

@@ -31,13 +31,18 @@ void ReportHandler::handle_unserved_attempt(SenderId sender_id, const AttemptKey
   if (frame->is_saved) {
     if (frame->copies.source_id ||
         std::ranges::any_of(frame->copies.backups, &BackupRecord::is_saved) ||
-        !losses_.record_missing_piece(key, now) ||
-        !losses_.is_confirmed_by_owner(unserved, sender_id,
-                                       farm_.get_receiver(*frame->receiver_id))) {
+        !losses_.record_missing_piece(key, now)) {
       return;
     }
-    const Incarnation owner = state_.get_receiver(*frame->receiver_id).incarnation;
-    propose_command_(ReleaseFrame{key, owner, ReleaseResult::kLost}, now);
+    const ReceiverRecord& owner = state_.get_receiver(*frame->receiver_id);
+    const ReceiverHealth& health = farm_.get_receiver(*frame->receiver_id);
+    if (losses_.is_confirmed_by_owner(unserved, sender_id, health)) {
+      propose_command_(ReleaseFrame{key, owner.incarnation, ReleaseResult::kLost}, now);
+    } else if (now - health.report_time >= kHandoverReportPeriod &&
+               health.report.view_position >= owner.probe_position) {
+      // The frame would occupy its slot until an idle owner's next heartbeat.
+      propose_command_(ProbeReceiver{*frame->receiver_id}, now);
+    }
   } else if (!get_dispatcher(key.run_id)
                   .get_tracker()
                   .get_frame(key.frame_id)

@@ -92,7 +92,7 @@ bool Transition::operator()(const ChangeSource& command) {
     return false;
   }
   if (!command.source_id && state_.get_senders(command.key).empty()) {
-    remove_owner(command.key);
+    remove_owner(command.key, ReturnCause::kRecordsLost);
     return true;
   }
   end_attempt(command.key, RevocationCause::kSourceChanged, {});

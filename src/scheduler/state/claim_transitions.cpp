@@ -75,7 +75,7 @@ bool Transition::attach_slot(ReceiverId receiver_id, const CopyClaim& claim) {
   const FrameKey key = claim.key;
   FrameRecord& frame = state_.frames.at(key);
   if (frame.receiver_id == receiver_id) return false;
-  remove_owner(key);
+  remove_owner(key, ReturnCause::kCopyClaimed);
   ReceiverRecord& owner = change_receiver(receiver_id);
   owner.frames.push_back(key);
   frame.receiver_id = receiver_id;
@@ -108,20 +108,23 @@ bool Transition::operator()(const DisownFrame& command) {
       command.view_position < frame->copies.slot_position) {
     return false;
   }
-  remove_owner(command.key);
+  remove_owner(command.key, ReturnCause::kRecordsLost);
   return true;
 }
 
-void Transition::remove_owner(FrameKey key) {
+void Transition::remove_owner(FrameKey key, ReturnCause cause) {
   end_requeue(key);
   cancel_move(key);
-  end_attempt(key, RevocationCause::kRecordsLost, {});
+  end_attempt(key,
+              cause == ReturnCause::kRecordsLost ? RevocationCause::kRecordsLost
+                                                 : RevocationCause::kSourceChanged,
+              {});
   FrameRecord& frame = state_.frames.at(key);
   const auto owner_id = std::exchange(frame.receiver_id, std::nullopt);
   if (!owner_id) return;
   frame.copies.retired_owner_id = *owner_id;
   change_receiver(*owner_id).remove_frame(key);
-  emit_event(FrameReturned{key, *owner_id, ReturnCause::kRecordsLost});
+  emit_event(FrameReturned{key, *owner_id, cause});
 }
 
 bool Transition::operator()(const SetVerdicts& command) {

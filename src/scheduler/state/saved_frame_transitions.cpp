@@ -11,7 +11,7 @@ bool Transition::operator()(const RefetchFrame& command) {
   const auto move = state_.moves.find(command.key);
   if (move != state_.moves.end() && move->second.cause == ReturnCause::kFetchStalled) return false;
   if (!state_.has_known_source(command.key)) {
-    remove_owner(command.key);
+    remove_owner(command.key, ReturnCause::kRecordsLost);
     return true;
   }
   cancel_move(command.key);

@@ -136,7 +136,7 @@ class Transition {
   bool can_hold_copy(const AttachCopy& copy) const;
   bool attach_slot(ReceiverId receiver_id, const CopyClaim& claim);
   bool attach_backup(ReceiverId holder_id, const CopyClaim& claim);
-  void remove_owner(FrameKey key);
+  void remove_owner(FrameKey key, ReturnCause cause);
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void adopt_base_state(const Bytes& encoded_state);
   bool add_receiver(const RegisterReceiver& registration);

@@ -53,10 +53,19 @@ void check_slot_quarantine(const ForkingReceiver& receiver, const ForkingReceive
       slot.copy.key, slot.copy.get_serial());
 }
 
+// A release as unknown resolves no conflict: other senders may have their pieces in files already,
+// and all of these files together are then the frame's last copy.
 void check_piece_quarantine(const ForkingSender& sender, const FrameIdentity& frame) {
-  require_property(has_conflict(sender.cluster, frame),
-                   "no delivery: {} quarantines its piece of {}, which the log can list",
-                   sender.get_name(), frame.key);
+  const auto is_unknown_release = [&](const LedgerEvent& event) {
+    const auto* release = std::get_if<FrameReleased>(&event);
+    return release != nullptr && release->key == frame.key &&
+           release->frame_digest == frame.frame_digest &&
+           release->result == ReleaseResult::kUnknown;
+  };
+  require_property(
+      has_conflict(sender.cluster, frame) || has_event(sender.cluster, is_unknown_release),
+      "no delivery: {} quarantines its piece of {}, which the log can list", sender.get_name(),
+      frame.key);
 }
 
 std::optional<std::string> find_unsettled_backup(const ForkingCluster& cluster) {

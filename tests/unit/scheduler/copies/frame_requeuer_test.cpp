@@ -114,6 +114,16 @@ TEST_F(FrameRequeuerTest, FramesReturnSinglyInFifoOrderWithinCreditAndKeepTheirC
   EXPECT_EQ(state_.failures.at(kOtherKey).counts, kCounts);
 }
 
+TEST_F(FrameRequeuerTest, FramesWithoutACopyDoNotWaitForOtherRedeliveries) {
+  for (const FrameKey key : {kKey, kOtherKey}) {
+    const AttemptId attempt = requeue_frame(key).backup_attempt;
+    ASSERT_TRUE(try_apply(ReleasePieces{key}));
+    ASSERT_TRUE(try_apply(DiscardBackup{key, attempt, BackupDiscardCause::kFileLost}));
+  }
+  advance_time();
+  EXPECT_THAT(state_.get_receiver(kOther).frames, ElementsAre(kKey, kOtherKey));
+}
+
 TEST_F(FrameRequeuerTest, FormerOwnerReadsItsOwnFileAndItsOldRequestIsRefused) {
   const RequeueFrame old_request = requeue_frame(kKey);
   ++reports_[0].credit_limit;

@@ -140,11 +140,21 @@ TEST_F(ClaimArbiterTest, SlotWaitsForTheReleaseByAnOwnerThatHasTheFrame) {
   EXPECT_EQ(claim_copy(claim), CopyAction::kDelete);
 }
 
+TEST_F(ClaimArbiterTest, SpareSlotOfAnExhaustedFrameIsDeletedOnceABackupRemains) {
+  const CopyClaim claim = save_frame_in_both_logs();
+  send_report(kOwnerId, {.workers = {.exhausted_frames = {kKey}}});
+  EXPECT_EQ(claim_copy(claim), std::nullopt);
+  expect_listing(make_backup_claim(claim));
+  EXPECT_EQ(claim_copy(claim), CopyAction::kDelete);
+}
+
 TEST_F(ClaimArbiterTest, SlotReplacesAnOwnerThatLacksTheFrame) {
   const CopyClaim claim = save_frame_in_both_logs();
   send_report(kOwnerId, {.slots = {{kKey, {}, SlotStatus::kMissing}}});
   expect_listing(claim);
   EXPECT_THAT(kept_.state.get_receiver(kOwnerId).frames, testing::IsEmpty());
+  EXPECT_THAT(kept_.events, testing::Contains(testing::VariantWith<FrameReturned>(
+                                testing::Field(&FrameReturned::cause, ReturnCause::kCopyClaimed))));
 }
 
 TEST_F(ClaimArbiterTest, SlotReplacesAnOwnerThatIsDown) {
