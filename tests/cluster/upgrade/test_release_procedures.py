@@ -13,7 +13,7 @@ from cluster_harness import PROJECT_DIRECTORY, wait_until
 from example_clients import (
     create_example_cluster,
     get_worker_output_file,
-    start_example,
+    run_readouts,
     start_workers,
 )
 from local_cluster import PROGRAM, RECEIVERS, SCHEDULERS, SENDERS
@@ -33,11 +33,7 @@ FRAME_COUNT = 20
 
 def save_run(cluster, *start_options):
     cluster.run_json("run", "start", "--wait", *start_options)
-    readouts = [
-        start_example(cluster, "readout", cluster.get_data_directory(name), str(FRAME_COUNT))
-        for name in SENDERS
-    ]
-    assert [readout.wait(60) for readout in readouts] == [0, 0]
+    assert run_readouts(cluster, FRAME_COUNT) == [0, 0]
     cluster.run_json("run", "stop", "--last-frame-id", FRAME_COUNT - 1, "--wait")
 
 
