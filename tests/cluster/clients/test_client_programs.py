@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from cluster_harness import (
@@ -85,6 +86,8 @@ def test_examples_build_frames(tmp_path, start_program, reconstruction_command):
         start_program(PROGRAM_DIRECTORY / "example-readout", "sender-0", "50"),
         start_program(sys.executable, EXAMPLE_DIRECTORY / "readout.py", "sender-1", "50"),
     ]
+    # The interpreter can need longer to start than a frame waits for its pieces.
+    wait_until(lambda: "pieces.buffer" in Path(f"/proc/{readouts[1].pid}/maps").read_text())
     wait_until((tmp_path / "sender-1" / "producer.fifo").exists)
     read_output(start_program(TFB, "run", "start", "--wait"))
     assert [read_output(readout) for readout in readouts] == ["saved 50 of 50 frames\n"] * 2
