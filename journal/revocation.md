@@ -100,4 +100,4 @@ Pacing the backlog of a restart misses the balance at the full shape, and uses t
 | `production` | 488, 492, 459 | 530, 656, 504 | 24, 62, 2 |
 
 `production` is slower in every pair, and misses its 480 ms. Its slowest frames each had a single attempt, to a receiver that had just
-restarted; 0.3.0 needed 450 to 459 ms for such frames. The cause is unknown. The CPU time of senders and receivers is about equal.
+restarted; 0.3.0 needed 450 to 459 ms for such frames. [returning-receivers.md](returning-receivers.md#two-frames-on-one-link) has the cause. The CPU time of senders and receivers is about equal.

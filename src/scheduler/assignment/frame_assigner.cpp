@@ -138,7 +138,7 @@ void FrameAssigner::propose_assignment(FrameKey key, const TurnQueue::Choice& ch
   const bool is_assigned = propose_command_(
       AssignFrame{key, choice.receiver_id, receiver.incarnation, receiver.assignment_count + 1,
                   context_.farm.find_report(state_, choice.receiver_id)->credit_limit, frame_bytes,
-                  payload_bytes, choice.turn, choice.virtual_time,
+                  payload_bytes, choice.turn, parts_.turns.get_next_virtual_time(choice, now),
                   context_.tracker.get_age(key, now), /*is_restored=*/false,
                   parts_.turns.get_extents().get_extent_offset(choice.receiver_id, frame_bytes)},
       now);
@@ -175,7 +175,7 @@ bool FrameAssigner::is_farm_reconnecting(TimePoint now) const {
 // The first receivers to reconnect would take the whole backlog. At the paced rate it still
 // shrinks, and a frame does not wait once it needs its time for an attempt and a retry.
 bool FrameAssigner::must_await_receivers(FrameKey key, TimePoint now) const {
-  const VirtualTime advance = parts_.turns.get_next_advance();
+  const VirtualTime advance = parts_.turns.get_next_advance(now);
   return is_farm_reconnecting(now) && advance > 0 &&
          now < paced_time_ + get_paced_duration(advance) &&
          now + 2 * (context_.timing.stall_timeout + parts_.admission.predict_duration()) <

@@ -80,12 +80,24 @@ void TurnQueue::set_suspect(Entry& entry, bool is_suspect) {
 void TurnQueue::record_event(const LedgerEvent& event, TimePoint now) {
   host_links_.record_event(event, now);
   uplinks_.record_event(event, now);
-  if (std::holds_alternative<ReceiverRegistered>(event)) registration_time_ = now;
+  if (std::holds_alternative<ReceiverRegistered>(event) &&
+      (is_farm_returning(now) || 2 * absent_count_ > state_.receiver_ids.size())) {
+    return_time_ = now;
+  }
 }
 
-VirtualTime TurnQueue::get_next_advance() const {
+// The turns of the first receivers to return span a whole stride. If the virtual time followed
+// them, the others would forfeit theirs.
+VirtualTime TurnQueue::get_next_virtual_time(const Choice& choice, TimePoint now) const {
+  const VirtualTime lead =
+      is_farm_returning(now) ? state_.get_receiver(choice.receiver_id).get_stride() : 0;
+  return std::max(choice.virtual_time, partition_.virtual_time + lead) - lead;
+}
+
+VirtualTime TurnQueue::get_next_advance(TimePoint now) const {
   if (trusted_.empty()) return 0;
-  return std::max(trusted_.begin()->first, partition_.virtual_time) - partition_.virtual_time;
+  const auto [turn, receiver_id] = *trusted_.begin();
+  return get_next_virtual_time({receiver_id, turn, turn}, now) - partition_.virtual_time;
 }
 
 void TurnQueue::update_suspects(TimePoint now) {
@@ -263,8 +275,14 @@ std::optional<TurnQueue::Choice> TurnQueue::choose_urgent(std::uint64_t frame_by
 // A turn waits only for as long as it stays due.
 bool TurnQueue::is_deferred(ReceiverId receiver_id, VirtualTime turn,
                             const Preference& preference) const {
-  return !preference.avoids_failures() && window_.is_turn_early(receiver_id) &&
-         partition_.virtual_time < turn + state_.get_receiver(receiver_id).get_stride() / 2;
+  const VirtualTime half_stride = state_.get_receiver(receiver_id).get_stride() / 2;
+  // The turn after a late one follows it closely, and its frame would queue on the link.
+  const bool follows_late_turn =
+      std::max(turn, partition_.virtual_time) < entries_.at(to_integer(receiver_id)).deferral_end &&
+      state_.has_unsaved_frame(receiver_id);
+  return partition_.virtual_time < turn + half_stride &&
+         (follows_late_turn ||
+          (!preference.avoids_failures() && window_.is_turn_early(receiver_id)));
 }
 
 // A failed attempt gives its turn back, so by their turns the same few of the receivers that keep
@@ -390,6 +408,9 @@ bool TurnQueue::is_preferred(const Choice& choice, const Preference& preference,
 TurnQueue::Choice TurnQueue::take_turn(const Choice& choice, std::uint64_t frame_bytes,
                                        TimePoint now) {
   const Choice adjusted_choice = apply_deficit(choice, now);
+  const VirtualTime half_stride = state_.get_receiver(choice.receiver_id).get_stride() / 2;
+  if (partition_.virtual_time > choice.turn + half_stride)
+    get_entry(choice.receiver_id).deferral_end = partition_.virtual_time + half_stride;
   reserve_link(choice.receiver_id, frame_bytes, now);
   return adjusted_choice;
 }

@@ -80,13 +80,14 @@ class TurnQueue {
   UplinkAccounts& get_uplinks() { return uplinks_; }
   const UplinkAccounts& get_uplinks() const { return uplinks_; }
   void record_event(const LedgerEvent& event, TimePoint now);
-  // True if a receiver has just registered, and most are still absent.
+  // True from a registration while most receivers are absent, for as long as others follow it.
   bool is_farm_returning(TimePoint now) const {
-    return now - registration_time_ < kToleratedOutage &&
-           2 * absent_count_ > state_.receiver_ids.size();
+    return now - return_time_ < kToleratedOutage && absent_count_ > 0;
   }
+  // The virtual time after the assignment of `choice`.
+  VirtualTime get_next_virtual_time(const Choice& choice, TimePoint now) const;
   // By how much the earliest turn would advance the virtual time.
-  VirtualTime get_next_advance() const;
+  VirtualTime get_next_advance(TimePoint now) const;
 
  private:
   struct Entry {
@@ -95,7 +96,8 @@ class TurnQueue {
     Duration backoff{};
     TimePoint failure_time = kLongAgo;
     TimePoint first_failure_time = kLongAgo;
-    VirtualTime deficit = 0;  // Of forfeited turns that are still to be made up.
+    VirtualTime deficit = 0;       // Of forfeited turns that are still to be made up.
+    VirtualTime deferral_end = 0;  // After a late turn, the next one may wait until then.
     bool is_suspect = false;
     VirtualTime forfeited_turn = 0;        // The latest that passed while its uplink was full.
     std::optional<VirtualTime> full_turn;  // Its next turn when it last had no free slot.
@@ -150,7 +152,7 @@ class TurnQueue {
   std::set<ReceiverId> suspects_;
   std::size_t absent_count_ =
       0;  // Of the entries with is_suspect. suspects_ omits the silent ones.
-  TimePoint registration_time_ = kLongAgo;
+  TimePoint return_time_ = kLongAgo;          // Of the latest registration in a return of the farm.
   std::vector<ReceiverId> passed_receivers_;  // By the current choice, for their full uplinks.
   std::set<ReceiverId> unreported_revocations_;
   std::optional<ReceiverId> tested_receiver_;  // Of the latest link test.

@@ -288,5 +288,104 @@ TEST(TurnQueueTest, ARetryPassesOverAReceiverWhoseLastAttemptFailed) {
   EXPECT_EQ(turns.choose_receiver(0, {now, false, 4}, now).value().receiver_id, ReceiverId{1});
 }
 
+// Receivers with a stride of 1 s, which all are absent until they report.
+class ReturningReceiverTest : public testing::Test {
+ protected:
+  static constexpr VirtualTime kMillisecond = 1'000'000;
+
+  ReturningReceiverTest() {
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      state_.receivers[index].next_turn = (100 + 200 * index) * kMillisecond;
+      send_report(index);
+      farm_.record_receiver_disconnect(ReceiverId{index});
+      turns_.update_receiver(ReceiverId{index}, now_);
+    }
+    farm_.restart_timers(now_, now_);
+  }
+
+  void send_report(std::uint32_t index) {
+    farm_.record_report({ReceiverId{index}, state_.receivers[index].incarnation, ++sequence_, 100},
+                        true, now_);
+    turns_.update_receiver(ReceiverId{index}, now_);
+  }
+
+  void register_receiver(std::uint32_t index) {
+    turns_.record_event(ReceiverRegistered{}, now_);
+    send_report(index);
+  }
+
+  // Returns the index of the chosen receiver.
+  std::uint32_t assign_frame(FrameId frame_id) {
+    const TurnQueue::Choice choice = turns_.choose_receiver(0, {}, now_).value();
+    const ReceiverRecord& receiver = state_.get_receiver(choice.receiver_id);
+    EXPECT_TRUE(apply_command(state_,
+                              AssignFrame{{kRunId, frame_id},
+                                          choice.receiver_id,
+                                          receiver.incarnation,
+                                          receiver.assignment_count + 1,
+                                          100,
+                                          0,
+                                          0,
+                                          choice.turn,
+                                          turns_.get_next_virtual_time(choice, now_)},
+                              effects_));
+    turns_.update_receiver(choice.receiver_id, now_);
+    return to_integer(choice.receiver_id);
+  }
+
+  void save_frame(FrameId frame_id) {
+    const FrameKey key{kRunId, frame_id};
+    EXPECT_TRUE(apply_command(state_, SaveFrame{key, state_.frames.at(key).attempt}, effects_));
+  }
+
+  ClusterState state_ = make_running_cluster(1, {1, 1, 1, 1});
+  FarmMonitor farm_{Timing{}};
+  TurnQueue turns_{state_, state_.partitions[0], farm_};
+  Effects effects_;
+  TimePoint now_{1h};
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(ReturningReceiverTest, TheTurnAfterALateOneWaitsUntilThatFrameIsSaved) {
+  state_.partitions[0].virtual_time = 1050 * kMillisecond;
+  state_.receivers[1].next_turn = 1200 * kMillisecond;
+  state_.receivers[2].next_turn = 1300 * kMillisecond;
+  for (const std::uint32_t index : {0, 1, 2}) send_report(index);
+  ASSERT_EQ(assign_frame(0), 0);
+  EXPECT_EQ(assign_frame(1), 1) << "receiver 0 has the earliest turn, but its link is busy";
+  save_frame(0);
+  EXPECT_EQ(assign_frame(2), 0);
+  EXPECT_EQ(state_.receivers[0].next_turn, 2100 * kMillisecond) << "no turn is forfeited";
+}
+
+TEST_F(ReturningReceiverTest, ASoleReceiverGetsTheTurnAfterALateOneAtOnce) {
+  state_.partitions[0].virtual_time = 1050 * kMillisecond;
+  send_report(0);
+  ASSERT_EQ(assign_frame(0), 0);
+  EXPECT_EQ(assign_frame(1), 0);
+}
+
+TEST_F(ReturningReceiverTest, TheLastReceiverToReturnKeepsItsTurn) {
+  for (const std::uint32_t index : {1, 2, 3}) register_receiver(index);
+  for (FrameId frame_id = 0; frame_id < 5; ++frame_id) assign_frame(frame_id);
+  register_receiver(0);
+  ASSERT_EQ(assign_frame(5), 0);
+  EXPECT_EQ(state_.receivers[0].next_turn, 1100 * kMillisecond);
+}
+
+TEST_F(ReturningReceiverTest, AReturnEndsWithTheRegistrations) {
+  register_receiver(0);
+  EXPECT_TRUE(turns_.is_farm_returning(now_));
+  EXPECT_FALSE(turns_.is_farm_returning(now_ + kToleratedOutage));
+  for (const std::uint32_t index : {1, 2, 3}) register_receiver(index);
+  EXPECT_FALSE(turns_.is_farm_returning(now_));
+}
+
+TEST_F(ReturningReceiverTest, ARestartOfAMinorityIsNoReturnOfTheFarm) {
+  for (const std::uint32_t index : {0, 1}) send_report(index);
+  register_receiver(2);
+  EXPECT_FALSE(turns_.is_farm_returning(now_));
+}
+
 }  // namespace
 }  // namespace tfb
