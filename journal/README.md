@@ -127,7 +127,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [test-stages](test-stages.md): The order of the test stages.
 - [test-races](test-races.md): Races in the C++ tests, found with injected stalls.
 - [audit](audit.md): The independent audit.
-- [history-check-0.4](history-check-0.4.md): An independent check of credit in bytes, concurrent runs and the API.
+- [history-check-0.4](history-check-0.4.md): An independent check of the promises, on the records of clients under faults.
 - [scenarios-0.4](scenarios-0.4.md): Scenario runs before release 0.4.0, and what viewers cost.
 - [source-review](source-review.md): A review of defaults, stored formats and dependencies.
 - [role-structure](role-structure.md): One leader, slot classes by job, and asserted invariants.
