@@ -1,5 +1,7 @@
 # Design records
 
+Commit ids between releases 0.3.0 and 0.4.0 may be absent from this repository, because most of that history was squashed.
+
 Each record has one decision: the problem, the options that were tried with their figures, what failed, and the choice. A record describes
 the code of its time; the [manual](../README.md#manual) describes the present.
 
@@ -109,6 +111,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [paced-path-cpu](paced-path-cpu.md): CPU time of the paced path.
 - [sender-cost](sender-cost.md): A sender's cost per piece outside the transport.
 - [scheduler-memory](scheduler-memory.md): A replica's memory in long runs.
+- [separate-machines-0.4](separate-machines-0.4.md): The fast shape, the wide shape and the one-hour run on starved machines.
 - [scale](scale.md): Feedback loops that only separate machines showed.
 - [prior-art](prior-art.md): The designs of other experiments.
 

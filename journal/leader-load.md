@@ -237,3 +237,25 @@ The pool keeps its peak size until the next run or term. Not built: an acknowled
 
 An allocator of our own, which places frames in the order of their creation, was no faster than the library's pool: 27 to 28 and 21 to 24 ns, against 27 to 29 and 20 to 23
 for the pool, and 39 to 43 and 96 to 123 before. It is the commit "Allocate the tracker's frames in the order of their creation".
+
+## Runs on one machine before the fix of the elections
+
+Each row is one `tfb-cluster run` on a virtual machine with 32 AMD EPYC cores. The first shape has the size and rate of `scenarios/fast.toml`. The leader is killed in each run but the last two, and
+all but the runs of 11 s have further faults. *Host wait* is the share of the time in which the virtual CPUs waited for their host.
+
+| Senders x receivers, rate | Load | Host wait | Saved | Elections without a fault | Latency p50 / maximum | Busiest replica |
+|---|---|---|---|---|---|---|
+| 256 x 256, 11,245 Hz | 96 s | 0.1% | All 1,079,501 | 0 | 73 / 292 ms | 0.69 core |
+| The same, two runs | 11 s | Up to 0.4% | All | 0 | 77 / 334 ms; 78 / 168 ms | 0.63; 0.62 |
+| The same, **failed** | 70 s | 3.1% | 87% | 0 | 206 / 1,819 ms | 0.73 |
+| 128 x 128 on links of 32 Mbit/s, 11,245 Hz | 11 s | 0.4% | All | 0 | 294 / 404 ms | 0.68 |
+| The same, **failed** | 70 s | 2.5% | 70% | 26 | 623 / 1,929 ms | 0.67 |
+| The same, **failed** | 70 s | 5.9% | 51% | 35 | 916 / 1,923 ms | 0.73 |
+| The same with only the leader kill, **failed** | 33 s | 2.9% | 59% | 13 | 927 / 1,980 ms | 0.73 |
+| 16 x 1,400 with 6 slots, 20 kHz, two runs | 15 s | Up to 0.2% | All 300,000 | 0 | 70 / 298 ms; 199 / 572 ms | 0.82; 0.83 |
+| 16 x 5,000 with 6 slots, 11 kHz, two runs | 32 s | Up to 0.2% | All 351,997 | 0 | 31 / 315 ms; 31 / 323 ms | 0.78; 0.76 |
+| 16 x 1,400, overloaded with 28 kHz | 6 s | 0.1% | 23.0 kHz | 0 | 322 / 932 ms | 1.01 |
+| The same with 52 kHz | 6 s | 0.1% | 23.0 kHz | 0 | 227 / 941 ms | 1.07 |
+
+Both overloads dropped frames only as `scheduler_unavailable`, and saved 20 kHz in their last second. After a million frames, under load, `tfb status` took
+0.02 s, `tfb run report` 0.14 s and `tfb diagnose` 0.09 s.

@@ -132,7 +132,7 @@ could. The next thing to try is to assign less while attempts expire on the same
 ## 6. Receivers that share a limited link
 
 The first run with limited links (263 machines, 10 receivers behind each link of 55 Mbit/s;
-[the method](../docs/reference/scale.md#full-shape-with-limited-links)) dropped 172 frames, 160 of them before any fault.
+[the method](#full-shape-with-limited-links)) dropped 172 frames, 160 of them before any fault.
 The links were 36% loaded, and the median host's core under 50%.
 
 We had expected the golden-ratio phases to keep one host's turns over 170 ms apart. They follow the order of
@@ -207,7 +207,7 @@ A restarted host's refetches still overlap each other, and take up to 3 s.
 
 ## 8. 1,000 machines
 
-The only run, at `27c1d1d`, [passed](../docs/reference/scale.md#full-shape-with-limited-links). The leader kill caused one election; the
+The only run, at `27c1d1d`, [passed](#full-shape-with-limited-links). The leader kill caused one election; the
 saturation of section 2 did not recur. We opened the tunnels over 35 s before the launch.
 
 The maximum is 851 ms above the median. A frame that lacks only the killed sender's last bytes has already used one
@@ -250,7 +250,7 @@ In overload, the leader also admits too much before its first sample: 115 attemp
 | `84ce8c1`, 600 s | 43 | No drop or violation; p50 105 ms, maximum 617 ms. Without synchronized clocks, the age at the assignment rose from 53 to 74 ms |
 | `1ef5eb2`, 1,800 s planned | 43 | Void: a sender's virtual machine was lost at 1,003 s. No drop before |
 | `6d4e284` | 61 | Stopped after 110 s, to start again with the next commit. No drop |
-| `37cc033`, 3,600 s | 61 | [Failed](../docs/reference/scale.md#soak): no avoidable drop; 45 balance and 57 durability violations |
+| `37cc033`, 3,600 s | 61 | Failed: no avoidable drop; 45 balance and 57 durability violations |
 
 The lost machines, these and the earlier ones, were sender hosts. We suspected their memory, but a neighbour used 0.9 of 16 GB, and another was
 lost while idle. They all had 4 cores, so the later runs use 30 sender hosts with 2. That guess was wrong: the last run lost three of those. Its
@@ -403,3 +403,80 @@ The table has samples from `/proc`, one a minute:
 
 A replica's memory grew by about 1 MiB in the hour; one run cannot show whether that ends. The ledger took 88
 bytes per frame. On separate machines, [two earlier soaks failed](#superseded-runs).
+
+## The figures of release 0.2.0
+
+They were the manual's until release 0.4.0.
+
+### Full shape with limited links
+
+240 senders and 1,400 receivers run at 357 Hz for 75 s, with the sizes of `scenarios/production.toml`. Every host's
+link is limited from outside. Senders and receivers declare their host's rate, and no queue size. A mean frame's
+payload needs 143 ms on the wire.
+
+The leader is killed at 15 s, and a sender is down for 0.5 s at 30 s. At about 45 s, 5% of the receiver hosts lose
+power; they restart about 10 s later.
+
+| Machines | 1,000 | 263 |
+|---|---|---|
+| Scheduler hosts, 8 cores each | 3 at 1,000 Mbit/s | The same |
+| Sender hosts, 1 core each | 240 at 45 Mbit/s | 120 at 90 Mbit/s |
+| Receiver hosts, 1 core each | 757 at 55 Mbit/s | 140 at 55 Mbit/s |
+| Frames saved and reconstructed | All 26,786 | All 26,786 |
+| Violations | 0 | 0 |
+| Latency p50 / p99 / maximum | 231 / 684 / 1,082 ms | 248 / 519 / 994 ms |
+| Worst balance deviation | 7.5% | 9.6% |
+| Revocations | 27 | 55 |
+| Busiest replica / all senders / all receivers | 0.30 / 6.3 / 2.9 cores | 0.33 / 5.4 / 3.0 cores |
+| Private memory of a replica / sender / receiver | 16 / 2.6 / 3.0 MB | 17 / 2.5 / 3.6 MB |
+
+**The goal of a maximum within 500 ms of the median is missed.** The slowest frames were nearly complete when the
+sender was killed. They wait for its outage, and then 0.3 to 0.4 s for its start and its new connections. On 1,000
+machines, the slowest other frame was saved at the age of 860 ms, just after the receiver hosts' restart.
+
+Both runs precede this version's last changes to the send window and to the revocation rule.
+
+### Real sizes
+
+12 senders with 9 MB pieces (4 cores each), 28 receivers (2 cores each; 4 slots, 0.2 s per frame) and 3 replicas run
+for 30 s on 43 machines. No link is limited or declared.
+
+The reference is the piece rate of the slowest sender when plain TCP sends the same pieces to all 28 receivers at once:
+53.6 Hz, the mean of 56.6 and 50.5 Hz before and between the runs. One of that sender's connections carries only about 40 MB/s.
+
+| Offered | Result | Ratio to plain TCP | Target |
+|---|---|---|---|
+| 39 Hz | No drop; p50 468 ms, maximum 1,049 ms | 0.73 | **Missed:** 0.8 without a drop |
+| 43 Hz | 60 of 1,290 frames dropped | | |
+| 110 Hz, three runs | 42.3, 43.2 and 38.9 Hz saved; every outcome within 1,749 ms | 0.79, 0.81, 0.73 | **Missed twice:** 0.8 |
+
+The checker is not told of this network's capacity, so it counts these drops as avoidable.
+
+### Soak
+
+`scenarios/soak.toml` has the full shape and seven faults every 180 s, for an hour. In addition, 50 receivers, 10 workers
+and one replica fail permanently. It ran on 61 machines: 3 for replicas (8 cores each), 30 for senders and 28 for receivers (2 cores each).
+
+Three virtual machines were also lost, unplanned: a sender host at 1,964 s, which was replaced after 598 s, and receiver hosts
+at 2,984 and 3,584 s. The checker was given these faults, with times from the ledger.
+
+**The soak failed:** no drop was avoidable, but there were violations, and memory was not flat.
+
+| | |
+|---|---|
+| Frames saved | 1,070,179 of 1,285,715. The ledger has each of them as reconstructed |
+| Drops | 215,536, all forced by the sender host's outage |
+| Latency p50 / maximum | 74 / 1,881 ms |
+| Balance violations | 45. Of the first 20, 19 are 10 to 16% below their shares on one host, which lost 30% of its CPU time for 10 s |
+| Durability violations | 57 frames without a worker's record. The first 20 all belong to the lost receiver hosts, whose records are gone |
+| Errors | The replaced host's eight readouts skipped 2 to 3 s of pieces after their start |
+
+The report lists only the first 20 violations of a promise; the others are not examined.
+
+| Largest private memory in minutes, MB | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Replica | 17.0 | 17.2 | 17.6 | 21.9 | 31.7 | 19.7 |
+| Sender | 2.5 | 2.5 | 2.5 | 2.5 | 2.7 | 3.1 |
+| Receiver | 4.5 | 6.3 | 7.3 | 7.8 | 7.8 | 9.3 |
+
+The replica's peak ended with the sender host's outage. No process had more than 1,668 descriptors, the value of the first minutes.
