@@ -170,7 +170,7 @@ The cost of a frame also grows with the frames that its receiver holds.
 
 ## After those changes
 
-[scale.md](../docs/reference/scale.md#high-rates-on-one-machine) has the runs. The longer rounds, the block cache and the wider piece ranges were measured only
+[scale.md](#runs-on-one-machine-before-the-fix-of-the-elections) has the runs. The longer rounds, the block cache and the wider piece ranges were measured only
 together: `fast` went from 54% to no drop, and allocation from 21 to 7% of the leader's samples. `election_storm` is affected by the cache alone, and by the
 other work of that hour: its leader went from 0.89 core to 0.77 and 0.79, and its p50 from 212 to 38 ms. Two later runs had 0.78 and 0.84.
 

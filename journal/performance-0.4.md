@@ -80,4 +80,4 @@ The rate search waited 43 s in 260 s. At 150 Hz, tfb saved every frame in three 
 
 - A first `real-farm-rate` and the only `fast-rate` were stopped after 420 and 500 s, without a result. So the highest rates at 256 x 256 have not been compared.
 - The first version, `5af6109`, was not run.
-- Twice and five times the scheduler's highest rate; [scale.md](../docs/reference/scale.md#high-rates-on-one-machine) has two earlier overloads.
+- Twice and five times the scheduler's highest rate; [leader-load.md](leader-load.md#runs-on-one-machine-before-the-fix-of-the-elections) has two earlier overloads.

@@ -81,9 +81,16 @@ endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 add_test(NAME simulation_status_during_leader_handover COMMAND tfb-simulate --seed 14071899)
 if(NOT TFB_SANITIZERS)
-  add_test(NAME simulation_known_issue_stray_of_the_only_sender
-           COMMAND tfb-simulate --seed 42052734)
-  set_tests_properties(simulation_known_issue_stray_of_the_only_sender PROPERTIES WILL_FAIL TRUE)
+  # The arguments after NAME select a seed that fails because of an open bug.
+  function(add_known_issue name)
+    add_test(NAME simulation_known_issue_${name} COMMAND tfb-simulate ${ARGN})
+    set_tests_properties(simulation_known_issue_${name} PROPERTIES WILL_FAIL TRUE)
+  endfunction()
+  add_known_issue(stray_of_the_only_sender --seed 42052734)
+  add_known_issue(last_pieces_after_repeated_rollbacks --profile recovery --seed 50005121)
+  add_known_issue(sender_set_of_a_concurrent_run --profile runs --seed 50307552)
+  add_known_issue(drop_in_a_concurrent_run --profile runs --seed 50304996)
+  add_known_issue(refusal_despite_a_free_extent --profile extents --seed 50202959)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8
