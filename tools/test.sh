@@ -5,7 +5,7 @@
 # concurrently. The tests in real time follow on an idle machine. See journal/test-stages.md.
 
 readonly TEST_STAGES=(lint unit python platform asan tsan full-shape)
-readonly PREVIOUS_RELEASE_COMMIT=7b73894 # 0.3.0.
+readonly PREVIOUS_RELEASE_COMMIT=21440ce4 # 0.4.0.
 readonly FULL_SHAPE_CORE_COUNT=24
 # Twice what a test cluster needs, so that the fault tests keep their timing. 0 workers is serial.
 readonly CORES_PER_PYTHON_WORKER=4

@@ -14,7 +14,7 @@
 namespace tfb {
 
 // Increment it with every incompatible change to any message between nodes.
-inline constexpr std::uint8_t kProtocolVersion = 5;
+inline constexpr std::uint8_t kProtocolVersion = 6;
 inline constexpr std::array<std::uint8_t, 3> kHandshakeMagic = {'T', 'F', 'B'};
 
 using Digest = std::array<std::uint8_t, 16>;

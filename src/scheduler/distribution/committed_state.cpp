@@ -17,9 +17,10 @@ Stored decode_stored(ByteView bytes, const char* description) {
       Decoder(bytes).read_value(version) && version >= 1 && version <= kStateFormatVersion;
   std::optional<Stored> stored;
   if constexpr (std::is_same_v<Stored, ClusterState>) {
-    if (is_supported && version <= kPositionalVersion)
-      stored = decode_version3_state(bytes, version);
-    if (version == kStateFormatVersion) stored = decode<Stored>(bytes);
+    if (is_supported) {
+      stored = version <= kPositionalVersion ? decode_version3_state(bytes, version)
+                                             : decode<Stored>(bytes);
+    }
   } else if (is_supported) {
     stored = decode<Stored>(bytes, version);
   }

@@ -60,7 +60,7 @@ void StateComparator::advance_time(TimePoint now) {
 }
 
 void StateComparator::compute_own_checksum() {
-  if (!state_.has_common_base ||
+  if (!state_.has_common_base() ||
       (!own_checksums_.empty() && own_checksums_.back().checksum.entry == applied_entry_)) {
     return;
   }

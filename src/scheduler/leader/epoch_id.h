@@ -21,7 +21,7 @@ inline LogPosition get_position_offset(EpochId epoch_id) {
 
 // See BeginTerm::base_state.
 inline Bytes encode_base_state(const ClusterState& state) {
-  return state.has_common_base ? Bytes() : encode(state);
+  return state.has_common_base() ? Bytes() : encode(state);
 }
 
 }  // namespace tfb

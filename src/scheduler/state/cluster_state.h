@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/codec.h"
 #include "protocol/operator_command.h"
 #include "protocol/path_test.h"
 #include "protocol/replica_address.h"
@@ -155,6 +156,11 @@ struct PartitionState {
   std::uint64_t outcome_count = 0;  // The saves and drops of all its runs.
 };
 
+// Counts the format versions that have BeginTerm::base_state.
+constexpr std::uint32_t get_base_revision(std::uint32_t format_version) {
+  return format_version - kPositionalVersion;
+}
+
 struct ClusterState {
   static constexpr bool kIsPositional = true;  // Every release finds format_version first.
 
@@ -218,6 +224,7 @@ struct ClusterState {
     }
     return source;
   }
+  bool has_common_base() const { return base_revision == get_base_revision(kStateFormatVersion); }
   LogPoint get_point() const { return {lineage.epoch_id, position}; }
   bool has_point(LogPoint point) const {
     return lineage.contains_point(point, position) &&
@@ -277,9 +284,9 @@ struct ClusterState {
   Lineage lineage;
   RunHistory run_history;  // Of the catalog's runs, and of those with frames.
   ReleaseRanges releases;  // The latest ones with a known result, except those of late frames.
-  // Until BeginTerm::base_state has set it, replicas may differ in the fields that an earlier
-  // format lacks, because their snapshots are of different entries.
-  bool has_common_base = false;
+  // Until a BeginTerm of this format has set it, replicas may differ in the fields that an earlier
+  // format lacks, because their snapshots are of different entries. See get_base_revision.
+  std::uint32_t base_revision = 0;
   OperatorState operator_state;
   LogPosition run_reservation_position = 0;  // Of the latest AdoptFrame that has added a run.
   // Of the runs in run_senders that have several sets. They have the present sender ids.

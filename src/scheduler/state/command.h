@@ -258,7 +258,7 @@ using Command = std::variant<
     SaveFrameRange, ReleaseFrameRange, AssignReceivers>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
-inline constexpr std::uint32_t kStateFormatVersion = 4;
+inline constexpr std::uint32_t kStateFormatVersion = 5;
 
 struct CommandBatch {
   static constexpr bool kIsPositional = true;  // Every release finds format_version first.

@@ -37,14 +37,15 @@ std::uint64_t select_copy_token(const RegisterReceiver& registration, const Deci
 
 // Another position or record_count is a true divergence, which the state checksums must show.
 void Transition::adopt_base_state(const Bytes& encoded_state) {
-  if (encoded_state.empty() || state_.has_common_base) return;
+  if (encoded_state.empty() || state_.base_revision >= get_base_revision(format_version_)) return;
   if (encoded_state != encode(state_)) {
     auto base = decode<ClusterState>(encoded_state);
     if (base && base->position == state_.position && base->record_count == state_.record_count) {
       state_ = std::move(*base);
+      state_.format_version = kStateFormatVersion;
     }
   }
-  state_.has_common_base = true;
+  state_.base_revision = get_base_revision(format_version_);
 }
 
 bool Transition::operator()(const BeginTerm& command) {

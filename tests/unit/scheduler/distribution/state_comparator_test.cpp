@@ -11,7 +11,7 @@ struct ComparedReplica {
   explicit ComparedReplica(ReplicaIndex index) : options{.replica_index = index} {}
 
   ConsensusOptions options;
-  ClusterState state{.has_common_base = true};
+  ClusterState state{.base_revision = get_base_revision(kStateFormatVersion)};
   RecordedOutput output;
   StateComparator comparator{state, options, output};
 };
@@ -101,7 +101,7 @@ TEST_F(StateComparatorTest, IdleReplicasCompareTheirLastEntry) {
 }
 
 TEST_F(StateComparatorTest, StatesOfEarlierFormatsAreComparedAfterTheyAdoptTheLeaders) {
-  for (ComparedReplica& replica : replicas_) replica.state.has_common_base = false;
+  for (ComparedReplica& replica : replicas_) replica.state.base_revision = 0;
   replicas_[0].state.total_release_counts[0] = 7;  // A snapshot of version 2 lacks it.
   replicas_[2].state.record_count = 1;             // Every version has it.
   apply_entries(64);
