@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "sender/sent_frame_index.h"
 
 namespace tfb {
 
@@ -387,24 +388,40 @@ void PieceTable::resolve_keys(const std::vector<FrameKey>& saved_keys) {
       if (restored != restored_keys.end()) resolved = restored->second;
     }
     if (resolved == key) continue;
-    pieces_.at(key).published.key = resolved;
-    if (pieces_.contains(resolved)) {
-      // The first copy counts, unless the frame is already built from the other.
-      const Piece& other = pieces_.at(resolved);
-      const bool is_duplicate =
-          other.is_sent || other.is_saved || other.sequence < pieces_.at(key).sequence;
-      remove_piece(is_duplicate ? key : resolved, Outcome::kDuplicatePiece);
-      if (is_duplicate) continue;
-    }
-    end_attempt(key);
-    const Piece piece = pieces_.at(key);
-    const TimePoint expiry_time = undecided_.at(key);
-    check_invariant(!piece.is_saved, "a saved piece keeps its key");
-    pieces_.erase(key);
-    undecided_.erase(key);
-    pieces_[resolved] = piece;
-    undecided_[resolved] = expiry_time;
+    change_key(key, resolved);
   }
+}
+
+void PieceTable::restore_keys(const HistorySummary& journal) {
+  if (has_snapshot_) return;
+  const SentFrameIndex sent_frames(journal);
+  for (const FrameKey key : list_undecided_keys()) {
+    // change_key may have removed it as a duplicate.
+    if (!undecided_.contains(key) || !pieces_.at(key).may_have_been_sent()) continue;
+    if (const auto sent_key = sent_frames.find_key(key); sent_key && *sent_key != key)
+      change_key(key, *sent_key);
+  }
+}
+
+// The piece is undecided.
+void PieceTable::change_key(FrameKey key, FrameKey new_key) {
+  pieces_.at(key).published.key = new_key;
+  if (pieces_.contains(new_key)) {
+    // The first copy counts, unless the frame is already built from the other.
+    const Piece& other = pieces_.at(new_key);
+    const bool is_duplicate =
+        other.is_sent || other.is_saved || other.sequence < pieces_.at(key).sequence;
+    remove_piece(is_duplicate ? key : new_key, Outcome::kDuplicatePiece);
+    if (is_duplicate) return;
+  }
+  end_attempt(key);
+  const Piece piece = pieces_.at(key);
+  const TimePoint expiry_time = undecided_.at(key);
+  check_invariant(!piece.is_saved, "a saved piece keeps its key");
+  pieces_.erase(key);
+  undecided_.erase(key);
+  pieces_[new_key] = piece;
+  undecided_[new_key] = expiry_time;
 }
 
 void PieceTable::announce_run() {

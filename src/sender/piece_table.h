@@ -24,6 +24,10 @@ class PieceTable {
   void add_overflow_range(RunId stamped_run_id, FrameRange frames);
   // Returns false if no intact piece has `key`. The next snapshot makes its attempts unserved.
   bool mark_piece_corrupt(FrameKey key);
+  // The buffer stores only the stamped run id of a piece. Before the first snapshot, this gives
+  // each recovered piece the key under which an earlier process has sent it, so that the facts of
+  // `journal` apply to it even if the log has lost its series of runs.
+  void restore_keys(const HistorySummary& journal);
   void quarantine_piece(const FrameIdentity& frame);
   // A piece without one of `outcomes` gets kUnknown.
   void remove_sent_pieces(RunId run_id, const OutcomeRanges& outcomes);
@@ -92,6 +96,7 @@ class PieceTable {
   void continue_run(const RunContinued& continuation);
   void apply_run_change(const RunInfo& run, TimePoint now);
   void resolve_keys(const std::vector<FrameKey>& saved_keys = {});
+  void change_key(FrameKey key, FrameKey new_key);
   void announce_run();
   void announce_run_if_settled();
   bool is_run_sender(FrameKey key) const { return membership_.contains_frame(key); }

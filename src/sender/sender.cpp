@@ -173,6 +173,8 @@ class Sender::Implementation {
 
   // The log's outcomes of a run with the same id are not those of these pieces.
   void remove_pieces_of_lost_decisions(const SenderSnapshot& snapshot) {
+    if (snapshot.merged_points.contains_point(journal_.get_knowledge().get_point()))
+      table_.restore_keys(journal_.get_summary());
     for (const FrameIdentity& frame : journal_.list_conflicting_frames(snapshot))
       table_.quarantine_piece(frame);
     for (const RunId run_id : journal_.list_replaced_runs(snapshot)) {

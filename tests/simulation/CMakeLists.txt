@@ -45,6 +45,9 @@ add_seed_test(only_receiver_in_backoff runs 73100188)
 add_seed_test(only_receiver_with_dead_connections runs 73200302)
 add_seed_test(late_sender_after_an_unknown_release recovery 320816)
 add_seed_test(late_sender_after_an_unknown_release_with_extents recovery-extents 1002410)
+add_seed_test(last_pieces_after_repeated_rollbacks recovery 50005121)
+add_seed_test(last_pieces_of_a_continued_concurrent_run recovery-runs 8710915)
+add_seed_test(vanished_job_with_open_claims recovery-jobs 8721209)
 # One frame draws two receivers with a slow disk in a row.
 add_test(NAME simulation_slow_disks COMMAND tfb-simulate --profile balance --seed 250)
 if(NOT TFB_SANITIZERS)
@@ -81,16 +84,20 @@ endforeach()
 add_test(NAME simulation_takeover_from_duplicate COMMAND tfb-simulate --seed 1097896)
 add_test(NAME simulation_status_during_leader_handover COMMAND tfb-simulate --seed 14071899)
 if(NOT TFB_SANITIZERS)
-  # The arguments after NAME select a seed that fails because of an open bug.
-  function(add_known_issue name)
+  # The arguments after SYMPTOM select a seed that fails because of an open bug. The test passes only
+  # if the seed's violation begins with the regular expression SYMPTOM.
+  function(add_known_issue name symptom)
     add_test(NAME simulation_known_issue_${name} COMMAND tfb-simulate ${ARGN})
-    set_tests_properties(simulation_known_issue_${name} PROPERTIES WILL_FAIL TRUE)
+    set_tests_properties(simulation_known_issue_${name}
+                         PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
-  add_known_issue(stray_of_the_only_sender --seed 42052734)
-  add_known_issue(last_pieces_after_repeated_rollbacks --profile recovery --seed 50005121)
-  add_known_issue(sender_set_of_a_concurrent_run --profile runs --seed 50307552)
-  add_known_issue(drop_in_a_concurrent_run --profile runs --seed 50304996)
-  add_known_issue(refusal_despite_a_free_extent --profile extents --seed 50202959)
+  add_known_issue(stray_of_the_only_sender "liveness: the run does not stop" --seed 42052734)
+  add_known_issue(sender_set_of_a_concurrent_run "P2: the run's sets have other senders for frame"
+                  --profile runs --seed 50307552)
+  add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
+                  --profile runs --seed 50304996)
+  add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"
+                  --profile extents --seed 50202959)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8

@@ -40,6 +40,8 @@ bool JobMonitor::has_vanished(ReceiverId job_id, TimePoint now) const {
 
 // The job may only be cut off, so giving up such a copy is left to an operator.
 bool JobMonitor::may_have_last_copy(ReceiverId job_id, TimePoint now) const {
+  // The log does not list a claimed copy, and a retired job gets no verdict on it.
+  if (!farm_.get_receiver(job_id).report.claims.empty()) return true;
   const CopyInventory inventory(state_, farm_, now);
   const auto is_last_copy = [&](FrameKey key) {
     return state_.frames.at(key).is_saved && !inventory.list_copies(key).has_copy_outside({job_id});

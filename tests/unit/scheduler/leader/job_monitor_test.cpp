@@ -135,6 +135,19 @@ TEST_F(JobMonitorTest, JobThatMayHaveTheLastCopyOfAFrameIsNotRetired) {
   EXPECT_TRUE(state.get_receiver(id).has_left);
 }
 
+TEST_F(JobMonitorTest, JobWhoseClaimHasNoVerdictIsNotRetired) {
+  const ReceiverId id = start_job(0);
+  ReceiverReport report = farm.get_receiver(id).report;
+  report.sequence = ++sequence;
+  report.claims = {{.key = {kRunId, 7}, .is_saved = true}};
+  farm.record_report(report, true, now);
+  advance_by(3 * kRetirementDelay);
+  EXPECT_FALSE(state.get_receiver(id).is_retired);
+  send_report(id);
+  advance_by(2 * kRetirementDelay);
+  EXPECT_TRUE(state.get_receiver(id).has_left);
+}
+
 TEST_F(JobMonitorTest, JobWithAFrameIsNotRemoved) {
   const ReceiverId id = start_job(0);
   save_frame(id);
