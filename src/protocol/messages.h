@@ -132,7 +132,8 @@ struct SenderStatus {
   bool is_readout_absent = false;         // No producer has the piece buffer open.
   // For a frame deadline after a gap in the batches: the age of the last batch before the gap.
   std::optional<std::chrono::microseconds> batch_gap_age;
-  std::optional<FrameId> declared_last_frame_id;  // By the readout, for the series of run_id.
+  std::chrono::microseconds batch_gap_duration{};  // Of that gap.
+  std::optional<FrameId> declared_last_frame_id;   // By the readout, for the series of run_id.
   OmissionCounts omissions;
 };
 
@@ -311,7 +312,9 @@ struct SenderSnapshot {
   std::vector<FrameAssigned> open_attempts;
   RunCatalog run_catalog;
   std::vector<BackupAssigned> open_backups;  // Those whose source is the senders.
-  std::vector<RunId> excluded_run_ids;       // The runs of the catalog that lack this sender.
+  // The runs of which no sender set has this sender, and those of which every set has it.
+  std::vector<RunId> excluded_run_ids;
+  std::vector<RunId> included_run_ids;
   std::string sender_name;  // At the addressed id in the log's list; empty if there is none.
   // For the journal. Its position, run_catalog, outcomes and assigned_frames are in the fields
   // above.

@@ -359,6 +359,9 @@ void PieceTable::apply_run_change(const RunInfo& run, TimePoint now) {
   if (is_own && !catalog_.has_started(run.run_id)) run_start_time_ = now;
   catalog_.record_change(run, history_.active_run_ids);
   membership_.record_run(run);
+  membership_.remove_runs([&](RunId run_id) {
+    return pieces_.lower_bound({run_id, 0}) != pieces_.upper_bound({run_id, kMaxFrameId});
+  });
   history_.record_run(run.run_id, run.is_active());
   change_run(is_own && is_latest ? run : run_);
 }
@@ -625,9 +628,14 @@ Outcome PieceTable::get_piece_outcome(const Piece& piece, Outcome frame_outcome)
 
 void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   // The first copy of a duplicate may still be used, if the sender is being included.
-  if (outcome != Outcome::kDuplicatePiece && !is_run_sender(piece.published.key)) {
-    outcome =
-        membership_.is_forgotten(piece.published.key) ? Outcome::kUnknown : Outcome::kOutsideRun;
+  if (outcome != Outcome::kDuplicatePiece) {
+    using Status = RunMembership::Status;
+    const Status status = membership_.get_status(piece.published.key);
+    if (status == Status::kExcluded) outcome = Outcome::kOutsideRun;
+    if (status == Status::kForgotten ||
+        (status == Status::kUnknown && outcome == Outcome::kSaved && !piece.is_sent)) {
+      outcome = Outcome::kUnknown;
+    }
   }
   outcome = get_piece_outcome(piece, outcome);
   ++counters_.outcome_counts.at(to_integer(outcome));

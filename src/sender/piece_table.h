@@ -99,7 +99,7 @@ class PieceTable {
   void change_key(FrameKey key, FrameKey new_key);
   void announce_run();
   void announce_run_if_settled();
-  bool is_run_sender(FrameKey key) const { return membership_.contains_frame(key); }
+  bool is_run_sender(FrameKey key) const { return membership_.may_contain_frame(key); }
   void record_save_while_excluded(FrameKey key, TimePoint now);
   void repeat_overdue_pieces(TimePoint now);
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);

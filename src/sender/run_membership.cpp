@@ -21,11 +21,21 @@ std::optional<FrameRange> find_latest_membership(const RunInfo& run, SenderId id
   return range;
 }
 
+RunMembership::Status get_set_status(const std::vector<SenderId>& senders,
+                                     std::optional<SenderId> id) {
+  return id && std::ranges::binary_search(senders, *id) ? RunMembership::Status::kIncluded
+                                                        : RunMembership::Status::kExcluded;
+}
+
 }  // namespace
 
 void RunMembership::apply_snapshot(const SenderSnapshot& snapshot) {
-  excluded_run_ids_ = snapshot.excluded_run_ids;
   run_sets_.clear();
+  statuses_.clear();
+  for (const RunId run_id : snapshot.excluded_run_ids) statuses_[run_id] = Status::kExcluded;
+  for (const RunId run_id : snapshot.included_run_ids) statuses_[run_id] = Status::kIncluded;
+  // The summary has only the latest runs.
+  if (!run_.sender_sets.is_empty()) record_run(run_);
   const RunHistory& history = snapshot.summary.runs;
   if (!history.is_consistent()) return;
   for (const RunHistory::Entry& entry : history.entries) {
@@ -38,26 +48,30 @@ void RunMembership::apply_snapshot(const SenderSnapshot& snapshot) {
 }
 
 void RunMembership::record_run(const RunInfo& run) {
-  if (!run.contains_sender(options_.sender_id)) catalog_.add_to_list(run.run_id, excluded_run_ids_);
-  if (run.sender_sets.is_empty()) return;
-  std::erase_if(run_sets_,
-                [&](const auto& entry) { return !catalog_.entries.contains(entry.first); });
-  run_sets_[run.run_id] = {run.sender_sets, options_.sender_id};
+  if (run.sender_sets.is_empty()) {
+    statuses_[run.run_id] = get_set_status(run.senders, options_.sender_id);
+  } else {
+    run_sets_[run.run_id] = {run.sender_sets, options_.sender_id};
+  }
 }
 
-bool RunMembership::contains_frame(FrameKey key) const {
+void RunMembership::remove_runs(const std::function<bool(RunId)>& has_pieces) {
+  const auto is_unused = [&](const auto& entry) {
+    return !catalog_.entries.contains(entry.first) && !has_pieces(entry.first);
+  };
+  std::erase_if(run_sets_, is_unused);
+  std::erase_if(statuses_, is_unused);
+}
+
+RunMembership::Status RunMembership::get_status(FrameKey key) const {
   if (const auto entry = run_sets_.find(key.run_id); entry != run_sets_.end()) {
-    const auto& [sets, piece_id] = entry->second;
-    return piece_id && std::ranges::binary_search(sets.get_senders(key.frame_id), *piece_id);
+    const std::vector<SenderId>& senders = entry->second.sets.get_senders(key.frame_id);
+    return senders.empty() ? Status::kForgotten : get_set_status(senders, entry->second.piece_id);
   }
   const RunInfo& run = catalog_.get_run(run_, key.frame_id);
-  return key.run_id == run.run_id ? run.contains_sender(options_.sender_id)
-                                  : std::ranges::count(excluded_run_ids_, key.run_id) == 0;
-}
-
-bool RunMembership::is_forgotten(FrameKey key) const {
-  const auto entry = run_sets_.find(key.run_id);
-  return entry != run_sets_.end() && entry->second.sets.get_senders(key.frame_id).empty();
+  if (key.run_id == run.run_id) return get_set_status(run.senders, options_.sender_id);
+  const auto entry = statuses_.find(key.run_id);
+  return entry == statuses_.end() ? Status::kUnknown : entry->second;
 }
 
 bool RunMembership::awaits_inclusion() const {

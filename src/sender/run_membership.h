@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/messages.h"
 #include "sender/sender.h"
 
@@ -8,6 +10,14 @@ namespace tfb {
 // Which frames need this sender's piece, and what its readout is told about that.
 class RunMembership {
  public:
+  // Whether a frame's sender set has this sender.
+  enum class Status : std::uint8_t {
+    kIncluded,
+    kExcluded,
+    kForgotten,  // The log no longer has that set, so the frame needs no piece any more.
+    kUnknown,    // The log has stated nothing about the frame's run.
+  };
+
   struct Announcement {
     RunInfo run;
     // Of an excluded sender. The announcement changes once all of them have an outcome.
@@ -21,10 +31,15 @@ class RunMembership {
   // Call these after `run` and `catalog` have the change.
   void apply_snapshot(const SenderSnapshot& snapshot);
   void record_run(const RunInfo& run);
+  // Forgets the runs that have left the catalog, unless the sender still has pieces of them.
+  void remove_runs(const std::function<bool(RunId)>& has_pieces);
 
-  bool contains_frame(FrameKey key) const;
-  // True if the log no longer says whether the frame has had this sender's piece.
-  bool is_forgotten(FrameKey key) const;
+  Status get_status(FrameKey key) const;
+  // True if the sender must keep and send its piece of the frame.
+  bool may_contain_frame(FrameKey key) const {
+    const Status status = get_status(key);
+    return status == Status::kIncluded || status == Status::kUnknown;
+  }
   // True if the sender is excluded from the active run, and may be included automatically.
   bool awaits_inclusion() const;
   Announcement create_announcement(const OutcomeHistory& history) const;
@@ -38,8 +53,8 @@ class RunMembership {
   const SenderOptions& options_;
   const RunInfo& run_;
   const RunCatalog& catalog_;
-  std::map<RunId, RunSets> run_sets_;    // Of the runs with several sets.
-  std::vector<RunId> excluded_run_ids_;  // Of the other runs, those that lack this sender.
+  std::map<RunId, RunSets> run_sets_;  // Of the runs with several sets.
+  std::map<RunId, Status> statuses_;   // Of the runs in which all frames have one status.
 };
 
 }  // namespace tfb

@@ -230,6 +230,7 @@ class Sender::Implementation {
     status.is_readout_absent = !output_.has_readout();
     if (now - batch_gap_end_time_ < options_.timing.frame_deadline) {
       status.batch_gap_age = to_microseconds(now - batch_gap_start_time_);
+      status.batch_gap_duration = to_microseconds(batch_gap_end_time_ - batch_gap_start_time_);
     }
     status.position = position_;
     if (table_.take_missing_piece()) missing_piece_position_ = position_;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "scheduler/state/sender_ids.h"
 
 namespace tfb {
 
@@ -291,7 +292,8 @@ Bytes DecisionStream::encode_snapshot(const Subscriber& subscriber) const {
   }
   if (to_integer(sender_id) < state_.senders.size()) {
     snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
-    snapshot.excluded_run_ids = state_.senders[to_integer(sender_id)].excluded_run_ids;
+    std::tie(snapshot.excluded_run_ids, snapshot.included_run_ids) =
+        list_run_memberships(state_, sender_id);
     snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
   }
   for (const auto& [key, frame] : state_.frames) {

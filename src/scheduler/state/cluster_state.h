@@ -24,8 +24,12 @@ struct SenderRecord {
   Incarnation incarnation{};
   std::uint64_t process_token = 0;
   NodeCondition condition{};
-  DiscardReport discards;               // As recorded in the ledger.
-  std::vector<RunId> excluded_run_ids;  // The runs of the catalog that lack this sender.
+  DiscardReport discards;  // As recorded in the ledger.
+  // The runs of format version 4 or earlier that lack this sender. It may be incomplete.
+  std::vector<RunId> excluded_run_ids;
+  // The runs of format version 3 or earlier that have it. Any other run has a descriptor.
+  std::vector<RunId> version3_run_ids;
+  PartitionIndex partition_index = 0;  // Of the run that took it last.
 };
 
 struct ReceiverRecord {
@@ -95,6 +99,8 @@ struct ReceiverRecord {
   // With buffer_bytes: of `frames`, and of the moves to it. A frame that a claim has attached, or
   // that precedes a change of buffer_bytes, has none: its receiver places it, and reports where.
   ExtentList extents;
+  // AssignReceivers has taken it out of these, so their selectors skip it while they are in use.
+  std::vector<PartitionIndex> former_partition_indexes;
 };
 
 // A frame from its first assignment to its release or drop.
@@ -154,6 +160,7 @@ struct PartitionState {
   std::optional<PendingRun> pending_run;
   RunInfo stopped_run;              // The latest to stop.
   std::uint64_t outcome_count = 0;  // The saves and drops of all its runs.
+  LogPosition start_position = 0;   // Since which it has been in use without a gap.
 };
 
 // Counts the format versions that have BeginTerm::base_state.
@@ -172,7 +179,7 @@ struct ClusterState {
   }
   // Returns nullptr unless `run_id` is in the series of a partition's latest run.
   const PartitionState* find_partition(RunId run_id) const;
-  // The partition that a sender follows: the one that owns it, or the latest that has had it.
+  // The partition that a sender follows: the one that owns it, or the one that took it last.
   const PartitionState& get_partition(SenderId id) const;
   // The partition whose receivers take the frames of `run_id`. That of a stopped run may have none.
   const PartitionState& get_serving_partition(RunId run_id) const;

@@ -45,6 +45,8 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
       state_.format_version = kStateFormatVersion;
     }
   }
+  if (format_version_ >= 5 && state_.base_revision < get_base_revision(5))
+    upgrade_version4_senders();
   state_.base_revision = get_base_revision(format_version_);
 }
 
@@ -74,8 +76,12 @@ bool Transition::operator()(const RegisterSender& command) {
   if (state_.listed_sender_count > 0 && !is_listed) return false;
   if (!is_successor(command, previous)) return false;
   state_.senders.resize(std::max(state_.senders.size(), index + 1));
-  state_.senders[index] = {command.profile, Incarnation{position_}, command.process_token};
-  state_.senders[index].excluded_run_ids = previous.excluded_run_ids;
+  SenderRecord& sender = state_.senders[index];
+  sender.profile = command.profile;
+  sender.incarnation = Incarnation{position_};
+  sender.process_token = command.process_token;
+  sender.condition = {};
+  sender.discards = {};
   if (command.kind == RegistrationKind::kRepeat) {
     emit_event(ConditionObserved{NodeRole::kSender,
                                  to_integer(command.sender_id),

@@ -19,12 +19,11 @@ const PartitionState& ClusterState::get_partition(SenderId id) const {
   for (const PartitionState& partition : partitions) {
     if (owns_sender(partition, id)) return partition;
   }
-  for (auto entry = run_history.entries.rbegin(); entry != run_history.entries.rend(); ++entry) {
-    const PartitionState* partition = find_partition(entry->run.run_id);
-    if (partition != nullptr && std::ranges::binary_search(partition->run.list_all_senders(), id))
-      return *partition;
+  // A restoration does not know the order in which the runs have taken the sender.
+  for (const PartitionState& partition : partitions) {
+    if (!partition.provisional_runs.empty() && partition.run.contains_sender(id)) return partition;
   }
-  return partitions[0];
+  return partitions[to_integer(id) < senders.size() ? senders[to_integer(id)].partition_index : 0];
 }
 
 const PartitionState& ClusterState::get_serving_partition(RunId run_id) const {

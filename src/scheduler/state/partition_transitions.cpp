@@ -40,6 +40,10 @@ bool Transition::can_take_receivers(const RunInfo& run) const {
 }
 
 void Transition::take_senders(PartitionIndex index, const std::vector<SenderId>& senders) {
+  for (const SenderId id : senders) {
+    if (format_version_ >= 5 && to_integer(id) < state_.senders.size())
+      state_.senders[to_integer(id)].partition_index = index;
+  }
   // The summary has the confirmation, which may have raised that end.
   if (state_.decision_loss.is_restoring()) return;
   for (PartitionState& other : state_.partitions) {

@@ -199,7 +199,7 @@ void Transition::map_run_senders(const RunDescriptor& descriptor) {
     if (const auto entry = piece_ids_by_name.extract(sender.profile.name)) {
       senders.push_back(static_cast<SenderId>(index));
       piece_ids.push_back(entry.mapped());
-    } else {
+    } else if (format_version_ < 5) {
       state_.run_catalog.add_to_list(run_id, sender.excluded_run_ids);
     }
   }

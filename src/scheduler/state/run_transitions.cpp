@@ -265,7 +265,7 @@ bool Transition::start_run(const RunInfo& run) {
     loss.progress_point = {state_.lineage.epoch_id, position_};
   }
   select_receivers(partition, is_continuation);
-  for (std::size_t index = 0; index < state_.listed_sender_count; ++index) {
+  for (std::size_t index = 0; format_version_ < 5 && index < state_.listed_sender_count; ++index) {
     if (run.contains_sender(static_cast<SenderId>(index))) continue;
     state_.run_catalog.add_to_list(run.run_id, state_.senders[index].excluded_run_ids);
   }

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "scheduler/state/sender_ids.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -17,7 +18,8 @@ class SenderRenumbering {
       const auto entry = ids_.find(record.profile.name);
       if (entry == ids_.end()) continue;
       SenderRecord& listed = senders[to_integer(entry->second)];
-      if (record.incarnation > listed.incarnation) listed = record;
+      if (record.incarnation > listed.incarnation || listed.incarnation == Incarnation{})
+        listed = record;
     }
   }
 
@@ -115,7 +117,7 @@ bool Transition::operator()(const ListSenders& command) {
   }
   for (auto& [run_id, sets] : state_.run_sender_sets) renumbering.map_ids(sets);
   for (PartitionState& partition : state_.partitions) {
-    renumbering.map_ids(partition.run.sender_sets);
+    if (format_version_ < 5) renumbering.map_ids(partition.run.sender_sets);
     for (ProvisionalRun& provisional : partition.provisional_runs) {
       renumbering.map_ids(provisional.run.senders);
       renumbering.map_ids(provisional.run.sender_sets);
@@ -124,6 +126,10 @@ bool Transition::operator()(const ListSenders& command) {
   }
   state_.senders = std::move(renumbering.senders);
   state_.listed_sender_count = names.size();
+  if (format_version_ >= 5) {
+    map_stopped_runs(state_);
+    state_.path_test.senders.clear();
+  }
   state_.operator_state.latest_drops.clear();
   state_.operator_state.sender_drop_counts.clear();
   return emit_sender_list();

@@ -139,6 +139,7 @@ class Transition {
   void remove_owner(FrameKey key, ReturnCause cause);
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void adopt_base_state(const Bytes& encoded_state);
+  void upgrade_version4_senders();
   bool add_receiver(const RegisterReceiver& registration);
   std::optional<ReceiverId> find_reusable_id() const;
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;

@@ -42,6 +42,7 @@ class LostSeriesTest : public testing::Test, SenderOutput {
     recovered_.run_catalog.entries = {{1, {}}, {2, {.lost_series_id = 1}}};
     recovered_.summary.unreleased_frames = lost_.summary.unreleased_frames;
     recovered_.history.record_outcome(2, {30, 30}, Outcome::kSaved);
+    recovered_.included_run_ids = {2};
     recovered_.unreleased_frames = {kFrame.key};
   }
 

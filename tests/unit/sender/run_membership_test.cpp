@@ -68,8 +68,8 @@ TEST_F(RunMembershipTest, SetsOfAnEarlierRunApplyByNameAfterTheListHasChanged) {
   run_ = {2, RunState::kRunning, 0, {}, kWithSender};
   options_.sender_id = SenderId{0};
   membership_.apply_snapshot(snapshot);
-  EXPECT_TRUE(membership_.contains_frame({1, 19}));
-  EXPECT_FALSE(membership_.contains_frame({1, 20}));
+  EXPECT_EQ(membership_.get_status({1, 19}), RunMembership::Status::kIncluded);
+  EXPECT_EQ(membership_.get_status({1, 20}), RunMembership::Status::kExcluded);
 }
 
 TEST(OmissionMeter, CountsOnlyThePiecesThatArePublishedNearTheSave) {

@@ -439,10 +439,28 @@ TEST_F(SenderTest, RepeatedPieceWithTheIdOfARunThatExcludesTheSenderIsADuplicate
   snapshot.run_catalog.record_continuation({.run_id = 1}, run, false);
   snapshot.run_catalog.record_change({1, RunState::kStopped});
   snapshot.excluded_run_ids = {2};
+  snapshot.included_run_ids = {1};
   snapshot.unreleased_frames = {kKey};
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kDuplicatePiece, Outcome::kSaved));
   EXPECT_THAT(output_.releases, ElementsAre(PieceHandle{43}));
+}
+
+TEST_F(SenderTest, RecoveredPieceOfAnotherRunIsSavedOnlyIfTheLogStatesTheMembership) {
+  sender_.emplace(SenderOptions{.process_token = kToken}, output_);
+  SenderSnapshot snapshot{position_, Incarnation{1}, kToken, {.run_id = 1}};
+  snapshot.included_run_ids = {2};
+  snapshot.excluded_run_ids = {3};
+  for (const RunId run_id : {2, 3, 4}) {
+    PublishedPiece piece{PieceHandle{run_id}, {run_id, 5}, PieceKind::kData, 100, now_};
+    piece.is_recovered = true;
+    sender_->add_piece(piece, now_);
+    snapshot.run_catalog.record_change({run_id, RunState::kRunning});
+    snapshot.history.record_outcome(run_id, {5, 5}, Outcome::kSaved);
+  }
+  receive_message(snapshot);
+  EXPECT_THAT(output_.outcomes,
+              ElementsAre(Outcome::kSaved, Outcome::kOutsideRun, Outcome::kUnknown));
 }
 
 TEST_F(SenderTest, RepeatedPieceOfAnInheritedFrameIsADuplicate) {
@@ -489,6 +507,7 @@ TEST_F(SenderTest, RestartKeepsThePieceOfAFrameThatALaterRunHasInherited) {
   snapshot.run_catalog.stopping_runs.clear();
   for (const RunId run_id : {2, 3})
     snapshot.history.record_outcome(run_id, {30, 30}, Outcome::kSaved);
+  snapshot.included_run_ids = {2};
   snapshot.unreleased_frames = {{2, 30}};
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
@@ -506,6 +525,7 @@ TEST_F(SenderTest, RestartKeepsThePieceOfAContinuationThatIsRestoredWithoutItsBo
       position_, Incarnation{1}, kToken, {3, RunState::kRunning, 0, {}, {SenderId{0}}}};
   snapshot.run_catalog.entries = {{1, {}}, {2, {.lost_series_id = 1}}};
   snapshot.history.record_outcome(2, {30, 30}, Outcome::kSaved);
+  snapshot.included_run_ids = {2};
   snapshot.unreleased_frames = {{2, 30}};
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
