@@ -386,7 +386,8 @@ struct ReceiverView {
   std::vector<OpenRun> open_runs;  // Only those of `frames` have sender_names.
   bool is_restoring = false;       // Lost decisions may still add open runs.
   std::optional<LeaseToken> lease_token;
-  std::uint32_t max_group_size = 1;  // At the current frame rate.
+  std::uint32_t max_group_size = 1;     // At the current frame rate.
+  LogPosition retirement_position = 0;  // As in ReceiverRecord.
 };
 
 struct RequiredFrame {
@@ -400,6 +401,8 @@ struct HandoverReply {
   LogPosition position = 0;
   std::vector<RequiredFrame> frames;
   std::vector<AttemptId> backups;  // Those that the log lists, and that the successor lacks.
+  // The log has released these saved frames, and has no record of their reconstruction or failure.
+  std::vector<FrameKey> lost_frames;
 };
 
 using ReceiverMessage =

@@ -113,8 +113,9 @@ void ClaimTracker::apply_verdicts(const std::vector<CopyVerdict>& verdicts) {
   }
 }
 
-void ClaimTracker::apply_handover(Slot& slot) {
-  if (slot.claim.is_unconfirmed && !slot.is_listed) slot.claim.verdict = CopyAction::kQuarantine;
+void ClaimTracker::apply_handover(Slot& slot, bool is_frame_lost) {
+  if ((slot.claim.is_unconfirmed || is_frame_lost) && !slot.is_listed)
+    slot.claim.verdict = CopyAction::kQuarantine;
   slot.claim.is_unconfirmed = slot.claim.verdict.has_value();
 }
 

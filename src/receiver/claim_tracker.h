@@ -22,7 +22,7 @@ class ClaimTracker {
   void apply_listing(Slot& slot, const ListedFrame& frame);
   void apply_verdicts(const std::vector<CopyVerdict>& verdicts);
   // Takes a HandoverReply as the verdict, because a superseded process gets no other.
-  static void apply_handover(Slot& slot);
+  static void apply_handover(Slot& slot, bool is_frame_lost);
   // A copy with a wrong checksum needs no verdict.
   static void withdraw_claim(Slot& slot) { slot.claim.is_unconfirmed = false; }
 

@@ -88,7 +88,9 @@ class Receiver::Implementation {
       restart_time_ = now;
     }
     // No replica sends a view before it has the journal's point, or has recorded a loss above it.
-    if (view_.loss_position > journal_.get_record().point.position) {
+    // A retirement drops an earlier process's copies from the log too, and they may be the last.
+    const LogPosition retirement_position = is_superseded_ ? 0 : view_.retirement_position;
+    if (std::max(view_.loss_position, retirement_position) > journal_.get_record().point.position) {
       claims_.record_decision_loss(view_.frames);
       backups_.record_decision_loss();
     }
@@ -126,7 +128,7 @@ class Receiver::Implementation {
   // A replica that is behind may not know of the supersession, or of a frame's save.
   void receive_handover_reply(const HandoverReply& reply) {
     if (!is_superseded_ || reply.position < view_.position) return;
-    handover_.apply_reply(reply.frames);
+    handover_.apply_reply(reply);
     backups_.apply_handover(reply.backups);
   }
 

@@ -21,15 +21,16 @@ void SlotHandover::begin_handover() {
   }
 }
 
-void SlotHandover::apply_reply(const std::vector<RequiredFrame>& frames) {
+void SlotHandover::apply_reply(const HandoverReply& reply) {
   check_invariant(is_active_, "only a superseded process applies a HandoverReply");
+  const std::vector<RequiredFrame>& frames = reply.frames;
   for (SlotIndex index = 0; index < table_.get_used_end(); ++index) {
     Slot& slot = table_.get_slot(index);
     if (!slot.is_listed) continue;
     const auto frame = std::ranges::find(frames, slot.key, &RequiredFrame::key);
     slot.is_listed =
         frame != frames.end() && matches_digest(slot.frame_digest, frame->frame_digest);
-    ClaimTracker::apply_handover(slot);
+    ClaimTracker::apply_handover(slot, std::ranges::count(reply.lost_frames, slot.key) > 0);
     if (!slot.is_listed) {
       deliverer_.withdraw_offer(index);
     } else if (frame->is_last_copy && slot.state == SlotState::kSealed &&

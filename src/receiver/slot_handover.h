@@ -14,8 +14,9 @@ class SlotHandover {
   // From now on, the process builds and offers nothing, except by apply_reply.
   void begin_handover();
   bool is_active() const { return is_active_; }
-  // Keeps only `frames` listed, and delivers those of which this is the last copy.
-  void apply_reply(const std::vector<RequiredFrame>& frames);
+  // Keeps only the reply's frames listed, and delivers those of which this is the last copy. The
+  // copy of a lost frame becomes a file.
+  void apply_reply(const HandoverReply& reply);
   // The frames that their owner may still lack.
   std::vector<SlotReport> list_required_slots() const;
   // Those of workers that are not hung.

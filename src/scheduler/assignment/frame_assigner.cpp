@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "scheduler/state/restored_size.h"
 
 namespace tfb {
 
@@ -34,18 +33,12 @@ void FrameAssigner::queue_frame(FrameKey key, TimePoint now) {
 }
 
 void FrameAssigner::queue_revoked_frame(FrameKey key, TimePoint now) {
-  if (state_.frames.at(key).is_incomplete() ||
-      &state_.get_serving_partition(key.run_id) != &partition_)
-    return;
+  if (state_.frames.at(key).is_incomplete()) return;
   retried_frames_[key] = {now, now - context_.timing.stall_timeout / 2};
 }
 
-void FrameAssigner::queue_unassigned_frames(TimePoint now) {
-  for (const auto& [key, frame] : state_.frames) {
-    if (!frame.get_primary_id() && !frame.is_incomplete() &&
-        &state_.get_serving_partition(key.run_id) == &partition_)
-      retried_frames_.insert({key, {now}});
-  }
+void FrameAssigner::queue_unassigned_frame(FrameKey key, TimePoint now) {
+  if (!state_.frames.at(key).is_incomplete()) retried_frames_[key] = {now};
 }
 
 void FrameAssigner::remove_frames(RunId run_id, FrameRange range) {
@@ -195,12 +188,7 @@ void FrameAssigner::assign_frames(TimePoint now) {
   }
   for (auto next = retried_frames_.begin(); next != retried_frames_.end() && !is_step_full();) {
     const auto [key, wait] = *next++;
-    if (const FrameRecord& record = state_.frames.at(key); record.is_saved) {
-      groups_.end_group();
-      assign_saved_frame(key, record, now);
-    } else {
-      assign_or_refuse(key, wait, now);
-    }
+    assign_or_refuse(key, wait, now);
   }
   groups_.end_group();
   shed_held_frames(now);
@@ -416,22 +404,6 @@ bool FrameAssigner::can_retry(FrameKey key, ReceiverId failed_receiver, Duration
       is_advancing ? parts_.admission.get_overhead(frame_bytes) : get_overhead(frame_bytes);
   return parts_.turns.has_fast_receiver(
       frame_bytes, {.max_duration = available_time, .overhead = overhead}, failed_receiver);
-}
-
-// A saved frame cannot be reassigned, so it waits for a trusted receiver.
-void FrameAssigner::assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now) {
-  if (context_.awaits_claims || !state_.has_known_source(key)) return;
-  std::uint64_t frame_bytes = record.frame_bytes;
-  if (record.copies.retired_owner_id == kUnknownReceiverId) {
-    frame_bytes = cap_restored_size(state_, frame_bytes, record.payload_bytes);
-  }
-  ExtentPlanner& extents = parts_.turns.get_extents();
-  extents.collect_reservation(key);
-  if (const auto choice = parts_.turns.choose_least_loaded(frame_bytes, now)) {
-    propose_assignment(key, *choice, frame_bytes, record.payload_bytes, now);
-  } else {
-    extents.reserve_extents(key, frame_bytes, Duration::max(), now);
-  }
 }
 
 void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now) {

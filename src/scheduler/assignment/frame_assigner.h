@@ -31,8 +31,8 @@ class FrameAssigner {
   // Call when the frame is complete.
   void queue_frame(FrameKey key, TimePoint now);
   void queue_revoked_frame(FrameKey key, TimePoint now);
-  // Queues the state's frames that have no receiver.
-  void queue_unassigned_frames(TimePoint now);
+  // For an unsaved frame whose attempt an earlier leader has revoked.
+  void queue_unassigned_frame(FrameKey key, TimePoint now);
   void remove_frames(RunId run_id, FrameRange range);
   void record_drop(FrameRange range);
   // Call after a run has started or begun to stop, which can end a frame or move it to another run.
@@ -87,7 +87,6 @@ class FrameAssigner {
   void admit_frames(TimePoint now);
   // Returns the number of frames that it has visited.
   std::size_t visit_frames(bool is_full_pass, TimePoint now);
-  void assign_saved_frame(FrameKey key, const FrameRecord& record, TimePoint now);
   void assign_or_refuse(FrameKey key, const Wait& wait, TimePoint now);
   void propose_assignment(FrameKey key, const TurnQueue::Choice& choice, std::uint64_t frame_bytes,
                           std::uint64_t payload_bytes, TimePoint now);

@@ -55,10 +55,18 @@ FrameDispatcher::FrameDispatcher(const ClusterState& state, const PartitionState
   tracker_.set_frame_rate(load_.get_frame_rate_hz());
   tracker_.begin_run(now);
   turns_.get_uplinks().inherit_limits(context_.get_estimates().uplink_limits, now);
-  assigner_.queue_unassigned_frames(now);
-  for (const auto& [key, frame] : state_.frames) {
-    if (frame.receiver_id && !frame.is_saved && has_run(key.run_id)) {
-      attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame), now);
+  std::vector<RunInfo> runs = state_.list_stopping_runs(partition_);
+  runs.push_back(partition_.run);
+  for (const RunInfo& run : runs) {
+    for (auto entry = state_.frames.lower_bound({run.run_id, 0});
+         entry != state_.frames.end() && entry->first.run_id == run.run_id; ++entry) {
+      const auto& [key, frame] = *entry;
+      if (frame.is_saved) continue;
+      if (frame.receiver_id) {
+        attempts_.add_attempt(frame.attempt, key, *frame.receiver_id, get_known_bytes(frame), now);
+      } else {
+        assigner_.queue_unassigned_frame(key, now);
+      }
     }
   }
 }
@@ -104,17 +112,15 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
     if (&state_.get_partition(revocation.receiver_id) == &partition_)
       turns_.record_revocation(revocation.receiver_id);
     const FrameRecord* frame = state_.find_frame(revocation.key);
-    if (frame != nullptr && !frame->receiver_id) assigner_.queue_revoked_frame(revocation.key, now);
-  };
-  const auto handle_return = [&](const FrameReturned& returned) {
-    if (returned.cause != ReturnCause::kRecordsLost) return;
-    const FrameRecord* frame = state_.find_frame(returned.key);
-    if (frame != nullptr && !frame->receiver_id) assigner_.queue_revoked_frame(returned.key, now);
+    if (frame != nullptr && !frame->receiver_id && !frame->is_saved &&
+        has_run(revocation.key.run_id)) {
+      assigner_.queue_revoked_frame(revocation.key, now);
+    }
   };
   const auto handle_save = [&](const FrameSaved& save) {
     const bool is_adopted = save.receiver_id == kUnknownReceiverId;  // It has no attempt.
-    // Unless its claimant has it in a slot, it needs an owner.
-    if (is_adopted) assigner_.queue_revoked_frame(save.key, now);
+    if (is_adopted)
+      assigner_.remove_frames(save.key.run_id, {save.key.frame_id, save.key.frame_id});
     if (save.is_copy || !has_run(save.key.run_id)) return;
     if (is_adopted) {
       if (state_.get_frame_key(partition_, save.key.frame_id) == save.key)
@@ -147,8 +153,6 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
     assigner_.remove_frames(key.run_id, {key.frame_id, key.frame_id});
   };
   const auto handle_run_change = [&](const RunChanged& change) {
-    // The receivers of a stopped run may now be those of another partition.
-    if (state_.partitions.size() > 1) assigner_.queue_unassigned_frames(now);
     if (change.run.partition_index != partition_.get_index()) return;
     tracker_.record_run_change(change.run, now);
     assigner_.apply_run_change();
@@ -161,14 +165,10 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
     assigner_.apply_run_change();
     for (const auto& entry : state_.receiver_ids) turns_.update_receiver(entry.second, now);
   };
-  const auto handle_retirement = [&](const ReceiverChanged& change) {
-    if (change.is_retired || change.assigned_run_id) assigner_.queue_unassigned_frames(now);
-  };
-  std::visit(
-      Overloaded{handle_assignment, handle_revocation, handle_return, handle_save, handle_drop,
-                 handle_inheritance, handle_record_loss, handle_release, handle_run_change,
-                 handle_sender_change, handle_retirement, [](const auto&) {}},
-      event);
+  std::visit(Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop,
+                        handle_inheritance, handle_record_loss, handle_release, handle_run_change,
+                        handle_sender_change, [](const auto&) {}},
+             event);
 }
 
 void FrameDispatcher::drop_unavailable_frames(SenderId sender_id, RunFrames frames, Outcome reason,

@@ -5,7 +5,7 @@
 
 namespace tfb {
 
-// Assigns, revokes and drops the frames of one partition. Only the limit of the
+// Assigns, revokes and drops the unsaved frames of one partition. Only the limit of the
 // leader's own thread is shared, so a run's backlog delays no frame of another.
 class FrameDispatcher {
  public:
@@ -40,6 +40,7 @@ class FrameDispatcher {
   const UplinkAccounts& get_uplinks() const { return turns_.get_uplinks(); }
   HostLinks& get_host_links() { return turns_.get_host_links(); }
   ExtentPlanner& get_extents() { return turns_.get_extents(); }
+  bool is_trusted(ReceiverId id, TimePoint now) { return turns_.is_trusted(id, now); }
   double get_frame_rate_hz() const { return load_.get_frame_rate_hz(); }
   LeaderEstimates get_estimates(TimePoint now) const;
   bool is_congested() const { return admission_.has_queue(); }

@@ -444,22 +444,6 @@ TurnQueue::Choice TurnQueue::apply_deficit(Choice choice, TimePoint now) {
   return choice;
 }
 
-std::optional<TurnQueue::Choice> TurnQueue::choose_least_loaded(std::uint64_t frame_bytes,
-                                                                TimePoint now) {
-  std::optional<Choice> best;
-  std::size_t min_frame_count = kMaxSlotCount;
-  for (const auto& [turn, receiver_id] : trusted_) {
-    const ReceiverRecord& receiver = state_.get_receiver(receiver_id);
-    // Of equals, the last has the most time before its turn.
-    if (receiver.frames.size() <= min_frame_count &&
-        extents_.fits_frame(receiver_id, frame_bytes) && is_trusted(receiver_id, now)) {
-      min_frame_count = receiver.frames.size();
-      best = {receiver_id, turn, partition_.virtual_time};
-    }
-  }
-  return best;
-}
-
 std::optional<TurnQueue::Choice> TurnQueue::choose_suspect(std::uint64_t frame_bytes,
                                                            TimePoint now) const {
   std::optional<std::tuple<bool, bool, bool, VirtualTime, ReceiverId>> best;

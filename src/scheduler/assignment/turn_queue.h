@@ -53,6 +53,7 @@ class TurnQueue {
   void set_spare_retry_count(std::size_t count) { spare_retry_count_ = count; }
   void record_save(ReceiverId receiver_id, bool has_lagged, TimePoint now);
   void record_revocation(ReceiverId receiver_id) { unreported_revocations_.insert(receiver_id); }
+  bool is_trusted(ReceiverId receiver_id, TimePoint now);
   // True if no save has followed the receiver's latest failed attempt.
   bool has_failed(ReceiverId receiver_id) { return get_entry(receiver_id).failure_count > 0; }
   // True if a revocation has freed a slot whose credit has yet to arrive.
@@ -62,8 +63,6 @@ class TurnQueue {
   // The caller must assign it a frame.
   std::optional<Choice> choose_receiver(std::uint64_t frame_bytes, const Preference& preference,
                                         TimePoint now);
-  // Returns the trusted receiver with the fewest frames, for a frame that uses no turn.
-  std::optional<Choice> choose_least_loaded(std::uint64_t frame_bytes, TimePoint now);
   // Returns the most promising suspect.
   std::optional<Choice> choose_suspect(std::uint64_t frame_bytes, TimePoint now) const;
   // Of an attempt that has the receiver's link to itself.
@@ -139,7 +138,6 @@ class TurnQueue {
   std::uint64_t count_pending_bytes(ReceiverId receiver_id) const;
   bool has_credit(ReceiverId receiver_id) const;
   bool is_in_backoff(ReceiverId receiver_id, TimePoint now);
-  bool is_trusted(ReceiverId receiver_id, TimePoint now);
   VirtualTime get_next_turn(ReceiverId receiver_id) const;
 
   const ClusterState& state_;

@@ -47,6 +47,7 @@ void FrameMover::advance_time(TimePoint now) {
   std::erase_if(exhaustion_times_,
                 [&](const auto& entry) { return !state_.frames.contains(entry.first); });
   targets_.reset();
+  run_targets_.clear();
   moving_owners_.clear();
   for (const auto& entry : state_.moves) {
     moving_owners_.insert(*state_.frames.at(entry.first).receiver_id);
@@ -153,27 +154,25 @@ bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
 }
 
 void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now) {
-  list_targets(now);
+  RunTargets& targets = get_run_targets(key.run_id, now);
   // The exits on a receiver that fails healthy frames prove nothing about this one.
   const bool has_failed_twice =
       state_.get_receiver(owner_id).failed_healthy_count == 0 &&
       std::ranges::any_of(get_failures(key).receivers,
                           [&](ReceiverId receiver_id) { return receiver_id != owner_id; });
-  const PartitionState& partition = state_.get_serving_partition(key.run_id);
   const bool has_possible_target =
-      has_usable_slot_ && std::ranges::any_of(possible_targets_, [&](ReceiverId id) {
-        const auto usable = usable_bytes_.find(id);
-        if (usable != usable_bytes_.end() &&
+      targets.has_usable_slot && std::ranges::any_of(targets.possible_ids, [&](ReceiverId id) {
+        const auto usable = targets.usable_bytes.find(id);
+        if (usable != targets.usable_bytes.end() &&
             usable->second < get_extent_bytes(state_.frames.at(key).frame_bytes))
           return false;
-        return id != owner_id && partition.has_receiver(state_.get_receiver(id)) &&
-               !contains_element(get_failures(key).receivers, id);
+        return id != owner_id && !contains_element(get_failures(key).receivers, id);
       });
   const TimePoint exhaustion_time = exhaustion_times_.try_emplace(key, now).first->second;
   if (has_failed_twice || !has_possible_target || now - exhaustion_time >= kSecondReceiverTimeout) {
     propose_command_(AllowQuarantine{key}, now);
-    has_usable_slot_ = true;
-    usable_bytes_.clear();
+    targets.has_usable_slot = true;
+    targets.usable_bytes.clear();
   } else {
     try_move(key, owner_id, ReturnCause::kExhausted, now);
   }
@@ -182,14 +181,19 @@ void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimeP
 void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now) {
   if (moving_owners_.contains(owner_id)) return;
   list_targets(now);
-  const PartitionState& partition = state_.get_serving_partition(key.run_id);
+  std::vector<ReceiverId> excluded_ids = get_failures(key).receivers;
+  excluded_ids.push_back(owner_id);
+  const OwnerRanking& ranking = get_run_targets(key.run_id, now).ranking;
+  const OwnerRank rank =
+      ranking.is_run_active()
+          ? OwnerRank::kOwnRun
+          : ranking.find_best_rank(state_.frames.at(key).frame_bytes, excluded_ids);
   const auto find_offset = [&](const Target& target) {
     return find_extent_offset(state_, farm_, target.receiver_id, state_.frames.at(key).frame_bytes);
   };
   const auto is_eligible = [&](const Target& target) {
-    return partition.has_receiver(state_.get_receiver(target.receiver_id)) &&
-           target.receiver_id != owner_id &&
-           !contains_element(get_failures(key).receivers, target.receiver_id);
+    return ranking.is_eligible(target.receiver_id, rank) &&
+           !contains_element(excluded_ids, target.receiver_id);
   };
   const auto best = std::ranges::find_if(
       *targets_, [&](const Target& target) { return is_eligible(target) && find_offset(target); });
@@ -244,40 +248,15 @@ const FrameFailures& FrameMover::get_failures(FrameKey key) const {
 void FrameMover::list_targets(TimePoint now) {
   if (targets_) return;
   targets_.emplace();
-  possible_targets_.clear();
   full_targets_.clear();
-  has_usable_slot_ = false;
-  usable_bytes_.clear();
-  std::vector<ReceiverId> exhausted_ids;  // Every slot has an exhausted frame.
   std::set<ReceiverId> busy_receivers;
   for (const auto& entry : state_.moves) busy_receivers.insert(entry.second.receiver_id);
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto id = static_cast<ReceiverId>(index);
     const ReceiverRecord& receiver = state_.receivers[index];
-    if (!receiver.is_selected || receiver.is_retired ||
-        receiver.worker_fault == WorkerFault::kFailing) {
-      continue;
-    }
     const ReceiverReport& report = farm_.get_receiver(id).report;
-    possible_targets_.push_back(id);
-    const auto waiting_count = std::ranges::count_if(
-        report.workers.exhausted_frames, [&](FrameKey key) { return is_waiting(key, id); });
-    if (waiting_count > 0 && receiver.profile.buffer_bytes != 0) {
-      std::vector<Extent> extents;
-      for (const FrameExtent& entry : receiver.extents.entries) {
-        if (contains_element(report.workers.exhausted_frames, entry.key) &&
-            is_waiting(entry.key, id))
-          extents.push_back(entry.extent);
-      }
-      usable_bytes_[id] = FreeExtents(receiver.profile.buffer_bytes, extents).get_max_bytes();
-    }
-    if (waiting_count >= receiver.profile.slot_count) {
-      exhausted_ids.push_back(id);
-      continue;
-    }
-    has_usable_slot_ = true;
     if (!receiver.accepts_frames() || !farm_.is_receiver_up(state_, id, now) ||
-        report.workers.is_stalled()) {
+        report.workers.is_stalled() || is_full_of_exhausted_frames(id)) {
       continue;
     }
     if (!has_free_credit(state_, farm_, id) && !busy_receivers.contains(id))
@@ -293,9 +272,49 @@ void FrameMover::list_targets(TimePoint now) {
                       .turn_proximity = UINT64_MAX - receiver.next_turn,
                       .receiver_id = id});
   }
+}
+
+FrameMover::RunTargets& FrameMover::get_run_targets(RunId run_id, TimePoint now) {
+  if (const auto entry = run_targets_.find(run_id); entry != run_targets_.end())
+    return entry->second;
+  RunTargets targets{OwnerRanking(state_, farm_, run_id, now)};
+  const OwnerRank max_rank =
+      targets.ranking.is_run_active() ? OwnerRank::kOwnRun : OwnerRank::kStoppedRun;
+  std::vector<ReceiverId> exhausted_ids;
+  for (std::uint32_t index = 0; index < state_.receivers.size(); ++index) {
+    const ReceiverId id{index};
+    const ReceiverRecord& receiver = state_.receivers[index];
+    if (!targets.ranking.is_eligible(id, max_rank) ||
+        receiver.worker_fault == WorkerFault::kFailing) {
+      continue;
+    }
+    targets.possible_ids.push_back(id);
+    const std::vector<FrameKey>& exhausted_keys =
+        farm_.get_receiver(id).report.workers.exhausted_frames;
+    if (receiver.profile.buffer_bytes != 0 &&
+        std::ranges::any_of(exhausted_keys, [&](FrameKey key) { return is_waiting(key, id); })) {
+      std::vector<Extent> extents;
+      for (const FrameExtent& entry : receiver.extents.entries) {
+        if (contains_element(exhausted_keys, entry.key) && is_waiting(entry.key, id))
+          extents.push_back(entry.extent);
+      }
+      targets.usable_bytes[id] =
+          FreeExtents(receiver.profile.buffer_bytes, extents).get_max_bytes();
+    }
+    if (is_full_of_exhausted_frames(id)) exhausted_ids.push_back(id);
+  }
+  targets.has_usable_slot = exhausted_ids.size() < targets.possible_ids.size();
   // A free slot elsewhere does not free these in turn if its receiver lacks the bytes.
-  if (usable_bytes_.empty()) return;
-  for (const ReceiverId id : exhausted_ids) usable_bytes_[id] = 0;
+  if (!targets.usable_bytes.empty()) {
+    for (const ReceiverId id : exhausted_ids) targets.usable_bytes[id] = 0;
+  }
+  return run_targets_.emplace(run_id, std::move(targets)).first->second;
+}
+
+bool FrameMover::is_full_of_exhausted_frames(ReceiverId receiver_id) const {
+  return std::ranges::count_if(farm_.get_receiver(receiver_id).report.workers.exhausted_frames,
+                               [&](FrameKey key) { return is_waiting(key, receiver_id); }) >=
+         state_.get_receiver(receiver_id).profile.slot_count;
 }
 
 }  // namespace tfb

@@ -6,6 +6,7 @@
 
 #include "scheduler/assignment/extent_planner.h"
 #include "scheduler/copies/copy_inventory.h"
+#include "scheduler/copies/owner_ranking.h"
 
 namespace tfb {
 
@@ -63,6 +64,16 @@ class FrameMover {
     auto operator<=>(const Target&) const = default;
   };
 
+  // Where the frames of one run can move. Those of an active run stay on its receivers.
+  struct RunTargets {
+    OwnerRanking ranking;
+    std::vector<ReceiverId> possible_ids;  // Also those that are down.
+    // If exhausted frames fill every slot of these, one must fail before any can move.
+    bool has_usable_slot = false;
+    // The largest extent that is free of exhausted frames, on the receivers that have such frames.
+    std::map<ReceiverId, std::uint64_t> usable_bytes;
+  };
+
   void check_move(FrameKey key, const FrameMove& move, TimePoint now);
   bool is_fetch_stalled(const SlotReport& slot, Fetch& fetch, const CopyInventory& inventory,
                         TimePoint now) const;
@@ -72,6 +83,9 @@ class FrameMover {
   bool is_waiting(FrameKey key, ReceiverId owner_id) const;
   const FrameFailures& get_failures(FrameKey key) const;
   void list_targets(TimePoint now);
+  RunTargets& get_run_targets(RunId run_id, TimePoint now);
+  // True if exhausted frames that wait for a move fill the receiver's slots.
+  bool is_full_of_exhausted_frames(ReceiverId receiver_id) const;
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
@@ -90,11 +104,7 @@ class FrameMover {
   std::vector<ExtentRequest> extent_requests_;
   std::set<ReceiverId> moving_owners_;
   std::optional<std::set<Target>> targets_;
-  std::vector<ReceiverId> possible_targets_;  // Those of the run, also if they are down.
-  // If exhausted frames fill every slot of the farm, one must fail before any can move.
-  bool has_usable_slot_ = false;
-  // The largest extent that is free of exhausted frames, on the receivers that have such frames.
-  std::map<ReceiverId, std::uint64_t> usable_bytes_;
+  std::map<RunId, RunTargets> run_targets_;
 };
 
 }  // namespace tfb

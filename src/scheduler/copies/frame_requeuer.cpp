@@ -69,8 +69,7 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
   std::set<Target> targets;
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto id = static_cast<ReceiverId>(index);
-    if (!state_.receivers[index].is_selected || !state_.receivers[index].accepts_frames() ||
-        !farm_.is_receiver_up(state_, id, now))
+    if (!state_.receivers[index].accepts_frames() || !farm_.is_receiver_up(state_, id, now))
       continue;
     available_ids.push_back(id);
     if (has_redelivery(id)) continue;
@@ -83,10 +82,13 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
                     workers.has_last_delivery_failed, state_.receivers[index].frames.size(), id});
   }
   const CopyInventory inventory(state_, farm_, now);
+  std::map<RunId, OwnerRanking> rankings;
   for (const auto& entry : queue) {
     const FrameKey key = entry.second;
+    const OwnerRanking& ranking =
+        rankings.try_emplace(key.run_id, state_, farm_, key.run_id, now).first->second;
     const auto can_take_frame = [&](ReceiverId id) {
-      return has_free_credit(state_, farm_, id) && is_eligible(id, key, available_ids) &&
+      return has_free_credit(state_, farm_, id) && is_eligible(id, key, ranking, available_ids) &&
              find_offset(id, key);
     };
     if (is_copy_unlikely(inventory, key)) {
@@ -107,7 +109,7 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
       std::ranges::transform(targets, std::back_inserter(receiver_ids), &Target::receiver_id);
       receiver_ids.insert(receiver_ids.end(), full_targets_.begin(), full_targets_.end());
       std::erase_if(receiver_ids,
-                    [&](ReceiverId id) { return !is_eligible(id, key, available_ids); });
+                    [&](ReceiverId id) { return !is_eligible(id, key, ranking, available_ids); });
       extent_requests_.push_back({key, std::move(receiver_ids)});
     }
   }
@@ -161,12 +163,13 @@ bool FrameRequeuer::has_redelivery(ReceiverId receiver_id) const {
 }
 
 // A receiver that the frame has exhausted gets it again only if no other is available.
-bool FrameRequeuer::is_eligible(ReceiverId receiver_id, FrameKey key,
+bool FrameRequeuer::is_eligible(ReceiverId receiver_id, FrameKey key, const OwnerRanking& ranking,
                                 const std::vector<ReceiverId>& available_ids) const {
-  const PartitionState& partition = state_.get_serving_partition(key.run_id);
+  const std::uint64_t frame_bytes = state_.frames.at(key).frame_bytes;
+  const OwnerRank rank = ranking.find_best_rank(frame_bytes);
   const auto fits_slot = [&](ReceiverId id) {
-    return partition.has_receiver(state_.get_receiver(id)) &&
-           state_.frames.at(key).frame_bytes <= state_.get_receiver(id).profile.slot_bytes;
+    return ranking.is_eligible(id, rank) &&
+           frame_bytes <= state_.get_receiver(id).profile.slot_bytes;
   };
   const auto is_untried = [&](ReceiverId id) {
     return fits_slot(id) && std::ranges::count(state_.failures.at(key).receivers, id) == 0;

@@ -5,6 +5,7 @@
 
 #include "scheduler/assignment/extent_planner.h"
 #include "scheduler/copies/copy_inventory.h"
+#include "scheduler/copies/owner_ranking.h"
 
 namespace tfb {
 
@@ -31,7 +32,7 @@ class FrameRequeuer {
   std::optional<std::uint64_t> find_offset(ReceiverId receiver_id, FrameKey key) const;
   void assign_frame(FrameKey key, ReceiverId receiver_id, TimePoint now);
   bool has_redelivery(ReceiverId receiver_id) const;
-  bool is_eligible(ReceiverId receiver_id, FrameKey key,
+  bool is_eligible(ReceiverId receiver_id, FrameKey key, const OwnerRanking& ranking,
                    const std::vector<ReceiverId>& available_ids) const;
 
   const ClusterState& state_;

@@ -36,6 +36,14 @@ const FrameRecord* find_copied_frame(const SlotReport& slot, const ClusterState&
   return is_copy ? frame : nullptr;
 }
 
+bool may_be_lost(FrameKey key, const ClusterState& state) {
+  const std::optional<Outcome> outcome = state.history.find_outcome(key);
+  const std::optional<ReleaseResult> result = state.releases.find_outcome(key);
+  return !state.frames.contains(key) &&
+         (outcome == Outcome::kSaved || outcome == Outcome::kUnknown) &&
+         result != ReleaseResult::kReconstructed && result != ReleaseResult::kFailed;
+}
+
 }  // namespace
 
 bool LossMonitor::record_missing_piece(FrameKey key, TimePoint now) {
@@ -110,6 +118,8 @@ HandoverReply create_handover_reply(const HandoverReport& report, const ClusterS
   const CopyInventory inventory(state, farm, now);
   HandoverReply reply{state.position};
   for (const SlotReport& slot : report.slots) {
+    if (slot.status == SlotStatus::kComplete && may_be_lost(slot.key, state))
+      reply.lost_frames.push_back(slot.key);
     const FrameRecord* frame = find_copied_frame(slot, state);
     if (frame == nullptr || inventory.is_in_owner_slot(slot.key, *frame)) {
       continue;

@@ -54,6 +54,9 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
       wait.down_node_names.insert(wait.down_node_names.end(), down_sender_names.begin(),
                                   down_sender_names.end());
     }
+  } else if (copies.backups.empty() && frame.copies.unserved_attempt == frame.attempt) {
+    wait.cause = WaitCause::kHolders;
+    wait.down_node_names = frame.copies.retired_job_names;
   } else if (copies.backups.empty() && !down_sender_names.empty()) {
     wait.cause = WaitCause::kSenders;
     wait.down_node_names = down_sender_names;

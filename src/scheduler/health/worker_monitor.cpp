@@ -22,6 +22,20 @@ Duration find_common_stall(std::vector<Duration>& durations) {
   return *quartile;
 }
 
+std::vector<Duration> list_cluster_stalls(const ClusterState& state, const FarmMonitor& farm,
+                                          TimePoint now) {
+  std::vector<Duration> durations;
+  for (std::uint32_t index = 0; index < state.receivers.size(); ++index) {
+    const ReceiverRecord& receiver = state.receivers[index];
+    if (receiver.is_selected && receiver.is_in_service() &&
+        receiver.worker_fault != WorkerFault::kFailing &&
+        farm.is_receiver_up(state, ReceiverId{index}, now)) {
+      durations.emplace_back(farm.get_receiver(ReceiverId{index}).report.workers.stall_duration);
+    }
+  }
+  return durations;
+}
+
 }  // namespace
 
 std::vector<SetWorkerFault> WorkerMonitor::find_changes(double frame_rate_hz, TimePoint now) {
@@ -73,6 +87,11 @@ WorkerMonitor::FarmSummary WorkerMonitor::summarize_farm(TimePoint now) const {
     if (receiver.worker_fault != WorkerFault::kNone) continue;
     summary.capacity_hz += receiver.capacity_hz;
     summary.nonfull_count += has_free_slot(receiver_id) ? 1 : 0;
+  }
+  // The frames of a stopped run can move to any run, so the stall must be that of all.
+  if (state_.partitions.size() > 1 &&
+      (stall_durations.empty() || !state_.partitions[partition_index_].run.is_active())) {
+    stall_durations = list_cluster_stalls(state_, farm_, now);
   }
   summary.stall_duration = find_common_stall(stall_durations);
   return summary;

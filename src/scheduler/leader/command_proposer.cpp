@@ -50,6 +50,8 @@ CommandProposer::CommandProposer(ClusterState committed_state, const BeginTerm& 
       backups_(state_, farm, add_dispatchers(now).get_host_links(),
                std::bind_front(&CommandProposer::propose_command, this)),
       claims_(state_, farm, std::bind_front(&CommandProposer::propose_command, this), now),
+      saved_frames_(state_, farm, dispatchers_,
+                    std::bind_front(&CommandProposer::propose_command, this)),
       reports_(state_, farm, {dispatchers_, losses_, backups_, claims_},
                std::bind_front(&CommandProposer::propose_command, this)) {
   propose_command(term, now);
@@ -107,6 +109,7 @@ bool CommandProposer::propose_command(Command command, TimePoint now) {
     const PartitionIndex index = state_.get_serving_partition(completion->key.run_id).get_index();
     dispatchers_[index].record_completion(*completion, now);
   }
+  saved_frames_.record_effects(effects);
   for (const LedgerEvent& event : effects.events) {
     if (retries_.record_event(event)) queue_.mark_retry_command();
     handle_event(event, now);
@@ -139,8 +142,11 @@ void CommandProposer::request_path_test(const TestPaths& test, TimePoint now) {
 
 void CommandProposer::reserve_extents(const std::vector<ExtentRequest>& requests, TimePoint now) {
   for (const ExtentRequest& request : requests) {
-    const PartitionIndex index = state_.get_serving_partition(request.key.run_id).get_index();
-    dispatchers_[index].get_extents().reserve_extents(request, now);
+    std::map<PartitionIndex, std::vector<ReceiverId>> receiver_ids;
+    for (const ReceiverId id : request.receiver_ids)
+      receiver_ids[state_.get_receiver(id).partition_index].push_back(id);
+    for (auto& [index, ids] : receiver_ids)
+      dispatchers_[index].get_extents().reserve_extents({request.key, std::move(ids)}, now);
   }
 }
 
@@ -161,6 +167,7 @@ void CommandProposer::update_receiver(ReceiverId receiver_id, TimePoint now) {
   receiver_partitions_.resize(state_.receivers.size());
   const PartitionIndex former_index =
       std::exchange(receiver_partitions_[to_integer(receiver_id)], index);
+  saved_frames_.record_receiver_change(receiver_id);
   dispatchers_[0].update_receiver(receiver_id, now);
   if (index != 0) dispatchers_[index].update_receiver(receiver_id, now);
   if (former_index != 0 && former_index != index)
@@ -182,6 +189,7 @@ void CommandProposer::advance_time(TimePoint now) {
     frame_rate_hz += dispatcher.get_frame_rate_hz();
   }
   limiter_.update_limit(frame_rate_hz, now);
+  if (!claims_.awaits_claims(now)) reserve_extents(saved_frames_.assign_frames(now), now);
   // They take turns at being the first to use the LoadLimiter's rate.
   first_partition_index_ = (first_partition_index_ + 1) % dispatchers_.size();
   for (std::size_t index = 0; index < dispatchers_.size(); ++index)

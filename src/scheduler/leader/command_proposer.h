@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scheduler/copies/saved_frame_queue.h"
 #include "scheduler/health/retry_tracker.h"
 #include "scheduler/leader/command_queue.h"
 #include "scheduler/leader/report_handler.h"
@@ -83,6 +84,7 @@ class CommandProposer {
   LossMonitor losses_;
   BackupPlanner backups_;
   ClaimArbiter claims_;
+  SavedFrameQueue saved_frames_;
   ReportHandler reports_;
   CommandQueue queue_{timing_.batch_period};
   RetryTracker retries_;

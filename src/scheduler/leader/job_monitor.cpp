@@ -21,8 +21,7 @@ void JobMonitor::check_job(ReceiverId job_id, TimePoint now) {
       propose_command_(RenewLease{job_id, job.incarnation, *report->lease_token}, now);
   if (is_renewed || lease.incarnation != job.incarnation) lease = {job.incarnation, now};
   if (!job.is_retired && has_vanished(job_id, now) && !may_have_last_copy(job_id, now)) {
-    propose_command_(ReceiverChanged{job_id, job.is_draining, /*is_retired=*/true, job.capacity_hz},
-                     now);
+    propose_command_(RetireJob{job_id, job.incarnation}, now);
   }
   if (job.is_retired || (report != nullptr && report->requests_removal)) {
     propose_command_(RemoveReceiver{job_id, job.incarnation}, now);

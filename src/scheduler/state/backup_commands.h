@@ -54,8 +54,12 @@ struct ChangeSource {
 
 // An operator records a frame as lost. No owner may have it in a slot.
 struct AbandonFrame {
+  static constexpr std::size_t kVersion3FieldCount = 2;
+
   FrameKey key;
   ReceiverId owner_id{};  // For the ledger: its owner, or else the retired one.
+  // Of the owner's report that lacks the frame. A frame with an owner needs it or an open attempt.
+  std::optional<LogPosition> view_position;
 };
 
 }  // namespace tfb

@@ -113,6 +113,7 @@ bool Transition::operator()(const DisownFrame& command) {
 }
 
 void Transition::remove_owner(FrameKey key, ReturnCause cause) {
+  effects_.disowned_frames.push_back(key);
   end_requeue(key);
   cancel_move(key);
   end_attempt(key,

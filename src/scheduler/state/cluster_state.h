@@ -101,6 +101,11 @@ struct ReceiverRecord {
   ExtentList extents;
   // AssignReceivers has taken it out of these, so their selectors skip it while they are in use.
   std::vector<PartitionIndex> former_partition_indexes;
+  // The log has dropped the copies that this name had before it: by a retirement, or because the
+  // name was not listed.
+  LogPosition retirement_position = 0;
+  // Ascending: the runs that had this receiver, and unreleased frames, at their stop.
+  std::vector<RunId> stopped_run_ids;
 };
 
 // A frame from its first assignment to its release or drop.
@@ -181,7 +186,7 @@ struct ClusterState {
   const PartitionState* find_partition(RunId run_id) const;
   // The partition that a sender follows: the one that owns it, or the one that took it last.
   const PartitionState& get_partition(SenderId id) const;
-  // The partition whose receivers take the frames of `run_id`. That of a stopped run may have none.
+  // The partition that has or had `run_id`. OwnerRanking has the receivers of its saved frames.
   const PartitionState& get_serving_partition(RunId run_id) const;
   // True if the partition's runs need the sender, or may include it automatically.
   bool owns_sender(const PartitionState& partition, SenderId id) const;
@@ -303,6 +308,7 @@ struct ClusterState {
 struct Effects {
   std::vector<LedgerEvent> events;
   std::vector<ReceiverId> changed_receivers;  // Those whose view has changed.
+  std::vector<FrameKey> disowned_frames;      // Those that have lost their owner, unless requeued.
 };
 
 // Checks every rule against `state`, whatever the leader that proposed `command` believed. Returns

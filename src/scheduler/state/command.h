@@ -112,6 +112,12 @@ struct RemoveReceiver {
   Incarnation incarnation{};
 };
 
+// Retires a job whose lease has expired. See FrameCopies::retired_job_names.
+struct RetireJob {
+  ReceiverId receiver_id{};
+  Incarnation incarnation{};
+};
+
 // The job may offer frames for most of its retire_after from the time of `lease_token`.
 struct RenewLease {
   ReceiverId receiver_id{};
@@ -255,7 +261,7 @@ using Command = std::variant<
     SetPendingRun, RecordRequest, OutageObserved, BeginRestoration, ExtendLineage, MergeSummary,
     RecordConflicts, EndRestoration, AttachCopy, AdoptFrame, DisownFrame, SetVerdicts, RequeueFrame,
     RecordSilence, RemoveReceiver, RenewLease, ChangeSenders, RestoreSenderSets, AssignFrameRange,
-    SaveFrameRange, ReleaseFrameRange, AssignReceivers>;
+    SaveFrameRange, ReleaseFrameRange, AssignReceivers, RetireJob>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 5;

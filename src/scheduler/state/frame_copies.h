@@ -52,6 +52,10 @@ struct FrameCopies {
   bool is_save_restored = false;
   bool is_late = false;              // As in FrameSaved.
   LogPosition requeue_position = 0;  // Of the RequeueFrame by retired_owner_id in force, or 0.
+  // The jobs that had a copy at their RetireJob. They may return with it, so only an operator
+  // records the frame as lost.
+  std::vector<std::string> retired_job_names;
+  AttemptId unserved_attempt{};  // Of the owner, if only those jobs have prevented a loss.
 };
 
 }  // namespace tfb

@@ -59,8 +59,10 @@ void Transition::record_release(RunFrames frames, ReleaseResult result) {
   if (format_version_ < 4) return;
   state_.releases.fill_range(frames.run_id, frames.range, result);
   if (state_.releases.spans.size() <= OutcomeHistory::kMaxSpanCount) return;
-  state_.releases.limit_span_count(OutcomeHistory::kMaxSpanCount,
-                                   state_.get_serving_partition(frames.run_id).run.run_id);
+  const PartitionState& partition = format_version_ >= 5
+                                        ? state_.get_serving_partition(frames.run_id)
+                                        : get_version4_serving_partition(frames.run_id);
+  state_.releases.limit_span_count(OutcomeHistory::kMaxSpanCount, partition.run.run_id);
 }
 
 void Transition::begin_epoch(EpochId epoch_id, LogPosition min_position,

@@ -142,9 +142,11 @@ void Transition::cancel_moves(ReceiverId receiver_id) {
 }
 
 // The counts may be at their limit, and the next owner would then never offer the frame.
-void Transition::reset_delivery_counts(FrameKey key) {
+void Transition::reset_delivery_counts(FrameKey key, bool keeps_refetch_count) {
   const auto failures = state_.failures.find(key);
-  if (failures != state_.failures.end()) failures->second.counts = {};
+  if (failures == state_.failures.end()) return;
+  DeliveryCounts& counts = failures->second.counts;
+  counts = {.refetch_count = keeps_refetch_count ? counts.refetch_count : 0};
 }
 
 // A reconstruction proves that the frame was not the cause of its earlier failures.

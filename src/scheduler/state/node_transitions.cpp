@@ -175,12 +175,14 @@ bool Transition::operator()(const ReceiverChanged& command) {
   set_capacity(receiver, command.capacity_hz);
   if (command.is_retired) {
     receiver.is_retired = true;
+    receiver.retirement_position = position_;
     end_attempts(command.receiver_id, RevocationCause::kReceiverRetired);
     discard_backups(command.receiver_id, BackupDiscardCause::kHolderRetired);
     receiver.extents = {};
     for (const FrameKey key : std::exchange(receiver.frames, {})) {
       state_.frames.at(key).receiver_id.reset();
       state_.frames.at(key).copies.retired_owner_id = command.receiver_id;
+      effects_.disowned_frames.push_back(key);
     }
   }
   return emit_event(command);
@@ -239,7 +241,8 @@ bool Transition::add_receiver(const RegisterReceiver& registration) {
   ReceiverRecord& receiver = state_.receivers[index];
   receiver = {.next_turn = state_.partitions[0].virtual_time +
                            static_cast<VirtualTime>(phase * 1e9 / profile.capacity_hz),
-              .removal_position = receiver.removal_position};
+              .removal_position = receiver.removal_position,
+              .retirement_position = position_};
   return true;
 }
 

@@ -29,15 +29,10 @@ const PartitionState& ClusterState::get_partition(SenderId id) const {
 const PartitionState& ClusterState::get_serving_partition(RunId run_id) const {
   if (partitions.size() == 1) return partitions[0];
   const PartitionState* partition = find_partition(run_id);
-  if (partition != nullptr && partition->run.is_active()) return *partition;
+  if (partition != nullptr) return *partition;
   const RunHistory::Entry* entry = run_history.find_entry(run_id);
-  if (entry == nullptr || entry->run.partition_index >= partitions.size())
-    return get_latest_partition();
-  partition = &partitions[entry->run.partition_index];
-  const auto is_usable = [&](const ReceiverRecord& receiver) {
-    return partition->has_receiver(receiver) && !receiver.is_retired;
-  };
-  return std::ranges::any_of(receivers, is_usable) ? *partition : get_latest_partition();
+  const bool is_known = entry != nullptr && entry->run.partition_index < partitions.size();
+  return is_known ? partitions[entry->run.partition_index] : get_latest_partition();
 }
 
 bool ClusterState::owns_sender(const PartitionState& partition, SenderId id) const {

@@ -37,6 +37,7 @@ bool Transition::operator()(const RunChanged& command) {
   }
   run.state = RunState::kStopped;
   if (is_latest) partition.is_run_start_open = false;
+  if (is_latest && format_version_ >= 5) record_run_receivers(partition);
   return change_run(std::move(run));
 }
 

@@ -44,9 +44,14 @@ bool Transition::operator()(const RecordDigest& command) {
 }
 
 bool Transition::operator()(const ReleaseFrame& command) {
-  const FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
+  FrameRecord* frame = find_saved_frame(command.key, command.incarnation);
   if (frame == nullptr) return false;
-  if (command.result == ReleaseResult::kLost && !frame->copies.backups.empty()) return false;
+  if (command.result == ReleaseResult::kLost) {
+    FrameCopies& copies = frame->copies;
+    if (!copies.backups.empty()) return false;
+    if (!copies.retired_job_names.empty())
+      return std::exchange(copies.unserved_attempt, frame->attempt) != frame->attempt;
+  }
   release_frame(command.key, *frame->receiver_id, command.result);
   return true;
 }
@@ -79,6 +84,27 @@ void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult 
     std::erase(change_receiver(backup.holder_id).backups, key);
   }
   state_.frames.erase(key);
+}
+
+void Transition::record_run_receivers(const PartitionState& partition) {
+  std::vector<RunId> open_run_ids;
+  std::vector<RunId> own_run_ids;
+  for (auto frame = state_.frames.begin(); frame != state_.frames.end();
+       frame = state_.frames.upper_bound({frame->first.run_id, kMaxFrameId})) {
+    const RunId run_id = frame->first.run_id;
+    open_run_ids.push_back(run_id);
+    if (state_.find_partition(run_id) == &partition) own_run_ids.push_back(run_id);
+  }
+  for (ReceiverRecord& receiver : state_.receivers) {
+    std::vector<RunId> run_ids;
+    std::ranges::set_intersection(std::exchange(receiver.stopped_run_ids, {}), open_run_ids,
+                                  std::back_inserter(run_ids));
+    if (partition.has_receiver(receiver)) {
+      std::ranges::set_union(run_ids, own_run_ids, std::back_inserter(receiver.stopped_run_ids));
+    } else {
+      receiver.stopped_run_ids = std::move(run_ids);
+    }
+  }
 }
 
 FrameRecord* Transition::find_saved_frame(FrameKey key) {

@@ -32,6 +32,7 @@ class Transition {
   bool operator()(const ReleaseFrame& command);
   bool operator()(const ShutDownReceiver& command);
   bool operator()(const RemoveReceiver& command);
+  bool operator()(const RetireJob& command);
   bool operator()(const RenewLease& command);
   bool operator()(const RecordSilence& command);
   bool operator()(const ProbeReceiver& command);
@@ -137,6 +138,9 @@ class Transition {
   bool attach_slot(ReceiverId receiver_id, const CopyClaim& claim);
   bool attach_backup(ReceiverId holder_id, const CopyClaim& claim);
   void remove_owner(FrameKey key, ReturnCause cause);
+  // Call when the partition's latest run has stopped. See ReceiverRecord::stopped_run_ids.
+  void record_run_receivers(const PartitionState& partition);
+  const PartitionState& get_version4_serving_partition(RunId run_id) const;
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void adopt_base_state(const Bytes& encoded_state);
   void upgrade_version4_senders();
@@ -182,7 +186,7 @@ class Transition {
   void cancel_moves(ReceiverId receiver_id);
   // Call it before a frame gets an owner or is erased. Returns false if it was not requeued.
   bool end_requeue(FrameKey key);
-  void reset_delivery_counts(FrameKey key);
+  void reset_delivery_counts(FrameKey key, bool keeps_refetch_count = false);
   void attribute_failures(FrameKey key, ReceiverId owner_id, ReleaseResult result);
   void skip_positions(LogPosition base_position, LogPosition position_offset);
   bool may_have_lost_outcomes(RunFrames frames) const;

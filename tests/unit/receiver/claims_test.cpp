@@ -475,5 +475,35 @@ TEST_F(ReceiverClaimsTest, RejectedBackupIsClaimedAgainIfTheLogLosesItsVerdict) 
   EXPECT_EQ(output_.deletion_count, 0);
 }
 
+TEST_F(ReceiverClaimsTest, SupersededProcessWritesItsCopyOfALostFrameBeforeItExits) {
+  build_frame();
+  supersede_process();
+  receive_message(HandoverReply{.position = view_.position, .lost_frames = {kKey}});
+  EXPECT_EQ(output_.quarantine_count, 1);
+  EXPECT_FALSE(receiver_->is_handed_over());
+  complete_quarantine();
+  EXPECT_TRUE(receiver_->is_handed_over());
+}
+
+TEST_F(ReceiverClaimsTest, FrameFromBeforeARetirementIsClaimedAfterTheRestart) {
+  build_frame();
+  restart_receiver(StoredSlotState::kSealed);
+  view_.retirement_position = ++view_.position;
+  receive_view({});
+  EXPECT_EQ(output_.cleared_slot_count, 0);
+  EXPECT_THAT(output_.report.claims, SizeIs(1));
+}
+
+TEST_F(ReceiverClaimsTest, BackupFromBeforeARetirementIsClaimedAfterTheRestart) {
+  write_backup();
+  start_receiver();
+  view_.retirement_position = ++view_.position;
+  receive_view({});
+  receiver_->add_stored_backup(kBackup);
+  receive_view({});
+  EXPECT_EQ(output_.deletion_count, 0);
+  EXPECT_THAT(output_.report.claims, SizeIs(1));
+}
+
 }  // namespace
 }  // namespace tfb

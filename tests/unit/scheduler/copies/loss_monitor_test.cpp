@@ -83,5 +83,18 @@ TEST_F(LossMonitorTest, FrameIsRequiredUntilItsOwnerIsKnownToHaveIt) {
   EXPECT_THAT(list_required_frames(), IsEmpty());
 }
 
+TEST_F(LossMonitorTest, SupersededProcessLearnsOnlyOfAReleaseWithoutAReconstruction) {
+  state_.history.record_outcome(kRunId, {kKey.frame_id, kKey.frame_id}, Outcome::kSaved);
+  for (const ReleaseResult result : {ReleaseResult::kReconstructed, ReleaseResult::kLost}) {
+    ClusterState state = state_;
+    Effects effects;
+    ASSERT_TRUE(
+        apply_command(state, ReleaseFrame{kKey, state.receivers[0].incarnation, result}, effects));
+    const HandoverReply reply =
+        create_handover_reply(make_report(SlotStatus::kComplete), state, farm_, &losses_, now_);
+    EXPECT_EQ(reply.lost_frames.size(), result == ReleaseResult::kLost ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace tfb

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
+#include "scheduler/copies/waiting_frames.h"
 
 namespace tfb {
 namespace {
@@ -164,6 +165,32 @@ TEST_F(JobMonitorTest, DelayedMessagesOfARemovedJobHaveNoEffect) {
   EXPECT_FALSE(farm.record_report(report, true, now));
   EXPECT_EQ(start_job(1), id);
   EXPECT_FALSE(commit_command(ShutDownReceiver{id, report.incarnation}));
+}
+
+TEST_F(JobMonitorTest, OnlyAnOperatorRecordsTheFrameOfARetiredJobAsLost) {
+  const FrameKey key{kRunId, 0};
+  save_frame(start_job(0));
+  advance_by(kRetirementDelay);
+  const ReceiverId id = start_job(1);
+  const Incarnation incarnation = state.get_receiver(id).incarnation;
+  ASSERT_TRUE(commit_command(AssignFrame{key, id, incarnation, 1, 1, 64, 64}));
+  commit_command(ReleaseFrame{key, incarnation, ReleaseResult::kLost});
+  ASSERT_TRUE(state.frames.contains(key));
+  EXPECT_FALSE(commit_command(ReleaseFrame{key, incarnation, ReleaseResult::kLost}));
+  const WaitingFrame wait = list_waiting_frames(state, farm, now).at(0);
+  EXPECT_EQ(wait.cause, WaitCause::kHolders);
+  EXPECT_EQ(wait.down_node_names, std::vector<std::string>{"receiver-0"});
+  EXPECT_TRUE(commit_command(AbandonFrame{key, id}));
+}
+
+TEST_F(JobMonitorTest, JobThatRegistersAgainLearnsThatTheLogHasDroppedItsCopies) {
+  start_job(0);
+  const LogPosition journal_position = state.position;
+  advance_by(kRetirementDelay);
+  RegisterReceiver registration = make_job(0);
+  ++registration.process_token;
+  ASSERT_TRUE(commit_command(registration));
+  EXPECT_GT(state.receivers.at(0).retirement_position, journal_position);
 }
 
 }  // namespace
