@@ -121,6 +121,19 @@ void PieceTable::apply_ledger_outcomes(const OutcomeRanges& outcomes) {
   flush_releases();
 }
 
+// A recovery can restore the save of a frame whose outcome was unknown.
+void PieceTable::recall_forgotten_piece(FrameKey key) {
+  if (forgotten_pieces_.empty() || pieces_.contains(key)) return;
+  const auto [begin, end] = forgotten_pieces_.equal_range(key);
+  const auto entry =
+      std::find_if(begin, end, [](const auto& other) { return other.second.may_have_been_sent(); });
+  if (entry == end) return;
+  pieces_[key] = entry->second;
+  undecided_[key] = kNever;
+  counters_.held_bytes += entry->second.published.size_bytes;
+  forgotten_pieces_.erase(entry);
+}
+
 // Returns the outcome of a piece that is not held as saved, if it needs no further decision.
 std::optional<Outcome> PieceTable::find_known_outcome(const PublishedPiece& published) const {
   const FrameKey key = published.key;
@@ -173,6 +186,7 @@ void PieceTable::apply_event(const FrameSaved& save, TimePoint now) {
   history_.record_outcome(run_id, {frame_id, frame_id}, Outcome::kSaved);
   if (!save.is_copy && membership_.awaits_inclusion()) record_save_while_excluded(save.key, now);
   end_attempt(save.key);
+  recall_forgotten_piece(save.key);
   save_piece(save.key);
   if (!save.is_copy) check_saved_piece(save.key);
   announce_run_if_settled();
@@ -230,6 +244,7 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   catalog_.record_change({snapshot.run.run_id, RunState::kRunning},
                          history_.active_run_ids);  // Version 1 has no catalog.
   resolve_keys(snapshot.unreleased_frames);
+  for (const FrameKey key : snapshot.unreleased_frames) recall_forgotten_piece(key);
   unserved_attempts_.clear();
   std::map<FrameKey, AttemptId> open_attempts;
   for (const FrameAssigned& open : snapshot.open_attempts) open_attempts[open.key] = open.attempt;

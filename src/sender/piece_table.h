@@ -85,6 +85,8 @@ class PieceTable {
   };
 
   std::optional<Outcome> find_known_outcome(const PublishedPiece& published) const;
+  // Holds it as undecided again, if it may have been sent.
+  void recall_forgotten_piece(FrameKey key);
   Outcome get_expiry_reason(FrameKey key) const;
   void start_attempt(const FrameAssigned& assignment, TimePoint now);
   void end_attempt(FrameKey key);

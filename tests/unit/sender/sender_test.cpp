@@ -532,6 +532,29 @@ TEST_F(SenderTest, RestartKeepsThePieceOfAContinuationThatIsRestoredWithoutItsBo
   EXPECT_THAT(output_.releases, IsEmpty());
 }
 
+TEST_F(SenderTest, SendsAPieceThatAwaitsTheLedgerIfItsSaveIsRestored) {
+  constexpr AttemptId kFetch{12};
+  for (const bool is_in_snapshot : {false, true}) {
+    output_ = {};
+    start_sender({});
+    publish_piece();
+    receive_events({FrameAssigned{kKey, kAttempt}, FrameRecordsLost{1, {5, 5}, Outcome::kUnknown}});
+    if (is_in_snapshot) {
+      SenderSnapshot snapshot{
+          position_, Incarnation{1}, kToken, {1, RunState::kRunning, 0, {}, {SenderId{0}}}};
+      snapshot.unreleased_frames = {kKey};
+      receive_message(snapshot);
+    } else {
+      receive_events({FrameSaved{.key = kKey, .is_copy = true, .is_late = true}});
+    }
+    receive_events({FrameAssigned{.key = kKey, .attempt = kFetch, .is_saved = true}});
+    EXPECT_THAT(output_.transfers, ElementsAre(kAttempt, kFetch));
+    EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kSaved));
+    receive_events({FrameReleased{kKey}});
+    EXPECT_THAT(output_.releases, ElementsAre(kHandle));
+  }
+}
+
 TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {
   publish_piece();
   advance_by(3s);
