@@ -92,7 +92,7 @@ profiled separately. Slicing them is the next step for a farm of that size.
 | 5,074,470 | A new leader without reports stopped a run before its early assignments, whose piece counts it did not know | An assignment proves that most senders had the frame. |
 | 5,102,273 | A sender that had not heard of its inclusion reported a second copy as `outside_run`, and then sent the first | It reports `duplicate_piece`. |
 | 5,091,473 | After an automatic exclusion, a stray piece was a whole frame. The run then stopped below it, apparently at the operator's last frame id. | See `bug-saved-frame-beyond-end.md`. |
-| 5,096,209; 5,102,799 | A refusal beside a receiver with a free slot; an avoidable `no_bandwidth` | **Open** |
+| 5,096,209; 5,102,799 | A refusal beside a receiver with a free slot; an avoidable `no_bandwidth` | Fixed later: [refusal-with-free-slot.md](bugs/refusal-with-free-slot.md). Both seeds pass at release 0.4.0. |
 
 The random plans no longer find two planted bugs: a stale registration in 17,000 seeds, and unsynced acknowledgements in 19,000.
 Both first seemed caught, but by the checker's defect above. Each now has a directed scenario. For the registration, three attempts

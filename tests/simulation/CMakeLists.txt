@@ -1,8 +1,8 @@
 find_package(Threads REQUIRED)
 
 tfb_add_library(simulation tfb_scheduler tfb_sender tfb_receiver tfb_pacing)
-file(GLOB recovery_sources CONFIGURE_DEPENDS recovery/*.cpp)
-target_sources(tfb_simulation PRIVATE ${recovery_sources})
+file(GLOB profile_sources CONFIGURE_DEPENDS recovery/*.cpp operations/*.cpp)
+target_sources(tfb_simulation PRIVATE ${profile_sources})
 target_include_directories(tfb_simulation PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(tfb_simulation PRIVATE XXH_INLINE_ALL)
 
@@ -48,6 +48,7 @@ add_seed_test(late_sender_after_an_unknown_release_with_extents recovery-extents
 add_seed_test(last_pieces_after_repeated_rollbacks recovery 50005121)
 add_seed_test(last_pieces_of_a_continued_concurrent_run recovery-runs 8710915)
 add_seed_test(vanished_job_with_open_claims recovery-jobs 8721209)
+add_seed_test(restored_save_of_an_unknown_frame recovery-jobs 61003171)
 # One frame draws two receivers with a slow disk in a row.
 add_test(NAME simulation_slow_disks COMMAND tfb-simulate --profile balance --seed 250)
 if(NOT TFB_SANITIZERS)

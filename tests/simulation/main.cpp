@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "farm_command.h"
+#include "operations/operations_simulation.h"
 #include "recovery/recovery_simulation.h"
 #include "simulation.h"
 
@@ -64,6 +65,10 @@ class SeedRunner {
       const Profile profile = options_.profile.value_or(Profile::kCustom);
       if (profile >= Profile::kRecovery && profile <= Profile::kRecoveryExtents) {
         add_result(seed, run_recovery_simulation(seed, options_.trace_level, profile));
+        continue;
+      }
+      if (profile == Profile::kOperations) {
+        add_result(seed, run_operations_simulation(seed, options_.trace_level));
         continue;
       }
       const Scenario scenario = options_.farm

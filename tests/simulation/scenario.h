@@ -24,14 +24,15 @@ enum class Profile : std::uint8_t {
   kRecoveryJobs,  // The same, with batch jobs.
   kRecoveryRuns,  // The same, with concurrent runs.
   kRecoveryExtents,  // The same, with buffer_bytes.
-  kCustom,           // From FarmOptions.
+  kOperations,  // Operator procedures with saved frames pending. See run_operations_simulation.
+  kCustom,      // From FarmOptions.
 };
 
 // Indexed by Profile.
 inline constexpr std::string_view kProfileNames[] = {
     "tolerated", "severe",        "balance",       "full-shape",       "slow-hosts", "permanent",
     "jobs",      "runs",          "extents",       "real-size",        "real-farm",  "overloaded",
-    "recovery",  "recovery-jobs", "recovery-runs", "recovery-extents", "custom"};
+    "recovery",  "recovery-jobs", "recovery-runs", "recovery-extents", "operations", "custom"};
 
 enum class FaultKind : std::uint8_t {
   // Processes and machines.

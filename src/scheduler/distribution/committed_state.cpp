@@ -44,6 +44,7 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
   std::vector<bool> are_releases;  // For each of effects.changed_receivers.
   for (const Command& command : entry.commands) {
     apply_command(state_, command, effects, entry.format_version);
+    output_.observe_state(state_);
     are_releases.resize(effects.changed_receivers.size(),
                         std::holds_alternative<ReleaseFrame>(command) ||
                             std::holds_alternative<ReleaseFrameRange>(command));

@@ -9,6 +9,8 @@
 
 namespace tfb {
 
+struct ClusterState;
+
 // Identifies one authenticated connection of a sender or receiver. Never reused.
 enum class ConnectionId : std::uint64_t {};
 
@@ -36,6 +38,8 @@ class ReplicaOutput {
   // Adds the first `lookup.record_count` records of the ledger, and later passes the result to
   // Replica::complete_release_lookup. Without a ledger, the claims that need it get no verdict.
   virtual void look_up_releases(const ReleaseLookup& /*lookup*/) {}
+  // Called after each committed command, so that a test can check the state's invariants.
+  virtual void observe_state(const ClusterState& /*state*/) {}
   virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
 };
 

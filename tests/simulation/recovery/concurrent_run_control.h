@@ -18,6 +18,14 @@ class ConcurrentRunControl {
   void start_random_run(Duration timeout);
   void stop_random_run(Duration timeout);
   void change_random_run(Duration timeout);
+  void unassign_random_receiver(Duration timeout);
+  // Stops the run of the latest start, and assigns its receivers to another.
+  void end_calibration(Duration timeout);
+  // The new run must have no other senders.
+  void restart_stopped_run(Duration timeout);
+  // It publishes the frames of a run that does not have `sender`.
+  void add_readout(const std::string& sender);
+  bool stop_run(const RunInfo& run, Duration timeout);
   bool stop_all_runs(Duration timeout);
   // No sender is in two active runs.
   void check_runs() const;
@@ -28,16 +36,18 @@ class ConcurrentRunControl {
     std::set<std::string> senders;
   };
 
-  ClusterStatus get_status() const;
+  std::string draw_sender_name();
+  std::string draw_receiver_pattern();
   std::optional<RunInfo> draw_active_run();
   std::optional<RunInfo> execute_command(const OperatorCommand& command, Duration timeout);
-  bool stop_run(const RunInfo& run, Duration timeout);
   // Their readouts stop publishing.
   void remove_readouts(const std::set<std::string>& senders);
 
   ForkingCluster& cluster_;
   Random& random_;
   std::vector<Stream> streams_;
+  // The latest of each partition, with its senders.
+  std::map<PartitionIndex, std::pair<RunId, std::set<std::string>>> stopped_runs_;
 };
 
 }  // namespace tfb::simulation

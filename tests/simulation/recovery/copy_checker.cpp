@@ -20,6 +20,17 @@ void CopyChecker::record_run(const RunInfo& run) {
   sender_orders_.emplace(run.run_uid, cluster_.sender_order);
 }
 
+void CopyChecker::record_appended_sender(const ForkingSender& sender) {
+  for (auto& [run_uid, order] : sender_orders_) {
+    if (order == cluster_.sender_order) order.push_back(&sender);
+  }
+}
+
+void CopyChecker::record_fault(const ForkingReceiver& receiver) {
+  for (const FrameCopy* copy : receiver.list_copies())
+    frames.at(copy->get_serial()).faulty_machine_names.insert(receiver.shape.machine_name);
+}
+
 void CopyChecker::record_assembly(const Host& receiver, const FrameCopy& copy) {
   require_property(!copy.pieces.empty(), "{} builds {} from no sender", receiver.get_name(),
                    copy.key);
@@ -34,6 +45,7 @@ void CopyChecker::record_save(const FrameSaved& save) {
   for (const auto& [sender_id, piece] : entry->second.pieces) {
     PublishedFrame& frame = frames.at(piece.serial);
     if (std::exchange(frame.is_saved, true)) continue;
+    frame.saved_key = save.key;
     for (const auto& [other_id, other] : entry->second.pieces)
       frame.senders.push_back(other.sender);
   }
@@ -48,6 +60,10 @@ void CopyChecker::record_outcome(const ForkingSender& sender, FrameSerial serial
   require_property(
       frame.is_saved,
       "wrong answer: {} reports {} (serial {}) as saved, but no log has saved these bytes",
+      sender.get_name(), frame.stamped_key, serial);
+  require_property(
+      cluster_.shape.loses_decisions || std::ranges::count(frame.senders, &sender) > 0,
+      "wrong answer: {} reports {} (serial {}) as saved, but the frame lacks its piece",
       sender.get_name(), frame.stamped_key, serial);
   frame.confirming_senders.insert(&sender);
 }
@@ -75,6 +91,9 @@ void CopyChecker::record_delivery(const Host& receiver, const FrameCopy& copy, b
   PublishedFrame& frame = frames.at(copy.get_serial());
   ++frame.delivery_count;
   frame.unmarked_delivery_count += is_marked ? 0 : 1;
+  require_property(cluster_.shape.loses_decisions || is_marked || frame.delivery_count == 1,
+                   "redelivery: {} delivers {} (serial {}) again, unmarked", receiver.get_name(),
+                   copy.key, copy.get_serial());
 }
 
 void CopyChecker::record_quarantine(const Host& receiver, const FrameCopy& copy) {
@@ -98,14 +117,37 @@ void CopyChecker::check_piece_release(const ForkingSender& sender, FrameSerial s
                                    sender.get_name(), frame.stamped_key, serial);
   if (!frame.confirming_senders.contains(&sender) || sender.quarantined_pieces.contains(serial))
     return;
-  require_property(!needs_copy(serial) || has_receiver_copy(serial) || !has_all_pieces(serial),
-                   "last copy: {} releases its piece of {} (serial {})", sender.get_name(),
-                   frame.stamped_key, serial);
+  if (!needs_copy(serial) || !has_all_pieces(serial)) return;
+  require_property(has_receiver_copy(serial), "last copy: {} releases its piece of {} (serial {})",
+                   sender.get_name(), frame.stamped_key, serial);
+  require_property(
+      cluster_.shape.loses_decisions || has_copies_on_two_machines(serial) ||
+          has_full_sender(serial),
+      "one machine: {} releases its piece of {} (serial {}), whose other copies are on "
+      "one machine, although none of its senders is full",
+      sender.get_name(), frame.stamped_key, serial);
+}
+
+// The leader may not know yet of the copies that a fault has destroyed.
+bool CopyChecker::has_copies_on_two_machines(FrameSerial serial) const {
+  std::set<std::string> names = frames.at(serial).faulty_machine_names;
+  for (const ForkingReceiver& receiver : cluster_.receivers) {
+    if (receiver.has_copy(serial)) names.insert(receiver.shape.machine_name);
+  }
+  return names.size() >= 2;
+}
+
+// A status takes time to reach the leader, and the release to reach the senders.
+bool CopyChecker::has_full_sender(FrameSerial serial) const {
+  const Duration min_time = cluster_.environment.get_time() - Timing{}.frame_deadline;
+  return std::ranges::any_of(frames.at(serial).senders, [&](const ForkingSender* sender) {
+    return sender->ring_full_time >= min_time;
+  });
 }
 
 bool CopyChecker::has_receiver_copy(FrameSerial serial) const {
   return std::ranges::any_of(cluster_.receivers, [&](const ForkingReceiver& receiver) {
-    return std::ranges::count(receiver.list_copies(), serial, &FrameCopy::get_serial) > 0;
+    return receiver.has_copy(serial);
   });
 }
 

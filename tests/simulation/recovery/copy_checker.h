@@ -9,6 +9,7 @@
 
 namespace tfb::simulation {
 
+class ForkingReceiver;
 class ForkingSender;
 struct ForkingCluster;
 
@@ -35,6 +36,7 @@ struct FrameCopy {
 
 struct PublishedFrame {
   FrameKey stamped_key;
+  FrameKey saved_key;                                 // Of the first save.
   bool is_saved = false;                              // In any log.
   std::set<Outcome> outcomes;                         // At the readouts.
   std::set<const ForkingSender*> confirming_senders;  // They have reported kSaved.
@@ -42,6 +44,7 @@ struct PublishedFrame {
   std::uint32_t delivery_count = 0;
   std::uint32_t unmarked_delivery_count = 0;
   bool is_quarantined = false;
+  std::set<std::string> faulty_machine_names;  // A fault there may have destroyed a copy.
 };
 
 class CopyChecker {
@@ -50,6 +53,10 @@ class CopyChecker {
 
   // Only its first record, which is its start, has an effect.
   void record_run(const RunInfo& run);
+  // The active runs can include it.
+  void record_appended_sender(const ForkingSender& sender);
+  // Call it before a fault destroys copies of `receiver`.
+  void record_fault(const ForkingReceiver& receiver);
   void record_assembly(const Host& receiver, const FrameCopy& copy);
   void record_save(const FrameSaved& save);
   void record_outcome(const ForkingSender& sender, FrameSerial serial, Outcome outcome);
@@ -68,6 +75,8 @@ class CopyChecker {
 
  private:
   bool needs_copy(FrameSerial serial) const;
+  bool has_copies_on_two_machines(FrameSerial serial) const;
+  bool has_full_sender(FrameSerial serial) const;
   void write_trace(const Host& receiver, std::string_view action, const FrameCopy& copy) const;
 
   const ForkingCluster& cluster_;

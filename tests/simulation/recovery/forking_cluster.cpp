@@ -3,33 +3,38 @@
 #include "recovery/record_trace.h"
 
 namespace tfb::simulation {
-namespace {
 
-constexpr std::uint32_t kSenderCount = 3;
-constexpr std::uint32_t kReceiverCount = 4;
-
-}  // namespace
+ForkingShape make_recovery_shape(std::uint64_t seed, std::size_t sender_journal_bytes,
+                                 Profile profile) {
+  ForkingShape shape{.sender_journal_bytes = sender_journal_bytes};
+  for (auto& receiver : shape.receivers) receiver.is_job = profile == Profile::kRecoveryJobs;
+  if (profile == Profile::kRecoveryExtents)
+    shape.buffer_bytes = (3 * std::uint64_t{shape.sender_count} + seed % 8) * kForkingPieceBytes;
+  return shape;
+}
 
 ForkingHost::ForkingHost(ForkingCluster& owner, std::string name)
     : Host(owner.environment, std::move(name), 50us), cluster(owner) {}
 
-ForkingCluster::ForkingCluster(std::uint64_t seed, std::size_t sender_journal_bytes,
-                               TraceLevel trace_level, Profile profile)
-    : has_jobs(profile == Profile::kRecoveryJobs),
-      buffer_bytes(profile == Profile::kRecoveryExtents
-                       ? (3 * kSenderCount + seed % 8) * kForkingPieceBytes
-                       : 0),
-      environment(seed, trace_level) {
+ForkingCluster::ForkingCluster(std::uint64_t seed, ForkingShape cluster_shape,
+                               TraceLevel trace_level)
+    : shape(std::move(cluster_shape)), environment(seed, trace_level) {
   for (ReplicaIndex index = 0; index < kReplicaCount; ++index) replicas.emplace_back(*this, index);
-  for (std::uint32_t index = 0; index < kSenderCount; ++index) {
-    sender_order.push_back(&senders.emplace_back(*this, index, sender_journal_bytes));
+  for (std::uint32_t index = 0; index < shape.sender_count; ++index) {
+    const ForkingSender& sender = senders.emplace_back(*this, index, shape.sender_journal_bytes);
+    if (index < shape.listed_sender_count) sender_order.push_back(&sender);
   }
-  for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
-    receivers.emplace_back(*this, fmt::format("receiver-{}", index));
-  }
+  for (const auto& receiver : shape.receivers)
+    receivers.emplace_back(*this, receivers.size(), receiver);
   for (Host& host : replicas) host.start_process();
-  for (Host& host : senders) host.start_process();
+  for (Host& host : senders) {
+    if (is_listed(host)) host.start_process();
+  }
   for (Host& host : receivers) host.start_process();
+}
+
+bool ForkingCluster::is_listed(const Host& sender) const {
+  return std::ranges::count(sender_order, &sender) > 0;
 }
 
 SenderId ForkingCluster::get_sender_id(const ForkingSender& sender) const {
@@ -63,6 +68,11 @@ void ForkingCluster::observe_records(const ForkingReplica& replica, std::uint64_
                               describe_event(record.event));
     }
   }
+}
+
+ClusterStatus ForkingCluster::get_status() const {
+  const ForkingReplica& host = replicas.front();
+  return host.find_replica()->get_status(host.get_local_time());
 }
 
 bool ForkingCluster::are_all_replicas_voters() const {

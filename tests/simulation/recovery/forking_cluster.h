@@ -16,6 +16,24 @@ namespace tfb::simulation {
 inline constexpr std::uint32_t kReplicaCount = 3;
 inline constexpr Duration kSyncTime = 300us;
 
+struct ForkingShape {
+  struct Receiver {
+    std::string machine_name;  // Receivers with an equal one share a host. Default: its own name.
+    std::uint32_t slot_count = 4;
+    bool is_job = false;
+  };
+
+  std::uint32_t sender_count = 3;
+  std::uint32_t listed_sender_count = 3;  // In the first cluster file.
+  std::size_t sender_journal_bytes = kSenderJournalBytes;
+  std::vector<Receiver> receivers{4};
+  std::uint64_t buffer_bytes = 0;  // Of each receiver, or 0.
+  bool loses_decisions = true;     // Otherwise all logs agree, which allows stricter checks.
+};
+
+ForkingShape make_recovery_shape(std::uint64_t seed, std::size_t sender_journal_bytes,
+                                 Profile profile);
+
 // A machine whose process restarts on the same disk.
 class ForkingHost : public Host {
  public:
@@ -66,6 +84,8 @@ class ForkingSender final : public ForkingHost {
   Bytes stored_state;
   std::map<PieceHandle, PublishedPiece> pieces;  // A handle is a FrameSerial.
   std::set<FrameSerial> quarantined_pieces;
+  std::size_t ring_piece_count = SIZE_MAX;  // From this many pieces on, its buffer is nearly full.
+  std::optional<Duration> ring_full_time;   // Of the latest status that has said so.
 
  private:
   std::unique_ptr<Process> create_process() override;
@@ -73,8 +93,6 @@ class ForkingSender final : public ForkingHost {
 
 class ForkingReceiver final : public ForkingHost {
  public:
-  static constexpr std::uint32_t kSlotCount = 4;
-
   struct Slot {
     FrameCopy copy;
     RunUid run_uid{};
@@ -90,19 +108,27 @@ class ForkingReceiver final : public ForkingHost {
     bool is_journaled = true;  // False after a loss of the journal.
   };
 
-  using ForkingHost::ForkingHost;
+  ForkingReceiver(ForkingCluster& owner, std::size_t index, ForkingShape::Receiver receiver_shape);
 
   ReceiverProfile get_profile() const;
+  // Matches the names of all its jobs.
+  std::string get_name_pattern() const { return get_name() + (shape.is_job ? "-job-*" : ""); }
   std::vector<const FrameCopy*> list_copies() const;
+  bool has_copy(FrameSerial serial) const {
+    return std::ranges::count(list_copies(), serial, &FrameCopy::get_serial) > 0;
+  }
   // Kills the process, and starts one with a new name and an empty disk.
   void start_next_job();
 
-  Bytes journal = Bytes(get_receiver_journal_bytes(kSlotCount));
+  ForkingShape::Receiver shape;
+  Bytes journal = Bytes(get_receiver_journal_bytes(shape.slot_count));
   std::map<SlotIndex, Slot> slots;  // The sealed ones.
   std::map<AttemptId, Backup> backups;
   ClusterUid cluster_uid{};  // Of the latest view.
   Duration processing_time = 10ms;
   bool has_worker = true;
+  bool reports_absent_worker = false;  // Otherwise the receiver takes it for a slow one.
+  bool has_been_retired = false;       // By the operator.
   std::uint32_t job_number = 0;
   RunEndChecker run_ends;
 
@@ -111,24 +137,26 @@ class ForkingReceiver final : public ForkingHost {
 };
 
 struct ForkingCluster {
-  ForkingCluster(std::uint64_t seed, std::size_t sender_journal_bytes,
-                 TraceLevel trace_level = TraceLevel::kNone, Profile profile = Profile::kRecovery);
+  ForkingCluster(std::uint64_t seed, ForkingShape cluster_shape, TraceLevel trace_level);
+  ForkingCluster(std::uint64_t seed, std::size_t sender_journal_bytes)
+      : ForkingCluster(seed, {.sender_journal_bytes = sender_journal_bytes}, TraceLevel::kNone) {}
 
   std::uint64_t draw_token() { return environment.get_random().draw_bits() | 1U; }
   SenderId get_sender_id(const ForkingSender& sender) const;
+  bool is_listed(const Host& sender) const;
   std::vector<std::string> list_sender_names() const;
   // Without `readouts`, every sender gets a piece.
   void publish_frame(FrameKey key, FrameSerial serial,
                      const std::set<std::string>* readouts = nullptr);
   void observe_records(const ForkingReplica& replica, std::uint64_t first_index,
                        std::span<const LedgerRecord> records);
-  // This and the next require a process on every replica's host.
+  // This and the next two require a process on every replica's host.
+  ClusterStatus get_status() const;
   bool are_all_replicas_voters() const;
   // Repeats the command until it is done, or until `timeout`.
   CommandResult execute_command(const OperatorCommand& command, Duration timeout);
 
-  const bool has_jobs;
-  const std::uint64_t buffer_bytes;  // Of each receiver, or 0.
+  const ForkingShape shape;
   std::map<std::string, std::uint64_t> event_counts;
   Environment environment;
   Network network{environment, {}};

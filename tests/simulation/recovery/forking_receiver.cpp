@@ -9,12 +9,13 @@ namespace {
 constexpr Duration kTransferTime = 3ms;
 
 ReceiverOptions make_options(ForkingReceiver& host) {
-  ReceiverOptions options{.profile = host.get_profile(),
-                          .sender_count = static_cast<std::uint32_t>(host.cluster.senders.size()),
-                          .process_token = host.cluster.draw_token(),
-                          .journal_memory = host.journal,
-                          .sender_names = host.cluster.list_sender_names(),
-                          .host = host.get_name()};
+  ReceiverOptions options{
+      .profile = host.get_profile(),
+      .sender_count = static_cast<std::uint32_t>(host.cluster.sender_order.size()),
+      .process_token = host.cluster.draw_token(),
+      .journal_memory = host.journal,
+      .sender_names = host.cluster.list_sender_names(),
+      .host = host.shape.machine_name};
   for (const auto& [slot_index, slot] : host.slots) {
     options.stored_slots.push_back(
         {.slot_index = slot_index,
@@ -35,8 +36,8 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   explicit ReceiverMachine(ForkingReceiver& host)
       : NodeMachine(host), host_(host), receiver_(make_options(host), *this) {
     receiver_.set_copy_address(host.get_name());
-    for (const ForkingSender& sender : cluster_.senders) {
-      receiver_.set_sender_reachable(cluster_.get_sender_id(sender), true);
+    for (const ForkingSender* sender : sender_order_) {
+      receiver_.set_sender_reachable(cluster_.get_sender_id(*sender), true);
     }
     run_worker();
   }
@@ -50,7 +51,8 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
     const ReceiverMessage decoded = decode<ReceiverMessage>(message).value();
     if (const auto* view = std::get_if<ReceiverView>(&decoded)) {
       if (view->cluster_uid != ClusterUid{}) host_.cluster_uid = view->cluster_uid;
-      if (cluster_.buffer_bytes != 0) check_listed_extents(*view, cluster_.buffer_bytes);
+      if (cluster_.shape.buffer_bytes != 0)
+        check_listed_extents(*view, cluster_.shape.buffer_bytes);
       for (const ListedFrame& frame : view->frames) {
         listed_extents_[frame.key] = frame.extent;
         if (frame.is_saved) listed_digests_[frame.key] = frame.frame_digest;
@@ -60,15 +62,25 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   }
 
   TimePoint advance_state_machine() override {
+    if (host_.reports_absent_worker)
+      receiver_.set_worker_status({.is_absent = !host_.has_worker && !offers_.empty()});
     receiver_.advance_time(get_local_time());
-    require_property(!receiver_.is_superseded() || cluster_.has_jobs, "{} is superseded",
-                     host_.get_name());
-    if (receiver_.is_handed_over() || receiver_.is_drained()) finish_job();
+    require_property(!receiver_.is_superseded() || host_.shape.is_job || host_.has_been_retired,
+                     "{} is superseded", host_.get_name());
+    if (receiver_.is_handed_over() || receiver_.is_drained())
+      host_.shape.is_job ? finish_job() : restart_process();
     return receiver_.get_next_deadline();
   }
 
   void request_shutdown() override {
     post_input([this] { receiver_.begin_shutdown(); });
+  }
+
+  void restart_process() {
+    post_input([&host = host_] {
+      host.kill_process();
+      host.start_process();
+    });
   }
 
   // The job's script deletes its slots. The backup files stay.
@@ -174,7 +186,7 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
       if (!slot.is_released) used_extents.push_back(slot.extent);
     }
     for (const auto& [attempt, other] : assemblies_) used_extents.push_back(other.extent);
-    check_built_extent(assembly, used_extents, cluster_.buffer_bytes);
+    check_built_extent(assembly, used_extents, cluster_.shape.buffer_bytes);
     const bool is_listed = listed_extents_[assembly.key] == assembly.extent;
     ++cluster_.event_counts[is_listed ? "extent.built" : "extent.displaced"];
   }
@@ -182,7 +194,8 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   void begin_assembly(const Assembly& assembly) override {
     require_property(!host_.slots.contains(assembly.slot_index),
                      "{} builds {} in a slot that has a frame", host_.get_name(), assembly.key);
-    if (cluster_.buffer_bytes != 0 && assembly.slot_index < kMaxSlotCount) check_extent(assembly);
+    if (cluster_.shape.buffer_bytes != 0 && assembly.slot_index < kMaxSlotCount)
+      check_extent(assembly);
     assemblies_[assembly.attempt] = assembly;
     poll_assembly(assembly.attempt);
   }
@@ -266,18 +279,26 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
 
 }  // namespace
 
+ForkingReceiver::ForkingReceiver(ForkingCluster& owner, std::size_t index,
+                                 ForkingShape::Receiver receiver_shape)
+    : ForkingHost(owner, fmt::format("receiver-{}", index)), shape(std::move(receiver_shape)) {
+  if (shape.machine_name.empty()) shape.machine_name = get_name();
+}
+
 ReceiverProfile ForkingReceiver::get_profile() const {
-  return {.name = cluster.has_jobs ? fmt::format("{}-job-{}", get_name(), job_number) : get_name(),
-          .slot_count = kSlotCount,
-          .slot_bytes = cluster.buffer_bytes == 0 ? 4096 : cluster.buffer_bytes,
+  const std::uint64_t buffer_bytes = cluster.shape.buffer_bytes;
+  return {.name = shape.is_job ? fmt::format("{}-job-{}", get_name(), job_number) : get_name(),
+          .slot_count = shape.slot_count,
+          .slot_bytes = buffer_bytes == 0 ? 4096 : buffer_bytes,
           .capacity_hz = 1,
-          .is_job = cluster.has_jobs,
-          .retire_after = cluster.has_jobs ? kJobRetirementDelay : 0ms,
-          .buffer_bytes = cluster.buffer_bytes};
+          .is_job = shape.is_job,
+          .retire_after = shape.is_job ? kJobRetirementDelay : 0ms,
+          .buffer_bytes = buffer_bytes};
 }
 
 void ForkingReceiver::start_next_job() {
   kill_process();
+  cluster.checker.record_fault(*this);
   slots.clear();
   backups.clear();
   std::ranges::fill(journal, 0);

@@ -1,6 +1,7 @@
 #include "base/overloaded.h"
 #include "recovery/node_machine.h"
 #include "scheduler/recovery/committed_prefix.h"
+#include "scheduler/state/sender_ids.h"
 
 namespace tfb::simulation {
 namespace {
@@ -16,7 +17,7 @@ ReplicaOptions make_options(ForkingReplica& host) {
   for (const std::string& name : host.cluster.list_sender_names())
     options.senders.push_back({name});
   for (const auto& receiver : host.cluster.receivers) {
-    if (!host.cluster.has_jobs) options.receivers.push_back(receiver.get_profile());
+    if (!receiver.shape.is_job) options.receivers.push_back(receiver.get_profile());
   }
   return options;
 }
@@ -165,6 +166,13 @@ class ReplicaMachine final : public Process, ReplicaOutput {
       }
       replica.complete_release_lookup(lookup, get_local_time());
     });
+  }
+
+  // The replicas have equal states, so one is enough.
+  void observe_state(const ClusterState& state) override {
+    if (host_.index != 0 || state.listed_sender_count == 0) return;
+    const std::optional<std::string> error = find_stale_sender_id(state);
+    require_property(!error, "stale sender id: {}", error.value_or(""));
   }
 
   void complete_command(std::uint64_t request_id, const CommandResult& result) override {

@@ -59,6 +59,11 @@ class SenderMachine final : public NodeMachine, SenderOutput {
     host_.quarantined_pieces.insert(to_integer(piece));
     release_piece(piece);
   }
+  bool is_ring_nearly_full() const override {
+    if (host_.pieces.size() < host_.ring_piece_count) return false;
+    host_.ring_full_time = get_environment().get_time();
+    return true;
+  }
   void announce_run(const RunInfo& /*run*/) override {}
   void store_state(ByteView state) override {
     host_.stored_state.assign(state.begin(), state.end());

@@ -1,73 +1,46 @@
 #include "recovery/recovery_simulation.h"
 
 #include "recovery/concurrent_run_control.h"
-#include "recovery/forking_cluster.h"
+#include "recovery/forking_simulation.h"
 #include "recovery/verdict_checker.h"
 
 namespace tfb::simulation {
 namespace {
 
-constexpr Duration kCommandTimeout = 4s;  // A command may fail while nodes are absent.
-constexpr Duration kLivenessTimeout = 40s;
-
-class RecoverySimulation {
+class RecoverySimulation final : public ForkingSimulation {
  public:
   RecoverySimulation(std::uint64_t seed, TraceLevel trace_level, Profile profile)
-      : cluster_(seed, seed % 4 == 0 ? 8 << 10 : 128 << 10, trace_level, profile) {
+      : ForkingSimulation(seed,
+                          make_recovery_shape(seed, seed % 4 == 0 ? 8 << 10 : 128 << 10, profile),
+                          trace_level),
+        has_jobs_(profile == Profile::kRecoveryJobs) {
     if (profile == Profile::kRecoveryRuns) concurrent_runs_.emplace(cluster_, random_);
   }
 
-  SimulationResult run_phases() {
-    try {
-      wait_for_replicas();
-      copy_replicas();
-      generate_frame();
-      start_run(kCommandTimeout);
-      if (concurrent_runs_) start_run(kCommandTimeout);
-      for (std::uint32_t count = random_.draw_integer(1, 4); count > 0; --count) {
-        run_steps();
-        lose_decisions();
-      }
+ private:
+  void run_phases() override {
+    wait_for_replicas();
+    copy_replicas();
+    generate_frame();
+    start_run(kCommandTimeout);
+    if (concurrent_runs_) start_run(kCommandTimeout);
+    for (std::uint32_t count = random_.draw_integer(1, 4); count > 0; --count) {
       run_steps();
-      check_building_resumes();
-      if (cluster_.has_jobs) check_former_jobs_leave();
-      check_copies_are_settled();
-    } catch (const std::exception& error) {
-      result_.violation =
-          fmt::format("{} (at {:.6f} s)", error.what(), to_seconds(environment_.get_time()));
+      lose_decisions();
     }
-    result_.simulated_time = environment_.get_time();
-    result_.event_counts.merge(cluster_.event_counts);
-    return result_;
+    run_steps();
+    check_building_resumes();
+    if (has_jobs_) check_former_jobs_leave();
+    check_copies_are_settled();
   }
 
- private:
   struct ReplicaDisk {
     StoredConsensusState log;
     std::vector<LedgerRecord> ledger;
   };
 
-  void record_step(const std::string& name, std::string_view detail = "") {
-    environment_.write_trace(TraceLevel::kFaults, "step {} {}", name, detail);
-    ++result_.event_counts["step." + name];
-  }
-
-  template <typename Container>
-  auto& draw_element(Container& elements) {
-    return elements[random_.draw_bits() % elements.size()];
-  }
-
-  void wait_until(std::string_view description, const std::function<bool()>& condition) {
-    require_property(environment_.run_until(condition, kLivenessTimeout),
-                     "liveness: timeout until {}", description);
-  }
-
-  void wait_for_replicas() {
-    wait_until("all replicas vote", [&] { return cluster_.are_all_replicas_voters(); });
-  }
-
   void run_steps() {
-    const std::vector<std::pair<std::uint32_t, Callback>> weighted_steps{
+    const WeightedSteps steps{
         {4, [&] { start_run(kCommandTimeout); }},
         {concurrent_runs_ ? 0 : 1, [&] { stop_run(kCommandTimeout); }},
         {concurrent_runs_ ? 0 : 1, [&] { continue_run(); }},
@@ -83,14 +56,12 @@ class RecoverySimulation {
         {2, [&] { remove_node(draw_element(cluster_.receivers)); }},
         {2, [&] { cause_backups(); }},
         {3, [&] { return_nodes(0.6); }},
-        {2, [&] { wipe_receiver(); }},
+        {2, [&] { wipe_receiver(draw_element(cluster_.receivers)); }},
         {1, [&] { restart_nodes(0.5); }},
-        {cluster_.has_jobs ? 8 : 0, [&] { end_job(draw_element(cluster_.receivers)); }},
+        {has_jobs_ ? 8 : 0, [&] { end_job(draw_element(cluster_.receivers)); }},
     };
-    std::vector<const Callback*> steps;
-    for (const auto& [weight, step] : weighted_steps) steps.insert(steps.end(), weight, &step);
     for (std::uint32_t count = random_.draw_integer(1, 6); count > 0; --count) {
-      (*draw_element(steps))();
+      run_random_step(steps);
       environment_.run_for(random_.draw_log_duration(20ms, 1500ms));
       if (concurrent_runs_) concurrent_runs_->check_runs();
     }
@@ -107,26 +78,14 @@ class RecoverySimulation {
     environment_.schedule_after(frame_period_, [this] { generate_frame(); });
   }
 
-  std::optional<RunInfo> execute_command(const OperatorCommand& command, Duration timeout) {
-    const CommandResult result = cluster_.execute_command(command, timeout);
-    if (result.status == CommandStatus::kDone) return result.run;
-    record_step("refused", command.description + ": " + result.message);
-    return std::nullopt;
-  }
-
-  RunInfo get_run() const {
-    const ForkingReplica& host = cluster_.replicas.front();
-    return host.find_replica()->get_status(host.get_local_time()).run;
-  }
-
   bool stop_run(Duration timeout) {
     if (concurrent_runs_) return concurrent_runs_->stop_all_runs(timeout);
     is_publishing_ = false;
-    if (!get_run().is_active()) return true;
+    if (!cluster_.get_status().run.is_active()) return true;
     record_step("stop_run");
     const StopRunRequest request{.drop_incomplete_frames = true, .accepts_provisional_end = true};
     return execute_command({"stop", request}, timeout) &&
-           environment_.run_until([&] { return !get_run().is_active(); }, timeout);
+           environment_.run_until([&] { return !cluster_.get_status().run.is_active(); }, timeout);
   }
 
   // The default run id is that of a lost run, unless the log has learned of that one.
@@ -149,13 +108,13 @@ class RecoverySimulation {
   }
 
   void continue_run() {
-    if (!is_publishing_ || !get_run().is_active()) return;
+    if (!is_publishing_ || !cluster_.get_status().run.is_active()) return;
     ContinueRunRequest request{.previous_run_id = next_key_.run_id,
                                .allow_unready_receivers = true};
     (random_.draw_bool(0.5) ? request.excluded_patterns : request.included_patterns) = {
         draw_element(cluster_.senders).get_name()};
     request.keeps_run_id = random_.draw_bool(0.5);
-    const RunId previous_run_id = get_run().run_id;
+    const RunId previous_run_id = cluster_.get_status().run.run_id;
     const std::optional<RunInfo> run = execute_command({"restart", request}, kCommandTimeout / 4);
     if (run && run->run_id != previous_run_id) record_run("continue_run", *run);
     if (run && request.keeps_run_id)
@@ -164,61 +123,10 @@ class RecoverySimulation {
 
   void record_run(const std::string& step, const RunInfo& run) {
     record_step(step, fmt::format("run_id={} at {}", run.run_id, next_key_));
-    if (!used_run_ids_.insert(run.run_id).second) ++result_.event_counts["reused_run_id"];
+    if (!used_run_ids_.insert(run.run_id).second) ++cluster_.event_counts["reused_run_id"];
   }
 
   // Senders and receivers.
-
-  bool is_absent(const Host& host) const { return absences_.contains(host.get_name()); }
-
-  std::vector<Host*> list_nodes() {
-    std::vector<Host*> hosts;
-    for (Host& host : cluster_.senders) hosts.push_back(&host);
-    for (Host& host : cluster_.receivers) hosts.push_back(&host);
-    return hosts;
-  }
-
-  // Returns the function that ends the isolation.
-  Callback isolate_host(Host& host) {
-    Network& network = cluster_.network;
-    const std::array rules{network.add_rule({{&host}, {}, {.is_blocked = true}}),
-                           network.add_rule({{}, {&host}, {.is_blocked = true}})};
-    return [&network, rules] {
-      for (const auto& rule : rules) network.remove_rule(rule);
-    };
-  }
-
-  void remove_node(Host& host) {
-    if (is_absent(host)) return;
-    const bool is_killed = random_.draw_bool(0.6);
-    record_step(is_killed ? "kill" : "isolate", host.get_name());
-    if (is_killed) host.kill_process();
-    absences_[host.get_name()] = is_killed ? [&host] { host.start_process(); } : isolate_host(host);
-  }
-
-  void return_nodes(double probability) {
-    std::erase_if(absences_, [&](const auto& absence) {
-      if (!random_.draw_bool(probability)) return false;
-      record_step("return", absence.first);
-      absence.second();
-      return true;
-    });
-  }
-
-  void restart_nodes(double probability) {
-    for (Host* host : list_nodes()) {
-      if (host->get_process() == nullptr || !random_.draw_bool(probability)) continue;
-      record_step("restart", host->get_name());
-      host->kill_process();
-      host->start_process();
-    }
-  }
-
-  void set_workers(double probability) {
-    record_step("set_workers", fmt::to_string(probability));
-    for (ForkingReceiver& host : cluster_.receivers)
-      host.has_worker = random_.draw_bool(probability);
-  }
 
   void cause_backups() {
     ForkingReceiver& owner = draw_element(cluster_.receivers);
@@ -228,37 +136,10 @@ class RecoverySimulation {
     environment_.run_for(random_.draw_duration(3s, 4s));
   }
 
-  // The slots are in memory, and the backups can be on another disk than the journal.
-  void wipe_receiver() {
-    ForkingReceiver& host = draw_element(cluster_.receivers);
-    const bool is_running = host.get_process() != nullptr;
-    const bool loses_journal = random_.draw_bool(0.7);
-    const bool loses_backups = random_.draw_bool(0.3);
-    record_step("wipe", fmt::format("{} journal={} backups={}", host.get_name(), loses_journal,
-                                    loses_backups));
-    host.kill_process();
-    host.slots.clear();
-    if (loses_journal) std::ranges::fill(host.journal, 0);
-    for (auto& [attempt, backup] : host.backups) backup.is_journaled &= !loses_journal;
-    if (loses_backups) host.backups.clear();
-    if (is_running) host.start_process();
-  }
-
-  void end_job(ForkingReceiver& host) {
-    Process* process = host.get_process();
-    if (process == nullptr) return;
-    const bool is_preempted = random_.draw_bool(0.4);
-    record_step(is_preempted ? "preempt_job" : "end_job", host.get_profile().name);
-    is_preempted ? host.start_next_job() : process->request_shutdown();
-    if (random_.draw_bool(0.3)) environment_.run_for(random_.draw_duration(4s, 7s));
-  }
-
   // The operator gives up the vanished jobs that may have a last copy. No other may remain.
   void check_former_jobs_leave() {
     const auto list_former_jobs = [&] {
-      const ForkingReplica& replica = cluster_.replicas.front();
-      std::vector<ReceiverSummary> jobs =
-          replica.find_replica()->get_status(replica.get_local_time()).receivers;
+      std::vector<ReceiverSummary> jobs = cluster_.get_status().receivers;
       std::erase_if(jobs, [&](const ReceiverSummary& job) {
         const auto is_running = [&](const ForkingReceiver& host) {
           return host.get_profile().name == job.profile.name;
@@ -282,16 +163,6 @@ class RecoverySimulation {
     }
   }
 
-  void wipe_sender(ForkingSender& host) {
-    if (is_absent(host)) return;
-    record_step("wipe", host.get_name());
-    host.kill_process();
-    host.pieces.clear();
-    host.stored_state.clear();
-    std::ranges::fill(host.journal, 0);
-    host.start_process();
-  }
-
   // As in docs/operations/senders.md, but saved frames may be pending.
   void reorder_senders() {
     if (!stop_run(kCommandTimeout)) return;
@@ -299,12 +170,7 @@ class RecoverySimulation {
     const std::size_t index = random_.draw_bits() % order.size();
     std::swap(order[index], order[(index + 1) % order.size()]);
     record_step("reorder", fmt::to_string(fmt::join(cluster_.list_sender_names(), " ")));
-    restart_nodes(1);
-    for (Host& host : cluster_.replicas) {
-      host.kill_process();
-      host.start_process();
-      wait_for_replicas();
-    }
+    restart_cluster();
   }
 
   // Replicas.
@@ -411,35 +277,16 @@ class RecoverySimulation {
       require_property(environment_.get_time() < end_time, "{}", *violation);
       environment_.run_for(500ms);
     }
-    wait_until("the receivers' slots are empty", [&] {
-      return std::ranges::all_of(cluster_.receivers, [](auto& host) { return host.slots.empty(); });
-    });
-    wait_until("the senders release their pieces", [&] {
-      return std::ranges::all_of(cluster_.senders, [](auto& host) { return host.pieces.empty(); });
-    });
-    environment_.run_for(500ms);
-    const CopyChecker& checker = cluster_.checker;
-    for (const auto& [serial, frame] : checker.frames) {
-      if (!frame.is_saved) continue;
-      const bool is_file = frame.is_quarantined || checker.has_receiver_copy(serial) ||
-                           checker.has_all_pieces(serial);
-      const char* undelivered_state = is_file ? "saved.file" : "saved.destroyed_by_fault";
-      ++result_.event_counts[frame.delivery_count > 0 ? "saved.delivered" : undelivered_state];
-      if (frame.unmarked_delivery_count > 1) ++result_.event_counts["unmarked_redelivery"];
-    }
+    check_buffers_are_empty();
   }
 
-  ForkingCluster cluster_;
-  Environment& environment_ = cluster_.environment;
-  Random random_{environment_.get_random().draw_bits()};
+  const bool has_jobs_;
   const Duration frame_period_ = random_.draw_log_duration(10ms, 100ms);
-  SimulationResult result_;
   std::optional<ConcurrentRunControl> concurrent_runs_;  // It replaces the next two.
   bool is_publishing_ = false;
   FrameKey next_key_;
   FrameSerial next_serial_ = 0;
   std::set<RunId> used_run_ids_;
-  std::map<std::string, Callback> absences_;  // What ends each, by node name.
   std::vector<std::vector<ReplicaDisk>> replica_copies_;
 };
 
@@ -447,7 +294,7 @@ class RecoverySimulation {
 
 SimulationResult run_recovery_simulation(std::uint64_t seed, TraceLevel trace_level,
                                          Profile profile) {
-  return RecoverySimulation(seed, trace_level, profile).run_phases();
+  return RecoverySimulation(seed, trace_level, profile).run_seed();
 }
 
 }  // namespace tfb::simulation
