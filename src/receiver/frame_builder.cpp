@@ -68,8 +68,8 @@ void FrameBuilder::advance_missing_frame(SlotIndex slot_index, const ListedFrame
   output_.reach_fault_point(FaultPoint::kBuilding);
 }
 
-// A saved frame may predate this process's configuration. It then waits for a restart with larger
-// slots, or for the receiver's retirement.
+// A saved frame may predate this process's configuration. It then stays missing, and the leader
+// moves it to another receiver.
 bool FrameBuilder::can_build(const ListedFrame& frame) const {
   return frame.frame_bytes <= options_.profile.slot_bytes &&
          frame.senders.size() <= options_.max_piece_count &&

@@ -11,6 +11,15 @@ bool contains_element(const std::vector<T>& elements, T element) {
   return std::ranges::find(elements, element) != elements.end();
 }
 
+bool has_claimed_slot(const ReceiverReport& report) {
+  return std::ranges::any_of(report.claims, &CopyClaim::is_slot);
+}
+
+// A frame also gets no slot beside claimed copies. ClaimArbiter decides about those.
+bool lacks_space(const ReceiverReport& owner, FrameKey key) {
+  return contains_element(owner.unplaced_frames, key) && !has_claimed_slot(owner);
+}
+
 // No worker of the owner holds the frame, or can acquire it.
 bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& move) {
   const auto is_missing = [&](const SlotReport& slot) {
@@ -19,7 +28,7 @@ bool has_confirmed(const ReceiverReport& owner, FrameKey key, const FrameMove& m
   return contains_element(owner.workers.confirmed_fences, move.attempt) ||
          (move.cause == ReturnCause::kFetchStalled &&
           owner.view_position >= to_integer(move.attempt) &&
-          std::ranges::any_of(owner.slots, is_missing));
+          (std::ranges::any_of(owner.slots, is_missing) || lacks_space(owner, key)));
 }
 
 }  // namespace
@@ -54,11 +63,12 @@ void FrameMover::advance_time(TimePoint now) {
   }
   is_target_awaited_ = false;
   extent_requests_.clear();
-  const CopyInventory inventory(state_, farm_, now);
+  const CopyInventory& inventory = inventory_.emplace(state_, farm_, now);
   std::erase_if(fetches_, [&](const auto& entry) {
     const FrameRecord* frame = state_.find_frame(entry.first);
     return frame == nullptr || frame->attempt == AttemptId{};
   });
+  const auto previous_unbuilt_times = std::exchange(unbuilt_times_, {});
   std::map<FrameKey, ReturnCause> waiting_frames;  // The oldest gets the next free slot.
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto owner_id = static_cast<ReceiverId>(index);
@@ -70,6 +80,13 @@ void FrameMover::advance_time(TimePoint now) {
           is_fetch_stalled(slot, fetches_[slot.key], inventory, now)) {
         waiting_frames.emplace(slot.key, ReturnCause::kFetchStalled);
       }
+    }
+    for (const FrameKey key : list_unbuilt_frames(owner_id)) {
+      const auto previous = previous_unbuilt_times.find(key);
+      const TimePoint time = unbuilt_times_[key] =
+          previous == previous_unbuilt_times.end() ? now : previous->second;
+      if (now - time >= timing_.frame_deadline)
+        waiting_frames.emplace(key, ReturnCause::kFetchStalled);
     }
     const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
     for (const FrameKey key : workers.exhausted_frames) {
@@ -153,6 +170,27 @@ bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
                    : duration >= kSenderFetchTimeout;
 }
 
+// An owner that has restarted with a smaller buffer or another sender list begins no fetch of some
+// frames.
+std::vector<FrameKey> FrameMover::list_unbuilt_frames(ReceiverId owner_id) const {
+  const ReceiverReport& report = farm_.get_receiver(owner_id).report;
+  std::vector<FrameKey> keys;
+  const auto add_frame = [&](FrameKey key, bool needs_attempt) {
+    if (!is_waiting(key, owner_id)) return;
+    const FrameRecord& frame = state_.frames.at(key);
+    if (frame.is_saved && report.view_position >= frame.copies.slot_position &&
+        (!needs_attempt || frame.attempt != AttemptId{})) {
+      keys.push_back(key);
+    }
+  };
+  for (const SlotReport& slot : report.slots) {
+    if (slot.status == SlotStatus::kMissing) add_frame(slot.key, /*needs_attempt=*/true);
+  }
+  if (has_claimed_slot(report)) return keys;
+  for (const FrameKey key : report.unplaced_frames) add_frame(key, /*needs_attempt=*/false);
+  return keys;
+}
+
 void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now) {
   RunTargets& targets = get_run_targets(key.run_id, now);
   // The exits on a receiver that fails healthy frames prove nothing about this one.
@@ -180,12 +218,19 @@ void FrameMover::handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimeP
 
 void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now) {
   if (moving_owners_.contains(owner_id)) return;
+  std::optional<MoveSource> source;
+  if (cause != ReturnCause::kFetchStalled) {
+    source = choose_source(key, owner_id, /*is_in_slot=*/true);
+  } else if (unbuilt_times_.contains(key)) {
+    source = choose_source(key, owner_id, /*is_in_slot=*/false);
+    if (!source) return;
+  }
   list_targets(now);
   std::vector<ReceiverId> excluded_ids = get_failures(key).receivers;
   excluded_ids.push_back(owner_id);
   const OwnerRanking& ranking = get_run_targets(key.run_id, now).ranking;
   const OwnerRank rank =
-      ranking.is_run_active()
+      ranking.is_run_active() && cause != ReturnCause::kFetchStalled
           ? OwnerRank::kOwnRun
           : ranking.find_best_rank(state_.frames.at(key).frame_bytes, excluded_ids);
   const auto find_offset = [&](const Target& target) {
@@ -207,10 +252,9 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
     return;
   }
   const ReceiverReport& report = farm_.get_receiver(best->receiver_id).report;
-  if (!propose_command_(
-          BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit, cause,
-                    choose_source(key, owner_id, now), find_offset(*best).value()},
-          now)) {
+  if (!propose_command_(BeginMove{key, best->receiver_id, report.incarnation, report.credit_limit,
+                                  cause, source, find_offset(*best).value()},
+                        now)) {
     return;
   }
   moving_owners_.insert(owner_id);
@@ -221,16 +265,17 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
 
 // The owner's data link may have failed, while its reports still confirm the move.
 std::optional<MoveSource> FrameMover::choose_source(FrameKey key, ReceiverId owner_id,
-                                                    TimePoint now) const {
-  const auto count = cancellation_counts_.find(owner_id);
-  if (count == cancellation_counts_.end()) return std::nullopt;
-  const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
-  std::vector<std::optional<MoveSource>> sources{std::nullopt};
+                                                    bool is_in_slot) const {
+  const auto entry = cancellation_counts_.find(owner_id);
+  const std::size_t count = entry == cancellation_counts_.end() ? 0 : entry->second;
+  if (is_in_slot && count == 0) return std::nullopt;
+  const CopyList copies = inventory_.value().list_copies(key);
+  std::vector<std::optional<MoveSource>> sources(is_in_slot ? 1 : 0);
   for (const ReceiverId id : copies.list_sources()) {
-    if (id != owner_id) sources.emplace_back(MoveSource{id});
+    if (id != owner_id || !is_in_slot) sources.emplace_back(MoveSource{id});
   }
   if (copies.pieces == PieceState::kAvailable) sources.emplace_back(MoveSource{});
-  return sources[count->second % sources.size()];
+  return sources.empty() ? std::nullopt : sources[count % sources.size()];
 }
 
 bool FrameMover::is_waiting(FrameKey key, ReceiverId owner_id) const {

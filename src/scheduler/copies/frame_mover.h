@@ -79,7 +79,9 @@ class FrameMover {
                         TimePoint now) const;
   void handle_exhausted_frame(FrameKey key, ReceiverId owner_id, TimePoint now);
   void try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, TimePoint now);
-  std::optional<MoveSource> choose_source(FrameKey key, ReceiverId owner_id, TimePoint now) const;
+  std::vector<FrameKey> list_unbuilt_frames(ReceiverId owner_id) const;
+  // Returns nullopt for the owner's slot, or without `is_in_slot` if no copy is available.
+  std::optional<MoveSource> choose_source(FrameKey key, ReceiverId owner_id, bool is_in_slot) const;
   bool is_waiting(FrameKey key, ReceiverId owner_id) const;
   const FrameFailures& get_failures(FrameKey key) const;
   void list_targets(TimePoint now);
@@ -93,12 +95,14 @@ class FrameMover {
   ProposeCommand propose_command_;
   std::map<FrameKey, Progress> progress_;  // Of the open moves.
   std::map<FrameKey, Fetch> fetches_;
+  std::map<FrameKey, TimePoint> unbuilt_times_;  // Since when list_unbuilt_frames has each.
   std::map<FrameKey, TimePoint> exhaustion_times_;
   std::map<ReceiverId, TimePoint> cancellation_times_;
   // By owner, while it has frames. Each cancellation selects the next source.
   std::map<ReceiverId, std::size_t> cancellation_counts_;
 
   // These are as of the latest advance_time.
+  std::optional<CopyInventory> inventory_;
   bool is_target_awaited_ = false;
   std::vector<ReceiverId> full_targets_;
   std::vector<ExtentRequest> extent_requests_;

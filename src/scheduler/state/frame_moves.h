@@ -20,8 +20,9 @@ struct BeginMove {
   Incarnation incarnation{};
   std::uint64_t credit_limit = 0;
   ReturnCause cause{};
-  std::optional<MoveSource> source;  // With kFetchStalled, that of the owner's attempt applies.
-  std::uint64_t extent_offset = 0;   // As in AssignFrame.
+  // With kFetchStalled, the default is that of the owner's attempt, which must then be open.
+  std::optional<MoveSource> source;
+  std::uint64_t extent_offset = 0;  // As in AssignFrame.
 };
 
 // The attempt is complete, and the owner has confirmed it: the frame changes its owner.

@@ -7,9 +7,11 @@ namespace tfb {
 bool Transition::operator()(const BeginMove& command) {
   const FrameRecord* frame = state_.find_frame(command.key);
   const bool is_fetching = command.cause == ReturnCause::kFetchStalled;
-  if (frame == nullptr || !frame->is_saved || (frame->attempt != AttemptId{}) != is_fetching ||
-      !frame->receiver_id || frame->receiver_id == command.receiver_id ||
-      state_.moves.contains(command.key) || state_.deferrals.contains(command.key) ||
+  const bool has_new_source = format_version_ >= 5 && is_fetching && command.source;
+  if (frame == nullptr || !frame->is_saved ||
+      ((frame->attempt != AttemptId{}) != is_fetching && !has_new_source) || !frame->receiver_id ||
+      frame->receiver_id == command.receiver_id || state_.moves.contains(command.key) ||
+      state_.deferrals.contains(command.key) ||
       !has_incarnation(command.receiver_id, command.incarnation) ||
       (command.source && command.source->holder_id && !has_receiver(*command.source->holder_id))) {
     return false;
@@ -25,8 +27,9 @@ bool Transition::operator()(const BeginMove& command) {
   const std::uint64_t number = ++receiver.assignment_count;
   receiver.add_extent(command.key, frame->frame_bytes, command.extent_offset, position_);
   change_receiver(*frame->receiver_id);
-  state_.moves[command.key] = {command.receiver_id, AttemptId{position_}, command.cause,
-                               is_fetching ? MoveSource{frame->copies.source_id} : command.source};
+  state_.moves[command.key] = {
+      command.receiver_id, AttemptId{position_}, command.cause,
+      is_fetching && !has_new_source ? MoveSource{frame->copies.source_id} : command.source};
   emit_event(FrameReturned{command.key, *frame->receiver_id, command.cause});
   return emit_event(FrameAssigned{command.key, AttemptId{position_}, command.receiver_id,
                                   command.incarnation, number, command.credit_limit,

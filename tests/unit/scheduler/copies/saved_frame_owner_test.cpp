@@ -285,5 +285,31 @@ TEST_F(SavedFrameOwnerTest, LastReceiverOfAStoppedRunIsBlockedWhileAnotherRunWor
   EXPECT_THAT(get_move_target(kCalibrationKey), AnyOf(0, 1, 2));
 }
 
+TEST_F(SavedFrameOwnerTest, FrameMovesFromAnOwnerWhoseSlotsHaveBecomeTooSmall) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  start_receiver(4, /*slot_bytes=*/512);
+  reports_[4].slots = {{kCalibrationKey, {}, SlotStatus::kMissing}};
+  advance_by(Timing{}.frame_deadline + 200ms);
+  ASSERT_EQ(get_move_target(kCalibrationKey), 3);
+  const FrameMove move = get_state().moves.at(kCalibrationKey);
+  EXPECT_TRUE(move.is_from_senders());
+  reports_[3].slots = {{kCalibrationKey, move.attempt, SlotStatus::kComplete}};
+  advance_by(100ms);
+  EXPECT_EQ(get_owner(kCalibrationKey), 3);
+}
+
+TEST_F(SavedFrameOwnerTest, FrameMovesFromAnOwnerThatHasNoSlotLeftForIt) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  reports_[4].unplaced_frames = {kCalibrationKey};
+  advance_by(Timing{}.frame_deadline + 200ms);
+  ASSERT_EQ(get_move_target(kCalibrationKey), 3);
+  reports_[3].slots = {
+      {kCalibrationKey, get_state().moves.at(kCalibrationKey).attempt, SlotStatus::kComplete}};
+  advance_by(100ms);
+  EXPECT_EQ(get_owner(kCalibrationKey), 3);
+}
+
 }  // namespace
 }  // namespace tfb
