@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "scheduler/leader/missing_effect.h"
 
 namespace tfb {
 
@@ -122,6 +123,17 @@ void CommandProposer::propose_commands(const std::vector<Command>& commands, Tim
   const std::size_t first_index = queue_.get_end_index();
   for (const Command& command : commands) propose_command(command, now);
   queue_.group_commands(first_index);
+}
+
+std::optional<std::string> CommandProposer::propose_request(const std::vector<Command>& commands,
+                                                            TimePoint now) {
+  const std::size_t first_index = queue_.get_end_index();
+  std::optional<std::string> refusal;
+  for (auto command = commands.begin(); command != commands.end() && !refusal; ++command) {
+    if (!propose_command(*command, now)) refusal = describe_missing_effect(state_, *command);
+  }
+  queue_.group_commands(first_index);
+  return refusal;
 }
 
 void CommandProposer::request_path_test(const TestPaths& test, TimePoint now) {

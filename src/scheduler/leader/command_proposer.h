@@ -23,6 +23,10 @@ class CommandProposer {
   RunUid draw_run_uid(TimePoint now) const;
   // The commands share one entry, so all of them are committed or none.
   void propose_commands(const std::vector<Command>& commands, TimePoint now);
+  // Like propose_commands, for an operator's request. It stops at a command that the request needs
+  // and that the state refuses, and returns the description of that.
+  [[nodiscard]] std::optional<std::string> propose_request(const std::vector<Command>& commands,
+                                                           TimePoint now);
   void handle_sender_status(const SenderStatus& status, TimePoint now) {
     reports_.handle_sender_status(status, now);
   }

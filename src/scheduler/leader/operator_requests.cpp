@@ -174,8 +174,16 @@ class RequestPlanner : public RequestPlan {
       const bool is_moving = wait.cause == WaitCause::kSlot || wait.cause == WaitCause::kTransfer;
       if (is_blocked || (is_moving && request.frame_id)) {
         const FrameRecord& frame = state_.frames.at(wait.key);
-        commands.emplace_back(
-            AbandonFrame{wait.key, frame.receiver_id.value_or(frame.copies.retired_owner_id)});
+        AbandonFrame command{wait.key, frame.receiver_id.value_or(frame.copies.retired_owner_id)};
+        if (frame.receiver_id && frame.attempt == AttemptId{}) {
+          command.view_position = context_.farm.get_receiver(command.owner_id).report.view_position;
+          if (command.view_position < frame.copies.slot_position) {
+            return defer_request(
+                fmt::format("the leader does not know yet whether the owner has frame_id={}",
+                            wait.key.frame_id));
+          }
+        }
+        commands.emplace_back(command);
       } else if (!refusal && (request.frame_id || wait.cause != WaitCause::kWorker)) {
         refusal = fmt::format(
             "frame_id={} has waits_for={}, so it can still be reconstructed: see tfb status",
@@ -392,7 +400,11 @@ CommandResult execute_operator_command(const OperatorCommand& command,
   planner.commands.emplace(planner.commands.begin(), OperatorCommandLogged{command.description});
   planner.commands.emplace_back(
       RecordRequest{command.request_token, planner.message, planner.wait});
-  context.proposer.propose_commands(planner.commands, context.now);
+  if (auto refusal = context.proposer.propose_request(planner.commands, context.now)) {
+    return {.status = CommandStatus::kRefused,
+            .message = std::move(*refusal),
+            .run = planner.get_run()};
+  }
   return {.status = CommandStatus::kDone,
           .message = std::move(planner.message),
           .node_names = std::move(planner.node_names),

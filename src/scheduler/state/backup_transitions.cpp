@@ -101,7 +101,10 @@ bool Transition::operator()(const ChangeSource& command) {
 
 bool Transition::operator()(const AbandonFrame& command) {
   const FrameRecord* frame = find_saved_frame(command.key);
-  if (frame == nullptr || (frame->receiver_id && frame->attempt == AttemptId{})) return false;
+  if (frame == nullptr || (frame->receiver_id && frame->attempt == AttemptId{} &&
+                           command.view_position < frame->copies.slot_position)) {
+    return false;
+  }
   release_frame(command.key, command.owner_id, ReleaseResult::kLost);
   return true;
 }

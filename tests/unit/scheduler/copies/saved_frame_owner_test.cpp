@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
+#include "scheduler/leader/operator_requests.h"
 #include "scheduler/leader/receiver_scanner.h"
 
 namespace tfb {
@@ -309,6 +310,35 @@ TEST_F(SavedFrameOwnerTest, FrameMovesFromAnOwnerThatHasNoSlotLeftForIt) {
       {kCalibrationKey, get_state().moves.at(kCalibrationKey).attempt, SlotStatus::kComplete}};
   advance_by(100ms);
   EXPECT_EQ(get_owner(kCalibrationKey), 3);
+}
+
+TEST_F(SavedFrameOwnerTest, OperatorAbandonsAFrameForWhichItsOwnerHasNoSpace) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  reports_[4].unplaced_frames = {kCalibrationKey};
+  advance_by(100ms);
+  const CommandResult result =
+      execute_operator_command({"test", AbandonRequest{kCalibrationId, kCalibrationKey.frame_id}},
+                               {*proposer_, farm_, ReplicaOptions{}, 0, now_});
+  EXPECT_EQ(result.status, CommandStatus::kDone) << result.message;
+  EXPECT_TRUE(get_state().frames.empty());
+}
+
+TEST_F(SavedFrameOwnerTest, RequestEndsAtARefusedChangeButNotAtOneThatAlreadyHolds) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  const std::vector<Command> refused_commands{
+      AbandonFrame{kCalibrationKey, ReceiverId{4}}, AssignReceivers{kNextId, {ReceiverId{0}}},
+      RunChanged{{.run_id = kNextId, .state = RunState::kRunning, .senders = {SenderId{0}}}},
+      ContinueRun{kPhysicsId, {.run_id = kCalibrationId}},
+      ChangeSenders{.run_id = kPhysicsId, .senders = {SenderId{0}, SenderId{1}}}};
+  for (const Command& command : refused_commands) {
+    EXPECT_TRUE(proposer_->propose_request({command, RecordRequest{7}}, now_)) << command.index();
+    EXPECT_EQ(get_state().operator_state.find_request(7), nullptr);
+  }
+  EXPECT_FALSE(proposer_->propose_request(
+      {AssignReceivers{kPhysicsId, {ReceiverId{0}}}, RecordRequest{7}}, now_));
+  EXPECT_NE(get_state().operator_state.find_request(7), nullptr);
 }
 
 }  // namespace
