@@ -48,7 +48,8 @@ bool Transition::operator()(const AssignFrame& command) {
     const BackupRecord* backup = frame.copies.find_backup(command.receiver_id);
     if (backup != nullptr && backup->is_saved) frame.copies.source_id = command.receiver_id;
   } else if (frame.is_saved) {
-    reset_delivery_counts(command.key);
+    // The frame may have ended its former owner, and must not end every successor.
+    reset_delivery_counts(command.key, /*keeps_refetch_count=*/format_version_ >= 5);
   }
   return emit_event(FrameAssigned{
       command.key, frame.attempt, command.receiver_id, command.incarnation, command.number,

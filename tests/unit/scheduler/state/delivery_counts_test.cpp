@@ -57,10 +57,15 @@ class ExhaustedCountsTest : public testing::Test {
   ClusterState state_ = make_running_cluster(1, {1, 1});
 };
 
-TEST_F(ExhaustedCountsTest, RetirementResetsTheCounts) {
+TEST_F(ExhaustedCountsTest, RetirementResetsTheLossesButKeepsTheRefetches) {
   ASSERT_TRUE(try_apply(ReceiverChanged{ReceiverId{0}, false, /*is_retired=*/true, 1}));
-  ASSERT_TRUE(try_apply(AssignFrame{kKey, ReceiverId{1}, get_incarnation(1), 1, 1}));
-  EXPECT_EQ(state_.failures.at(kKey).counts, DeliveryCounts{});
+  const AssignFrame assignment{kKey, ReceiverId{1}, get_incarnation(1), 1, 1};
+  ClusterState version4_state = state_;
+  Effects effects;
+  ASSERT_TRUE(apply_command(version4_state, assignment, effects, /*format_version=*/4));
+  EXPECT_EQ(version4_state.failures.at(kKey).counts, DeliveryCounts{});
+  ASSERT_TRUE(try_apply(assignment));
+  EXPECT_EQ(state_.failures.at(kKey).counts, (DeliveryCounts{0, 1}));
 }
 
 TEST_F(ExhaustedCountsTest, MoveOfAStalledFetchResetsTheCounts) {
