@@ -21,10 +21,13 @@ class JobMonitor {
   struct Lease {
     Incarnation incarnation{};
     // When this leader first had the state's lease_token, which is after the job has created it.
+    // A later time if the leader has been isolated since.
     TimePoint start_time;
+    bool has_exited = false;  // Its connection has closed just after a report.
   };
 
   void check_job(ReceiverId job_id, TimePoint now);
+  bool is_leader_isolated(TimePoint now) const;
   bool has_vanished(ReceiverId job_id, TimePoint now) const;
   bool may_have_last_copy(ReceiverId job_id, TimePoint now) const;
 
@@ -32,6 +35,7 @@ class JobMonitor {
   const FarmMonitor& farm_;
   CommandSink propose_command_;
   std::vector<Lease> leases_;  // Indexed by ReceiverId.
+  bool is_isolated_ = false;   // As of the latest check.
 };
 
 }  // namespace tfb

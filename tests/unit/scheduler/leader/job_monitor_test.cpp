@@ -64,6 +64,7 @@ struct JobMonitorTest : testing::Test {
       now += 50ms;
       if (is_sender_up) farm.record_status({}, now);
       farm.record_service(has_served, now);
+      for (const ReceiverId id : heard_ids) send_report(id);
       monitor->check_jobs(now);
     }
   }
@@ -84,6 +85,7 @@ struct JobMonitorTest : testing::Test {
   TimePoint now{1h};
   std::uint64_t sequence = 0;
   bool is_sender_up = true;
+  std::vector<ReceiverId> heard_ids;
 };
 
 TEST_F(JobMonitorTest, TenThousandJobsLeaveTheStateBounded) {
@@ -128,6 +130,7 @@ TEST_F(JobMonitorTest, NeitherAnOutageNorTheTimeOfAnEarlierLeaderCounts) {
 TEST_F(JobMonitorTest, JobThatMayHaveTheLastCopyOfAFrameIsNotRetired) {
   const ReceiverId id = start_job(0);
   save_frame(id);
+  heard_ids = {start_job(1)};
   is_sender_up = false;
   advance_by(3 * kRetirementDelay);
   EXPECT_FALSE(state.get_receiver(id).is_retired);
@@ -191,6 +194,36 @@ TEST_F(JobMonitorTest, JobThatRegistersAgainLearnsThatTheLogHasDroppedItsCopies)
   ++registration.process_token;
   ASSERT_TRUE(commit_command(registration));
   EXPECT_GT(state.receivers.at(0).retirement_position, journal_position);
+}
+
+TEST_F(JobMonitorTest, TimeInWhichTheLeaderHearsNoReceiverRetiresNoJob) {
+  const std::vector ids{start_job(0), start_job(1), start_job(2)};
+  for (const bool hears_sender : {false, true}) {
+    is_sender_up = hears_sender;
+    advance_by(2 * kRetirementDelay);
+    EXPECT_EQ(state.receiver_ids.size(), ids.size());
+  }
+  heard_ids = {ids[0]};
+  advance_by(kRetirementDelay - 100ms);
+  EXPECT_EQ(state.receiver_ids.size(), ids.size());
+  advance_by(200ms);
+  EXPECT_EQ(state.receiver_ids.size(), 1);
+}
+
+TEST_F(JobMonitorTest, LeaderThatHearsOnlyOneOfSeveralJobsAndNoSenderRetiresNone) {
+  heard_ids = {start_job(0)};
+  start_job(1);
+  start_job(2);
+  is_sender_up = false;
+  advance_by(2 * kRetirementDelay);
+  EXPECT_EQ(state.receiver_ids.size(), 3);
+}
+
+TEST_F(JobMonitorTest, JobsThatHaveAllExitedAreRetired) {
+  for (const ReceiverId id : {start_job(0), start_job(1)}) farm.record_receiver_disconnect(id);
+  is_sender_up = false;
+  advance_by(kRetirementDelay);
+  EXPECT_TRUE(state.receiver_ids.empty());
 }
 
 }  // namespace
