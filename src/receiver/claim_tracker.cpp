@@ -72,8 +72,10 @@ void ClaimTracker::record_decision_loss(const std::vector<ListedFrame>& frames) 
     Slot& slot = table_.get_slot(index);
     if (slot.state != SlotState::kQuarantining) slot.claim.verdict.reset();
     const auto is_own_frame = [&](const ListedFrame& frame) { return is_copy_of(slot, frame); };
-    if (!has_copy(slot) || std::ranges::any_of(frames, is_own_frame)) continue;
+    if (!has_copy(slot)) continue;
+    // The lost decisions may have given even a listed frame to another receiver's worker.
     deliverer_.withdraw_ownership(index);
+    if (std::ranges::any_of(frames, is_own_frame)) continue;
     if (slot.state == SlotState::kComplete) slot.state = SlotState::kSealed;
     slot.claim.is_unconfirmed = true;
     slot.is_listed = slot.has_redundant_attempt = false;

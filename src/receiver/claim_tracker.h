@@ -14,7 +14,8 @@ class ClaimTracker {
                const std::vector<JournaledSlot>& journaled_slots, SlotTable& table,
                FrameDeliverer& deliverer);
 
-  // Every copy that is not one of `frames` becomes unconfirmed. Call it before applying that view.
+  // Every copy becomes a possible redelivery, and unconfirmed unless it is one of `frames`. Call it
+  // before applying that view.
   void record_decision_loss(const std::vector<ListedFrame>& frames);
   // Does nothing unless the unconfirmed `slot` has a copy of `frame`.
   void confirm_copy(Slot& slot, const ListedFrame& frame);

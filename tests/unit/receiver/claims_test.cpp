@@ -505,5 +505,16 @@ TEST_F(ReceiverClaimsTest, BackupFromBeforeARetirementIsClaimedAfterTheRestart) 
   EXPECT_THAT(output_.report.claims, SizeIs(1));
 }
 
+TEST_F(ReceiverClaimsTest, OpenOfferIsMarkedAfterALossAlthoughTheLogStillListsTheFrame) {
+  build_frame();
+  ASSERT_FALSE(output_.is_offer_marked);
+  record_loss();
+  receive_view({make_lost_frame()});
+  EXPECT_EQ(output_.withdrawal_count, 1);
+  EXPECT_EQ(output_.offer_count, 1);
+  EXPECT_TRUE(output_.is_offer_marked);
+  EXPECT_THAT(output_.report.claims, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tfb
