@@ -201,6 +201,8 @@ class Receiver::Implementation {
     deliverer_.advance_redeliveries(watchdog_, now);
     if (is_registered() && !is_superseded_) requeues_.update_requests(view_, backups_);
     if (is_registered() && !is_superseded_) runs_.check_slots(view_);
+    // Unlike a listed receiver, a job has no successor that would end its workers' runs.
+    if (options_.profile.is_job && is_handed_over()) runs_.end_runs();
     if (lease_.advance_time(now)) report_time_ = kLongAgo;
     if (is_removable() && !std::exchange(has_requested_removal_, true)) report_time_ = kLongAgo;
     if (std::exchange(are_connections_changed_, false)) {
@@ -263,6 +265,11 @@ class Receiver::Implementation {
     const LogPoint journal_point = journal_.get_record().point;
     return view_.position > journal_point.position ? LogPoint{view_.epoch_id, view_.position}
                                                    : journal_point;
+  }
+
+  bool is_handed_over() const {
+    return is_superseded_ && handover_.list_required_slots().empty() &&
+           claims_.list_claims().empty() && backups_.list_required_backups().empty();
   }
 
   bool is_empty_after_shutdown() const {
@@ -560,11 +567,7 @@ bool Receiver::is_drained() const {
 
 bool Receiver::is_superseded() const { return implementation_->is_superseded_; }
 
-bool Receiver::is_handed_over() const {
-  return is_superseded() && implementation_->handover_.list_required_slots().empty() &&
-         implementation_->claims_.list_claims().empty() &&
-         implementation_->backups_.list_required_backups().empty();
-}
+bool Receiver::is_handed_over() const { return implementation_->is_handed_over(); }
 
 std::optional<double> Receiver::get_measured_capacity_hz() const {
   return implementation_->speed_meter_.get_capacity_hz();

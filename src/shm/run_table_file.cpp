@@ -10,10 +10,30 @@
 
 namespace tfb {
 
+namespace {
+
+// The end of a run shrinks the table, so it needs no new block. A reader of a partial write finds
+// another checksum than the buffer's.
+void overwrite_file(const std::filesystem::path& path, ByteView record) {
+  const FileDescriptor file = open_file(path, O_WRONLY);
+  const auto size_bytes = static_cast<off_t>(record.size());
+  if (const int error = posix_fallocate(file.get(), 0, size_bytes); error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot extend " + path.string());
+  write_at_offset(file.get(), 0, record);
+  resize_file(path, record.size());
+}
+
+}  // namespace
+
 void write_run_table(const std::filesystem::path& data_directory, ByteView record) {
   const std::filesystem::path path = data_directory / kRunTableName;
   const std::filesystem::path temporary_path = path.string() + ".new";
-  write_at_offset(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC).get(), 0, record);
+  try {
+    write_at_offset(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC).get(), 0, record);
+  } catch (const std::system_error& error) {
+    if ((error.code().value() != ENOSPC && error.code().value() != EDQUOT) || !exists(path)) throw;
+    return overwrite_file(path, record);
+  }
   rename(temporary_path, path);
 }
 

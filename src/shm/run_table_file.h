@@ -16,7 +16,8 @@ struct StoredRunTable {
   std::uint64_t checksum = 0;
 };
 
-// Replaces the file atomically. `record` is an encoded RunTable. Throws std::system_error.
+// Replaces the file atomically, or in place on a full file system. `record` is an encoded RunTable.
+// Throws std::system_error.
 void write_run_table(const std::filesystem::path& data_directory, ByteView record);
 // Returns nullopt if the file is absent, unreadable or malformed.
 std::optional<StoredRunTable> read_run_table(const std::filesystem::path& data_directory);

@@ -86,9 +86,13 @@ void ReceiverHost::start_job() {
 }
 
 // The job's workers end with it.
-void ReceiverHost::finish_job() {
+void ReceiverHost::end_job_runs() {
   require_property(!run_ends_.has_open_run(), "run end: {} has left with an open run", get_name());
   run_ends_ = {};
+}
+
+void ReceiverHost::finish_job() {
+  end_job_runs();
   if (is_job_ending) context_.environment.schedule_after(0s, [this] { destroy_machine(); });
 }
 

@@ -99,6 +99,7 @@ class ReceiverHost : public Host {
   void offer_slot(SlotIndex slot_index, bool is_possible_redelivery);
   void set_offer_deadline(TimePoint deadline);
   bool is_lease_expired() const { return get_local_time() >= offer_deadline_; }
+  void end_job_runs();
   void finish_job();
   void acquire_offered_slots();
   WorkerStatus get_worker_status() const;

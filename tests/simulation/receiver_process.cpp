@@ -91,6 +91,7 @@ TimePoint ReceiverProcess::advance_state_machine() {
                      "{} is superseded, but it is the newest process", host_.get_name());
     // Once the duplicate is gone, the operator restarts this process without waiting for it.
     const bool is_restart_due = history.has_had_duplicate && !host_.is_start_blocked();
+    if (host_.shape_.job && receiver_.is_handed_over()) host_.end_job_runs();
     if (is_alive() && (receiver_.is_handed_over() || is_restart_due)) exit_process();
   } else if (is_alive() && is_shutting_down_ && receiver_.is_drained()) {
     require_property(history.frames.empty() || history.incarnation != incarnation_,

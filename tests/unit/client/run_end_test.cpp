@@ -128,5 +128,15 @@ TEST_F(FrameBufferTest, OfferEndsAtItsDeadlineWithoutTheReceiverAndResumesWithAL
   EXPECT_FALSE(consumer->acquire_frame(0s).value().is_possible_redelivery());
 }
 
+TEST_F(RunEndTest, RunEndsOnAFullFileSystem) {
+  publish_runs({{1}});
+  process_frame(*consumer, 10);
+  std::filesystem::create_symlink("/dev/full",
+                                  directory.get_path() / (std::string(kRunTableName) + ".new"));
+  publish_runs({});
+  store.reset();
+  EXPECT_EQ(take_ended_run(*consumer), 1);
+}
+
 }  // namespace
 }  // namespace tfb

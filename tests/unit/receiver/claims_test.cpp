@@ -516,5 +516,17 @@ TEST_F(ReceiverClaimsTest, OpenOfferIsMarkedAfterALossAlthoughTheLogStillListsTh
   EXPECT_THAT(output_.report.claims, IsEmpty());
 }
 
+TEST_F(ReceiverClaimsTest, RetiredJobEndsItsRunsOnceNoFrameDependsOnIt) {
+  is_job_ = true;
+  build_frame();
+  view_.is_retired = true;
+  receive_view({});
+  receive_message(HandoverReply{view_.position, {{kKey, /*is_last_copy=*/false, kLostDigest}}});
+  EXPECT_THAT(output_.run_table.open_runs, SizeIs(1));
+  receive_message(HandoverReply{view_.position});
+  EXPECT_THAT(output_.run_table.open_runs, IsEmpty());
+  EXPECT_TRUE(output_.run_table.is_complete);
+}
+
 }  // namespace
 }  // namespace tfb

@@ -35,6 +35,7 @@ struct CopyOutput : ReceiverOutput {
     ++withdrawal_count;
     return !is_slot_held;
   }
+  void publish_runs(const RunTable& table) override { run_table = table; }
   void clear_slot(SlotIndex /*slot_index*/) override { ++cleared_slot_count; }
   void quarantine_slot(SlotIndex /*slot_index*/) override { ++quarantine_count; }
   void list_backups(std::uint64_t /*copy_token*/) override {}
@@ -44,6 +45,7 @@ struct CopyOutput : ReceiverOutput {
   void reach_fault_point(FaultPoint /*point*/) override {}
 
   ReceiverReport report;
+  RunTable run_table;
   std::vector<Assembly> assemblies;
   LogPoint subscribed_point;
   int offer_count = 0;
@@ -59,13 +61,14 @@ struct CopyOutput : ReceiverOutput {
 class ReceiverCopiesTest : public testing::Test {
  protected:
   void start_receiver(std::vector<StoredSlot> stored_slots = {}, std::uint32_t slot_count = 1) {
-    receiver_.emplace(ReceiverOptions{.profile = {.slot_count = slot_count, .capacity_hz = 1},
-                                      .sender_count = 3,
-                                      .process_token = kToken,
-                                      .stored_slots = std::move(stored_slots),
-                                      .journal_memory = journal_memory_,
-                                      .sender_names = {"c", "b", "a"}},
-                      output_);
+    receiver_.emplace(
+        ReceiverOptions{.profile = {.slot_count = slot_count, .capacity_hz = 1, .is_job = is_job_},
+                        .sender_count = 3,
+                        .process_token = kToken,
+                        .stored_slots = std::move(stored_slots),
+                        .journal_memory = journal_memory_,
+                        .sender_names = {"c", "b", "a"}},
+        output_);
   }
 
   void receive_message(const ReceiverMessage& message) {
@@ -88,6 +91,7 @@ class ReceiverCopiesTest : public testing::Test {
     receive_view(frames);
   }
 
+  bool is_job_ = false;
   TimePoint now_{1h};
   ReceiverView view_{.incarnation = Incarnation{1}, .process_token = kToken};
   CopyOutput output_;
