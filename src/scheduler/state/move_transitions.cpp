@@ -135,6 +135,27 @@ void Transition::cancel_move(FrameKey key) {
   emit_event(AttemptRevoked{key, move.attempt, move.receiver_id, RevocationCause::kMoveCancelled});
 }
 
+bool Transition::leave_former_runs(ReceiverId id, const PartitionState* partition) {
+  ReceiverRecord& receiver = state_.receivers.at(to_integer(id));
+  const PartitionState* owner = state_.find_owner(receiver);
+  if (partition != nullptr && owner == partition) return false;
+  bool has_effect = false;
+  for (auto next = state_.moves.begin(); next != state_.moves.end();) {
+    const auto [key, move] = *next++;
+    if (move.receiver_id != id) continue;
+    cancel_move(key);
+    has_effect = true;
+  }
+  if (partition != nullptr) return has_effect;
+  has_effect |= !std::exchange(receiver.stopped_run_ids, {}).empty();
+  // The selection of a stopped run lasts until the next start.
+  if (owner == nullptr && receiver.is_selected) {
+    change_receiver(id).is_selected = false;
+    has_effect = true;
+  }
+  return has_effect;
+}
+
 void Transition::cancel_moves(ReceiverId receiver_id) {
   for (auto next = state_.moves.begin(); next != state_.moves.end();) {
     const auto [key, move] = *next++;

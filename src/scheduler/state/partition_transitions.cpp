@@ -128,6 +128,7 @@ bool Transition::operator()(const AssignReceivers& command) {
   }
   bool has_effect = false;
   for (const ReceiverId id : command.receiver_ids) {
+    if (format_version_ >= 5) has_effect |= leave_former_runs(id, partition);
     if (state_.find_owner(get_receiver(id)) == partition) continue;
     ReceiverRecord& receiver = change_receiver(id);
     receiver.is_assigned = has_effect = true;

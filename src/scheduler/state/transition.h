@@ -181,6 +181,9 @@ class Transition {
   // The log of `descriptor` has saved the frame, perhaps with other senders than this one has.
   void restore_frame_senders(const RunDescriptor& descriptor, FrameId frame_id);
   void set_worker_fault(ReceiverId receiver_id, WorkerFault fault);
+  // No saved frame of its former runs reaches a receiver that AssignReceivers gives to `partition`,
+  // or to none. Returns false if nothing changes.
+  bool leave_former_runs(ReceiverId id, const PartitionState* partition);
   void cancel_move(FrameKey key);
   // Those from and to the receiver.
   void cancel_moves(ReceiverId receiver_id);

@@ -341,5 +341,26 @@ TEST_F(SavedFrameOwnerTest, RequestEndsAtARefusedChangeButNotAtOneThatAlreadyHol
   EXPECT_NE(get_state().operator_state.find_request(7), nullptr);
 }
 
+TEST_F(SavedFrameOwnerTest, UnassignedReceiverGetsNoFrameThatWasMovingToIt) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  reports_[4].workers.exhausted_frames = {kCalibrationKey};
+  advance_by(100ms);
+  ASSERT_EQ(get_move_target(kCalibrationKey), 3);
+  commit_command(AssignReceivers{0, {ReceiverId{3}}});
+  advance_by(100ms);
+  EXPECT_EQ(get_move_target(kCalibrationKey), -1);
+}
+
+TEST_F(SavedFrameOwnerTest, ReceiverThatIsUnassignedAfterTheStopGetsNoFrameOfTheRun) {
+  start_both_runs();
+  save_frames(kCalibrationId, 4);
+  stop_run(kCalibrationId);
+  commit_command(AssignReceivers{0, {ReceiverId{3}}});
+  retire_receiver(4);
+  advance_by(100ms);
+  EXPECT_THAT(get_owner(kCalibrationKey), AnyOf(0, 1, 2));
+}
+
 }  // namespace
 }  // namespace tfb
