@@ -244,7 +244,7 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
       *targets_, [&](const Target& target) { return is_eligible(target) && find_offset(target); });
   if (best == targets_->end() || best->is_busy) {
     is_target_awaited_ = is_target_awaited_ || best != targets_->end();
-    if (extent_requests_.size() == kMaxWaitingFrameCount) return;
+    if (++get_run_targets(key.run_id, now).waiting_frame_count > kMaxWaitingFrameCount) return;
     extent_requests_.push_back({key});
     for (const Target& target : *targets_) {
       if (is_eligible(target)) extent_requests_.back().receiver_ids.push_back(target.receiver_id);

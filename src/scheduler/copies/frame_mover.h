@@ -72,6 +72,7 @@ class FrameMover {
     bool has_usable_slot = false;
     // The largest extent that is free of exhausted frames, on the receivers that have such frames.
     std::map<ReceiverId, std::uint64_t> usable_bytes;
+    std::size_t waiting_frame_count = 0;  // The first of them get an ExtentRequest.
   };
 
   void check_move(FrameKey key, const FrameMove& move, TimePoint now);

@@ -83,6 +83,7 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
   }
   const CopyInventory inventory(state_, farm_, now);
   std::map<RunId, OwnerRanking> rankings;
+  std::map<RunId, std::size_t> request_counts;
   for (const auto& entry : queue) {
     const FrameKey key = entry.second;
     const OwnerRanking& ranking =
@@ -98,13 +99,14 @@ void FrameRequeuer::assign_frames(const std::map<LogPosition, FrameKey>& queue, 
         continue;
       }
     }
-    const bool can_request =
-        extent_requests_.size() < kMaxWaitingFrameCount && !full_targets_.empty();
+    std::size_t& request_count = request_counts[key.run_id];
+    const bool can_request = request_count < kMaxWaitingFrameCount && !full_targets_.empty();
     if ((targets.empty() && !can_request) || inventory.list_copies(key).awaits_holders()) continue;
     const auto target = std::ranges::find_if(targets, can_take_frame, &Target::receiver_id);
     if (target != targets.end()) {
       assign_frame(key, targets.extract(target).value().receiver_id, now);
-    } else if (extent_requests_.size() < kMaxWaitingFrameCount) {
+    } else if (request_count < kMaxWaitingFrameCount) {
+      ++request_count;
       std::vector<ReceiverId> receiver_ids;
       std::ranges::transform(targets, std::back_inserter(receiver_ids), &Target::receiver_id);
       receiver_ids.insert(receiver_ids.end(), full_targets_.begin(), full_targets_.end());

@@ -45,7 +45,9 @@ CommandResult check_run_stopped(const ClusterState& state, RunId run_id) {
                         "before --last-frame-id, add --readout-ended",
                         run_id)};
   }
-  CommandResult result{kReached, describe_stop(state, run_id, !partition.provisional_runs.empty())};
+  const bool is_end_provisional =
+      state.find_partition(run_id) == &partition && !partition.provisional_runs.empty();
+  CommandResult result{kReached, describe_stop(state, run_id, is_end_provisional)};
   for (const ProvisionalRun& provisional : partition.provisional_runs) {
     if (provisional.run.run_id != run_id) continue;
     result.node_names = list_sender_names(state, provisional.down_senders);
@@ -56,6 +58,8 @@ CommandResult check_run_stopped(const ClusterState& state, RunId run_id) {
 
 CommandResult check_boundary_passed(const ClusterState& state, RunId run_id) {
   const PartitionState& partition = get_partition(state, run_id);
+  // The run has stopped, and another has its partition.
+  if (run_id != 0 && state.find_partition(run_id) == nullptr) return {kReached};
   if (!state.list_stopping_runs(partition).empty())
     return {kPending, "a continued run has frames without an outcome"};
   const RunInfo& run = partition.run;
@@ -137,7 +141,11 @@ CommandResult answer_wait_request(const WaitRequest& request, const ClusterState
                                   const FarmMonitor& farm, TimePoint now) {
   if (committed_state.position < request.position) return {CommandStatus::kNotLeader};
   CommandResult result = check_goal(request, committed_state, farm, now);
-  if (result.run.run_id == 0) result.run = get_partition(committed_state, request.run_id).run;
+  if (result.run.run_id != 0) return result;
+  const RunHistory::Entry* entry = committed_state.run_history.find_entry(request.run_id);
+  result.run = entry != nullptr && committed_state.find_partition(request.run_id) == nullptr
+                   ? entry->run
+                   : get_partition(committed_state, request.run_id).run;
   return result;
 }
 

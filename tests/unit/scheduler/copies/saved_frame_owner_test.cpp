@@ -5,6 +5,7 @@
 #include "cluster_fixture.h"
 #include "scheduler/leader/operator_requests.h"
 #include "scheduler/leader/receiver_scanner.h"
+#include "scheduler/leader/wait_requests.h"
 
 namespace tfb {
 namespace {
@@ -25,6 +26,7 @@ class SavedFrameOwnerTest : public testing::Test {
  protected:
   SavedFrameOwnerTest() {
     begin_term({});
+    commit_command(ListSenders{{"0", "1"}});
     for (const SenderId id : {SenderId{0}, SenderId{1}})
       commit_command(RegisterSender{id, {std::to_string(to_integer(id))}, 1});
     for (std::uint32_t index = 0; index < kReceiverCount; ++index) start_receiver(index);
@@ -360,6 +362,37 @@ TEST_F(SavedFrameOwnerTest, ReceiverThatIsUnassignedAfterTheStopGetsNoFrameOfThe
   retire_receiver(4);
   advance_by(100ms);
   EXPECT_THAT(get_owner(kCalibrationKey), AnyOf(0, 1, 2));
+}
+
+TEST_F(SavedFrameOwnerTest, WaitForAStoppedRunDoesNotDescribeTheRunThatHasItsPartition) {
+  start_run(kPhysicsId, 0, "012");
+  save_frames(kPhysicsId, 0);
+  stop_run(kPhysicsId);
+  start_run(kNextId, 0, "012");
+  const auto check_goal = [&](WaitGoal goal) {
+    return answer_wait_request({goal, kPhysicsId}, get_state(), farm_, now_);
+  };
+  const std::string expected_message = check_goal(WaitGoal::kRunStopped).message;
+  commit_command(ChangeSenders{kNextId, 10, {SenderId{0}, SenderId{1}}});
+  commit_command(OpenRunEnd{kNextId, {SenderId{0}}});
+  EXPECT_EQ(check_goal(WaitGoal::kBoundaryPassed).status, CommandStatus::kDone);
+  EXPECT_EQ(check_goal(WaitGoal::kRunStopped).message, expected_message);
+  EXPECT_EQ(check_goal(WaitGoal::kRunStopped).run.run_id, kPhysicsId);
+}
+
+TEST_F(SavedFrameOwnerTest, WaitingFramesOfOneRunLeaveExtentRequestsForAnother) {
+  start_both_runs();
+  for (std::uint32_t index = 0; index < kReceiverCount; ++index) {
+    save_frames(index < 3 ? kPhysicsId : kCalibrationId, index, kOwnerSlotCount);
+    // Each keeps one frame that its workers can release, so that none fails.
+    const std::vector<FrameKey>& keys = get_receiver(index).frames;
+    reports_[index].workers.exhausted_frames = {keys.begin() + 1, keys.end()};
+  }
+  advance_by(100ms);
+  FrameMover mover(get_state(), farm_, {}, [](const Command&, TimePoint) { return false; });
+  mover.advance_time(now_);
+  ASSERT_FALSE(mover.get_extent_requests().empty());
+  EXPECT_EQ(mover.get_extent_requests().back().key.run_id, kCalibrationId);
 }
 
 }  // namespace
