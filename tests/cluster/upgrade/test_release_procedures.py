@@ -24,9 +24,10 @@ SAMPLE = PROJECT_DIRECTORY / "tests/samples/cluster-0.1.0.tar.xz"
 # which have backups. The schedulers have these decisions as log entries, or in a snapshot.
 BACKUP_SAMPLES = [
     f"cluster-{release}{suffix}.tar.xz"
-    for release in ("0.2.0", "0.3.0")
+    for release in ("0.2.0", "0.3.0", "0.4.0")
     for suffix in ("", "-snapshot")
 ]
+SAMPLES_WITHOUT_DIGESTS = [SAMPLE.name, *(name for name in BACKUP_SAMPLES if "0.4.0" not in name)]
 PREVIOUS_CHECKOUT = os.environ.get("TFB_PREVIOUS_CHECKOUT")
 FRAME_COUNT = 20
 
@@ -96,11 +97,15 @@ def test_upgrade_keeps_pending_frames_and_backups(cluster, sample_name, is_owner
     assert cluster.run_json("run", "report", "--run-id", 1)["reconstructed"] == FRAME_COUNT
     save_run(cluster)
     check_reconstruction(cluster, 2, 3)
+    wait_until(lambda: not list(cluster.directory.glob("data/*/backups/*")))
 
 
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 @pytest.mark.parametrize("is_owner_disk_lost", [False, True])
-def test_journals_of_format_version_3_restore_the_pending_frames(cluster, is_owner_disk_lost):
-    shutil.unpack_archive(SAMPLE.with_name("cluster-0.3.0.tar.xz"), cluster.directory)
+def test_journals_of_an_earlier_release_restore_the_pending_frames(
+    cluster, release, is_owner_disk_lost
+):
+    shutil.unpack_archive(SAMPLE.with_name(f"cluster-{release}.tar.xz"), cluster.directory)
     for name in SCHEDULERS + (["receiver-0"] if is_owner_disk_lost else []):
         shutil.rmtree(cluster.get_data_directory(name))
     cluster.run_operator("bootstrap", "--name", SCHEDULERS[0])
@@ -111,7 +116,7 @@ def test_journals_of_format_version_3_restore_the_pending_frames(cluster, is_own
     check_reconstruction(cluster, 2, 3)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_log_entries_of_an_earlier_release_replay_to_its_ledger(cluster, release):
     shutil.unpack_archive(SAMPLE.with_name(f"cluster-{release}.tar.xz"), cluster.directory)
     directories = [cluster.get_data_directory(name) for name in SCHEDULERS]
@@ -123,7 +128,7 @@ def test_log_entries_of_an_earlier_release_replay_to_its_ledger(cluster, release
     assert cluster.export_ledger()[: len(stored)] == stored
 
 
-@pytest.mark.parametrize("sample_name", [SAMPLE.name, *BACKUP_SAMPLES])
+@pytest.mark.parametrize("sample_name", SAMPLES_WITHOUT_DIGESTS)
 def test_upgrade_gives_pending_frames_their_digests_and_deletes_their_backups(cluster, sample_name):
     shutil.unpack_archive(SAMPLE.with_name(sample_name), cluster.directory)
     cluster.start_cluster()
