@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
@@ -98,7 +99,8 @@ class SlotHolder {
     if (!owner_.is_current()) return;
     mark_if_abandoned(buffer_.get_layout().slots[index]);
     held_frames_.erase(index);
-    buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
+    if (process_locked_slots_.erase(index) > 0)
+      buffer_.get_file().set_process_lock(get_process_lock_offset(index), false);
     buffer_.get_file().unlock(get_slot_lock_offset(index));
     receiver_notifier_.send_signal();
   }
@@ -109,6 +111,8 @@ class SlotHolder {
   }
 
  private:
+  static constexpr std::size_t kMaxProcessLockCount = 64;
+
   struct HeldFrame {
     std::uint64_t table_checksum = 0;
     RunFollower::SenderNames sender_names;
@@ -224,7 +228,11 @@ class SlotHolder {
     held.sender_names = runs_.add_run(header.run_id, load_run_table_checksum());
     held.table_checksum = header.checksum;
     held.acquisition_time = clock_.get_machine_time();
-    buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
+    // The receiver needs one for each worker_identity, and each lock slows every other.
+    if (process_locked_slots_.size() < kMaxProcessLockCount || process_identity_ == 0) {
+      process_locked_slots_.insert(index);
+      buffer_.get_file().set_process_lock(get_process_lock_offset(index), true);
+    }
     write_integer(slot.worker_identity, process_identity_);
     write_field(index, SlotField::kDeliveryCount, slot.offered_delivery_count.load());
 
@@ -265,6 +273,7 @@ class SlotHolder {
   Duration open_timeout_;
   bool is_region_address_kept_ = false;
   std::map<SlotIndex, HeldFrame> held_frames_;
+  std::set<SlotIndex> process_locked_slots_;
   std::uint64_t offer_sequence_ = 0;  // No earlier offer is open.
 };
 

@@ -39,7 +39,7 @@ void FrameDeliverer::deliver_frame(SlotIndex slot_index) {
     redeliveries_.remove_slot(slot_index);
   } else if (counter.has_loss()) {
     redeliveries_.add_slot(
-        {slot_index, slot.key, counter.is_delivery_decisive(), slot.losses.partner_keys});
+        {slot_index, slot.key, counter.is_delivery_decisive(), slot.losses.batches});
   } else {
     redeliveries_.remove_slot(slot_index);  // A recovered log may lack the loss that it waits for.
     offer_frame(slot_index);

@@ -28,24 +28,32 @@ void LossCounter::record_loss(Slot& slot, bool is_abandoned) {
 // A process that has abandoned a frame may be stopping, and then loses its further frames too. It
 // has half the worker timeout for that. A process that has exited loses no further frame.
 void LossCounter::mark_shared_deliveries(const WorkerWatchdog& watchdog, TimePoint now) {
-  for (Slot& slot : table_.get_used_slots()) {
-    SlotLosses& own = slot.losses;
-    if (!own.uncounted_loss || own.uncounted_loss->time != kNever) continue;
-    SlotLosses::UncountedLoss& loss = *own.uncounted_loss;
+  const auto is_new_loss = [](const Slot& slot) {
+    return slot.losses.uncounted_loss && slot.losses.uncounted_loss->time == kNever;
+  };
+  if (std::ranges::none_of(table_.get_used_slots(), is_new_loss)) return;
+  const auto batch = std::make_shared<std::vector<FrameKey>>();
+  std::size_t redelivery_count = 0;
+  for (const Slot& slot : table_.get_used_slots()) {
+    if (!slot.losses.uncounted_loss) continue;
+    batch->push_back(slot.key);
+    redelivery_count += slot.losses.counter.has_loss() ? 1 : 0;
+  }
+  std::ranges::sort(*batch);
+  for (SlotIndex index = 0; index < table_.get_used_end(); ++index) {
+    Slot& slot = table_.get_slot(index);
+    SlotLosses& losses = slot.losses;
+    if (!is_new_loss(slot)) {
+      losses.is_delivery_shared |= losses.uncounted_loss || watchdog.is_held(index);
+      continue;
+    }
+    SlotLosses::UncountedLoss& loss = *losses.uncounted_loss;
     loss.time = now;
     loss.deadline = now + std::min(watchdog.get_timeout() / 2, options_.max_stop_duration);
-    own.is_delivery_shared |= now < redeliveries_.get_stop_deadline();
-    for (SlotIndex index = 0; index < table_.get_used_end(); ++index) {
-      Slot& other_slot = table_.get_slot(index);
-      if (&other_slot == &slot) continue;
-      SlotLosses& other = other_slot.losses;
-      other.is_delivery_shared |= other.uncounted_loss || watchdog.is_held(index);
-      if (!other.uncounted_loss) continue;
-      own.is_delivery_shared = true;
-      own.partner_keys.push_back(other_slot.key);
-      loss.has_other_redelivery |= own.counter.has_loss() && other.counter.has_loss();
-    }
-    redeliveries_.record_loss(slot.key, own.is_delivery_shared,
+    loss.has_other_redelivery = losses.counter.has_loss() && redelivery_count > 1;
+    losses.is_delivery_shared |= batch->size() > 1 || now < redeliveries_.get_stop_deadline();
+    if (batch->size() > 1) losses.batches.push_back(batch);
+    redeliveries_.record_loss(slot.key, losses.is_delivery_shared,
                               loss.is_abandoned ? loss.deadline : kLongAgo);
   }
 }

@@ -26,8 +26,13 @@ void ProgressForecaster::PeakRate::record_rate(std::uint64_t sample_bytes_per_s,
 }
 
 void ProgressForecaster::apply_view(const std::vector<ListedFrame>& frames, TimePoint now) {
+  std::vector<AttemptId> open_attempts;
+  for (const ListedFrame& frame : frames) {
+    if (frame.attempt != AttemptId{}) open_attempts.push_back(frame.attempt);
+  }
+  std::ranges::sort(open_attempts);
   std::erase_if(attempts_, [&](const auto& entry) {
-    if (std::ranges::find(frames, entry.first, &ListedFrame::attempt) != frames.end()) return false;
+    if (std::ranges::binary_search(open_attempts, entry.first)) return false;
     record_attempt_end(entry.second);
     return true;
   });

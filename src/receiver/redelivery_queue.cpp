@@ -4,17 +4,19 @@
 
 namespace tfb {
 
-void RedeliveryQueue::add_slot(const Entry& entry) {
+void RedeliveryQueue::add_slot(Entry entry) {
   if (delivered_slot_ == entry.slot_index) delivered_slot_.reset();
-  const auto waiting = std::ranges::find(entries_, entry.slot_index, &Entry::slot_index);
-  if (waiting == entries_.end()) return entries_.push_back(entry);
-  *waiting = entry;
+  const auto [position, is_new] = positions_.try_emplace(entry.slot_index);
+  if (is_new) position->second = entries_.emplace(entries_.end());
+  *position->second = std::move(entry);
 }
 
 void RedeliveryQueue::remove_slot(SlotIndex slot_index) {
   if (delivered_slot_ == slot_index) delivered_slot_.reset();
-  if (!entries_.empty() && entries_.front().slot_index == slot_index) wait_deadline_ = kNever;
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.slot_index == slot_index; });
+  const auto position = positions_.extract(slot_index);
+  if (!position) return;
+  if (position.mapped() == entries_.begin()) wait_deadline_ = kNever;
+  entries_.erase(position.mapped());
 }
 
 void RedeliveryQueue::record_loss(FrameKey key, bool is_shared, TimePoint stop_deadline) {
@@ -41,9 +43,12 @@ std::optional<SlotIndex> RedeliveryQueue::take_next_slot(const WorkerWatchdog& w
   // A worker that needs two frames gets a pair that it has not lost yet, or has lost least often.
   if (is_overdue) {
     const auto entry = std::ranges::min_element(entries_, {}, [&](const Entry& candidate) {
-      return std::ranges::count(candidate.partner_keys, delivered_key_);
+      return std::ranges::count_if(candidate.batches, [&](const LostBatch& batch) {
+        return candidate.key != delivered_key_ &&
+               std::ranges::binary_search(*batch, delivered_key_);
+      });
     });
-    std::rotate(entries_.begin(), entry, entry + 1);
+    entries_.splice(entries_.begin(), entries_, entry);
   }
   // Further abandonments must not postpone the offer without a limit.
   if (wait_deadline_ == kNever) {

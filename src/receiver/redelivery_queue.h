@@ -1,6 +1,8 @@
 #pragma once
 
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,6 +14,9 @@ namespace tfb {
 // that exits again just after its start thus uses none of the frame's max_delivery_count.
 inline constexpr Duration kRedeliveryDelay = 500ms;
 
+// The ascending keys of frames that were lost together. They all share one list.
+using LostBatch = std::shared_ptr<const std::vector<FrameKey>>;
+
 // Serializes the deliveries of frames with a loss, in FIFO order, so that two frames share at most
 // one loss unless a timeout expires. See journal/redelivery.md.
 class RedeliveryQueue {
@@ -19,12 +24,12 @@ class RedeliveryQueue {
   struct Entry {
     SlotIndex slot_index = 0;
     FrameKey key;
-    bool is_decisive = false;  // An exclusive loss of its next delivery exhausts the frame.
-    std::vector<FrameKey> partner_keys;  // The frames that were lost together with it.
+    bool is_decisive = false;        // An exclusive loss of its next delivery exhausts the frame.
+    std::vector<LostBatch> batches;  // One for each of its shared losses.
   };
 
   // Appends a slot that no worker holds, unless it is waiting already.
-  void add_slot(const Entry& entry);
+  void add_slot(Entry entry);
   // Ends the slot's wait or its delivery.
   void remove_slot(SlotIndex slot_index);
   // Until `stop_deadline`, the worker's process can lose further frames for the same cause. With
@@ -35,13 +40,14 @@ class RedeliveryQueue {
   // Returns the slot to offer now, if any.
   std::optional<SlotIndex> take_next_slot(const WorkerWatchdog& watchdog, TimePoint now);
 
-  const std::vector<Entry>& get_waiting_entries() const { return entries_; }
+  const std::list<Entry>& get_waiting_entries() const { return entries_; }
   // These two are valid after take_next_slot.
   bool is_empty() const { return entries_.empty() && !delivered_slot_; }
   TimePoint get_next_deadline() const;
 
  private:
-  std::vector<Entry> entries_;
+  std::list<Entry> entries_;
+  std::map<SlotIndex, std::list<Entry>::iterator> positions_;  // In entries_.
   // The ends of kRedeliveryDelay; kNever until a worker is present. They outlast a requeue.
   // The entry without a key applies to all frames.
   std::map<std::optional<FrameKey>, TimePoint> resume_times_;

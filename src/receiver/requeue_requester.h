@@ -17,6 +17,8 @@ class RequeueRequester {
 
  private:
   bool has_spare_space() const;
+  // Returns the count of the slots that had a requeue.
+  std::size_t end_impossible_requeues(const ReceiverView& view);
 
   const ReceiverProfile& profile_;
   SlotTable& table_;

@@ -5,6 +5,7 @@
 #include "protocol/messages.h"
 #include "receiver/delivery_counter.h"
 #include "receiver/receiver.h"
+#include "receiver/redelivery_queue.h"
 
 namespace tfb {
 
@@ -58,8 +59,8 @@ struct SlotLosses {
 
   DeliveryCounter counter;
   std::optional<UncountedLoss> uncounted_loss;
-  bool is_delivery_shared = false;     // Another frame's loss overlaps the latest delivery.
-  std::vector<FrameKey> partner_keys;  // As in RedeliveryQueue::Entry.
+  bool is_delivery_shared = false;  // Another frame's loss overlaps the latest delivery.
+  std::vector<LostBatch> batches;   // As in RedeliveryQueue::Entry.
 };
 
 struct Slot {

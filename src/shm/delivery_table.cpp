@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <map>
+#include <set>
 
 #include "base/check.h"
 
@@ -140,13 +142,25 @@ std::vector<SlotEvent> DeliveryTable::poll_events() {
   collect_acquisitions(test_count);
   std::vector<SlotIndex> ended_slots;
   const bool tests_every_lock = held_slots_.size() <= test_count;
-  for (const SlotIndex index : held_slots_) {
+  scan_count_ += test_count == SIZE_MAX ? 1 : 0;
+  // An exit drops all locks of a process, and any other end of a delivery sets a flag.
+  std::set<std::uint64_t> live_workers;
+  for (std::size_t position = 0; position < held_slots_.size(); ++position) {
+    const SlotIndex index = held_slots_[position];
     const SlotHeader& slot = layout_.slots[index];
-    const bool is_tested = tests_every_lock || slot.is_abandoned.load() != 0;
-    if (slot.is_released() ||
-        (is_tested && slot.load_delivery_count() >= deliveries_[index].awaited_count &&
-         !is_locked_by_worker(index))) {
+    if (slot.is_released()) {
       ended_slots.push_back(index);
+      continue;
+    }
+    const std::uint64_t identity = tests_every_lock ? slot.worker_identity.load() : 0;
+    const bool is_tested =
+        slot.is_abandoned.load() != 0 ||
+        (tests_every_lock && (is_rotated_in(position) || !live_workers.contains(identity)));
+    if (!is_tested || slot.load_delivery_count() < deliveries_[index].awaited_count) continue;
+    if (!is_locked_by_worker(index)) {
+      ended_slots.push_back(index);
+    } else if (identity != 0) {
+      live_workers.insert(identity);
     }
   }
   std::vector<SlotEvent> events;
@@ -177,14 +191,37 @@ WorkerStatus DeliveryTable::get_worker_status() {
     if (status.has_open_offer) break;
     status.held_slots.push_back({index, find_worker_process(index)});
   }
-  for (const SlotIndex index : held_slots_) {
-    std::uint32_t& process_id = deliveries_[index].process_id;
-    if (held_slots_.size() <= test_count) process_id = find_worker_process(index);
-    status.held_slots.push_back({index, process_id});
-  }
+  if (held_slots_.size() <= test_count) update_process_ids();
+  for (const SlotIndex index : held_slots_)
+    status.held_slots.push_back({index, deliveries_[index].process_id});
   status.is_absent = (status.has_open_offer || waiting_count_ > 0) &&
                      !file_.is_locked_elsewhere(kClientLockOffset);
   return status;
+}
+
+// A worker with many slots holds the lock of its process only for some of them.
+void DeliveryTable::update_process_ids() {
+  std::map<std::uint64_t, std::uint32_t> process_ids;  // By worker_identity.
+  const auto load_identity = [&](SlotIndex index) {
+    return layout_.slots[index].worker_identity.load();
+  };
+  for (const SlotIndex index : held_slots_) {
+    if (process_ids.contains(load_identity(index))) continue;
+    const std::uint32_t process_id = deliveries_[index].process_id = find_worker_process(index);
+    // The look-up resets the identity of a process that has exited.
+    if (process_id != 0 && load_identity(index) != 0)
+      process_ids[load_identity(index)] = process_id;
+  }
+  for (const SlotIndex index : held_slots_) {
+    if (const auto known = process_ids.find(load_identity(index)); known != process_ids.end())
+      deliveries_[index].process_id = known->second;
+  }
+}
+
+// Forked children can keep some of a process's locks.
+bool DeliveryTable::is_rotated_in(std::size_t position) const {
+  const std::size_t turn_count = (held_slots_.size() + kMaxRotatedCount - 1) / kMaxRotatedCount;
+  return position % turn_count == scan_count_ % turn_count;
 }
 
 bool DeliveryTable::is_locked_by_worker(SlotIndex slot_index) const {

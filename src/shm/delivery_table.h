@@ -8,9 +8,12 @@ namespace tfb {
 
 // Follows a frame buffer's slots from their offer to the end of their delivery. A call reads the
 // headers of the held slots and of the oldest offers, and tests a bounded number of locks. Twice in
-// FrameStore::kWorkerCheckPeriod, it covers every offer and every lock.
+// FrameStore::kWorkerCheckPeriod, it covers every offer, a lock of every worker process, and the
+// next kMaxRotatedCount other locks.
 class DeliveryTable {
  public:
+  static constexpr std::size_t kMaxRotatedCount = 64;
+
   DeliveryTable(const MappedFile& file, const FrameLayout& layout);
 
   // The slot is sealed, and neither offered nor held; or it is empty.
@@ -38,6 +41,9 @@ class DeliveryTable {
   void append_offer(SlotIndex slot_index);
   // Marks the acquired slots as held, until it has passed `max_count` open offers, and lists those.
   std::vector<SlotIndex> collect_acquisitions(std::size_t max_count);
+  // Whether the slot at `position` in held_slots_ has its turn in the current full scan.
+  bool is_rotated_in(std::size_t position) const;
+  void update_process_ids();
   bool is_locked_by_worker(SlotIndex slot_index) const;
   std::uint32_t find_worker_process(SlotIndex slot_index) const;
   SlotEvent end_delivery(SlotIndex slot_index);
@@ -54,6 +60,7 @@ class DeliveryTable {
   std::vector<Delivery> deliveries_;   // Indexed by SlotIndex.
   std::vector<SlotIndex> held_slots_;  // Ascending.
   std::size_t waiting_count_ = 0;
+  std::size_t scan_count_ = 0;            // Of the full scans of poll_events.
   TimePoint event_scan_time_ = kLongAgo;  // Of the latest call without a bound, like the next.
   TimePoint status_scan_time_ = kLongAgo;
 };

@@ -187,7 +187,8 @@ void IncomingConnection::prefetch_pieces(const ChunkHeader& header) const {
 }
 
 bool IncomingConnection::is_early(AttemptId attempt) const {
-  return to_integer(attempt) > context_.log_position && !context_.assemblies.contains(attempt);
+  return to_integer(attempt) > context_.log_position && !context_.assemblies.contains(attempt) &&
+         !context_.completed_assemblies.contains(attempt);
 }
 
 bool IncomingConnection::complete_packed_pieces() {

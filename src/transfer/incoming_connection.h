@@ -19,7 +19,6 @@ struct SlotAssembly {
   bool is_suspended = false;  // It waits for a sender that is down.
   std::size_t probe_budget = kProbeBudget;
   bool is_first_piece_reported = false;
-  bool is_completion_reported = false;
 };
 
 // What the connections of one receiver share.
@@ -32,6 +31,8 @@ struct ReceiverContext {
   double link_bytes_per_s = 0;  // As declared.
   EventLoop socket_loop;        // Nested in `loop`, so that all data sockets can be muted at once.
   std::map<AttemptId, std::shared_ptr<SlotAssembly>> assemblies;
+  // An assembly moves here with the report of its completion, so that no round visits it.
+  std::map<AttemptId, std::shared_ptr<SlotAssembly>> completed_assemblies;
   LogPosition log_position = 0;
   PieceReceiverCounters counters;
   bool has_large_pieces = false;    // Of kCacheBlockBytes or more, since all frames were complete.

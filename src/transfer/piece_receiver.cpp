@@ -62,12 +62,8 @@ class PieceReceiver::Implementation {
 
   void begin_assembly(const Assembly& assembly, std::span<std::uint8_t> slot) {
     check_invariant(assembly.frame_bytes <= slot.size(), "the frame fits in its slot");
-    std::erase_if(context_.assemblies, [&](const auto& entry) {
-      const FrameAssembly& frame = entry.second->frame;
-      if (frame.get_assembly().slot_index != assembly.slot_index) return false;
-      check_invariant(frame.get_missing_count() == 0, "a slot has one assembly at a time");
-      return true;
-    });
+    clear_slot(assembly.slot_index);
+    slot_attempts_[assembly.slot_index] = assembly.attempt;
     begin_time_ = context_.loop.get_time();
     const auto [entry, is_new] = context_.assemblies.emplace(
         assembly.attempt, std::make_shared<SlotAssembly>(
@@ -76,6 +72,19 @@ class PieceReceiver::Implementation {
     redial_senders(assembly.senders);
     connections_.schedule_early_input();
     schedule_round();
+  }
+
+  void clear_slot(SlotIndex slot_index) {
+    const auto previous = slot_attempts_.find(slot_index);
+    if (previous == slot_attempts_.end()) return;
+    for (auto* assemblies : {&context_.assemblies, &context_.completed_assemblies}) {
+      const auto entry = assemblies->find(previous->second);
+      if (entry == assemblies->end()) continue;
+      const FrameAssembly& frame = entry->second->frame;
+      if (frame.get_assembly().slot_index != slot_index) continue;
+      check_invariant(frame.get_missing_count() == 0, "a slot has one assembly at a time");
+      assemblies->erase(entry);
+    }
   }
 
   void resume_assembly(AttemptId attempt) {
@@ -99,12 +108,15 @@ class PieceReceiver::Implementation {
   }
 
   AssemblyProgress get_progress(AttemptId attempt) const {
-    const auto entry = context_.assemblies.find(attempt);
-    if (entry == context_.assemblies.end()) return {};
-    return context_.grants.get_progress(entry->second->frame, context_.loop.get_time());
+    for (const auto* assemblies : {&context_.assemblies, &context_.completed_assemblies}) {
+      if (const auto entry = assemblies->find(attempt); entry != assemblies->end())
+        return context_.grants.get_progress(entry->second->frame, context_.loop.get_time());
+    }
+    return {};
   }
 
   void cancel_assembly(AttemptId attempt) {
+    context_.completed_assemblies.erase(attempt);
     const auto node = context_.assemblies.extract(attempt);
     if (node.empty()) return;
     repair_.record_cancellation(*node.mapped());
@@ -158,7 +170,7 @@ class PieceReceiver::Implementation {
   void send_grants() {
     const TimePoint now = context_.loop.get_time();
     for (const auto& [attempt, assembly] : context_.assemblies) {
-      if (assembly->frame.get_missing_count() > 0 || assembly->is_completion_reported) continue;
+      if (assembly->frame.get_missing_count() > 0) continue;
       repair_.record_completion(*assembly);
       context_.grants.remove_frame(attempt, now);
     }
@@ -216,16 +228,15 @@ class PieceReceiver::Implementation {
   }
 
   // Returns false if there is nothing to report.
-  bool report_next_event(SlotAssembly& assembly) const {
+  bool report_next_event(SlotAssembly& assembly) {
     const FrameAssembly& frame = assembly.frame;
     if (frame.get_missing_count() < frame.get_locations().size() &&
         !std::exchange(assembly.is_first_piece_reported, true)) {
       if (callbacks_.on_first_piece) callbacks_.on_first_piece(frame.get_assembly().attempt);
       return true;
     }
-    if (frame.get_missing_count() > 0 || std::exchange(assembly.is_completion_reported, true)) {
-      return false;
-    }
+    if (frame.get_missing_count() > 0) return false;
+    context_.completed_assemblies.insert(context_.assemblies.extract(frame.get_assembly().attempt));
     callbacks_.on_assembly_complete(frame.get_assembly(), frame.get_locations());
     return true;
   }
@@ -237,6 +248,7 @@ class PieceReceiver::Implementation {
   SenderConnections connections_;
   PathRepair repair_;
   PathTester tester_;
+  std::map<SlotIndex, AttemptId> slot_attempts_;  // The latest of each slot.
   bool is_path_test_finished_ = false;
   Watch socket_watch_;
   Timer round_timer_;
