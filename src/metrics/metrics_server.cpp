@@ -4,6 +4,7 @@
 
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
+#include <utility>
 
 namespace tfb {
 namespace {
@@ -27,10 +28,18 @@ class MetricsServer::Client {
         socket_(std::move(socket)),
         watch_(server.loop_, socket_.get(), EPOLLIN,
                [this](std::uint32_t) {
-                 if (!(response_.empty() ? read_request() : write_response())) remove_client();
+                 // While it awaits the page, only an error of the socket is an event.
+                 if (awaits_page_ || !(response_.empty() ? read_request() : write_response()))
+                   remove_client();
                }),
         timeout_timer_(server.loop_, [this] { remove_client(); }) {
     timeout_timer_.set_timeout(server.request_timeout_);
+  }
+
+  void offer_page() {
+    if (!std::exchange(awaits_page_, false)) return;
+    response_ = format_response("200 OK", server_.page_);
+    watch_.set_events(EPOLLOUT);
   }
 
  private:
@@ -47,8 +56,13 @@ class MetricsServer::Client {
       const auto target = parser_.get().target();
       const bool is_found = parser_.get().method() == http::verb::get &&
                             target.substr(0, target.find('?')) == "/metrics";
-      response_ = is_found ? format_response("200 OK", server_.get_page())
-                           : format_response("404 Not Found", "Expected GET /metrics\n");
+      if (is_found) {
+        awaits_page_ = true;
+        watch_.set_events(0);
+        server_.request_page();
+      } else {
+        response_ = format_response("404 Not Found", "Expected GET /metrics\n");
+      }
     } else if (error != http::error::need_more || request_bytes_ >= kMaxRequestBytes) {
       response_ = format_response("400 Bad Request", "The request is malformed or too long\n");
     }
@@ -72,6 +86,7 @@ class MetricsServer::Client {
   http::request_parser<http::empty_body> parser_;
   std::size_t request_bytes_ = 0;
   std::string unparsed_input_;
+  bool awaits_page_ = false;
   std::string response_;  // The part that is not written yet.
   Watch watch_;
   Timer timeout_timer_;
@@ -93,12 +108,19 @@ void MetricsServer::add_client(FileDescriptor socket) {
   clients_.emplace_back(*this, std::move(socket));
 }
 
-const std::string& MetricsServer::get_page() {
-  if (loop_.get_time() >= page_expiry_time_) {
-    page_ = render_page_();
-    page_expiry_time_ = loop_.get_time() + kPageLifetime;
+void MetricsServer::request_page() {
+  if (loop_.get_time() < page_expiry_time_) {
+    for (Client& client : clients_) client.offer_page();
+  } else if (!std::exchange(is_preparing_, true)) {
+    prepare_page_();
   }
-  return page_;
+}
+
+void MetricsServer::complete_preparation() {
+  is_preparing_ = false;
+  page_ = render_page_();
+  page_expiry_time_ = loop_.get_time() + kPageLifetime;
+  for (Client& client : clients_) client.offer_page();
 }
 
 }  // namespace tfb

@@ -19,16 +19,24 @@ class MetricsServer {
                 std::function<std::string()> render_page, Duration request_timeout = 5s);
   ~MetricsServer();
 
+  // With this, `prepare_page` precedes each page, which waits until complete_preparation.
+  void set_preparation(std::function<void()> prepare_page) {
+    prepare_page_ = std::move(prepare_page);
+  }
+  void complete_preparation();
+
   std::uint16_t get_port() const { return acceptor_.get_port(); }
 
  private:
   class Client;
 
   void add_client(FileDescriptor socket);
-  const std::string& get_page();
+  void request_page();
 
   EventLoop& loop_;
   std::function<std::string()> render_page_;
+  std::function<void()> prepare_page_ = [this] { complete_preparation(); };
+  bool is_preparing_ = false;
   Duration request_timeout_;
   std::string page_;
   TimePoint page_expiry_time_;

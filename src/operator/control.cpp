@@ -6,6 +6,7 @@
 
 #include "operator/client/errors.h"
 #include "operator/reports/status_report.h"
+#include "protocol/node_matcher.h"
 #include "scheduler/state/cluster_state.h"
 
 namespace tfb {
@@ -158,8 +159,9 @@ NodeSelector ClusterControl::select_receivers(const SelectorOptions& options) {
 std::vector<std::string> ClusterControl::list_configured_receivers(
     const NodeSelector& selector) const {
   std::vector<std::string> names;
+  const NodeMatcher matcher(selector);
   for (const NodeConfig& node : list_nodes(config_, NodeRole::kReceiver)) {
-    if (matches_selector(selector, node.name, node.settings.labels)) names.push_back(node.name);
+    if (matcher.matches_node(node.name, node.settings.labels)) names.push_back(node.name);
   }
   return names;
 }

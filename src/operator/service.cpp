@@ -59,6 +59,8 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
   Implementation(EventLoop& replica_loop, Replica& replica, Ledger& ledger)
       : replica_loop_(replica_loop), replica_(replica), ledger_(ledger) {}
 
+  WaitScanner& get_scanner() { return scanner_; }
+
   void stop_threads() {
     socket_thread_.stop_thread();
     query_thread_.stop_thread();
@@ -128,6 +130,7 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
     client.request_time = socket_thread_.get_loop().get_time();
     std::visit(Overloaded{[&](const StatusRequest&) { request_status(id); },
                           [&](const LedgerEndRequest&) { request_ledger_end(id); },
+                          [&](const WaitQuery& query) { request_waits(id, query); },
                           [&](const OperatorCommand& command) { submit_command(id, command); },
                           [&](const LedgerRequest& query) { submit_query(id, query); }},
                *request);
@@ -180,6 +183,16 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
     });
   }
 
+  void request_waits(ClientId id, const WaitQuery& query) {
+    post_to_replica([this, id, query] {
+      scanner_.add_query(query, [this, id](std::shared_ptr<const WaitReport> report) {
+        socket_thread_.post_task([this, id, report = std::move(report)] {
+          send_reply(id, encode(OperatorReply(*report)));
+        });
+      });
+    });
+  }
+
   void submit_command(ClientId id, const OperatorCommand& command) {
     if (clients_.at(id).role != PeerRole::kOperator) {
       log_warning("operator_command_refused", {{"description", command.description}});
@@ -215,6 +228,7 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
   EventLoop& replica_loop_;
   Replica& replica_;
   Ledger& ledger_;
+  WaitScanner scanner_{replica_loop_, replica_};
   LoopThread query_thread_;
   LoopThread socket_thread_;
   // The rest belongs to the socket thread.
@@ -233,6 +247,8 @@ OperatorService::~OperatorService() { implementation_->stop_threads(); }
 void OperatorService::adopt_connection(FileDescriptor socket, const Peer& peer) {
   implementation_->adopt_connection(std::move(socket), peer);
 }
+
+WaitScanner& OperatorService::get_scanner() { return implementation_->get_scanner(); }
 
 void OperatorService::complete_command(std::uint64_t request_id, const CommandResult& result) {
   implementation_->post_reply(request_id, result);

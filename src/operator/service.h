@@ -4,7 +4,7 @@
 #include "ledger/ledger.h"
 #include "net/event_loop.h"
 #include "net/identity.h"
-#include "scheduler/replica.h"
+#include "operator/wait_scanner.h"
 
 namespace tfb {
 
@@ -18,6 +18,7 @@ class OperatorService {
 
   // `peer` has the role kObserver or kOperator.
   void adopt_connection(FileDescriptor socket, const Peer& peer);
+  WaitScanner& get_scanner();
   // See ReplicaOutput::complete_command. Request ids are below 2^63.
   void complete_command(std::uint64_t request_id, const CommandResult& result);
 

@@ -51,6 +51,7 @@ class ConfigChecker {
     check_replicas();
     check_failover();
     check_capacity();
+    check_frame_limit();
     check_scheduler_load();
     for (const NodeGroup& group : config_.groups) {
       if (group.role == NodeRole::kSender) check_sender_group(group);
@@ -151,6 +152,16 @@ class ConfigChecker {
                             "(expected at most {:.0f}%); a total stall fills the slots in {:.1f} s",
                             load_.frame_rate_hz, 100 * utilisation, load_.capacity_hz,
                             100 * kMaxUtilisation, load_.slot_count / load_.frame_rate_hz));
+  }
+
+  void check_frame_limit() {
+    constexpr auto kLimit = static_cast<double>(kMaxUnreleasedFrameCount);
+    if (load_.slot_count <= kLimit) return;
+    const double used_count = load_.building_count + load_.processing_count;
+    add_finding(select_severity(used_count > kLimit, true), "frame_limit",
+                fmt::format("the receivers have {:.0f} slots and need {:.0f} at this rate, but a "
+                            "cluster holds at most {} unreleased frames; it refuses further ones",
+                            load_.slot_count, used_count, kMaxUnreleasedFrameCount));
   }
 
   void check_scheduler_load() {

@@ -347,8 +347,9 @@ struct ListedFrame {
   // move lists the frame as unsaved.
   AttemptId fence{};
   bool is_quarantine_allowed = false;
-  // Of `senders`, for a saved frame: the receiver's cluster file may list them in another order.
-  std::vector<std::string> sender_names;
+  // For a saved frame: the receiver's cluster file may list `senders` in another order than
+  // ReceiverView::sender_names.
+  bool has_named_senders = false;
   DeliveryCounts delivery_counts;
   RunUid run_uid{};
   FrameDigest frame_digest{};           // The log's; 0 before the first save.
@@ -388,6 +389,17 @@ struct ReceiverView {
   std::optional<LeaseToken> lease_token;
   std::uint32_t max_group_size = 1;     // At the current frame rate.
   LogPosition retirement_position = 0;  // As in ReceiverRecord.
+  // The log's, indexed by SenderId. Only if a frame or a backup has_named_senders.
+  std::vector<std::string> sender_names;
+};
+
+// Changes a view that is too large to repeat. Unlike a whole view, it depends on the earlier parts
+// on its connection.
+struct ViewPart {
+  bool is_first = false;       // It changes an empty view.
+  bool is_complete = false;    // The result is the view at view.position.
+  std::vector<FrameKey> keys;  // Ascending. The frames and backups of `view` replace theirs.
+  ReceiverView view;
 };
 
 struct RequiredFrame {
@@ -406,7 +418,7 @@ struct HandoverReply {
 };
 
 using ReceiverMessage =
-    std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused>;
+    std::variant<ReceiverView, HandoverReply, PositionRequest, RegistrationRefused, ViewPart>;
 
 // The longest mean delay between the attempts of a receiver to connect to a replica.
 inline constexpr Duration kReceiverRedialPeriod = 200ms;

@@ -281,7 +281,7 @@ struct ClusterStatus {
   double save_rate_hz = 0;      // Over the last second.
   FrameHistograms histograms;
   std::vector<RecentDrop> recent_drops;
-  std::vector<WaitingFrame> waiting_frames;
+  std::optional<WaitReport> waits;       // Without frames. Empty if it needs a WaitQuery.
   ReleaseCounts total_release_counts{};  // Of all runs.
   OutcomeCounts total_outcome_counts{};  // Of all runs.
   std::optional<RunId> pending_run_id;   // It starts when `run` has stopped.

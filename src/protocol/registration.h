@@ -46,6 +46,7 @@ struct NodeSelector {
   bool operator==(const NodeSelector&) const = default;
 };
 
+// For more than one node, use NodeMatcher.
 bool matches_selector(const NodeSelector& selector, const std::string& name, const Labels& labels);
 
 enum class RunState : std::uint8_t { kStopped, kRunning, kStopping, kCount };

@@ -34,4 +34,34 @@ struct WaitingFrame {
   bool has_available_backup = false;  // A running process has a readable one.
 };
 
+// Asks for a WaitReport.
+struct WaitQuery {
+  static constexpr std::size_t kMaxListedCount = 100'000;
+  bool operator==(const WaitQuery&) const = default;
+
+  std::optional<RunId> run_id;
+  std::size_t max_listed_count = 0;
+};
+
+// The frames with one WaitCause.
+struct WaitGroup {
+  std::uint64_t frame_count = 0;
+  std::uint64_t backed_up_count = 0;
+  std::uint64_t unprotected_count = 0;  // In no running receiver's slot or readable backup.
+  // Ascending: the nodes that they wait for. With kWorker, the owners of those with a backup.
+  std::vector<std::string> node_names;
+};
+
+struct WaitReport {
+  bool is_well_formed() const { return groups.size() == to_integer(WaitCause::kCount); }
+  std::uint64_t count_frames() const {
+    std::uint64_t frame_count = 0;
+    for (const WaitGroup& group : groups) frame_count += group.frame_count;
+    return frame_count;
+  }
+
+  std::vector<WaitGroup> groups = std::vector<WaitGroup>(to_integer(WaitCause::kCount));
+  std::vector<WaitingFrame> frames;  // Those that wait for a worker are last.
+};
+
 }  // namespace tfb

@@ -19,22 +19,6 @@ bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count) {
   return frame.source || std::ranges::all_of(frame.senders, is_listed);
 }
 
-void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_names) {
-  const std::vector<SenderId>& run_ids = frame.piece_ids.empty() ? frame.senders : frame.piece_ids;
-  if (frame.source || frame.sender_names.size() != run_ids.size()) return;
-  std::multimap<SenderId, SenderId> piece_ids;  // A name that the file lacks gets an id beyond it.
-  for (std::size_t index = 0; index < run_ids.size(); ++index) {
-    const auto name = std::ranges::find(sender_names, frame.sender_names[index]);
-    piece_ids.emplace(static_cast<SenderId>(name - sender_names.begin()), run_ids[index]);
-  }
-  frame.senders.clear();
-  frame.piece_ids.clear();
-  for (const auto& [sender_id, piece_id] : piece_ids) {
-    frame.senders.push_back(sender_id);
-    frame.piece_ids.push_back(piece_id);
-  }
-}
-
 bool BackupTable::Backup::is_copy_of(const ListedFrame& listed) const {
   const bool is_corrupt = frame_digest == FrameDigest{};
   return listed.key == key &&

@@ -12,10 +12,6 @@ namespace tfb {
 // False if the frame needs a sender beyond the `sender_count` of this process's cluster file.
 bool can_reach_source(const ListedFrame& frame, std::uint32_t sender_count);
 
-// Changes the sender ids of `frame` from the log's to those of this process's cluster file, which
-// has `sender_names`. Its pieces keep the ids of their run.
-void map_sender_ids(ListedFrame& frame, const std::vector<std::string>& sender_names);
-
 // Methods never call back.
 class BackupOutput {
  public:

@@ -16,6 +16,7 @@
 #include "receiver/run_tracker.h"
 #include "receiver/slot_reports.h"
 #include "receiver/speed_meter.h"
+#include "receiver/view_assembler.h"
 #include "receiver/view_journal.h"
 
 namespace tfb {
@@ -38,6 +39,7 @@ class Receiver::Implementation {
   }
 
   void set_replica_connected(ReplicaIndex replica, bool is_connected) {
+    assembler_.discard_parts(replica);
     // If the leader has seen the close, it sends a probe through the other replicas.
     if (!is_connected) return;
     const LogPoint point = get_latest_point();
@@ -72,8 +74,6 @@ class Receiver::Implementation {
                               next.probe_position != view_.probe_position;
     const bool has_predecessor = view_.incarnation != Incarnation{} && !view_.is_retired;
     view_ = std::move(next);
-    for (ListedFrame& frame : view_.frames) map_sender_ids(frame, options_.sender_names);
-    for (ListedFrame& backup : view_.backups) map_sender_ids(backup, options_.sender_names);
     // The journal keeps the token of format version 3 if a recovery loses the log's.
     if (view_.copy_token == 0) view_.copy_token = journal_.get_record().copy_token;
     if (view_.incarnation != Incarnation{} &&
@@ -123,6 +123,15 @@ class Receiver::Implementation {
     if (!has_unanswered_report() && is_repeat_ && report_time_ != kLongAgo) {
       report_time_ = send_time_ + kReceiverHeartbeatPeriod;
     }
+  }
+
+  bool receive_view_part(ViewPart part, TimePoint now) {
+    const bool is_complete = part.is_complete;
+    const ReceiverView* view = assembler_.add_part(std::move(part));
+    if (view == nullptr || !is_complete) return view != nullptr;
+    queues_.record_view(view->timestamp, now);
+    if (view->position > view_.position) receive_view(*view, now);
+    return true;
   }
 
   // A replica that is behind may not know of the supersession, or of a frame's save.
@@ -426,6 +435,7 @@ class Receiver::Implementation {
   std::string copy_address_;
   bool has_changed_copy_address_ = false;
   std::optional<std::uint64_t> copy_token_;  // Of the latest list_backups.
+  ViewAssembler assembler_{options_.sender_names};
   ReceiverView view_;
   bool has_been_registered_ = false;
   std::optional<TimePoint> restart_time_;  // See RegisterSender::restart_age.
@@ -459,8 +469,11 @@ bool Receiver::receive_message(ByteView message, TimePoint now) {
   auto decoded = decode<ReceiverMessage>(message);
   if (!decoded) return false;
   if (auto* view = std::get_if<ReceiverView>(&*decoded)) {
-    if (!unpack_sender_lists(view->frames)) return false;
+    if (!implementation_->assembler_.unpack_view(*view)) return false;
+    implementation_->assembler_.discard_parts(view->timestamp.replica_index);
     receive_view(std::move(*view), now);
+  } else if (auto* part = std::get_if<ViewPart>(&*decoded)) {
+    return implementation_->receive_view_part(std::move(*part), now);
   } else if (const auto* request = std::get_if<PositionRequest>(&*decoded)) {
     const LogPoint point = implementation_->get_latest_point();
     implementation_->send_to_replicas(

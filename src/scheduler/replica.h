@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "scheduler/copies/waiting_frames.h"
 #include "scheduler/distribution/committed_state.h"
 #include "scheduler/distribution/leader_link.h"
 #include "scheduler/distribution/state_comparator.h"
@@ -63,6 +64,10 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   const ReplicaAddresses& get_replica_addresses() const { return get_state().replica_addresses; }
   StateCheckCounters get_state_check_counters() const { return comparator_.get_counters(); }
   ClusterStatus get_status(TimePoint now) const;
+  // As WaitScan::visit_frames, in the committed state.
+  bool advance_scan(WaitScan& scan, std::size_t max_frame_count, TimePoint now) const {
+    return scan.visit_frames(get_state(), farm_, max_frame_count, now);
+  }
   ReplicaIndex get_index() const { return options_.consensus.replica_index; }
   std::uint64_t get_record_count() const { return get_state().record_count; }
 

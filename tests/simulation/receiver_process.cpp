@@ -57,9 +57,8 @@ ReceiverProcess::ReceiverProcess(ReceiverHost& host, std::vector<StoredSlot> sto
       });
 }
 
-void ReceiverProcess::check_view(ByteView message) const {
-  const ReceiverMessage decoded = decode<ReceiverMessage>(message).value();
-  const auto* view = std::get_if<ReceiverView>(&decoded);
+void ReceiverProcess::check_view(ByteView message) {
+  const ReceiverView* view = views_.observe_message(message);
   if (view == nullptr || view->incarnation != incarnation_) return;
   check_listed_extents(*view, host_.buffer_bytes_);
 }

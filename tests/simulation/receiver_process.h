@@ -4,6 +4,7 @@
 #include "piece_assembler.h"
 #include "receiver_host.h"
 #include "replica_host.h"
+#include "view_observer.h"
 
 namespace tfb::simulation {
 
@@ -26,7 +27,7 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   void begin_transfer(const Assembly& assembly);
   void complete_transfer(const Assembly& assembly, FrameDigest frame_digest);
   void write_backup(const StoredBackup& backup);
-  void check_view(ByteView message) const;
+  void check_view(ByteView message);
   void record_report(ByteView message);
   // Throws unless the slot's state is one of `expected_states`.
   Slot& get_slot(SlotIndex slot_index, std::initializer_list<SlotState> expected_states,
@@ -54,6 +55,7 @@ class ReceiverProcess : public Process, private ReceiverOutput {
   ClusterContext& context_;
   ReceiverHost& host_;
   Receiver receiver_;
+  ViewObserver views_;
   std::set<SenderId> reachable_senders_;
   PieceAssembler assembler_;
   CopyTransport copies_{context_, *this,

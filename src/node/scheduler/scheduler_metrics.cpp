@@ -7,6 +7,7 @@
 #include "node/scheduler/measured_metrics.h"
 #include "operator/format/enum_names.h"
 #include "operator/reports/drop_report.h"
+#include "protocol/node_matcher.h"
 #include "protocol/outcome_ranges.h"
 
 namespace tfb {
@@ -129,10 +130,17 @@ void add_drop_metrics(const ClusterStatus& status, MetricsPage& page) {
 
 void add_farm_metrics(const ClusterConfig& config, const ClusterStatus& status, MetricsPage& page) {
   std::set<std::string> unregistered_names;
-  for (const NodeConfig& receiver : list_nodes(config, NodeRole::kReceiver)) {
-    // It cannot be drained, so it counts only while a run expects it.
-    for (const ActiveRun& active : status.runs) {
-      if (matches_selector(active.run.receivers, receiver.name, receiver.settings.labels))
+  std::vector<NodeConfig> receivers = list_nodes(config, NodeRole::kReceiver);
+  std::set<std::string_view> registered_names;
+  for (const ReceiverSummary& receiver : status.receivers)
+    registered_names.insert(receiver.profile.name);
+  std::erase_if(receivers,
+                [&](const NodeConfig& node) { return registered_names.contains(node.name); });
+  // Such a receiver cannot be drained, so it counts only while a run expects it.
+  for (const ActiveRun& active : status.runs) {
+    const NodeMatcher matcher(active.run.receivers);
+    for (const NodeConfig& receiver : receivers) {
+      if (matcher.matches_node(receiver.name, receiver.settings.labels))
         unregistered_names.insert(receiver.name);
     }
   }
@@ -142,7 +150,6 @@ void add_farm_metrics(const ClusterConfig& config, const ClusterStatus& status, 
   double used_slot_count = 0;
   double capacity_hz = 0;
   for (const ReceiverSummary& receiver : status.receivers) {
-    unregistered_names.erase(receiver.profile.name);
     down_count += !receiver.is_up && !receiver.is_draining && !receiver.is_retired;
     if (!receiver.is_ready) continue;
     ++ready_count;
@@ -170,18 +177,16 @@ void add_condition_metric(std::string_view name, std::string_view help, NodeCond
   }
 }
 
-void add_waiting_metrics(const std::vector<WaitingFrame>& frames, MetricsPage& page) {
+void add_waiting_metrics(const WaitReport& waits, MetricsPage& page) {
+  std::uint64_t unprotected_count = 0;
   for (std::uint8_t index = 0; index < to_integer(WaitCause::kCount); ++index) {
     page.add_gauge("waiting_frames", "Saved, unreleased frames, by what they wait for.",
-                   std::ranges::count(frames, WaitCause{index}, &WaitingFrame::cause),
-                   {{"waits_for", get_name(WaitCause{index})}});
+                   waits.groups.at(index).frame_count, {{"waits_for", get_name(WaitCause{index})}});
+    unprotected_count += waits.groups.at(index).unprotected_count;
   }
-  const auto is_unprotected = [](const WaitingFrame& frame) {
-    return frame.cause != WaitCause::kWorker && !frame.has_available_backup;
-  };
   page.add_gauge("unprotected_frames",
                  "Saved frames in no running receiver's slot, and without a readable backup.",
-                 std::ranges::count_if(frames, is_unprotected));
+                 unprotected_count);
 }
 
 void add_leader_metrics(const ClusterConfig& config, const ClusterStatus& status,
@@ -211,7 +216,7 @@ void add_leader_metrics(const ClusterConfig& config, const ClusterStatus& status
   page.add_gauge("drop_age_seconds", "The age at which a frame is dropped.",
                  to_seconds(config.timing.get_drop_age()));
   add_farm_metrics(config, status, page);
-  add_waiting_metrics(status.waiting_frames, page);
+  if (status.waits) add_waiting_metrics(*status.waits, page);
   add_condition_metric("farm_worker_hung", "1 for each receiver with a hung worker.",
                        NodeCondition::kWorkerHung, status, page);
   add_condition_metric("farm_workers_failing", "1 for each receiver that fails healthy frames.",

@@ -99,11 +99,13 @@ class SchedulerNode final : ReplicaOutput {
                   std::bind_front(&SchedulerNode::adopt_socket, this)),
         metrics_server_(
             context.start_metrics_server(node_loop_.get_loop(), [this](MetricsPage& page) {
-              add_scheduler_metrics(context_, replica_.get_status(get_time()), ledger_.get_state(),
-                                    page);
+              ClusterStatus status = replica_.get_status(get_time());
+              if (const auto waits = std::exchange(scanned_waits_, {})) status.waits = *waits;
+              add_scheduler_metrics(context_, status, ledger_.get_state(), page);
               add_state_check_metrics(replica_.get_state_check_counters(), page);
               add_scrub_metrics(ledger_.get_scrub_counters(), page);
             })) {
+    if (metrics_server_) metrics_server_->set_preparation([this] { prepare_metrics(); });
     context.replica_directory.set_change_callback([this] {
       mesh_.update_addresses();
       nodes_.send_addresses();
@@ -132,6 +134,15 @@ class SchedulerNode final : ReplicaOutput {
     ledger_.set_own_record_count(count_log_records(state));
     if (state.metadata.is_forced_recovery_pending) ledger_.trust_stored_records();
     return state;
+  }
+
+  // Only the leader reports the waiting frames.
+  void prepare_metrics() {
+    if (!replica_.is_leader()) return metrics_server_->complete_preparation();
+    operator_service_.get_scanner().add_query({}, [this](std::shared_ptr<const WaitReport> waits) {
+      scanned_waits_ = std::move(waits);
+      metrics_server_->complete_preparation();
+    });
   }
 
   TimePoint get_time() const { return context_.loop.get_time(); }
@@ -290,6 +301,7 @@ class SchedulerNode final : ReplicaOutput {
   ReleaseService release_service_{context_.loop, ledger_};
   Listener listener_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  std::shared_ptr<const WaitReport> scanned_waits_;  // For the next metrics page.
   BusyMeter busy_meter_{context_.loop};
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;

@@ -32,17 +32,13 @@ struct QueryOptions : LedgerQueryOptions {
 };
 
 Answer query_waiting_frames(OperatorApi& api, const QueryOptions& options) {
-  const ClusterView view = api.fetch_view(options);
+  const ClusterView view = api.get_observer().fetch_view(
+      make_deadline(options), {options.run_id, options.limit.value_or(kDefaultLimit)});
   if (!view.get_status().is_caught_up) {
     throw OperatorError(OperatorError::Kind::kUnavailable,
                         fmt::format("no current replica answered ({})", view.describe_replicas()));
   }
-  std::vector<WaitingFrame> frames = view.get_status().waiting_frames;
-  std::erase_if(frames, [&](const WaitingFrame& frame) {
-    return options.run_id && frame.key.run_id != options.run_id;
-  });
-  Answer answer{describe_waiting_frames(frames, options.limit.value_or(kDefaultLimit)),
-                format_waiting_frames};
+  Answer answer{describe_waiting_frames(view.get_status().waits.value()), format_waiting_frames};
   if (!view.has_leader_status()) {
     answer.quality = Answer::Quality::kOutdated;
     answer.warnings = {"no leader answered; the answer may be old"};

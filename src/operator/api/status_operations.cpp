@@ -14,7 +14,7 @@ Answer::Quality get_quality(const ClusterView& view) {
 }
 
 Answer query_status(OperatorApi& api, const StatusOptions& options) {
-  const ClusterView view = api.fetch_view(options);
+  const ClusterView view = api.get_observer().fetch_view(make_deadline(options), WaitQuery{});
   return {describe_status(api.get_config(), view, options.lists_nodes), format_status,
           get_quality(view)};
 }

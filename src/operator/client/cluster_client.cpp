@@ -36,6 +36,25 @@ ClusterView ClusterClient::fetch_view(TimePoint deadline) {
   return collect_statuses(deadline, kFollowerGracePeriod);
 }
 
+ClusterView ClusterClient::fetch_view(TimePoint deadline, const WaitQuery& query) {
+  for (;; std::this_thread::sleep_for(kRetryPeriod)) {
+    ClusterView view = fetch_view(deadline);
+    const ClusterStatus& best = view.get_status();
+    if (view.find_best_status() == nullptr || (best.waits && query == WaitQuery{})) return view;
+    ReplicaView& replica = view.replicas.at(best.replica_index);
+    auto reply = exchange_request(best.replica_index, query,
+                                  std::max(deadline, get_current_time() + kElectionWait));
+    if (auto* report = reply ? std::get_if<WaitReport>(&*reply) : nullptr) {
+      replica.status->cluster.waits = std::move(*report);
+      return view;
+    }
+    if (get_current_time() >= deadline) {
+      throw OperatorError(OperatorError::Kind::kUnavailable,
+                          fmt::format("{} did not count the waiting frames in time", replica.name));
+    }
+  }
+}
+
 ClusterView ClusterClient::fetch_ledger_ends(TimePoint deadline) {
   return collect_statuses(deadline, kFollowerGracePeriod, LedgerEndRequest{});
 }

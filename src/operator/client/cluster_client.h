@@ -15,6 +15,8 @@ class ClusterClient {
   // Returns soon after the leader's answer. Without one, it outlasts an election, and waits until
   // `deadline` only while no replica has either answered or failed.
   ClusterView fetch_view(TimePoint deadline);
+  // The same, with the answer to `query` in the best status.
+  ClusterView fetch_view(TimePoint deadline, const WaitQuery& query);
   // The same, with the answers to a LedgerEndRequest.
   ClusterView fetch_ledger_ends(TimePoint deadline);
   // Throws OperatorError if no leader has answered at the deadline.

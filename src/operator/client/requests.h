@@ -19,7 +19,7 @@ struct LedgerRequest {
 struct LedgerEndRequest {};
 
 using OperatorRequest =
-    std::variant<StatusRequest, OperatorCommand, LedgerRequest, LedgerEndRequest>;
+    std::variant<StatusRequest, OperatorCommand, LedgerRequest, LedgerEndRequest, WaitQuery>;
 
 struct ReplicaStatus {
   ClusterStatus cluster;
@@ -30,7 +30,8 @@ struct LedgerRefusal {
   std::string message;
 };
 
-using OperatorReply = std::variant<ReplicaStatus, CommandResult, LedgerPage, LedgerRefusal>;
+using OperatorReply =
+    std::variant<ReplicaStatus, CommandResult, LedgerPage, LedgerRefusal, WaitReport>;
 
 inline constexpr std::size_t kMaxOperatorRequestBytes = 1 << 20;
 inline constexpr std::size_t kMaxOperatorReplyBytes = 64 << 20;

@@ -200,8 +200,9 @@ Json describe_frames(const ClusterStatus& status) {
   for (std::size_t index = 0; index < counters.release_counts.size(); ++index) {
     frames[get_name(static_cast<ReleaseResult>(index))] = counters.release_counts[index];
   }
-  frames["pending"] = status.waiting_frames.size();
-  frames["waiting"] = summarize_waiting_frames(status.waiting_frames);
+  const WaitReport waits = status.waits.value_or(WaitReport{});  // Empty if no replica answered.
+  frames["pending"] = waits.count_frames();
+  frames["waiting"] = summarize_waiting_frames(waits);
   for (std::size_t index = 0; index < counters.discard_counts.size(); ++index) {
     frames["discarded_pieces"][std::string(get_name(static_cast<DiscardCause>(index)))] =
         counters.discard_counts[index];

@@ -1,7 +1,5 @@
 #include "operator/reports/waiting_report.h"
 
-#include <set>
-
 #include "operator/format/json_text.h"
 
 namespace tfb {
@@ -20,9 +18,9 @@ static_assert(std::size(kActions) == to_integer(WaitCause::kCount));
 
 }  // namespace
 
-Json describe_waiting_frames(std::span<const WaitingFrame> frames, std::size_t limit) {
+Json describe_waiting_frames(const WaitReport& waits) {
   Json entries = Json::array();
-  for (const WaitingFrame& frame : frames.first(std::min(limit, frames.size()))) {
+  for (const WaitingFrame& frame : waits.frames) {
     entries.push_back({{"run_id", frame.key.run_id},
                        {"frame_id", frame.key.frame_id},
                        {"owner", to_nullable_json(frame.owner_name)},
@@ -31,7 +29,7 @@ Json describe_waiting_frames(std::span<const WaitingFrame> frames, std::size_t l
                        {"backups", frame.holder_names},
                        {"are_pieces_released", frame.are_pieces_released}});
   }
-  return {{"is_truncated", frames.size() > limit}, {"frames", entries}};
+  return {{"is_truncated", waits.count_frames() > waits.frames.size()}, {"frames", entries}};
 }
 
 std::string format_waiting_frames(const Json& report) {
@@ -40,29 +38,18 @@ std::string format_waiting_frames(const Json& report) {
          (report["is_truncated"] == true ? "More frames wait: raise --limit.\n" : "");
 }
 
-Json summarize_waiting_frames(std::span<const WaitingFrame> frames) {
-  struct Group {
-    std::size_t frame_count = 0;
-    std::size_t backed_up_count = 0;
-    std::set<std::string> node_names;
-  };
-  std::map<WaitCause, Group> groups;
-  for (const WaitingFrame& frame : frames) {
-    if (frame.cause == WaitCause::kWorker && frame.holder_names.empty()) continue;
-    Group& group = groups[frame.cause];
-    ++group.frame_count;
-    group.backed_up_count += frame.holder_names.empty() ? 0 : 1;
-    group.node_names.insert(frame.down_node_names.begin(), frame.down_node_names.end());
-    if (frame.down_node_names.empty() && frame.owner_name)
-      group.node_names.insert(*frame.owner_name);
-  }
+Json summarize_waiting_frames(const WaitReport& waits) {
   Json summary = Json::array();
-  for (const auto& [cause, group] : groups) {
-    summary.push_back({{"waits_for", get_name(cause)},
-                       {"frame_count", group.frame_count},
+  for (std::uint8_t index = 0; index < to_integer(WaitCause::kCount); ++index) {
+    const WaitGroup& group = waits.groups.at(index);
+    const std::uint64_t frame_count =
+        WaitCause{index} == WaitCause::kWorker ? group.backed_up_count : group.frame_count;
+    if (frame_count == 0) continue;
+    summary.push_back({{"waits_for", get_name(WaitCause{index})},
+                       {"frame_count", frame_count},
                        {"backed_up_count", group.backed_up_count},
                        {"nodes", group.node_names},
-                       {"action", kActions[to_integer(cause)]}});
+                       {"action", kActions[index]}});
   }
   return summary;
 }

@@ -74,10 +74,9 @@ void BalanceWindow::count_frames() {
       entry.save_times.pop_front();
     if (!entry.save_times.empty())
       oldest_save_time_ = std::min(oldest_save_time_, entry.save_times.front());
-    const auto is_open = [&](FrameKey key) { return !state_.frames.at(key).is_saved; };
-    entry.frame_count =
-        static_cast<double>(std::ssize(entry.save_times) +
-                            std::ranges::count_if(state_.receivers[index].frames, is_open));
+    const auto open_count =
+        std::ranges::count(state_.receivers[index].open_attempts, false, &OpenAttempt::is_saved);
+    entry.frame_count = static_cast<double>(std::ssize(entry.save_times) + open_count);
   }
 }
 

@@ -95,7 +95,7 @@ void FrameAssigner::assign_blocked_frames(TimePoint now) {
     return;
   blocked_pacer_.record_scan(context_.tracker.get_frames().size(), now);
   for (const auto& [frame_id, frame] : context_.tracker.get_frames()) {
-    if (is_step_full() || parts_.turns.get_trusted_count() == 0) return;
+    if (is_step_full() || parts_.turns.get_trusted_count() == 0 || is_cluster_full()) return;
     const FrameKey key = state_.get_frame_key(partition_, frame_id);
     const FrameRecord* record = state_.find_frame(key);
     if ((record != nullptr && record->receiver_id) || now >= context_.get_drop_time(key) ||
@@ -266,7 +266,7 @@ std::size_t FrameAssigner::visit_frames(bool is_full_pass, TimePoint now) {
     // FrameExpiry knows what took its time.
     if (now >= context_.get_drop_time(key)) continue;
     const bool has_early_attempt = record != nullptr && record->receiver_id;
-    if (!has_early_attempt && !has_credit()) {
+    if (!has_early_attempt && (!has_credit() || (record == nullptr && is_cluster_full()))) {
       if (!is_full_pass) break;
       has_lacked_credit = true;
       assign_or_refuse(key, wait, now);
@@ -415,6 +415,11 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     return;
   }
   const FrameRecord* record = state_.find_frame(key);
+  if (record == nullptr && is_cluster_full()) {
+    groups_.end_group();
+    if (is_wait_over) refuse_frame(key, context_.tracker.get_frame(key.frame_id).frame_bytes, now);
+    return;
+  }
   const FrameTracker::Frame& tracked = context_.tracker.get_frame(key.frame_id);
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
@@ -505,6 +510,10 @@ std::optional<TurnQueue::Choice> FrameAssigner::extend_group(RunId run_id,
     return choice;
   groups_.end_group();
   return std::nullopt;
+}
+
+bool FrameAssigner::is_cluster_full() const {
+  return state_.frames.size() >= kMaxUnreleasedFrameCount;
 }
 
 bool FrameAssigner::has_credit() const {

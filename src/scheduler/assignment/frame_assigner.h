@@ -61,6 +61,7 @@ class FrameAssigner {
     Duration outage_duration{};  // AttemptMonitor::get_outage_duration at start_time.
   };
 
+  bool is_cluster_full() const;
   bool has_credit() const;
   bool is_farm_reconnecting(TimePoint now) const;
   Duration get_paced_duration(VirtualTime advance) const;

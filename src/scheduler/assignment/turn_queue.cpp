@@ -366,10 +366,9 @@ bool TurnQueue::is_link_test_due(ReceiverId receiver_id, std::uint64_t frame_byt
 }
 
 std::size_t TurnQueue::count_open_attempts(ReceiverId receiver_id) const {
-  return std::ranges::count_if(state_.get_receiver(receiver_id).frames, [&](FrameKey key) {
-    const FrameRecord& frame = state_.frames.at(key);
-    return !frame.is_saved && !frame.is_incomplete();
-  });
+  return std::ranges::count_if(
+      state_.get_receiver(receiver_id).open_attempts,
+      [](const OpenAttempt& open) { return !open.is_saved && !open.is_incomplete; });
 }
 
 // The predictions favor a receiver whose measured rate is too high. Its attempts would expire in
@@ -494,10 +493,14 @@ std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {
     byte_count +=
         frame_bytes - (slot == slots.end() ? 0 : std::min(slot->received_bytes, frame_bytes));
   };
-  for (const FrameKey key : state_.get_receiver(receiver_id).frames) {
-    const FrameRecord& frame = state_.frames.at(key);
-    if (frame.attempt == AttemptId{} || frame.is_incomplete()) continue;
-    add_attempt(report.slots, frame.attempt, frame.frame_bytes);
+  for (const OpenAttempt& open : state_.get_receiver(receiver_id).open_attempts)
+    byte_count += open.is_incomplete ? 0 : open.frame_bytes;
+  for (const SlotReport& slot : report.slots) {
+    const FrameRecord* frame = slot.received_bytes > 0 ? state_.find_frame(slot.key) : nullptr;
+    if (frame != nullptr && frame->receiver_id == receiver_id && frame->attempt != AttemptId{} &&
+        frame->attempt == slot.attempt && !frame->is_incomplete()) {
+      byte_count -= std::min({slot.received_bytes, frame->frame_bytes, byte_count});
+    }
   }
   for (const FrameKey key : state_.get_receiver(receiver_id).backups) {
     const FrameRecord& frame = state_.frames.at(key);

@@ -66,23 +66,95 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
   return wait;
 }
 
+// Answers for one moment.
+class WaitDescriber {
+ public:
+  WaitDescriber(const ClusterState& state, const FarmMonitor& farm, TimePoint now)
+      : state_(state), farm_(farm), now_(now) {}
+
+  // Much cheaper than describe_frame.
+  bool awaits_worker(FrameKey key, const FrameRecord& frame) const {
+    return inventory_.is_in_owner_slot(key, frame);
+  }
+
+  WaitingFrame describe_frame(FrameKey key) {
+    const std::vector<SenderId>& senders = state_.get_senders(key);
+    const auto [names, is_new] = down_sender_names_.try_emplace(&senders);
+    if (is_new) names->second = list_down_senders(state_, farm_, senders, now_);
+    return describe_wait(state_, farm_, key, inventory_.list_copies(key), names->second, now_);
+  }
+
+ private:
+  const ClusterState& state_;
+  const FarmMonitor& farm_;
+  TimePoint now_;
+  CopyInventory inventory_{state_, farm_, now_};
+  std::map<const std::vector<SenderId>*, std::vector<std::string>> down_sender_names_;
+};
+
+void add_node_name(const std::string& name, std::vector<std::string>& names) {
+  const auto position = std::ranges::lower_bound(names, name);
+  if (position == names.end() || *position != name) names.insert(position, name);
+}
+
 }  // namespace
 
-std::vector<WaitingFrame> list_waiting_frames(const ClusterState& state, const FarmMonitor& farm,
-                                              TimePoint now) {
-  std::map<const std::vector<SenderId>*, std::vector<std::string>> down_sender_names;
-  const CopyInventory inventory(state, farm, now);
-  std::vector<WaitingFrame> waits;
-  for (const auto& [key, frame] : state.frames) {
+WaitScan::WaitScan(WaitQuery query) : query_(query), next_key_{query.run_id.value_or(0), 0} {
+  query_.max_listed_count = std::min(query_.max_listed_count, WaitQuery::kMaxListedCount);
+}
+
+bool WaitScan::visit_frames(const ClusterState& state, const FarmMonitor& farm,
+                            std::size_t max_count, TimePoint now) {
+  WaitDescriber describer(state, farm, now);
+  for (auto entry = state.frames.lower_bound(next_key_); entry != state.frames.end(); ++entry) {
+    const auto& [key, frame] = *entry;
+    if (key.run_id != query_.run_id.value_or(key.run_id)) break;
+    next_key_ = key;
+    if (max_count-- == 0) return false;
     if (!frame.is_saved) continue;
-    const std::vector<SenderId>& senders = state.get_senders(key);
-    const auto [names, is_new] = down_sender_names.try_emplace(&senders);
-    if (is_new) names->second = list_down_senders(state, farm, senders, now);
-    waits.push_back(
-        describe_wait(state, farm, key, inventory.list_copies(key), names->second, now));
+    if (frame.copies.backups.empty() && worker_frames_.size() == query_.max_listed_count &&
+        describer.awaits_worker(key, frame)) {
+      ++report_.groups[to_integer(WaitCause::kWorker)].frame_count;
+    } else {
+      add_frame(describer.describe_frame(key));
+    }
   }
-  std::stable_partition(waits.begin(), waits.end(),
-                        [](const WaitingFrame& wait) { return wait.cause != WaitCause::kWorker; });
+  return true;
+}
+
+void WaitScan::add_frame(WaitingFrame wait) {
+  const bool awaits_worker = wait.cause == WaitCause::kWorker;
+  WaitGroup& group = report_.groups.at(to_integer(wait.cause));
+  ++group.frame_count;
+  group.backed_up_count += wait.holder_names.empty() ? 0 : 1;
+  group.unprotected_count += awaits_worker || wait.has_available_backup ? 0 : 1;
+  for (const std::string& name : wait.down_node_names) add_node_name(name, group.node_names);
+  if (wait.down_node_names.empty() && wait.owner_name &&
+      !(awaits_worker && wait.holder_names.empty())) {
+    add_node_name(*wait.owner_name, group.node_names);
+  }
+  std::vector<WaitingFrame>& frames = awaits_worker ? worker_frames_ : report_.frames;
+  if (frames.size() < query_.max_listed_count) frames.push_back(std::move(wait));
+}
+
+WaitReport WaitScan::take_report() {
+  worker_frames_.resize(
+      std::min(worker_frames_.size(), query_.max_listed_count - report_.frames.size()));
+  std::ranges::move(worker_frames_, std::back_inserter(report_.frames));
+  return std::move(report_);
+}
+
+std::vector<WaitingFrame> list_waiting_frames(const ClusterState& state, const FarmMonitor& farm,
+                                              RunFrames frames, TimePoint now) {
+  const auto [run_id, range] = frames;
+  WaitDescriber describer(state, farm, now);
+  std::vector<WaitingFrame> waits;
+  const auto end = state.frames.upper_bound({run_id, range.last});
+  for (auto entry = state.frames.lower_bound({run_id, range.first}); entry != end; ++entry) {
+    const auto& [key, frame] = *entry;
+    if (frame.is_saved && (range.first == range.last || !describer.awaits_worker(key, frame)))
+      waits.push_back(describer.describe_frame(key));
+  }
   return waits;
 }
 

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "base/codec.h"
+#include "scheduler/distribution/changed_frames.h"
 
 namespace tfb {
 
@@ -40,11 +41,20 @@ CommittedState::CommittedState(FarmMonitor& farm, const Timing& timing, ReplicaO
 void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now) {
   const auto entry = decode_entry(bytes);
   const std::uint64_t first_record_index = state_.record_count;
+  const LogPosition loss_position = state_.decision_loss.command_position;
   Effects effects;
   std::vector<bool> are_releases;  // For each of effects.changed_receivers.
   for (const Command& command : entry.commands) {
+    const std::size_t event_count = effects.events.size();
     apply_command(state_, command, effects, entry.format_version);
     output_.observe_state(state_);
+    const auto changed_receivers =
+        std::span(effects.changed_receivers).subspan(are_releases.size());
+    if (views_.is_any_view_in_parts(changed_receivers)) {
+      views_.record_changes(
+          changed_receivers,
+          list_changed_frames(command, std::span(effects.events).subspan(event_count)));
+    }
     are_releases.resize(effects.changed_receivers.size(),
                         std::holds_alternative<ReleaseFrame>(command) ||
                             std::holds_alternative<ReleaseFrameRange>(command));
@@ -63,6 +73,10 @@ void CommittedState::apply_entry(ByteView bytes, bool is_serving, TimePoint now)
     stream_.clear_backlog();
     drops_ = {};
   }
+  // These can change the senders of an open attempt without marking its receiver.
+  if (has_sender_list || state_.decision_loss.command_position != loss_position ||
+      state_.decision_loss.is_restoring())
+    views_.discard_parts();
   farm_.record_position(state_.position, now);
   const bool is_new_term = std::ranges::any_of(entry.commands, [](const Command& command) {
     return std::holds_alternative<BeginTerm>(command);
@@ -123,7 +137,7 @@ void CommittedState::advance_time(TimePoint now, std::chrono::microseconds unix_
 
 ClusterState decode_snapshot(ByteView snapshot) {
   auto state = decode_stored<ClusterState>(snapshot, "the snapshot");
-  state.format_version = kStateFormatVersion;
+  if (std::exchange(state.format_version, kStateFormatVersion) < 5) index_open_attempts(state);
   return state;
 }
 
@@ -155,6 +169,7 @@ void CommittedState::restore_snapshot(ByteView snapshot) {
   farm_.get_save_history().clear_saves();
   has_unmetered_drops_ = true;
   view_filter_.forget_changes();
+  views_.discard_parts();
   views_.mark_all_changed();
   for (std::uint32_t index = 0; index < state_.receivers.size(); ++index) {
     const ReceiverId id{index};

@@ -26,15 +26,22 @@ bool OpenRunList::update_runs() {
   return !is_restoring_ && (was_restoring || std::ranges::any_of(previous, has_ended));
 }
 
-void OpenRunList::add_to_view(ReceiverView& view, std::uint64_t names_checksum) const {
+void OpenRunList::add_to_view(ReceiverView& view, std::optional<ReceiverId> receiver_id,
+                              std::uint64_t names_checksum) const {
   view.is_restoring = is_restoring_;
   for (const auto& entry : names_checksums_) {
     OpenRun& run = view.open_runs.emplace_back(OpenRun{entry.first});
-    const auto is_of_run = [&](const ListedFrame& frame) { return frame.key.run_id == run.run_id; };
-    if (entry.second != names_checksum && std::ranges::any_of(view.frames, is_of_run)) {
+    if (entry.second != names_checksum && receiver_id && has_frame(*receiver_id, run.run_id))
       run.sender_names = get_sender_names(run.run_id);
-    }
   }
+}
+
+bool OpenRunList::has_frame(ReceiverId receiver_id, RunId run_id) const {
+  return std::ranges::count(state_.get_receiver(receiver_id).frames, run_id, &FrameKey::run_id) >
+             0 ||
+         std::ranges::any_of(state_.moves, [&](const auto& entry) {
+           return entry.first.run_id == run_id && entry.second.receiver_id == receiver_id;
+         });
 }
 
 const std::vector<std::string>& OpenRunList::get_sender_names(RunId run_id) const {

@@ -11,10 +11,13 @@ class OpenRunList {
 
   // Call it after a change of the state. Returns true if a run may have ended.
   bool update_runs();
-  // Requires the view's frames. `names_checksum` is that of the receiver's SubscribeReceiver.
-  void add_to_view(ReceiverView& view, std::uint64_t names_checksum) const;
+  // `names_checksum` is that of the receiver's SubscribeReceiver.
+  void add_to_view(ReceiverView& view, std::optional<ReceiverId> receiver_id,
+                   std::uint64_t names_checksum) const;
 
  private:
+  // Also one that moves to the receiver.
+  bool has_frame(ReceiverId receiver_id, RunId run_id) const;
   const std::vector<std::string>& get_sender_names(RunId run_id) const;
 
   const ClusterState& state_;

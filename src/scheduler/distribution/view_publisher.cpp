@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/codec.h"
 #include "protocol/frame_group.h"
-#include "protocol/sender_lists.h"
+#include "scheduler/distribution/view_entries.h"
 #include "scheduler/state/claim_rules.h"
 
 namespace tfb {
@@ -16,60 +15,24 @@ namespace {
 // Keeps one round short enough for the Raft timers.
 constexpr std::size_t kMaxViewsPerRound = 256;
 
-ListedFrame describe_frame(const ClusterState& state, FrameKey key, const FrameRecord& record,
-                           AttemptId attempt, bool is_saved) {
-  return {.key = key,
-          .attempt = attempt,
-          .is_saved = is_saved,
-          .frame_bytes = record.frame_bytes,
-          .run_uid = state.run_history.get_run_uid(key.run_id),
-          .frame_digest = record.frame_digest,
-          .payload_bytes = record.is_incomplete() ? 0 : record.payload_bytes};
+// See ViewEntries::get_cost.
+constexpr std::size_t kMaxPartCost = 2048;
+constexpr std::size_t kMaxRoundCost = 2 * kMaxPartCost;
+constexpr std::size_t kMaxWholeViewSize = 32;
+
+std::size_t count_entries(const ReceiverRecord& receiver) {
+  return receiver.frames.size() + receiver.backups.size();
 }
 
-void describe_attempt(const ClusterState& state, std::optional<ReceiverId> source_id,
-                      ListedFrame& frame) {
-  frame.senders = state.get_senders(frame.key);
-  frame.piece_ids = state.get_piece_ids(frame.key);
-  if (source_id) frame.source = state.get_copy_source(frame.key, *source_id);
-  if (source_id || !state.frames.at(frame.key).is_saved) return;
-  for (const SenderId id : frame.senders) {
-    frame.sender_names.push_back(state.senders.at(to_integer(id)).profile.name);
-  }
-}
-
-// The target of a move lists the frame as unsaved, so that it never offers an older copy of it.
-void describe_moves(const ClusterState& state, ReceiverView& view) {
-  view.worker_fault = state.get_receiver(view.receiver_id).worker_fault;
-  for (ListedFrame& frame : view.frames) {
-    const auto move = state.moves.find(frame.key);
-    if (move != state.moves.end()) frame.fence = move->second.attempt;
-    const auto deferral = state.deferrals.find(frame.key);
-    if (deferral != state.deferrals.end()) frame.fence = deferral->second;
-    const auto failures = state.failures.find(frame.key);
-    if (failures == state.failures.end()) continue;
-    frame.is_quarantine_allowed = failures->second.is_quarantine_allowed;
-    frame.delivery_counts = failures->second.counts;
-    frame.has_exhausted_receiver = !failures->second.receivers.empty();
-  }
-  for (const auto& [key, move] : state.moves) {
-    if (move.receiver_id != view.receiver_id) continue;
-    const FrameRecord& frame = state.frames.at(key);
-    view.frames.push_back(describe_frame(state, key, frame, move.attempt, /*is_saved=*/false));
-    view.frames.back().fence = move.attempt;
-    describe_attempt(state, move.source ? move.source->holder_id : frame.receiver_id,
-                     view.frames.back());
-  }
-}
-
-void describe_extents(const ReceiverRecord& receiver, ReceiverView& view) {
-  if (receiver.extents.entries.empty()) return;
-  std::vector<FrameExtent> entries = receiver.extents.entries;
-  std::ranges::sort(entries, {}, &FrameExtent::key);
-  for (ListedFrame& frame : view.frames) {
-    const auto entry = std::ranges::lower_bound(entries, frame.key, {}, &FrameExtent::key);
-    if (entry != entries.end() && entry->key == frame.key) frame.extent = entry->extent;
-  }
+// Returns them in ascending order.
+std::vector<FrameKey> take_part_keys(std::deque<FrameKey>& unsent_keys, std::size_t max_count) {
+  const auto end =
+      unsent_keys.begin() + std::min<std::ptrdiff_t>(std::ssize(unsent_keys), max_count);
+  std::vector<FrameKey> keys(unsent_keys.begin(), end);
+  unsent_keys.erase(unsent_keys.begin(), end);
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  return keys;
 }
 
 }  // namespace
@@ -110,8 +73,36 @@ void ViewPublisher::mark_changed(ReceiverId receiver_id) {
 
 void ViewPublisher::forget_receiver(ReceiverId receiver_id) {
   for (const ConnectionId connection : std::exchange(get_connections(receiver_id), {})) {
+    subscribers_.at(connection).unsent_keys.reset();
     index_subscriber(connection);
   }
+}
+
+bool ViewPublisher::is_any_view_in_parts(std::span<const ReceiverId> receiver_ids) {
+  return has_sent_part_ && std::ranges::any_of(receiver_ids, [&](ReceiverId receiver_id) {
+           return std::ranges::any_of(get_connections(receiver_id), [&](ConnectionId connection) {
+             return subscribers_.at(connection).unsent_keys.has_value();
+           });
+         });
+}
+
+void ViewPublisher::record_changes(std::span<const ReceiverId> receiver_ids,
+                                   const std::optional<std::vector<FrameKey>>& keys) {
+  for (const ReceiverId receiver_id : std::set(receiver_ids.begin(), receiver_ids.end())) {
+    const std::size_t max_count = 2 * count_entries(state_.get_receiver(receiver_id));
+    for (const ConnectionId connection : get_connections(receiver_id)) {
+      auto& unsent_keys = subscribers_.at(connection).unsent_keys;
+      if (keys && unsent_keys && unsent_keys->size() + keys->size() <= max_count) {
+        unsent_keys->insert(unsent_keys->end(), keys->begin(), keys->end());
+      } else {
+        unsent_keys.reset();
+      }
+    }
+  }
+}
+
+void ViewPublisher::discard_parts() {
+  for (auto& entry : subscribers_) entry.second.unsent_keys.reset();
 }
 
 void ViewPublisher::mark_all_changed() {
@@ -130,7 +121,9 @@ void ViewPublisher::send_views(ViewTimestamp timestamp,
     for (const ConnectionId connection : std::exchange(waiting_, {})) mark_outdated(connection);
     if (open_runs_.update_runs()) mark_all_changed();
   }
-  for (std::size_t count = 0; count < kMaxViewsPerRound && !outdated_.empty(); ++count) {
+  std::size_t cost = 0;
+  for (std::size_t count = 0;
+       count < kMaxViewsPerRound && cost < kMaxRoundCost && !outdated_.empty(); ++count) {
     const ConnectionId connection = outdated_.front();
     outdated_.pop_front();
     Subscriber& subscriber = subscribers_.at(connection);
@@ -149,10 +142,36 @@ void ViewPublisher::send_views(ViewTimestamp timestamp,
           get_frame_rate_hz(state_.get_receiver(view.receiver_id).partition_index),
           view.capacity_hz, state_.get_receiver(view.receiver_id).profile.slot_count);
     }
-    pack_sender_lists(view.frames);
-    open_runs_.add_to_view(view, subscriber.sender_names_checksum);
-    output_.send_to_node(connection, encode(ReceiverMessage{std::move(view)}));
+    cost += send_view(connection, subscriber, std::move(view));
   }
+}
+
+std::size_t ViewPublisher::send_view(ConnectionId connection, Subscriber& subscriber,
+                                     ReceiverView view) {
+  open_runs_.add_to_view(view, subscriber.receiver_id, subscriber.sender_names_checksum);
+  ViewEntries entries(state_, view);
+  const ReceiverRecord* receiver =
+      subscriber.receiver_id ? &state_.get_receiver(*subscriber.receiver_id) : nullptr;
+  if (receiver == nullptr || count_entries(*receiver) <= kMaxWholeViewSize) {
+    subscriber.unsent_keys.reset();
+    if (receiver != nullptr) entries.add_all_entries();
+    output_.send_to_node(connection, encode(ReceiverMessage{std::move(view)}));
+    return 0;
+  }
+  has_sent_part_ = true;
+  const bool is_first = !subscriber.unsent_keys;
+  if (is_first) subscriber.unsent_keys = entries.list_keys();
+  std::deque<FrameKey>& unsent_keys = *subscriber.unsent_keys;
+  std::vector<FrameKey> keys = take_part_keys(unsent_keys, kMaxPartCost);
+  const auto end = keys.begin() + entries.add_entries(keys, kMaxPartCost);
+  unsent_keys.insert(unsent_keys.begin(), end, keys.end());
+  keys.erase(end, keys.end());
+  if (!unsent_keys.empty()) mark_outdated(connection);
+  const std::size_t cost = entries.get_cost();
+  output_.send_to_node(
+      connection, encode(ReceiverMessage{
+                      ViewPart{is_first, unsent_keys.empty(), std::move(keys), std::move(view)}}));
+  return cost;
 }
 
 void ViewPublisher::index_subscriber(ConnectionId connection) {
@@ -189,27 +208,6 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
                     receiver.incarnation,      receiver.process_token,
                     receiver.is_shutting_down, receiver.is_retired,
                     receiver.assignment_count, receiver.probe_position};
-  view.frames.reserve(receiver.frames.size());
-  auto entry = state_.frames.end();
-  for (const FrameKey key : receiver.frames) {
-    // The records of a group are adjacent.
-    if (entry == state_.frames.end() || ++entry == state_.frames.end() || entry->first != key)
-      entry = state_.frames.find(key);
-    check_invariant(entry != state_.frames.end(), "a receiver's frame has a record");
-    const FrameRecord& frame = entry->second;
-    view.frames.push_back(describe_frame(state_, key, frame, frame.attempt, frame.is_saved));
-    view.frames.back().is_incomplete = frame.is_incomplete();
-    if (frame.attempt != AttemptId{})
-      describe_attempt(state_, frame.copies.source_id, view.frames.back());
-  }
-  for (const FrameKey key : receiver.backups) {
-    const FrameRecord& frame = state_.frames.at(key);
-    for (const BackupRecord& backup : frame.copies.backups) {
-      if (backup.holder_id != receiver_id) continue;
-      view.backups.push_back(describe_frame(state_, key, frame, backup.attempt, backup.is_saved));
-      if (!backup.is_saved) describe_attempt(state_, backup.source_id, view.backups.back());
-    }
-  }
   view.epoch_id = state_.lineage.epoch_id;
   view.requeued_frame_count = receiver.requeued_frames.size();
   view.is_run_active = state_.has_active_run();
@@ -222,8 +220,7 @@ ReceiverView ViewPublisher::create_view(std::optional<ReceiverId> receiver_id) c
   view.copy_token = receiver.copy_token;
   view.cluster_uid = state_.decision_loss.cluster_uid;
   view.path_test = state_.path_test;
-  describe_moves(state_, view);
-  describe_extents(receiver, view);
+  view.worker_fault = receiver.worker_fault;
   return view;
 }
 

@@ -12,7 +12,8 @@
 namespace tfb {
 
 // Sends each connected receiver its committed view when that changes. Once a name is registered, a
-// change needs no look-up by name.
+// change needs no look-up by name. Of a large view, it sends only the entries that have changed,
+// in bounded parts. See journal/view-parts.md.
 class ViewPublisher {
  public:
   ViewPublisher(const ClusterState& state, ReplicaOutput& output);
@@ -23,7 +24,13 @@ class ViewPublisher {
   void mark_changed(ReceiverId receiver_id);
   // Call it before mark_changed if a job has left the id.
   void forget_receiver(ReceiverId receiver_id);
-  // Call when a snapshot has replaced the state.
+  bool is_any_view_in_parts(std::span<const ReceiverId> receiver_ids);
+  // Call after each command for which is_any_view_in_parts. `keys` are as list_changed_frames
+  // returns them.
+  void record_changes(std::span<const ReceiverId> receiver_ids,
+                      const std::optional<std::vector<FrameKey>>& keys);
+  // Call these two when a snapshot has replaced the state.
+  void discard_parts();
   void mark_all_changed();
   void send_views(ViewTimestamp timestamp,
                   const std::function<double(PartitionIndex)>& get_frame_rate_hz);
@@ -36,6 +43,8 @@ class ViewPublisher {
     std::uint64_t sender_names_checksum = 0;
     std::optional<ReceiverId> receiver_id;
     bool is_outdated = false;
+    // The entries in which the parts so far differ from the view. Empty unless parts were sent.
+    std::optional<std::deque<FrameKey>> unsent_keys;
   };
   // A name has several connections while an old process or a dead connection lingers.
   using Connections = boost::container::small_vector<ConnectionId, 1>;
@@ -43,6 +52,9 @@ class ViewPublisher {
   void index_subscriber(ConnectionId connection);
   void mark_outdated(ConnectionId connection);
   Connections& get_connections(ReceiverId receiver_id);
+  // Returns the cost of its entries.
+  std::size_t send_view(ConnectionId connection, Subscriber& subscriber, ReceiverView view);
+  // Without frames and backups.
   ReceiverView create_view(std::optional<ReceiverId> receiver_id) const;
 
   const ClusterState& state_;
@@ -56,6 +68,7 @@ class ViewPublisher {
   std::set<ConnectionId> waiting_;
   LogPosition checked_position_ = 0;  // At the latest test of waiting_.
   LogPosition restored_run_position_ = 0;
+  bool has_sent_part_ = false;
 };
 
 }  // namespace tfb

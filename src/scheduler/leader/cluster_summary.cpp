@@ -10,6 +10,9 @@ namespace tfb {
 
 namespace {
 
+// Each takes at most about 1 us.
+constexpr std::size_t kMaxScannedFrameCount = 2048;
+
 // The log lacks these copies, and a receiver identifies them only by a view that follows the loss.
 void add_claimed_copies(const ClusterState& state, const ReceiverReport& report,
                         ReceiverSummary& summary) {
@@ -74,9 +77,8 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
                      (summary.run_id != 0 || !state.has_active_run()) && record.accepts_frames() &&
                      std::none_of(summary.disconnected_senders.begin(),
                                   summary.disconnected_senders.end(), is_needed);
-  for (const FrameKey key : record.frames) {
-    ++(state.frames.at(key).is_saved ? summary.saved_count : summary.building_count);
-  }
+  summary.building_count = std::ranges::count(record.open_attempts, false, &OpenAttempt::is_saved);
+  summary.saved_count = record.frames.size() - summary.building_count;
   for (const auto& entry : state.moves) {
     summary.building_count += entry.second.receiver_id == receiver_id ? 1 : 0;
   }
@@ -137,7 +139,11 @@ ClusterStatus summarize_cluster(const ClusterState& state, const FarmMonitor& fa
     status.receivers.back().unusable_slot_count =
         receiver.profile.slot_count - count_usable_slots(receiver, mean_frame_bytes);
   }
-  status.waiting_frames = list_waiting_frames(state, farm, now);
+  WaitScan scan({});
+  if (state.frames.size() <= kMaxScannedFrameCount &&
+      scan.visit_frames(state, farm, kMaxScannedFrameCount, now)) {
+    status.waits = scan.take_report();
+  }
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/node_matcher.h"
 #include "scheduler/copies/copy_inventory.h"
 #include "scheduler/copies/waiting_frames.h"
 #include "scheduler/leader/partition_selection.h"
@@ -51,9 +52,9 @@ class RequestPlanner : public RequestPlan {
     }
     if (auto refusal = require_registrations(request.required_names)) return refusal;
     AssignReceivers command{partition != nullptr ? partition->run.run_id : 0};
+    const NodeMatcher matcher(request.receivers);
     for (const auto& [name, id] : state_.receiver_ids) {
-      if (!matches_selector(request.receivers, name, state_.get_receiver(id).profile.labels))
-        continue;
+      if (!matcher.matches_node(state_.get_receiver(id).profile)) continue;
       command.receiver_ids.push_back(id);
       node_names.push_back(name);
     }
@@ -103,10 +104,10 @@ class RequestPlanner : public RequestPlan {
   Refusal operator()(const RetireRequest& request) {
     std::vector<ReceiverId> hung_ids;
     std::vector<std::string> unknown_names;
+    const NodeMatcher matcher(request.receivers);
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
-      if (receiver.is_retired ||
-          !matches_selector(request.receivers, name, receiver.profile.labels)) {
+      if (receiver.is_retired || !matcher.matches_node(receiver.profile)) {
         continue;
       }
       if (get_liveness(id) == Liveness::kUnknown) unknown_names.push_back(name);
@@ -155,9 +156,10 @@ class RequestPlanner : public RequestPlan {
   Refusal operator()(const AbandonRequest& request) {
     Refusal refusal = require_started_run(state_, request.run_id);
     message = "no selected frame waits any longer; tfb events lists the lost ones";
-    for (const WaitingFrame& wait : list_waiting_frames(state_, context_.farm, context_.now)) {
-      if (wait.key != FrameKey{request.run_id, request.frame_id.value_or(wait.key.frame_id)})
-        continue;
+    const RunFrames frames{request.run_id,
+                           {request.frame_id.value_or(0), request.frame_id.value_or(kMaxFrameId)}};
+    for (const WaitingFrame& wait :
+         list_waiting_frames(state_, context_.farm, frames, context_.now)) {
       if (wait.cause != WaitCause::kWorker && depends_on_unknown_node(wait.key)) {
         return defer_request(fmt::format(
             "the leader does not know yet whether the nodes with a copy of frame_id={} are up",
@@ -242,20 +244,21 @@ class RequestPlanner : public RequestPlan {
   }
 
   void end_automatic_drains(const NodeSelector& selector) {
+    const NodeMatcher matcher(selector);
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
       if (receiver.worker_fault == WorkerFault::kFailing &&
-          matches_selector(selector, name, receiver.profile.labels)) {
+          matcher.matches_node(receiver.profile)) {
         commands.emplace_back(SetWorkerFault{id, receiver.incarnation, WorkerFault::kNone});
       }
     }
   }
 
   void repeat_uncertain_retirements(const NodeSelector& selector) {
+    const NodeMatcher matcher(selector);
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
-      if (receiver.is_retirement_uncertain &&
-          matches_selector(selector, name, receiver.profile.labels)) {
+      if (receiver.is_retirement_uncertain && matcher.matches_node(receiver.profile)) {
         commands.emplace_back(
             ReceiverChanged{id, receiver.is_draining, /*is_retired=*/true, receiver.capacity_hz});
       }
@@ -309,10 +312,10 @@ class RequestPlanner : public RequestPlan {
   // Of the active runs that lose receivers, which `target` does not.
   Refusal check_remaining_capacities(const NodeSelector& selector,
                                      const PartitionState* target = nullptr) {
+    const NodeMatcher matcher(selector);
     for (const PartitionState& partition : state_.partitions) {
       const auto is_lost = [&](const ReceiverRecord& receiver) {
-        return partition.has_receiver(receiver) &&
-               matches_selector(selector, receiver.profile.name, receiver.profile.labels);
+        return partition.has_receiver(receiver) && matcher.matches_node(receiver.profile);
       };
       if (&partition == target || !partition.run.is_active() ||
           std::ranges::none_of(state_.receivers, is_lost))
@@ -328,10 +331,11 @@ class RequestPlanner : public RequestPlan {
   Refusal check_remaining_capacity(const PartitionState& partition,
                                    const NodeSelector& drained_receivers) {
     std::map<Liveness, double> capacities_hz;
+    const NodeMatcher matcher(drained_receivers);
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
       if (partition.has_receiver(receiver) && receiver.accepts_frames() &&
-          !matches_selector(drained_receivers, name, receiver.profile.labels)) {
+          !matcher.matches_node(receiver.profile)) {
         capacities_hz[get_liveness(id)] += receiver.capacity_hz;
       }
     }
@@ -350,9 +354,10 @@ class RequestPlanner : public RequestPlan {
 
   template <typename Function>
   Refusal change_receivers(const NodeSelector& selector, Function change_receiver) {
+    const NodeMatcher matcher(selector);
     for (const auto& [name, id] : state_.receiver_ids) {
       const ReceiverRecord& receiver = state_.get_receiver(id);
-      if (!matches_selector(selector, name, receiver.profile.labels)) continue;
+      if (!matcher.matches_node(receiver.profile)) continue;
       const ReceiverChanged current{id, receiver.is_draining, receiver.is_retired,
                                     receiver.capacity_hz};
       ReceiverChanged change = current;

@@ -4,13 +4,16 @@
 
 #include <set>
 
+#include "protocol/node_matcher.h"
+
 namespace tfb {
 
 std::vector<SenderId> select_senders(const ReplicaOptions& options, const NodeSelector& selector) {
+  const NodeMatcher matcher(selector);
   std::vector<SenderId> senders;
   for (std::size_t index = 0; index < options.senders.size(); ++index) {
     const SenderProfile& profile = options.senders[index];
-    if (matches_selector(selector, profile.name, profile.labels)) {
+    if (matcher.matches_node(profile.name, profile.labels)) {
       senders.push_back(static_cast<SenderId>(index));
     }
   }

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/node_matcher.h"
 #include "scheduler/leader/partition_selection.h"
 #include "scheduler/leader/run_controller.h"
 #include "scheduler/leader/sender_changes.h"
@@ -331,11 +332,11 @@ Refusal RunPlanner::check_sender_owners(const std::vector<SenderId>& senders) {
 
 Refusal RunPlanner::check_receiver_owners(const NodeSelector& selector) {
   const PartitionState* first_owner = nullptr;
+  const NodeMatcher matcher(selector);
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const PartitionState* owner = state_.find_owner(receiver);
-    if (owner == nullptr || receiver.is_retired ||
-        !matches_selector(selector, name, receiver.profile.labels))
+    if (owner == nullptr || receiver.is_retired || !matcher.matches_node(receiver.profile))
       continue;
     if (first_owner == nullptr) first_owner = owner;
     if (owner == first_owner) plan_.node_names.push_back(name);
@@ -425,13 +426,13 @@ Refusal RunPlanner::check_included_senders(const std::vector<SenderId>& senders)
 Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_receivers) {
   NodeNames names;
   NodeNames unready_jobs;  // Jobs start and end at any time, so a run waits for none of them.
+  const NodeMatcher matcher(run.receivers);
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const PartitionState* owner = state_.find_owner(receiver);
     const bool is_kept = receiver.is_assigned && partition_.is_in_use();
     if (owner != nullptr && owner != &partition_) continue;
-    if ((is_kept ? owner != nullptr
-                 : matches_selector(run.receivers, name, receiver.profile.labels)) &&
+    if ((is_kept ? owner != nullptr : matcher.matches_node(receiver.profile)) &&
         !receiver.is_retired && !receiver.is_draining &&
         receiver.worker_fault != WorkerFault::kFailing) {
       const Liveness readiness = get_readiness(id, run.senders);
@@ -440,8 +441,7 @@ Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_recei
     }
   }
   for (const ReceiverProfile& profile : context_.options.receivers) {
-    if (matches_selector(run.receivers, profile.name, profile.labels) &&
-        !state_.receiver_ids.contains(profile.name)) {
+    if (matcher.matches_node(profile) && !state_.receiver_ids.contains(profile.name)) {
       names[Liveness::kDown].push_back(profile.name);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/node_matcher.h"
 #include "scheduler/leader/cluster_summary.h"
 #include "scheduler/leader/partition_selection.h"
 #include "scheduler/leader/run_requests.h"
@@ -76,9 +77,10 @@ CommandResult check_receivers_empty(const ClusterState& state, const FarmMonitor
                           "the wait is cancelled, because these receivers are no longer draining"};
   CommandResult pending{kPending, "these receivers have not released their frames"};
   CommandResult reached{kReached, "drained and empty"};
+  const NodeMatcher matcher(selector);
   for (const auto& [name, id] : state.receiver_ids) {
     const ReceiverRecord& record = state.get_receiver(id);
-    if (!matches_selector(selector, name, record.profile.labels)) continue;
+    if (!matcher.matches_node(record.profile)) continue;
     const ReceiverSummary receiver = summarize_receiver(state, farm, id, now);
     if (!record.is_draining) {
       cancelled.node_names.push_back(name);
@@ -101,9 +103,10 @@ CommandResult check_receivers_assigned(const ClusterState& state, const WaitRequ
   CommandResult pending{kPending, "these receivers have not released their frames"};
   CommandResult reached{kReached, request.run_id == 0 ? "in no run, and empty"
                                                       : fmt::format("in run {}", request.run_id)};
+  const NodeMatcher matcher(request.receivers);
   for (const auto& [name, id] : state.receiver_ids) {
     const ReceiverRecord& receiver = state.get_receiver(id);
-    if (!matches_selector(request.receivers, name, receiver.profile.labels)) continue;
+    if (!matcher.matches_node(receiver.profile)) continue;
     if (state.find_owner(receiver) != target || (request.run_id != 0 && target == nullptr)) {
       cancelled.node_names.push_back(name);
     } else {

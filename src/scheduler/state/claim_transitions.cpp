@@ -79,7 +79,7 @@ bool Transition::attach_slot(ReceiverId receiver_id, const CopyClaim& claim) {
   ReceiverRecord& owner = change_receiver(receiver_id);
   owner.frames.push_back(key);
   frame.receiver_id = receiver_id;
-  frame.attempt = AttemptId{position_};
+  set_attempt(key, frame, AttemptId{position_});
   const std::uint64_t number = ++owner.assignment_count;
   emit_event(FrameAssigned{key, frame.attempt, receiver_id, owner.incarnation, number, number,
                            frame.frame_bytes, frame.payload_bytes, /*is_saved=*/true});

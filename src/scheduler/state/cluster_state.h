@@ -32,6 +32,17 @@ struct SenderRecord {
   PartitionIndex partition_index = 0;  // Of the run that took it last.
 };
 
+// Repeats what the assignment of further frames needs of a FrameRecord with an open attempt.
+struct OpenAttempt {
+  bool operator==(const OpenAttempt&) const = default;
+
+  FrameKey key;
+  AttemptId attempt{};
+  std::uint64_t frame_bytes = 0;
+  bool is_saved = false;
+  bool is_incomplete = false;
+};
+
 struct ReceiverRecord {
   static constexpr std::size_t kVersion1FieldCount = 13;
   static constexpr std::size_t kVersion2FieldCount = 17;
@@ -58,6 +69,10 @@ struct ReceiverRecord {
   void remove_frame(FrameKey key) {
     std::erase(frames, key);
     extents.remove_extent(key);
+    remove_open_attempt(key);
+  }
+  void remove_open_attempt(FrameKey key) {
+    std::erase_if(open_attempts, [&](const OpenAttempt& open) { return open.key == key; });
   }
 
   ReceiverProfile profile;
@@ -106,6 +121,7 @@ struct ReceiverRecord {
   LogPosition retirement_position = 0;
   // Ascending: the runs that had this receiver, and unreleased frames, at their stop.
   std::vector<RunId> stopped_run_ids;
+  std::vector<OpenAttempt> open_attempts;  // Of `frames`. See Transition::set_attempt.
 };
 
 // A frame from its first assignment to its release or drop.
@@ -115,6 +131,9 @@ struct FrameRecord {
 
   bool is_incomplete() const { return payload_bytes == kUnknownBytes; }
   bool is_requeued() const { return copies.requeue_position != 0; }
+  OpenAttempt describe_attempt(FrameKey key) const {
+    return {key, attempt, frame_bytes, is_saved, is_incomplete()};
+  }
   // The receiver whose loss the backups insure against: the owner, or the one that has requeued it.
   std::optional<ReceiverId> get_primary_id() const {
     return is_requeued() ? copies.retired_owner_id : receiver_id;
@@ -264,8 +283,7 @@ struct ClusterState {
            std::ranges::any_of(frames.at(key).copies.backups, &BackupRecord::is_saved);
   }
   bool has_unsaved_frame(ReceiverId id) const {
-    return std::ranges::any_of(get_receiver(id).frames,
-                               [&](FrameKey key) { return !frames.at(key).is_saved; });
+    return !std::ranges::all_of(get_receiver(id).open_attempts, &OpenAttempt::is_saved);
   }
 
   std::uint32_t format_version = kStateFormatVersion;
@@ -319,6 +337,9 @@ bool apply_command(ClusterState& state, const Command& command, Effects& effects
 
 // Returns nullopt unless `snapshot` is a state of `format_version` 1 to 3.
 std::optional<ClusterState> decode_version3_state(ByteView snapshot, std::uint32_t format_version);
+
+// Derives ReceiverRecord::open_attempts, which the format versions below 5 lack.
+void index_open_attempts(ClusterState& state);
 
 bool is_valid_capacity(double capacity_hz);
 bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names);

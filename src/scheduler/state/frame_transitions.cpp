@@ -39,10 +39,10 @@ bool Transition::operator()(const AssignFrame& command) {
   }
   FrameRecord& frame = state_.frames[command.key];
   frame.receiver_id = command.receiver_id;
-  frame.attempt = AttemptId{position_};
   frame.frame_bytes = command.frame_bytes;
   frame.payload_bytes = command.payload_bytes;
   frame.assignment_age = command.age;
+  set_attempt(command.key, frame, AttemptId{position_});
   frame.copies.source_id = choose_source(frame);
   if (end_requeue(command.key)) {
     const BackupRecord* backup = frame.copies.find_backup(command.receiver_id);
@@ -66,6 +66,7 @@ bool Transition::operator()(const CompleteFrame& command) {
   }
   frame.frame_bytes = command.frame_bytes;
   frame.payload_bytes = command.payload_bytes;
+  if (frame.attempt != AttemptId{}) set_attempt(command.key, frame, frame.attempt);
   return true;
 }
 
@@ -86,7 +87,7 @@ bool Transition::operator()(const SaveFrame& command) {
   }
   check_invariant(frame->receiver_id.has_value(), "a frame with an open attempt has a receiver");
   frame->frame_digest = command.frame_digest;
-  frame->attempt = {};
+  set_attempt(command.key, *frame, {});
   change_receiver(*frame->receiver_id);
   frame->copies.slot_position = position_;
   const bool is_copy = frame->is_saved;
@@ -157,14 +158,20 @@ FrameRecord* Transition::find_attempt(FrameKey key, AttemptId attempt) {
   return is_open ? &entry->second : nullptr;
 }
 
+void Transition::set_attempt(FrameKey key, FrameRecord& frame, AttemptId attempt) {
+  ReceiverRecord& receiver = state_.receivers.at(to_integer(frame.receiver_id.value()));
+  if (std::exchange(frame.attempt, attempt) != AttemptId{}) receiver.remove_open_attempt(key);
+  if (attempt != AttemptId{}) receiver.open_attempts.push_back(frame.describe_attempt(key));
+}
+
 // An unsaved frame leaves its receiver, which gets its turn back.
 void Transition::end_attempt(FrameKey key, RevocationCause cause,
                              const std::vector<SenderId>& senders) {
   FrameRecord& frame = state_.frames.at(key);
   if (frame.attempt == AttemptId{}) return;
   check_invariant(frame.receiver_id.has_value(), "a frame with an open attempt has a receiver");
-  emit_event(
-      AttemptRevoked{key, std::exchange(frame.attempt, {}), *frame.receiver_id, cause, senders});
+  emit_event(AttemptRevoked{key, frame.attempt, *frame.receiver_id, cause, senders});
+  set_attempt(key, frame, {});
   ReceiverRecord& receiver = change_receiver(*frame.receiver_id);
   if (frame.is_saved) return;
   state_.partitions[receiver.partition_index].counters.revocation_count +=

@@ -42,7 +42,8 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
     auto base = decode<ClusterState>(encoded_state);
     if (base && base->position == state_.position && base->record_count == state_.record_count) {
       state_ = std::move(*base);
-      state_.format_version = kStateFormatVersion;
+      if (std::exchange(state_.format_version, kStateFormatVersion) < 5)
+        index_open_attempts(state_);
     }
   }
   if (format_version_ >= 5 && state_.base_revision < get_base_revision(5))

@@ -1,13 +1,10 @@
 // Keeps the senders and the receivers of concurrent runs disjoint. See journal/concurrent-runs.md.
+#include "protocol/node_matcher.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
 
 namespace {
-
-bool matches_run(const RunInfo& run, const ReceiverRecord& receiver) {
-  return matches_selector(run.receivers, receiver.profile.name, receiver.profile.labels);
-}
 
 ReceiverChanged describe_assignment(ReceiverId id, const ReceiverRecord& receiver, RunId run_id) {
   return {.receiver_id = id,
@@ -32,10 +29,11 @@ bool Transition::can_take_receivers(const RunInfo& run) const {
   if (state_.decision_loss.is_restoring()) return true;
   const bool is_pending = run.partition_index < state_.partitions.size() &&
                           state_.partitions[run.partition_index].pending_run;
+  const NodeMatcher matcher(run.receivers);
   return is_pending || std::ranges::none_of(state_.receivers, [&](const ReceiverRecord& receiver) {
            const PartitionState* owner = state_.find_owner(receiver);
            return owner != nullptr && owner->get_index() != run.partition_index &&
-                  !receiver.is_retired && matches_run(run, receiver);
+                  !receiver.is_retired && matcher.matches_node(receiver.profile);
          });
 }
 
@@ -56,12 +54,13 @@ void Transition::take_senders(PartitionIndex index, const std::vector<SenderId>&
 
 void Transition::select_receivers(const PartitionState& partition, bool is_continuation) {
   const PartitionIndex index = partition.get_index();
+  const NodeMatcher matcher(partition.run.receivers);
   for (std::uint32_t id = 0; id < state_.receivers.size(); ++id) {
     ReceiverRecord& receiver = state_.receivers[id];
     const PartitionState* owner = state_.find_owner(receiver);
     if ((owner != nullptr && owner != &partition) || (is_continuation && receiver.is_assigned))
       continue;
-    if (matches_run(partition.run, receiver)) {
+    if (matcher.matches_node(receiver.profile)) {
       receiver.is_assigned = false;
       move_receiver(ReceiverId{id}, index, /*awaits_releases=*/false);
     } else if (receiver.next_partition_index.value_or(receiver.partition_index) == index) {
@@ -80,7 +79,9 @@ void Transition::select_partition(ReceiverId id) {
   receiver.next_partition_index.reset();
   for (const bool must_be_in_use : {true, false}) {
     const auto try_partition = [&](const PartitionState& partition) {
-      if ((must_be_in_use && !partition.is_in_use()) || !matches_run(partition.run, receiver))
+      if ((must_be_in_use && !partition.is_in_use()) ||
+          !matches_selector(partition.run.receivers, receiver.profile.name,
+                            receiver.profile.labels))
         return false;
       move_receiver(id, partition.get_index(), /*awaits_releases=*/false);
       return true;

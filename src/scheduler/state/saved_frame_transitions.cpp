@@ -20,7 +20,7 @@ bool Transition::operator()(const RefetchFrame& command) {
 
 bool Transition::begin_refetch(FrameKey key, FrameRecord& frame,
                                std::optional<ReceiverId> source_id) {
-  frame.attempt = AttemptId{position_};
+  set_attempt(key, frame, AttemptId{position_});
   frame.copies.source_id = source_id;
   return emit_event(FrameAssigned{.key = key,
                                   .attempt = frame.attempt,

@@ -147,6 +147,8 @@ class Transition {
   bool add_receiver(const RegisterReceiver& registration);
   std::optional<ReceiverId> find_reusable_id() const;
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;
+  // The only writer of FrameRecord::attempt. Call it again if the frame's size changes.
+  void set_attempt(FrameKey key, FrameRecord& frame, AttemptId attempt);
   void end_attempt(FrameKey key, RevocationCause cause, const std::vector<SenderId>& senders);
   void end_attempts(ReceiverId receiver_id, RevocationCause cause);
   void record_first_save(FrameKey key, FrameRecord& frame);

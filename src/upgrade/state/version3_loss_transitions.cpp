@@ -135,7 +135,7 @@ bool Transition::operator()(const RestoreOwner& command) {
   ReceiverRecord& owner = change_receiver(receiver_id);
   owner.frames.push_back(key);
   const std::uint64_t number = ++owner.assignment_count;
-  frame->attempt = AttemptId{position_};
+  set_attempt(key, *frame, AttemptId{position_});
   emit_event(FrameAssigned{key, frame->attempt, receiver_id, owner.incarnation, number, number,
                            frame->frame_bytes, frame->payload_bytes, /*is_saved=*/true});
   return (*this)(SaveFrame{key, frame->attempt});

@@ -298,7 +298,10 @@ class OperationsSimulation final : public ForkingSimulation {
   // Returns why the frames that were published before `end_serial` are not settled.
   std::optional<std::string> find_waiting_frame(FrameSerial end_serial) const {
     const CopyChecker& checker = cluster_.checker;
-    const std::vector<WaitingFrame> waits = cluster_.get_status().waiting_frames;
+    WaitScan scan({.max_listed_count = WaitQuery::kMaxListedCount});
+    const ForkingReplica& host = cluster_.replicas.front();
+    host.find_replica()->advance_scan(scan, SIZE_MAX, host.get_local_time());
+    const std::vector<WaitingFrame> waits = scan.take_report().frames;
     for (const auto& [serial, frame] : checker.frames) {
       if (serial >= end_serial) break;
       if (!is_pending(serial) ||

@@ -2,6 +2,7 @@
 #include "receiver/receiver.h"
 #include "recovery/node_machine.h"
 #include "recovery/verdict_checker.h"
+#include "view_observer.h"
 
 namespace tfb::simulation {
 namespace {
@@ -48,8 +49,7 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   }
 
   bool receive_message(ReplicaIndex /*replica*/, ByteView message) override {
-    const ReceiverMessage decoded = decode<ReceiverMessage>(message).value();
-    if (const auto* view = std::get_if<ReceiverView>(&decoded)) {
+    if (const ReceiverView* view = views_.observe_message(message)) {
       if (view->cluster_uid != ClusterUid{}) host_.cluster_uid = view->cluster_uid;
       if (cluster_.shape.buffer_bytes != 0)
         check_listed_extents(*view, cluster_.shape.buffer_bytes);
@@ -270,6 +270,7 @@ class ReceiverMachine final : public NodeMachine, ReceiverOutput {
   ForkingCluster& cluster_ = host_.cluster;
   const SenderOrder sender_order_ = cluster_.sender_order;
   Receiver receiver_;
+  ViewObserver views_;
   std::map<AttemptId, Assembly> assemblies_;
   std::map<FrameKey, FrameDigest> listed_digests_;  // From the latest view that has the key.
   std::map<FrameKey, Extent> listed_extents_;       // The same.

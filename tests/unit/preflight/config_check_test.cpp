@@ -71,6 +71,8 @@ TEST(ConfigCheckTest, EachCheckChangesSeverityAtItsLimit) {
       {"= 40", "= 40\ndata_addresses = '10.0.0.[0-10]'", "placement", kError},
       {"\"127.0.0.1\"", "'h[1-4]'\naddresses = '10.0.0.[1-2]'", "placement", kError},
       {"= 40", "= 40\nuplink = 'rack-1'", "uplink", kOk},
+      {"[1-10]\"", "[1-256]\"\nslot_count = 4096", "frame_limit", kOk},
+      {"[1-10]\"", "[1-257]\"\nslot_count = 4096", "frame_limit", kWarning},
       {"[1-10]", "[1-1948]", "balance", kOk},
       {"[1-10]", "[1-1949]", "balance", kWarning},
       {"[1-3]", "[1-3]", "replicas", kOk},

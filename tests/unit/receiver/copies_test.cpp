@@ -22,11 +22,12 @@ TEST_F(ReceiverCopiesTest, StoredSlotWithAnotherDigestIsNeitherOfferedNorReporte
 
 TEST_F(ReceiverCopiesTest, PiecesKeepTheirIdsIfTheClusterFileHasAnotherOrderThanTheLog) {
   start_receiver();
+  view_.sender_names = {"a", "b"};
   ListedFrame frame{.key = kKey,
                     .attempt = kAttempt,
                     .is_saved = true,
                     .senders = {SenderId{0}, SenderId{1}},
-                    .sender_names = {"a", "b"}};
+                    .has_named_senders = true};
   ListedFrame backup = frame;
   backup.is_saved = false;
   receive_view({frame}, {backup});
@@ -60,11 +61,12 @@ TEST_F(ReceiverCopiesTest, HolderServesTheReadableOneOfTwoListedFiles) {
 
 TEST_F(ReceiverCopiesTest, SenderThatTheClusterFileLacksIsNotMistakenForAnother) {
   start_receiver();
+  view_.sender_names = {"d"};
   receive_view({{.key = kKey,
                  .attempt = kAttempt,
                  .is_saved = true,
                  .senders = {SenderId{0}},
-                 .sender_names = {"d"}}});
+                 .has_named_senders = true}});
   EXPECT_THAT(output_.assemblies, IsEmpty());
 }
 

@@ -96,7 +96,11 @@ class CopyPolicyTest : public testing::Test {
   AttemptId get_attempt(ReceiverId holder_id) const {
     return get_frame().copies.find_backup(holder_id)->attempt;
   }
-  WaitingFrame get_wait() const { return list_waiting_frames(state_, farm_, now_).at(0); }
+  WaitingFrame get_wait() const {
+    WaitScan scan({.max_listed_count = 1});
+    EXPECT_TRUE(scan.visit_frames(state_, farm_, SIZE_MAX, now_));
+    return scan.take_report().frames.at(0);
+  }
 
   const Timing timing_{};
   TimePoint now_{1h};

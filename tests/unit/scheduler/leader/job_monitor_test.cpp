@@ -180,7 +180,8 @@ TEST_F(JobMonitorTest, OnlyAnOperatorRecordsTheFrameOfARetiredJobAsLost) {
   commit_command(ReleaseFrame{key, incarnation, ReleaseResult::kLost});
   ASSERT_TRUE(state.frames.contains(key));
   EXPECT_FALSE(commit_command(ReleaseFrame{key, incarnation, ReleaseResult::kLost}));
-  const WaitingFrame wait = list_waiting_frames(state, farm, now).at(0);
+  const WaitingFrame wait =
+      list_waiting_frames(state, farm, {key.run_id, {0, kMaxFrameId}}, now).at(0);
   EXPECT_EQ(wait.cause, WaitCause::kHolders);
   EXPECT_EQ(wait.down_node_names, std::vector<std::string>{"receiver-0"});
   EXPECT_TRUE(commit_command(AbandonFrame{key, id}));
