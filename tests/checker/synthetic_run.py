@@ -98,6 +98,11 @@ class Frame:
         )
         self.add_record(done_s, "frame_released", result="reconstructed", **keys)
 
+    def lose_frame(self, release_s):
+        """Every copy of the saved frame is destroyed before a worker has it."""
+        self.acquisitions = []
+        self.records[-1] = (release_s, self.get_record("frame_released") | {"result": "lost"})
+
     def drop_frame(self, reason, latency_s=1.7, senders=(), revoked_receivers=(), **fields):
         dropped_s = self.due_s + latency_s
         self._reset(reason, latency_s, dropped_s, revoked_receivers)

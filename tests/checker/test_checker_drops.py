@@ -85,6 +85,15 @@ def test_refusal_with_every_slot_in_use_is_forced(run):
     assert report["forced_drop_counts"] == {"receivers_full": refused_count}
 
 
+@pytest.mark.parametrize(("release_s", "is_refusal_due"), [(7.99, True), (5.5, False)])
+def test_lost_frame_has_its_slot_until_its_release(run, release_s, is_refusal_due):
+    stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT)
+    run.add_fault("wipe", ["sender-0", *list_names("receiver", RECEIVER_COUNT)], 5.3, 5.35)
+    for frame in run.list_frames(4, 8)[: RECEIVER_COUNT * SLOT_COUNT]:
+        frame.lose_frame(release_s)
+    assert ("refusal" not in get_failures(run.check_promises())) == is_refusal_due
+
+
 def test_refusal_with_one_free_slot_is_violation(run):
     refused_count = stall_reconstruction(run, RECEIVER_COUNT * SLOT_COUNT - 1)
     report = run.check_promises()

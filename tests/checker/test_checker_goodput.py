@@ -6,6 +6,7 @@ from synthetic_run import RECEIVER_COUNT, get_failures, list_names
 from tfb_cluster.checker.records import Outcome
 
 RECEIVERS = list_names("receiver", RECEIVER_COUNT)
+SCHEDULERS = list_names("scheduler", 3)
 RACK = ["sender-1", "sender-2"]
 
 
@@ -60,3 +61,32 @@ def test_drops_must_end_within_2_s_of_the_overload(run, frame_id, expected):
     run.add_fault("limit_link", ["sender-1"], 4.95, 14.95, link_mbit_s=0.042)
     drop_frames(run, frame_id, 1)
     assert get_failures(run.check_promises()) == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "targets", "keys", "max_drop_count"),
+    [
+        ("limit_cpu", SCHEDULERS, {"capacity_hz": 5}, 57),
+        ("limit_cpu", SCHEDULERS, {"capacity_hz": 20}, 0),
+        ("limit_cpu", SCHEDULERS, {}, 0),
+        ("limit_cpu", RACK, {"capacity_hz": 5}, 0),
+        ("limit_packet_rate", SCHEDULERS, {"capacity_hz": 5}, 0),
+    ],
+)
+def test_only_a_cpu_limit_on_the_schedulers_forces_scheduler_load_drops(
+    run, action, targets, keys, max_drop_count
+):
+    run.add_fault(action, targets, 4.95, 14.95, **keys)
+    for frame in run.frames[60 : 60 + max_drop_count]:
+        frame.drop_frame(Outcome.SCHEDULER_UNAVAILABLE, 0.5, attribution="scheduler_load")
+    assert get_failures(run.check_promises()) == {}
+    run.frames[60 + max_drop_count].drop_frame(
+        Outcome.SCHEDULER_UNAVAILABLE, 0.5, attribution="scheduler_load"
+    )
+    assert get_failures(run.check_promises())["avoidable"] == 1
+
+
+def test_cpu_limit_on_the_schedulers_does_not_excuse_a_lost_majority(run):
+    run.add_fault("limit_cpu", SCHEDULERS, 4.95, 14.95, capacity_hz=5)
+    run.frames[60].drop_frame(Outcome.SCHEDULER_UNAVAILABLE, 0.5)
+    assert get_failures(run.check_promises()) == {"failover": 1, "avoidable": 1}

@@ -1,9 +1,11 @@
 """The HTML report of a scenario and of a ledger export."""
 
+import json
 import re
 from html.parser import HTMLParser
 
 import pytest
+from synthetic_run import RECEIVER_COUNT, SLOT_COUNT, SyntheticRun, list_names
 
 from tfb_cluster.checker.records import Outcome
 from tfb_cluster.errors import InputError
@@ -46,6 +48,79 @@ def test_scenario_report_shows_faults_latency_and_balance(run):
     peak_x, _ = min((point.split(",") for point in points), key=lambda point: float(point[1]))
     assert float(peak_x) == pytest.approx(float(page.find_all("rect", "event")[0]["x"]), abs=3)
     assert not any({"src", "href"} & keys.keys() for _, keys in page.elements)
+
+
+def test_pass_with_a_lost_frame_is_not_green(run):
+    run.check_promises()
+    assert Page(run.path / "host-0" / "report.html").find_all("span", "verdict pass")
+    run.add_fault("wipe", ["sender-0", "receiver-2"], 5.1, 5.2)
+    run.frames[50].lose_frame(5.3)
+    assert run.check_promises()["passed"]
+    page = Page(run.path / "host-0" / "report.html")
+    assert (page.get_figure("Lost"), page.get_figure("Reconstructed")) == ("1", "199")
+    assert "1 lost" in page.texts
+    assert not page.find_all("span", "verdict pass")
+
+
+@pytest.mark.parametrize(("duration_s", "is_measured"), [(20, False), (61, True)])
+def test_imbalance_needs_a_whole_window(tmp_path, duration_s, is_measured):
+    SyntheticRun(tmp_path, duration_s).check_promises()
+    figure = Page(tmp_path / "host-0" / "report.html").get_figure("Worst imbalance")
+    assert figure.endswith("%") == is_measured
+
+
+def test_dead_farm_has_no_frames_and_no_occupancy(run):
+    run.add_fault("kill", list_names("receiver", RECEIVER_COUNT), -0.1, 22)
+    for frame in run.frames:
+        frame.drop_frame(Outcome.NO_CREDIT, revoked_receivers=[frame.frame_id % RECEIVER_COUNT])
+    assert run.check_promises()["passed"]
+    page = Page(run.path / "host-0" / "report.html")
+    assert "no frames" in page.texts
+    assert not page.find_all("span", "verdict pass")
+    assert page.find_all("polyline", "primary")[-1]["points"] == ""
+
+
+def test_concurrent_run_is_reported_with_its_id_and_its_own_nodes(run):
+    run.scenario_suffix = '[[run]]\nsenders = "0-2"\nreceivers = "0-2"'
+    for frame in run.frames:
+        frame.save_frame(frame.frame_id % 3)
+    run.check_promises()
+    for name in ("report.html", "report_1.html"):
+        texts = Page(run.path / "host-0" / name).texts
+        assert "Run 1: 3 senders, 3 receivers, 10 frames/s" in texts
+        assert any(f"the {3 * SLOT_COUNT} slots" in text for text in texts)
+
+
+def render_ledger(tmp_path, lines, run_id=None):
+    (tmp_path / "ledger.jsonl").write_text(lines)
+    write_ledger_report(tmp_path / "ledger.jsonl", tmp_path / "run.html", run_id)
+    return Page(tmp_path / "run.html")
+
+
+def test_moved_start_is_not_the_start_of_a_run(tmp_path):
+    start = {"type": "run_changed", "state": "running", "run_uid": "1", "first_frame_id": 0}
+    records = [
+        *(start | {"run_id": 1}, {"type": "senders_listed"}),
+        *(start | {"run_id": 2}, {"type": "senders_listed"}),
+        start | {"run_id": 1},
+    ]
+    lines = [
+        json.dumps({"index": index, "unix_time_us": 0, "end_frame_id": None} | record) + "\n"
+        for index, record in enumerate(records)
+    ]
+    warning = "the export lacks the run's start"
+    assert "Run 2" in render_ledger(tmp_path, "".join(lines)).texts
+    assert warning not in render_ledger(tmp_path, "".join(lines), 1).texts
+    assert warning in render_ledger(tmp_path, "".join(lines[2:]), 1).texts
+
+
+def test_jobs_that_have_left_have_no_slots(run, tmp_path):
+    for index, frame in enumerate(run.frames[10:20]):
+        job = {"receiver": f"job-{index}", "capacity_hz": 1}
+        frame.add_record(frame.due_s, "receiver_registered", **job)
+        frame.add_record(frame.due_s + 0.01, "receiver_changed", has_left=True, **job)
+    slot_count = (RECEIVER_COUNT + 1) * SLOT_COUNT
+    assert f"Share of the {slot_count} slots." in render_ledger(tmp_path, run.format_ledger()).texts
 
 
 def test_failed_run_shows_its_violation(run):

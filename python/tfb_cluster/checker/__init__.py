@@ -9,7 +9,7 @@ from tfb_cluster.checker.analysis import analyze_run
 from tfb_cluster.checker.concurrent_runs import select_processes
 from tfb_cluster.checker.frame_index import FrameIndex
 from tfb_cluster.checker.history import get_summary_name
-from tfb_cluster.checker.html_content import build_content
+from tfb_cluster.checker.html_content import build_content, build_overview
 from tfb_cluster.checker.merged_report import merge_reports
 from tfb_cluster.checker.summary import summarize_host
 from tfb_cluster.checker.summary_file import save_summary
@@ -20,13 +20,16 @@ from tfb_cluster.report import write_report
 
 def _write_reports(directories: list[Path], external_faults: list[Fault]) -> Report:
     runs = OutputDirectory(directories[0]).load_scenario().runs
-    reports = []
+    reports, contents = [], []
     for run in runs or [None]:
         analysis = analyze_run(directories, external_faults, run)
         reports.append(build_report(analysis))
-        name = "report.html" if run is None else f"report_{run.run_id}.html"
-        write_report(build_content(analysis, reports[-1]), directories[0] / name)
+        contents.append(build_content(analysis, reports[-1]))
+        if run is not None:
+            write_report(contents[-1], directories[0] / f"report_{run.run_id}.html")
     report = merge_reports(reports) if runs else reports[0]
+    content = build_overview(contents, report) if runs else contents[0]
+    write_report(content, directories[0] / "report.html")
     (directories[0] / "report.json").write_text(json.dumps(report, indent=2) + "\n")
     return report
 

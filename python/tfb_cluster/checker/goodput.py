@@ -6,6 +6,7 @@ from typing import Any
 
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.history import History
+from tfb_cluster.checker.ledger import LedgerFrame
 from tfb_cluster.checker.overloads import Overload, find_overloads
 from tfb_cluster.checker.records import Outcome
 
@@ -34,6 +35,12 @@ class OverloadResult:
         }
 
 
+def _can_cause_drop(overload: Overload, frame: LedgerFrame) -> bool:
+    if frame.outcome == Outcome.SCHEDULER_UNAVAILABLE:
+        return overload.limits_scheduler_cpu and frame.attribution == "scheduler_load"
+    return frame.outcome in _OVERLOAD_REASONS
+
+
 def _check_overload(
     history: History, overload: Overload, causes: dict[int, str | None], findings: Findings
 ) -> OverloadResult:
@@ -41,7 +48,7 @@ def _check_overload(
         row
         for row, cause in causes.items()
         if cause is None
-        and history.ledger.frames[row].outcome in _OVERLOAD_REASONS
+        and _can_cause_drop(overload, history.ledger.frames[row])
         and overload.covers_drop(history.get_decision_time_s(row))
     ]
     allowances = (value for row, value in overload.drop_allowances.items() if not causes.get(row))

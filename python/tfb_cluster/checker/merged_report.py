@@ -33,8 +33,9 @@ def _merge_balances(balances: list[dict[str, Any]]) -> dict[str, Any]:
 # The other values describe the cluster, and are equal in all reports.
 _KEYS_BY_COMBINATION: dict[Callable[[list[Any]], Any], str] = {
     all: "passed is_run_report_equal",
-    sum: "frames_offered frames_saved frames_reconstructed frames_lost frames_backed_up "
-    "redelivery_count avoidable_drop_count run_count frames_without_latency payload_gb_per_s",
+    sum: "frames_offered frames_saved frames_reconstructed frames_lost frames_failed "
+    "frames_backed_up redelivery_count avoidable_drop_count run_count frames_without_latency "
+    "payload_gb_per_s",
     max: "max_backup_delay_s generator_lateness_ms_p999",
     partial(_merge_tables, sum): "frames_dropped forced_drop_counts drop_attribution violations "
     "revocation_counts",

@@ -4,6 +4,7 @@ import math
 from bisect import bisect_right
 from itertools import accumulate
 
+from tfb_cluster.checker.deliveries import convert_ledger_time
 from tfb_cluster.checker.extents import BufferUse, ExtentUse
 from tfb_cluster.checker.findings import Findings, Promise
 from tfb_cluster.checker.frame_sizes import compute_frame_bytes
@@ -17,13 +18,20 @@ from tfb_cluster.scenario import PIECE_ALIGNMENT_BYTES, Action, ProcessId, Role
 _MIN_FULL_DURATION_S = 1.0
 
 
+def _get_ledger_release_s(history: History, row: int) -> float:
+    frame = history.ledger.frames[row]
+    if frame.release_result is None:
+        return math.inf
+    return convert_ledger_time(history, frame.ownership_unix_us[-1]) + history.clock_tolerance_s
+
+
 class Occupancy:
     def __init__(self, history: History) -> None:
         receivers = history.scenario.receivers
         self._history = history
         # By receiver. An assignment lies between the frame's due time and its outcome, so a slot is
         # possibly in use from the former and certainly from the latter.
-        self.possible_uses: list[list[Interval]] = [[] for _ in receivers]
+        self._possible_uses: list[list[Interval]] = [[] for _ in receivers]
         self._certain_uses: list[list[Interval]] = [[] for _ in receivers]
         self._hung_times: list[list[Interval]] = [[] for _ in receivers]
         # The time in which a fault stops all workers alike makes none of them hung.
@@ -73,7 +81,7 @@ class Occupancy:
 
     def _add_possible_use(self, index: int, interval: Interval, row: int | None = None) -> None:
         """Only the first delivery of a frame that has not moved shows the extent of its attempt."""
-        self.possible_uses[index].append(interval)
+        self._possible_uses[index].append(interval)
         if not (buffer_bytes := self._buffer_sizes[index]):
             return
         extent = (0, buffer_bytes)
@@ -95,8 +103,8 @@ class Occupancy:
             return
         deliveries = history.deliveries[row]
         done_times_s = [delivery.done_s for delivery in deliveries if delivery.done_s is not None]
-        # Without a recorded end, a released frame was lost to a fault, which excludes the receiver.
-        end_s = max(done_times_s, default=decision_s if frame.release_result else math.inf)
+        # No worker records the end of a lost frame, whose slot is reserved until its release.
+        end_s = max(done_times_s, default=max(decision_s, _get_ledger_release_s(history, row)))
         for owner in set(frame.owners):
             self._add_possible_use(owner, (due_s, end_s), row)
         if done_times_s and len(frame.owners) == 1:
@@ -120,7 +128,7 @@ class Occupancy:
     def _find_unhealthy_times(self, receiver_index: int) -> IntervalSet:
         timeline = self._history.timeline
         slot_count = self._history.scenario.receivers[receiver_index].slot_count
-        times = find_saturation(self.possible_uses[receiver_index], slot_count)
+        times = find_saturation(self._possible_uses[receiver_index], slot_count)
         times |= timeline.get_unhealthy_times(receiver_index)
         times |= IntervalSet(self._hung_times[receiver_index])
         if self._history.memberships:

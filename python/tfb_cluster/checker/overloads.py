@@ -22,6 +22,7 @@ class _Bottleneck:
     capacity_hz: float  # In frames of the mean size, before any luminosity factor.
     efficiency: float = limits.LINK_EFFICIENCY
     depends_on_size: bool = True
+    is_scheduler_cpu: bool = False
 
 
 @dataclass
@@ -33,6 +34,7 @@ class Overload:
     bottleneck_names: set[str] = field(default_factory=set)
     # For each frame in the interval, by row: the share of such frames that P9 allows to be dropped.
     drop_allowances: dict[int, float] = field(default_factory=dict)
+    limits_scheduler_cpu: bool = False
 
     def covers_drop(self, drop_s: float) -> bool:
         return self.start_s <= drop_s <= self.end_s + limits.DEADLINE_S
@@ -63,7 +65,14 @@ class _CapacityModel:
             if fault.event.capacity_hz is not None:
                 is_cpu = fault.event.action == Action.LIMIT_CPU
                 efficiency = limits.CPU_EFFICIENCY if is_cpu else limits.LINK_EFFICIENCY
-                yield _Bottleneck(fault.targets, fault.event.capacity_hz, efficiency, False)
+                has_scheduler = any(node.role == Role.SCHEDULER for node in fault.targets)
+                yield _Bottleneck(
+                    fault.targets,
+                    fault.event.capacity_hz,
+                    efficiency,
+                    depends_on_size=False,
+                    is_scheduler_cpu=is_cpu and has_scheduler,
+                )
 
     def _list_links(self, faults: list[TimedFault], role: Role, peer_role: Role) -> list[Link]:
         """Returns the links of `role`, and the limits on its whole traffic with `peer_role`."""
@@ -106,12 +115,12 @@ def _get_luminosity(scenario: Scenario, time_s: float) -> float:
 
 def _list_overloaded_rows(
     scenario: Scenario, bottlenecks: list[_Bottleneck], rows: range, times_s: list[float]
-) -> Iterator[tuple[list[int], float, set[str]]]:
-    """Yields consecutive rows, their drop allowance, and the nodes of the exceeded limits."""
+) -> Iterator[tuple[list[int], float, list[_Bottleneck]]]:
+    """Yields consecutive rows, their drop allowance, and the exceeded limits."""
     for luminosity, equal_rows in groupby(
         rows, lambda row: _get_luminosity(scenario, times_s[row])
     ):
-        allowance, names = 0.0, set()
+        allowance, exceeded = 0.0, []
         for bottleneck in bottlenecks:
             load_hz = (
                 (luminosity if bottleneck.depends_on_size else 1) * 1000 / scenario.frame_period_ms
@@ -120,9 +129,9 @@ def _list_overloaded_rows(
                 allowance = max(
                     allowance, 1 - bottleneck.efficiency * bottleneck.capacity_hz / load_hz
                 )
-                names |= {node.name for node in bottleneck.nodes}
-        if names:
-            yield list(equal_rows), allowance, names
+                exceeded.append(bottleneck)
+        if exceeded:
+            yield list(equal_rows), allowance, exceeded
 
 
 def find_overloads(
@@ -140,13 +149,15 @@ def find_overloads(
     for first_row, end_row in pairwise(sorted({0, len(times_s), *boundaries})):
         active_faults = [fault for fault, rows in rows_by_fault.items() if first_row in rows]
         bottlenecks = list(model.list_bottlenecks(active_faults))
-        for equal_rows, allowance, names in _list_overloaded_rows(
+        for equal_rows, allowance, exceeded in _list_overloaded_rows(
             scenario, bottlenecks, range(first_row, end_row), times_s
         ):
             start_s = times_s[equal_rows[0]]
             if not (overloads and overloads[-1].covers_drop(start_s)):
                 overloads.append(Overload(start_s, start_s))
             overloads[-1].end_s = times_s[equal_rows[-1]] + scenario.frame_period_ms / 1000
-            overloads[-1].bottleneck_names |= names
+            for bottleneck in exceeded:
+                overloads[-1].bottleneck_names |= {node.name for node in bottleneck.nodes}
+                overloads[-1].limits_scheduler_cpu |= bottleneck.is_scheduler_cpu
             overloads[-1].drop_allowances |= dict.fromkeys(equal_rows, allowance)
     return overloads

@@ -64,6 +64,7 @@ def build_report(analysis: Analysis) -> Report:
             for deliveries in history.deliveries
         ),
         "frames_lost": sum(frame.release_result == "lost" for frame in frames),
+        "frames_failed": sum(frame.release_result == "failed" for frame in frames),
         "frames_backed_up": sum(bool(frame.backup_unix_us) for frame in frames),
         "max_backup_delay_s": round(analysis.max_backup_delay_s, 3),
         "redelivery_count": sum(len(deliveries[1:]) for deliveries in history.deliveries),
@@ -125,6 +126,15 @@ def format_counts(counts: dict[str, int]) -> str:
     return ", ".join(f"{count} {name}" for name, count in counts.items() if count) or "none"
 
 
+def list_unreconstructed(report: Report) -> list[str]:
+    counts = {result: report[f"frames_{result}"] for result in ("failed", "lost")}
+    return [f"{count:,} {result}" for result, count in counts.items() if count]
+
+
+def is_balance_measured(balance: dict[str, float]) -> bool:
+    return balance["window_s"] >= BALANCE_WINDOW_S and balance["max_healthy_receiver_count"] > 0
+
+
 def _format_balance(balance: dict[str, float]) -> str:
     if balance["max_healthy_receiver_count"] == 0:
         return "not tested: no receiver was healthy for a whole window"
@@ -137,8 +147,7 @@ def _format_balance(balance: dict[str, float]) -> str:
 def _format_result(report: Report) -> str:
     if not report["passed"]:
         return "FAIL"
-    balance = report["balance"]
-    if balance["window_s"] < BALANCE_WINDOW_S or balance["max_healthy_receiver_count"] == 0:
+    if not is_balance_measured(report["balance"]):
         return f"PASS: no violation; no {BALANCE_WINDOW_S:g} s window tested the balance"
     return "PASS: every promise holds"
 
@@ -149,7 +158,8 @@ def format_verdict(report: Report) -> str:
         [
             *_format_failures(report),
             f"frames      {report['frames_offered']} offered, {report['frames_saved']} saved, "
-            f"{report['frames_reconstructed']} reconstructed",
+            f"{report['frames_reconstructed']} reconstructed"
+            + "".join(f", {text}" for text in list_unreconstructed(report)),
             f"drops       {format_counts(report['frames_dropped'])}; "
             f"{report['avoidable_drop_count']} avoidable",
             f"attribution {format_counts(report['drop_attribution'])}",

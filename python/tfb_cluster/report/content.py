@@ -44,17 +44,20 @@ class Content:
     title: str
     duration_s: float = 0.0
     is_passed: bool | None = None  # None if nothing was checked.
+    warnings: list[str] = field(default_factory=list)  # With any, a pass is not shown in green.
     figures: dict[str, str] = field(default_factory=dict)
     markers: list[Marker] = field(default_factory=list)
     latency_caption: str = ""
     latency_by_bin: dict[int, LatencyBin] = field(default_factory=dict)
     drop_count_by_bin: Counter[int] = field(default_factory=Counter)
     slot_count: int = 0  # 0 if it is unknown.
+    occupancy_caption: str = ""
     slot_change_by_bin: Counter[int] = field(default_factory=Counter)
     balance_caption: str = ""
     # In display order. A deviation is a signed fraction of the share, or None if it is unknown.
     deviation_by_receiver: dict[str, float | None] = field(default_factory=dict)
     tables: list[Table] = field(default_factory=list)
+    parts: list["Content"] = field(default_factory=list)  # They replace the plots and tables.
 
     def add_latency(self, time_s: float, latency_ms: float) -> None:
         self.latency_by_bin.setdefault(get_bin(time_s), LatencyBin()).add_latencies(

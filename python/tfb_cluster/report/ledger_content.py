@@ -35,8 +35,10 @@ class _Receiver:
     slot_count: int | None = None
     declared_capacity_hz: float | None = None
     capacity_hz: float = 0
+    has_left: bool = False  # Of a job.
 
     def read_record(self, record: Record) -> None:
+        self.has_left = record.get("has_left", False)
         if record["type"] == "receiver_changed":
             self.capacity_hz = record["capacity_hz"]
             return
@@ -52,6 +54,10 @@ def _count_frames(record: Record, first_id: int = 0, end_id: int | None = None) 
     range_first_id: int = record["first_frame_id"]
     end_id = range_end_id if end_id is None else min(end_id, range_end_id)
     return max(0, end_id - max(first_id, range_first_id))
+
+
+def _needs_sender_list(run: Record) -> bool:
+    return run.get("run_uid") is not None and not run.get("is_restored", False)
 
 
 class _ReleaseLog:
@@ -90,6 +96,9 @@ class _RunReader:
         self._run = run
         self._content = Content(f"Run {self.run_id}")
         self._slot_counts: dict[str, int | None] = {}  # By receiver.
+        self._slot_total = self._max_slot_total = 0  # Jobs come and go.
+        # A moved start, unlike the first record of a run, is not followed by the sender list.
+        self._sender_list_index = run["index"] + 1 if _needs_sender_list(run) else None
         # The number of saves before the change, the receiver, and its capacity from then on.
         self._capacity_changes: list[tuple[int, str, float]] = []
         self._drops: list[tuple[float, Record]] = []  # With their times.
@@ -108,17 +117,24 @@ class _RunReader:
         self._owners: dict[int, str] = {}  # By saved frame.
         self._events: list[tuple[float, str, str]] = []  # Time, kind and subject.
         for name, receiver in receivers.items():
-            self.record_receiver(name, receiver)
+            if not receiver.has_left:
+                self.record_receiver(name, receiver)
 
     def record_receiver(self, name: str, receiver: _Receiver) -> None:
         if not self.is_stopped:
-            self._slot_counts[name] = receiver.slot_count
-            self._capacity_changes.append((self._saved_counts.total(), name, receiver.capacity_hz))
+            slot_count = 0 if receiver.has_left else receiver.slot_count
+            self._slot_total += (slot_count or 0) - (self._slot_counts.get(name) or 0)
+            self._max_slot_total = max(self._max_slot_total, self._slot_total)
+            self._slot_counts[name] = slot_count
+            capacity_hz = 0 if receiver.has_left else receiver.capacity_hz
+            self._capacity_changes.append((self._saved_counts.total(), name, capacity_hz))
 
     def read_record(self, record: Record) -> None:
         if record["type"] == "records_missing":
             self._missing_record_count += record["count"]
             return
+        if record["type"] == "senders_listed" and record["index"] == self._sender_list_index:
+            self._sender_list_index = None
         if self._start_us is None:
             self._start_us = record["unix_time_us"]
         # The leader's wall clock can step back; the report's time does not.
@@ -224,7 +240,7 @@ class _RunReader:
         shares = dict.fromkeys(self._saved_counts, 0.0)
         previous_count = 0
         for saved_count, name, capacity_hz in [*changes, (self._saved_counts.total(), "", 0)]:
-            if saved_count > previous_count and capacities_hz:
+            if saved_count > previous_count and any(capacities_hz.values()):
                 load = (saved_count - previous_count) / sum(capacities_hz.values())
                 for receiver_name, receiver_capacity_hz in capacities_hz.items():
                     shares[receiver_name] += load * receiver_capacity_hz
@@ -232,7 +248,7 @@ class _RunReader:
             if name:
                 capacities_hz[name] = capacity_hz
         return {
-            name: self._saved_counts[name] / shares[name] - 1 if name in shares else None
+            name: self._saved_counts[name] / shares[name] - 1 if shares.get(name) else None
             for name in names
         }
 
@@ -290,10 +306,23 @@ class _RunReader:
             **{name: f"{count:,}" for name, count in counts.items()},
             "Saved payload": f"{self._saved_bytes / 1e9:,.2f} GB",
         }
+        content.warnings = [
+            f"{counts[name]:,} {name.lower()}"
+            for name in ("Failed", "Lost", "Unknown", "Missing ledger records")
+            if counts.get(name)
+        ]
+        if saved_count == 0:
+            content.warnings.append("no frames")
+        if self._sender_list_index is not None:
+            content.warnings.append("the export lacks the run's start")
+        if not self.is_stopped:
+            content.warnings.append("the export lacks the run's end")
         content.markers = self._list_markers()
         content.latency_caption = "From a frame's first piece to its save, at the leader."
+        content.occupancy_caption = "Unknown: the receivers' slot counts are in an archive."
         if not self._has_unknown_capacity and None not in self._slot_counts.values():
-            content.slot_count = sum(filter(None, self._slot_counts.values()))
+            content.slot_count = self._max_slot_total
+            content.occupancy_caption = f"Share of the {content.slot_count:,} slots."
         content.balance_caption = (
             "Saved frames against the capacity-weighted share, over the whole run and regardless "
             "of health. Grey: saved no frame."
@@ -311,6 +340,7 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
     receivers: dict[str, _Receiver] = {}
     reader: _RunReader | None = None
     releases = _ReleaseLog()
+    started_run_ids: set[int] = set()
     for line_number, line in enumerate(lines, 1):
         if not line.strip():
             continue
@@ -322,11 +352,13 @@ def build_ledger_content(lines: Iterable[str], run_id: int | None) -> Content:
                 receiver.read_record(record)
                 if reader is not None:
                     reader.record_receiver(record["receiver"], receiver)
-            # A run stops after the start of the one that continues it.
-            is_start = record["type"] == "run_changed" and record["state"] == "running"
-            is_selected = is_start and run_id in (None, record["run_id"])
-            if is_selected and (reader is None or reader.run_id != record["run_id"]):
-                reader = _RunReader(record, receivers)
+            # A run stops after the start of the one that continues it, and an open start moves
+            # after the start of a concurrent run.
+            is_running = record["type"] == "run_changed" and record["state"] == "running"
+            if is_running and record["run_id"] not in started_run_ids:
+                started_run_ids.add(record["run_id"])
+                if run_id in (None, record["run_id"]):
+                    reader = _RunReader(record, receivers)
             if reader is not None:
                 reader.read_record(record)
         except (ValueError, KeyError, TypeError) as error:

@@ -13,7 +13,8 @@ body { font: 14px/1.4 system-ui, sans-serif; color: #1f2933; background: #fff;
 h1 { font-size: 22px; margin: 0 0 12px } h2 { font-size: 16px; margin: 18px 0 0 }
 p { margin: 0 0 4px; color: #52606d }
 .verdict { color: #fff; border-radius: 4px; padding: 2px 10px; margin-left: 10px; font-size: 16px }
-.pass { background: #1b7f4b } .fail { background: #c62828 }
+.pass { background: #1b7f4b } .fail { background: #c62828 } .warning { background: #b45309 }
+hr { margin: 24px 0 }
 dl { display: flex; flex-wrap: wrap; gap: 8px 32px; margin: 0 }
 dt { color: #52606d; font-size: 12px } dd { margin: 0; font-size: 18px; font-weight: 600 }
 table { border-collapse: collapse; width: 100% }
@@ -44,13 +45,22 @@ def _render_plot(title: str, caption: str, svg: str) -> str:
     return f"<h2>{title}</h2><p>{escape(caption)}</p>{svg}"
 
 
-def render_page(content: Content) -> str:
-    verdict = {True: "pass", False: "fail", None: ""}[content.is_passed]
-    badge = verdict and f'<span class="verdict {verdict}">{verdict.upper()}</span>'
+def _render_badges(content: Content) -> str:
+    badges = [("warning", warning) for warning in content.warnings]
+    if content.is_passed is not None:
+        pass_style = "warning" if content.warnings else "pass"
+        badges.insert(0, (pass_style, "PASS") if content.is_passed else ("fail", "FAIL"))
+    return "".join(f'<span class="verdict {style}">{escape(text)}</span>' for style, text in badges)
+
+
+def _render_content(content: Content) -> str:
     figures = "".join(
         f"<div><dt>{escape(name)}</dt><dd>{escape(value)}</dd></div>"
         for name, value in content.figures.items()
     )
+    header = f"<h1>{escape(content.title)}{_render_badges(content)}</h1><dl>{figures}</dl>"
+    if content.parts:
+        return "\n<hr>".join([header, *map(_render_content, content.parts)])
     events = Table(
         "Events",
         ["Number", "Start (s)", "End (s)", "Event"],
@@ -61,22 +71,24 @@ def render_page(content: Content) -> str:
     )
     legend = "Blue: maximum. Grey: mean. Dashed: deadline. Red dots: drops. Amber: events."
     sections = [
-        f"<h1>{escape(content.title)}{badge}</h1><dl>{figures}</dl>",
+        header,
         _render_plot("Latency", f"{content.latency_caption} {legend}", plot_latency(content)),
         _render_plot(
-            "Slot occupancy", f"Share of the {content.slot_count:,} slots.", plot_occupancy(content)
-        )
-        if content.slot_count
-        else _render_plot(
-            "Slot occupancy", "Unknown: the receivers' slot counts are in an archive.", ""
+            "Slot occupancy",
+            content.occupancy_caption,
+            plot_occupancy(content) if content.slot_count else "",
         ),
         _render_plot("Balance", content.balance_caption, plot_balance(content)),
         *map(_render_table, [events, *content.tables]),
     ]
+    return "\n".join(sections)
+
+
+def render_page(content: Content) -> str:
     return (
         '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
         f"<title>{escape(content.title)}</title><style>{_STYLE}</style></head><body>\n"
-        + "\n".join(sections)
+        + _render_content(content)
         + "\n</body></html>\n"
     )
