@@ -13,6 +13,8 @@ const DENSE_NODE_COUNT = 300;
 const MAX_HISTOGRAM_BAR_COUNT = 8;
 const MAX_NODE_RANGE_COUNT = 4;
 const MAX_ENDED_FINDING_COUNT = 4;
+const MAX_SHORT_ID_LENGTH = 8;
+const CELLS_PER_ROW = 10; // As in page.css.
 // Each state has a symbol as well as a colour.
 const NODE_STATES = {
   up: { symbol: "", text: "up; the fill is its occupancy" },
@@ -29,8 +31,9 @@ const NODE_STATES = {
 const queries = { status: {}, diagnosis: {}, config: {} };
 const samples = [];
 const nodeDetails = new WeakMap();
-let groupLabel = "rack";
+let groupLabel = sessionStorage.getItem("group-label") ?? "rack";
 let hoveredCell = null;
+let acceptedToken = null;
 
 const findElement = (selector) => document.querySelector(selector);
 
@@ -44,6 +47,18 @@ function createElement(tag, className, ...children) {
 function setTone(element, tone) {
   element.dataset.tone = tone;
   return element;
+}
+
+// Changes only the nodes that differ, so that selected text stays selected.
+function updateChildren(parent, children) {
+  const oldChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (oldChild === undefined) parent.append(child);
+    else if (oldChild.cloneNode().isEqualNode(child.cloneNode())) updateChildren(oldChild, [...child.childNodes]);
+    else oldChild.replaceWith(child);
+  });
+  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
 }
 
 function formatNumber(value) {
@@ -80,18 +95,41 @@ function listRuns(status) {
 }
 
 const isActive = (run) => run.state !== "stopped";
+// A number cannot hold every id.
+const getRunId = (object) => object.run_id_exact ?? String(object.run_id);
+const isOutdated = (reply) => reply.answer.quality === "outdated";
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+const countUnreconstructed = (frames) => frames.failed + frames.lost;
+const listDropNodes = (status) => [...new Set(status.active_drops.flatMap((drop) => drop.nodes))];
+
+function formatUnreconstructed(runs) {
+  const counts = ["failed", "lost"].map((key) => [key, sumValues(runs.map((run) => run.frames[key]))]);
+  return counts.filter(([, count]) => count > 0).map(([key, count]) => `${formatNumber(count)} ${key}`).join(", ");
+}
 
 // Samples and tiles.
 
-// A run that appears as stopped has had its drops at an unknown time.
-function computeDropRate(previous, time, runs) {
-  if (previous === undefined || time <= previous.time) return null;
-  let count = 0;
-  for (const run of runs) {
-    const previousCount = previous.dropCounts.get(run.run_id) ?? (isActive(run) ? 0 : run.frames.dropped);
-    count += Math.max(0, run.frames.dropped - previousCount);
-  }
-  return count / (time - previous.time);
+// The latest sample with counters that is `minAgeS` older than `time`. After a gap in the samples,
+// the time of a counter's change is unknown.
+function findEarlierSample(time, minAgeS) {
+  const sample = samples.findLast((sample) => sample.framesByRun && sample.time < time && sample.time <= time - minAgeS);
+  return sample && time - sample.time <= STALE_AGE_MS / 1000 ? sample : null;
+}
+
+// A run that appears as stopped has had its frames at an unknown time.
+function countNewFrames(previous, run, getCount) {
+  const previousFrames = previous.framesByRun.get(getRunId(run));
+  if (previousFrames === undefined) return isActive(run) ? getCount(run.frames) : 0;
+  return Math.max(0, getCount(run.frames) - getCount(previousFrames));
+}
+
+// Null if it is not known yet. The leader's rate is the sum of all runs.
+function hasFrames(status, run) {
+  if (!status.rates) return null;
+  if (status.rates.save_rate_hz === 0) return false;
+  const previous = findEarlierSample(status.answer.unix_time_us / 1e6, STATUS_PERIOD_S);
+  if (previous) return countNewFrames(previous, run, (frames) => frames.saved) > 0;
+  return listRuns(status).filter(isActive).length === 1 ? true : null;
 }
 
 function addSample(status) {
@@ -99,20 +137,24 @@ function addSample(status) {
   if (time === samples.at(-1)?.time) return;
   // Only a leader has rates, and the counters of another replica may be old.
   const rates = status.rates;
-  const dropCounts = new Map(listRuns(status).map((run) => [run.run_id, run.frames.dropped]));
+  const runs = listRuns(status);
+  const previous = rates && findEarlierSample(time, 0);
+  const countNew = (getCount) => sumValues(runs.map((run) => countNewFrames(previous, run, getCount)));
+  // The frames of an outage of the schedulers all count in the second after it.
+  const followsOutage = status.active_drops.some((drop) => drop.reason === "scheduler_unavailable" && !drop.attribution);
   samples.push({
     time,
-    dropCounts: rates && dropCounts,
+    framesByRun: rates && new Map(runs.map((run) => [getRunId(run), run.frames])),
     saved: rates?.save_rate_hz,
-    dropped: rates && computeDropRate(samples.findLast((sample) => sample.dropCounts), time, listRuns(status)),
+    dropped: previous && countNew((frames) => frames.dropped) / (time - previous.time),
+    unreconstructed: previous && countNew(countUnreconstructed),
     latency: rates?.max_frame_age_ms,
-    instantUtilisation: rates?.utilisation,
+    instantUtilisation: followsOutage ? null : rates?.utilisation,
   });
-  // The second in which a backlog is saved exceeds the capacity, which is no overload.
+  // The median, since the second in which a backlog is decided exceeds the capacity without an overload.
   const recent = samples.filter((sample) => sample.time > time - UTILISATION_WINDOW_S && sample.instantUtilisation != null);
-  if (rates?.utilisation != null) {
-    samples.at(-1).utilisation = (100 * recent.reduce((sum, sample) => sum + sample.instantUtilisation, 0)) / recent.length;
-  }
+  const values = recent.map((sample) => sample.instantUtilisation).sort((left, right) => left - right);
+  if (samples.at(-1).instantUtilisation != null) samples.at(-1).utilisation = 100 * values[(values.length - 1) >> 1];
   while (samples[0].time < time - HISTORY_S || samples[0].time > time) samples.shift();
 }
 
@@ -154,7 +196,7 @@ function renderMetrics(status) {
   });
   renderMetric("dropped", {
     unit: "frames/s",
-    note: reasons.join(", ") || "no active cause",
+    note: reasons.join(", ") || (rates ? "no active cause" : "no leader answers"),
     tone: isDropping(status) ? "alarm" : "idle",
   });
   renderMetric("latency", {
@@ -165,7 +207,7 @@ function renderMetrics(status) {
   });
   renderMetric("utilisation", {
     unit: "%",
-    note: capacityHz == null ? "not measured yet" : `of ${formatNumber(capacityHz)} frames/s, measured`,
+    note: !rates ? "no leader answers" : capacityHz == null ? "not measured yet" : `of ${formatNumber(capacityHz)} frames/s, measured`,
     tone: utilisation >= 100 ? "alarm" : utilisation > 95 ? "warning" : "normal",
     minScale: 100,
   });
@@ -175,14 +217,26 @@ function createStateRow(name, state, tone) {
   return setTone(createElement("div", "row", name, createElement("span", "state", state)), tone);
 }
 
+function createRunRow(status, run) {
+  const name = createElement("b", getRunId(run).length > MAX_SHORT_ID_LENGTH ? "long" : "", `Run ${getRunId(run)}`);
+  const unreconstructed = formatUnreconstructed([run]);
+  const hasRunFrames = isActive(run) ? hasFrames(status, run) : null;
+  const notes = [
+    `${formatNumber(run.frames.saved)} saved`,
+    `${formatNumber(run.frames.dropped)} dropped`,
+    unreconstructed,
+    hasRunFrames === false && "no frames now",
+    !status.rates && "may be old",
+  ];
+  const tone = unreconstructed || hasRunFrames === false ? "warning" : hasRunFrames ? "good" : "idle";
+  return createElement("div", "run",
+    createStateRow(name, isOutdated(status) ? "unknown" : run.state, tone),
+    createElement("p", "note", notes.filter(Boolean).join(" · ")));
+}
+
 function renderRuns(status) {
-  const rows = listRuns(status).map((run) => {
-    const counts = `${formatNumber(run.frames.saved)} saved · ${formatNumber(run.frames.dropped)} dropped`;
-    return createElement("div", "run",
-      createStateRow(createElement("b", "", `Run ${run.run_id}`), run.state, isActive(run) ? "good" : "idle"),
-      createElement("p", "note", counts));
-  });
-  findElement("#runs .rows").replaceChildren(...(rows.length > 0 ? rows : ["None"]));
+  const rows = listRuns(status).map((run) => createRunRow(status, run));
+  updateChildren(findElement("#runs .rows"), rows.length > 0 ? rows : [new Text(isOutdated(status) ? "Unknown" : "None")]);
 }
 
 function renderSchedulers(status) {
@@ -199,11 +253,17 @@ function renderSchedulers(status) {
 function describeSenders(status) {
   const limits = new Map(queries.config.reply?.senders.map((sender) => [sender.name, sender]));
   const summary = status.senders;
-  return status.sender_nodes.map((node) => {
+  const dropNodes = new Set(listDropNodes(status));
+  // A replica that has no state lists no senders.
+  const hasNodes = status.sender_nodes.length > 0;
+  const nodes = hasNodes ? status.sender_nodes : [...limits.keys()].map((name) => ({ name, labels: {}, is_up: null }));
+  return nodes.map((node) => {
+    if (node.is_up === null) return { ...node, state: "unknown", occupancy: 0, details: [] };
     const limit = limits.get(node.name);
     const isListed = (names) => names.includes(node.name);
     const conditions = [
       node.condition && formatName(node.condition),
+      dropNodes.has(node.name) && "causes drops",
       isListed(summary.unreachable_nodes) && "no receiver reaches it",
       isListed(summary.discarding_nodes) && "discards pieces",
       isListed(summary.auto_excluded_nodes) && "excluded automatically",
@@ -211,7 +271,7 @@ function describeSenders(status) {
     let state = "up";
     if (isListed(summary.excluded_nodes)) state = "excluded";
     if (conditions.length > 0) state = "degraded";
-    if (!node.is_up) state = node.is_up === null ? "unknown" : "down";
+    if (!node.is_up) state = "down";
     // Above 1, the pieces overlap, as the emulator's do, and their bytes do not measure the buffer.
     const byteFraction = node.held_bytes / limit?.buffer_bytes;
     const occupancy = limit ? Math.max(byteFraction > 1 ? 0 : byteFraction, node.held_piece_count / limit.max_piece_count) : 0;
@@ -222,20 +282,22 @@ function describeSenders(status) {
 
 function describeReceivers(status) {
   const excludedNames = new Set(status.receivers.excluded_nodes);
+  const dropNodes = new Set(listDropNodes(status));
   return status.receiver_nodes.map((node) => {
+    if (isOutdated(status)) return { ...node, state: "unknown", occupancy: 0, details: [] };
     const usedCount = node.building_count + node.saved_count;
     const usableCount = usedCount + node.free_slot_count; // A buffer can fill before its slots do.
     let state = node.free_slot_count === 0 ? "full" : "up";
     if (!node.is_ready) state = excludedNames.has(node.name) ? "excluded" : "degraded";
     if (node.is_draining) state = "draining";
-    if (node.condition) state = "degraded";
+    if (node.condition || dropNodes.has(node.name)) state = "degraded";
     if (!node.is_up) state = node.is_draining && usedCount === 0 ? "draining" : "down";
     if (node.is_retired) state = "retired";
-    if (!status.has_majority) state = "unknown";
     const measuredHz = node.measured_capacity_hz?.toPrecision(3) ?? "not";
     const details = [
       node.condition && formatName(node.condition),
-      node.run_id && `${node.is_moving ? "moves to" : "in"} run ${node.run_id}`,
+      dropNodes.has(node.name) && "causes drops",
+      node.run_id && `${node.is_moving ? "moves to" : "in"} run ${getRunId(node)}`,
       node.is_draining && (usedCount === 0 ? "drained" : "draining"),
       `${usedCount} of ${usableCount} slots, ${node.building_count} building`,
       `frames/s: ${node.capacity_hz.toPrecision(3)} declared, ${measuredHz} measured`,
@@ -269,7 +331,7 @@ function updateCell(cell, state) {
 }
 
 // The cells stay while the layout does, so that the pointer keeps its node.
-function renderMap(section, nodes) {
+function renderMap(section, nodes, isOldStatus) {
   const groups = groupNodes(nodes);
   const map = section.querySelector(".map");
   const layout = JSON.stringify(groups.map(([name, members]) => [name, members.length]));
@@ -278,20 +340,39 @@ function renderMap(section, nodes) {
     map.replaceChildren(...groups.map(([name, members]) =>
       createElement("div", "group", createElement("h3", "", name),
         createElement("div", "cells", ...members.map(() => createElement("div", "node"))))));
+    // The Tab key stops once in a map, and the arrow keys move within it.
+    map.querySelectorAll(".node").forEach((cell, index) => {
+      cell.tabIndex = index === 0 ? 0 : -1;
+      cell.setAttribute("role", "img");
+    });
   }
   const cells = map.querySelectorAll(".node");
   groups.flatMap(([, members]) => members).forEach((node, index) => {
     const cell = updateCell(cells[index], node.state);
     cell.dataset.name = node.name;
+    cell.setAttribute("aria-label", `${node.name}: ${node.state}`);
     cell.style.setProperty("--occupancy", `${Math.ceil(100 * node.occupancy)}%`);
     nodeDetails.set(cell, [`${node.name}: ${node.state}`, formatLabels(node.labels), ...node.details]);
   });
   const countNodes = (...states) => nodes.filter((node) => states.includes(node.state)).length;
   const parts = Object.keys(NODE_STATES).slice(1).filter((state) => countNodes(state) > 0);
-  section.querySelector(".summary").textContent = [
+  const counts = [
     `${formatNumber(countNodes("up", "full"))} of ${formatNumber(nodes.length)} in service`,
     ...parts.map((state) => `${formatNumber(countNodes(state))} ${state}`),
-  ].join(" · ");
+  ];
+  const isUnknown = nodes.length > 0 ? countNodes("unknown") === nodes.length : isOldStatus;
+  section.querySelector(".summary").textContent = isUnknown ? "unknown" : counts.join(" · ");
+}
+
+function moveFocus(event) {
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -CELLS_PER_ROW, ArrowDown: CELLS_PER_ROW }[event.key];
+  if (step === undefined || !nodeDetails.has(event.target)) return;
+  event.preventDefault();
+  const cells = [...event.target.closest(".map").querySelectorAll(".node")];
+  const cell = cells[Math.max(0, Math.min(cells.length - 1, cells.indexOf(event.target) + step))];
+  event.target.tabIndex = -1;
+  cell.tabIndex = 0;
+  cell.focus();
 }
 
 function renderMaps(status) {
@@ -302,8 +383,8 @@ function renderMaps(status) {
     select.replaceChildren(...keys.map((key) => new Option(key, key, false, key === groupLabel)));
   }
   findElement("#maps").classList.toggle("dense", nodes.length > DENSE_NODE_COUNT);
-  renderMap(findElement("#senders"), describeSenders(status));
-  renderMap(findElement("#receivers"), describeReceivers(status));
+  renderMap(findElement("#senders"), describeSenders(status), isOutdated(status));
+  renderMap(findElement("#receivers"), describeReceivers(status), isOutdated(status));
   renderTooltip();
 }
 
@@ -325,11 +406,12 @@ function createFinding(finding) {
   const nodes = formatNodes(finding.nodes) + (labels ? ` (${labels})` : "") + (finding.peers.length > 0 ? `, with ${formatNodes(finding.peers)}` : "");
   const formatTime = (time) => time.slice(11, 19);
   const period = finding.is_active ? `since ${formatTime(finding.start_time)}` : `${formatTime(finding.start_time)} to ${formatTime(finding.end_time)}`;
+  const unreconstructed = finding.unreconstructed_count > 0 ? ` · ${formatNumber(finding.unreconstructed_count)} failed or lost` : "";
   const element = createElement("div", "finding",
     createElement("b", "", formatName(finding.cause.startsWith(finding.category) ? finding.cause : `${finding.category}: ${finding.cause}`)),
     createElement("p", "", nodes),
-    createElement("p", "note", `${period} · ${formatNumber(finding.drop_count)} dropped · ${formatNumber(finding.retry_count)} retried`));
-  if (!finding.is_active) return setTone(element, "idle");
+    createElement("p", "note", `${period} · ${formatNumber(finding.drop_count)} dropped · ${formatNumber(finding.retry_count)} retried${unreconstructed}`));
+  if (!finding.is_active) return setTone(element, unreconstructed ? "alarm" : "idle");
   element.append(createElement("p", "note", finding.explanation));
   return setTone(element, finding.drop_count + finding.unreconstructed_count > 0 ? "alarm" : "warning");
 }
@@ -337,13 +419,15 @@ function createFinding(finding) {
 function renderFindings(diagnosis) {
   const active = diagnosis.findings.filter((finding) => finding.is_active);
   const ended = diagnosis.findings.filter((finding) => !finding.is_active);
-  ended.sort((left, right) => right.end_time.localeCompare(left.end_time));
-  findElement("#findings .rows").replaceChildren(...[...active, ...ended.slice(0, MAX_ENDED_FINDING_COUNT)].map(createFinding));
+  const getRank = (finding) => Math.sign(finding.unreconstructed_count);
+  ended.sort((left, right) => getRank(right) - getRank(left) || right.end_time.localeCompare(left.end_time));
+  updateChildren(findElement("#findings .rows"), [...active, ...ended.slice(0, MAX_ENDED_FINDING_COUNT)].map(createFinding));
 }
 
 // It shows the buckets around those that have frames, and merges neighbours to fit.
-function renderHistogram(section, histogram, formatBound) {
+function renderHistogram(section, histogram, formatBound, replicaName) {
   const counts = histogram.counts;
+  section.querySelector(".note").textContent = `since ${replicaName} started`;
   section.hidden = !counts.some(Boolean);
   if (section.hidden) return;
   const firstIndex = Math.max(0, counts.findIndex(Boolean) - 1);
@@ -369,25 +453,57 @@ function renderHistogram(section, histogram, formatBound) {
 const getAgeMs = (query) => performance.now() - (query.time ?? 0);
 const isStale = (query, periodS) => !query.reply || getAgeMs(query) > 1000 * periodS + STALE_AGE_MS;
 
-function getVerdict(status, activeFindingCount) {
+function describeActivity(status) {
+  const runs = listRuns(status).filter(isActive);
+  if (runs.length === 0) return ["No run", "idle"];
+  const idleIds = runs.filter((run) => hasFrames(status, run) === false).map(getRunId);
+  if (idleIds.length === runs.length) return ["Running, without frames", "warning"];
+  if (idleIds.length > 0) return [`No frames in ${idleIds.length === 1 ? "run" : "runs"} ${idleIds.join(", ")}`, "warning"];
+  return runs.every((run) => hasFrames(status, run)) ? ["Taking data", "good"] : ["Running", "idle"];
+}
+
+// The runs count their own frames, and the diagnosis those of any run in its period.
+function describeUnreconstructed(status, diagnosis) {
+  const runText = formatUnreconstructed(listRuns(status));
+  const recentCount = sumValues(diagnosis?.cost_by_cause.map((cost) => cost.unreconstructed_count) ?? []);
+  const isRecent = recentCount > 0 || samples.some((sample) => sample.unreconstructed > 0);
+  if (!runText && recentCount === 0) return null;
+  return [runText || `${formatNumber(recentCount)} failed or lost`, isRecent ? "alarm" : "warning"];
+}
+
+function describeFindings(diagnosis) {
+  if (diagnosis === null) return ["findings unknown", "warning"];
+  const count = diagnosis.active_finding_count;
+  if (count > 0) return [`${count} active ${count === 1 ? "finding" : "findings"}`, "warning"];
+  return diagnosis.answer.quality === "complete" ? null : [`findings ${diagnosis.answer.quality}`, "warning"];
+}
+
+// `diagnosis` is null if it is stale.
+function getVerdict(status, diagnosis) {
   if (status.is_rejected) return ["The schedulers reject this server's key or cluster file", "alarm"];
   if (!status.has_majority) return ["No scheduler majority", "alarm"];
   if (!status.rates) return ["The leader does not answer", "warning"];
-  if (isDropping(status)) return ["Dropping frames", "alarm"];
-  const hasRun = listRuns(status).some(isActive);
-  const hasFrames = hasRun && status.rates.save_rate_hz > 0;
-  const activity = hasFrames ? "Taking data" : hasRun ? "Running, without frames" : "No run";
-  if (activeFindingCount === null) return [`${activity} · findings unknown`, "warning"];
-  if (activeFindingCount > 0) return [`${activity} · ${activeFindingCount} active ${activeFindingCount === 1 ? "finding" : "findings"}`, "warning"];
-  return [activity, hasFrames ? "good" : hasRun ? "warning" : "idle"];
+  const unreconstructed = describeUnreconstructed(status, diagnosis);
+  const dropText = ["Dropping frames", formatNodes(listDropNodes(status))].filter(Boolean).join(": ");
+  const overload = samples.at(-1).utilisation >= 100 && ["farm overloaded", "warning"];
+  const candidates = isDropping(status) ? [[dropText, "alarm"], unreconstructed] : [describeActivity(status), unreconstructed, overload, describeFindings(diagnosis)];
+  const parts = candidates.filter(Boolean);
+  const tone = ["alarm", "warning", "good", "idle"].find((tone) => parts.some((part) => part[1] === tone));
+  return [parts.map(([text]) => text).join(" · "), tone];
+}
+
+function summarizeFindings(diagnosis) {
+  const counts = `${diagnosis.active_finding_count || "none"} active · ${diagnosis.finding_count} in 10 minutes`;
+  return [counts, ...diagnosis.answer.warnings, diagnosis.is_truncated && "only the newest records"].filter(Boolean).join(" · ");
 }
 
 function renderVerdict() {
   const { status, diagnosis } = queries;
   const isStatusStale = isStale(status, STATUS_PERIOD_S);
   const isDiagnosisStale = isStale(diagnosis, DIAGNOSIS_PERIOD_S);
-  const activeCount = isDiagnosisStale ? null : diagnosis.reply.active_finding_count;
-  const [text, tone] = isStatusStale ? [status.reply ? "Stale data" : "Not connected", "idle"] : getVerdict(status.reply, activeCount);
+  const [text, tone] = isStatusStale
+    ? [status.reply ? "Stale data" : "Not connected", "idle"]
+    : getVerdict(status.reply, isDiagnosisStale ? null : diagnosis.reply);
   const verdict = setTone(findElement("#verdict"), tone);
   if (verdict.textContent !== text) verdict.textContent = text;
   document.title = `${text} · tfb`;
@@ -398,7 +514,7 @@ function renderVerdict() {
   findElement("#findings").classList.toggle("stale", isDiagnosisStale);
   findElement("#findings .summary").textContent = isDiagnosisStale
     ? `unknown: ${diagnosis.error ?? "no answer"}`
-    : `${activeCount || "none"} active · ${diagnosis.reply.finding_count} in 10 minutes`;
+    : summarizeFindings(diagnosis.reply);
 }
 
 function renderStatus(status) {
@@ -408,8 +524,8 @@ function renderStatus(status) {
   renderMetrics(status);
   renderSchedulers(status);
   renderMaps(status);
-  renderHistogram(findElement("#latency-histogram"), status.histograms.latency_s, formatSeconds);
-  renderHistogram(findElement("#size-histogram"), status.histograms.size_bytes, formatBytes);
+  renderHistogram(findElement("#latency-histogram"), status.histograms.latency_s, formatSeconds, status.answered_by);
+  renderHistogram(findElement("#size-histogram"), status.histograms.size_bytes, formatBytes, status.answered_by);
 }
 
 // With max-age, all viewers share one execution of the query per period.
@@ -417,10 +533,13 @@ async function fetchReply(path, maxAgeS) {
   const headers = { "Cache-Control": `max-age=${maxAgeS}` };
   const token = sessionStorage.getItem("token");
   if (token) headers.Authorization = `Bearer ${token}`;
-  const response = await fetch(`api/v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
-    .catch(() => Promise.reject(new Error("tfb api does not answer")));
-  findElement("#login").hidden = response.status !== 401;
+  const response = await fetch(`api/v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  if (response?.ok) acceptedToken = token;
+  // A token that has never been accepted can be the cause of any failure.
+  findElement("#login").hidden = response?.status !== 401 && (!token || token === acceptedToken);
+  if (response === null) throw new Error("tfb api does not answer");
   if (response.status === 401) throw new Error(token ? "the token is wrong" : "a token is needed");
+  if (response.status === 431 && token) throw new Error("the token is too long");
   const reply = await response.json().catch(() => ({ error: `HTTP status ${response.status}` }));
   if (reply.error) throw new Error(reply.error);
   return reply;
@@ -451,12 +570,16 @@ findElement("#login").addEventListener("submit", (event) => {
 });
 findElement("#group-label").addEventListener("change", (event) => {
   groupLabel = event.target.value;
+  sessionStorage.setItem("group-label", groupLabel);
   renderMaps(queries.status.reply);
 });
-document.addEventListener("pointerover", (event) => {
-  hoveredCell = nodeDetails.has(event.target) ? event.target : null;
-  renderTooltip();
-});
+for (const type of ["pointerover", "focusin", "focusout"]) {
+  document.addEventListener(type, (event) => {
+    hoveredCell = type !== "focusout" && nodeDetails.has(event.target) ? event.target : null;
+    renderTooltip();
+  });
+}
+document.addEventListener("keydown", moveFocus);
 setInterval(renderVerdict, 500);
 pollQuery(queries.config, "config", CONFIG_PERIOD_S, (config) => (findElement("#cluster").textContent = config.cluster_id));
 pollQuery(queries.status, "status?nodes=true", STATUS_PERIOD_S, renderStatus);

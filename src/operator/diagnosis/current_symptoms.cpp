@@ -148,6 +148,22 @@ class StatusReader {
     }
   }
 
+  // Stopping a receiver that is drained and empty is the documented way to take it out of service.
+  void remove_planned_outages() {
+    std::erase_if(symptoms_, [&](const Symptom& symptom) {
+      const bool is_outage = symptom.cause == FaultCause::kReceiverDown ||
+                             symptom.cause == FaultCause::kReceiverSilent;
+      if (!is_outage || !symptom.is_active || symptom.nodes.size() != 1 ||
+          symptom.nodes.front().index >= status_.receivers.size() ||
+          symptom.cost.drop_count + symptom.cost.retry_count > 0) {
+        return false;
+      }
+      const ReceiverSummary& receiver = status_.receivers[symptom.nodes.front().index];
+      return receiver.is_draining && !receiver.may_have_unreported_frames &&
+             receiver.building_count + receiver.saved_count + receiver.backup_count == 0;
+    });
+  }
+
  private:
   // A replica that answers the operator is neither down nor paused.
   void check_replica_path(Symptom& symptom) const {
@@ -187,6 +203,7 @@ void add_current_symptoms(const ClusterConfig& config, const ClusterView& view,
   } else {
     reader.check_receiver_reports();
   }
+  reader.remove_planned_outages();
 }
 
 }  // namespace tfb

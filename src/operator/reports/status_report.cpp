@@ -227,6 +227,8 @@ Json describe_active_runs(const ClusterStatus& status) {
           return receiver.run_id == active.run.run_id && !receiver.is_retired;
         });
     run["frames"] = {{"saved", counts[to_integer(Outcome::kSaved)]}, {"dropped", dropped_count}};
+    for (const ReleaseResult result : {ReleaseResult::kFailed, ReleaseResult::kLost})
+      run["frames"][get_name(result)] = active.counters.release_counts[to_integer(result)];
   }
   return runs;
 }

@@ -6,53 +6,27 @@ import subprocess
 import urllib.request
 
 from api_process import ApiProcess
-from browser import open_browser
+from browser import Page, open_browser
 from cluster_harness import LAUNCHER, TIMEOUT_S, wait_until
 from isolated_host import run_on_isolated_host
 from local_cluster import SCHEDULERS, LocalCluster
-from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 import tfb
 
 MARKUP = "<img src=x onerror=alert(1)><b>b</b>"
-
-
-class Page:
-    def __init__(self, driver):
-        self.driver = driver
-
-    def list_texts(self, selector):
-        """One script reads them, since the page replaces elements."""
-        return self.driver.execute_script(
-            "return [...document.querySelectorAll(arguments[0])]"
-            ".filter((element) => element.checkVisibility()).map((element) => element.textContent)",
-            selector,
-        )
-
-    def wait_for_text(self, selector, pattern=""):
-        wait_until(
-            lambda: any(re.search(pattern, text) for text in self.list_texts(selector)), TIMEOUT_S
-        )
-
-    def wait_for_state(self, name, state):
-        self.wait_for_text(f'.node[data-name="{name}"][data-state="{state}"]')
-
-    def read_tooltip(self, name):
-        cell = self.driver.find_element(By.CSS_SELECTOR, f'[data-name="{name}"]')
-        ActionChains(self.driver).move_to_element(cell).perform()
-        return "".join(self.list_texts("#tooltip"))
-
-    def enter_token(self, token):
-        field = self.driver.find_element(By.ID, "token")
-        field.clear()
-        field.send_keys(token + "\n")
+RUN_IDS = [2**53 + 3, 2**53 + 4]  # They are equal as doubles.
 
 
 def check_normal_operation(page, api):
     page.wait_for_text("#stale", "a token is needed")
     page.enter_token("wrong")
     page.wait_for_text("#stale", "the token is wrong")
+    page.driver.execute_script("document.querySelector('#token').value = 'a'.repeat(20000)")
+    page.driver.find_element(By.ID, "token").send_keys("\n")
+    page.wait_for_text("#stale", "the token is too long")
+    page.driver.refresh()
+    page.wait_for_text("#login")
     page.enter_token(api.tokens["viewer"])
     page.wait_for_text("#verdict", "^Taking data")
     page.wait_for_text("#cluster", "^operator-test$")
@@ -77,7 +51,7 @@ def check_node_faults(page, cluster, api):
 
     cluster.kill_node("sender-1")
     page.wait_for_state("sender-1", "down")
-    page.wait_for_text("#verdict", "^Dropping frames$")
+    page.wait_for_text("#verdict", "^Dropping frames: sender-1$")
     page.wait_for_text("#dropped .value", "^[1-9]")
     page.wait_for_text("#findings .finding[data-tone=alarm]", "sender-1")
 
@@ -118,21 +92,21 @@ def test_page_shows_concurrent_runs(tmp_path):
     cluster = LocalCluster(tmp_path)
     cluster.start_cluster()
     api = ApiProcess(cluster)
-    for index, run_id in enumerate([10, 20]):
+    for index, run_id in enumerate(RUN_IDS):
         nodes = {"senders": [f"sender-{index}"], "receivers": [f"receiver-{index}"]}
         api.operator.start_run(run_id=run_id, wait=True, **nodes)
-    api.operator.assign_receivers("receiver-2", run_id=10, wait=True)
+    api.operator.assign_receivers("receiver-2", run_id=RUN_IDS[0], wait=True)
     runs = api.operator.get_status(nodes=True)["runs"]
-    assert {run["run_id"]: run["receiver_count"] for run in runs} == {10: 2, 20: 1}
+    assert {run["run_id"]: run["receiver_count"] for run in runs} == {RUN_IDS[0]: 2, RUN_IDS[1]: 1}
     with open_browser(tmp_path / "profile") as driver:
         driver.get(api.url)
         page = Page(driver)
-        page.wait_for_text("#runs", "Run 10running.*Run 20running")
+        page.wait_for_text("#runs", "Run {}running.*Run {}running".format(*RUN_IDS))
         page.wait_for_text("#verdict", "^Running, without frames")
         page.wait_for_state("receiver-3", "excluded")
-        wait_until(lambda: "in run 10" in page.read_tooltip("receiver-2"), TIMEOUT_S)
-        api.operator.stop_run(run_id=10, wait=True)
-        page.wait_for_text("#runs .rows", "^Run 20running[^R]*$")
+        wait_until(lambda: f"in run {RUN_IDS[0]}" in page.read_tooltip("receiver-2"), TIMEOUT_S)
+        api.operator.stop_run(run_id=RUN_IDS[0], wait=True)
+        page.wait_for_text("#runs .rows", f"^Run {RUN_IDS[1]}running[^R]*$")
 
 
 def test_launcher_serves_the_page_of_its_isolated_cluster(tmp_path):

@@ -304,6 +304,20 @@ TEST_F(DiagnosisTest, OneReplicaTellsTheFaultsApartWithoutAMajority) {
   expect_members(findings[3], R"({"cause": "broken_path", "nodes": ["s1"], "peers": ["r0"]})");
 }
 
+TEST_F(DiagnosisTest, StoppingADrainedReceiverIsAFaultOnlyIfItHoldsFrames) {
+  add_condition(10s, NodeRole::kReceiver, 0, NodeCondition::kDisconnected);
+  ClusterStatus status{.is_caught_up = true, .leader_index = 0, .term = 1};
+  status.receivers = {{.is_draining = true, .condition = NodeCondition::kDisconnected}};
+  const auto count_faults = [&] {
+    return find_faults(20s, ClusterView{{{.status = ReplicaStatus{status}}}}).size();
+  };
+  EXPECT_EQ(count_faults(), 0);
+  status.receivers[0].backup_count = 1;
+  EXPECT_EQ(count_faults(), 1);
+  status.receivers[0] = {.condition = NodeCondition::kDisconnected};
+  EXPECT_EQ(count_faults(), 1);
+}
+
 TEST_F(DiagnosisTest, WithoutAMajorityASenderThatEveryReceiverLostIsDown) {
   ClusterStatus status{.replica_index = 1, .is_caught_up = true};
   status.receivers = {{.is_up = true, .closed_senders = {SenderId{0}, SenderId{1}}},
