@@ -87,7 +87,6 @@ class ConfigChecker {
              std::ranges::count(receivers, first, get_value) == std::ssize(receivers);
     };
     return receivers.size() > 1 &&
-           receivers.size() == count_expected_nodes(config_, NodeRole::kReceiver) &&
            (have_one_value([](const NodeConfig& node) { return node.host; }) ||
             have_one_value([](const NodeConfig& node) { return node.endpoint.host; }));
   }
@@ -343,6 +342,8 @@ class ConfigChecker {
 
 }  // namespace
 
-Findings check_config(const ClusterConfig& config) { return ConfigChecker(config).run_checks(); }
+Findings check_config(const ClusterConfig& config) {
+  return ConfigChecker(expand_job_groups(config)).run_checks();
+}
 
 }  // namespace tfb

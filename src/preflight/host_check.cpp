@@ -19,6 +19,7 @@
 #include "node/node_context.h"
 #include "preflight/farm_load.h"
 #include "preflight/kernel_settings.h"
+#include "preflight/placement_check.h"
 #include "preflight/reachability.h"
 #include "preflight/swap_check.h"
 
@@ -209,8 +210,10 @@ void check_addresses(const ClusterConfig& config, const Nodes& nodes, Findings& 
 Findings check_host(const ClusterConfig& config, const std::string& host,
                     const std::vector<std::string>& job_names) {
   Nodes nodes;
+  // Unless `job_names` says which, the host has all jobs of a group that names it.
+  const ClusterConfig placed_config = job_names.empty() ? expand_job_groups(config) : config;
   for (const NodeRole role : kNodeRoles) {
-    for (const NodeConfig& node : list_nodes(config, role)) {
+    for (const NodeConfig& node : list_nodes(placed_config, role)) {
       if (node.host == host) nodes.push_back(node);
     }
   }

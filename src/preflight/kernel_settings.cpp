@@ -128,7 +128,7 @@ class SettingChecker {
 
 void check_kernel_settings(const ClusterConfig& config, const std::vector<NodeConfig>& nodes,
                            Findings& findings, const std::filesystem::path& sysctl_directory) {
-  const PeerDemand demand = count_peers(config, nodes);
+  const PeerDemand demand = count_peers(expand_job_groups(config), nodes);
   SettingChecker checker(sysctl_directory, findings);
   const std::uint64_t ipv6_count = std::ranges::count_if(
       demand.addresses,

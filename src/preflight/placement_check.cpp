@@ -71,6 +71,14 @@ void check_uplinks(const ClusterConfig& config, Findings& findings) {
 
 }  // namespace
 
+ClusterConfig expand_job_groups(ClusterConfig config) {
+  for (NodeGroup& group : config.groups) {
+    for (; group.job_count > 0; --group.job_count)
+      group.names.push_back(fmt::format("{}#{}", group.job_names, group.names.size() + 1));
+  }
+  return config;
+}
+
 std::string describe_group(const NodeGroup& group) {
   if (group.settings.is_job) return group.job_names;
   return group.names.size() == 1 ? group.names.front()

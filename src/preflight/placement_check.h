@@ -7,6 +7,8 @@
 
 namespace tfb {
 
+// Gives each group of jobs job_count placeholder names, so that its jobs count like listed nodes.
+ClusterConfig expand_job_groups(ClusterConfig config);
 // The group's first and last name.
 std::string describe_group(const NodeGroup& group);
 // The load on the busiest link of `group`. The nodes of its role that have one data address share a

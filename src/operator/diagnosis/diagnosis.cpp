@@ -45,7 +45,9 @@ constexpr CauseText kCauseTexts[] = {
      "frames."},
     {"network", "no_bandwidth",
      "A link or a CPU cannot carry the load. The named nodes have stated its queue."},
-    {"network", "broken_path", "Both ends are up, but pieces do not arrive."},
+    {"network", "broken_path",
+     "Both ends are up, but pieces do not arrive. Check the path, and that the receiver was "
+     "restarted after the sender was added."},
     {"network", "slow_transfer", "Pieces arrive too slowly. Check the receiver's link and load."},
     {"network", "transfer_timeout", "Frames were not built in time, and no node has shown why."},
     {"readout", "pieces_corrupt",

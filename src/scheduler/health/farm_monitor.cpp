@@ -337,6 +337,12 @@ std::vector<SenderId> FarmMonitor::find_broken_paths(const ClusterState& state,
       senders.push_back(sender_id);
     }
   }
+  // The receiver has no path to a sender that its cluster file lacks.
+  const RunInfo& run = state.get_partition(receiver_id).run;
+  if (run.is_active() && health.report.sender_count < state.senders.size()) {
+    std::ranges::copy_if(run.senders, std::back_inserter(senders),
+                         [&](SenderId id) { return to_integer(id) >= health.report.sender_count; });
+  }
   return senders;
 }
 

@@ -73,7 +73,13 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
     return farm.is_sender_up(sender_id, now) &&
            (!partition.run.is_active() || partition.run.contains_sender(sender_id));
   };
+  // A job keeps the cluster file of its start, which may lack a sender.
+  const std::size_t needed_sender_count =
+      partition.run.is_active() && !partition.run.senders.empty()
+          ? to_integer(partition.run.senders.back()) + 1U
+          : state.listed_sender_count;
   summary.is_ready = summary.is_up && record.is_selected &&
+                     farm.get_receiver(receiver_id).report.sender_count >= needed_sender_count &&
                      (summary.run_id != 0 || !state.has_active_run()) && record.accepts_frames() &&
                      std::none_of(summary.disconnected_senders.begin(),
                                   summary.disconnected_senders.end(), is_needed);

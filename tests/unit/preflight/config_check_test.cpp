@@ -178,5 +178,22 @@ TEST(ConfigCheckTest, ManualShowsTheSizingOfItsExample) {
   }
 }
 
+TEST(ConfigCheckTest, JobsGetTheFindingsOfAsManyListedReceivers) {
+  const auto list_findings = [](const std::string& nodes, const std::string& keys) {
+    ClusterFile file;
+    file.replace_text("names = \"proc-[1-10]\"\nhosts = \"127.0.0.1\"", nodes + "\n" + keys);
+    std::vector<std::pair<std::string, Severity>> findings;
+    for (const CheckFinding& finding : check_config(file.load_config()))
+      findings.emplace_back(finding.check, finding.severity);
+    return findings;
+  };
+  for (const std::string keys : {"", "hosts = 'one'", "hosts = 'one'\nlink_mbit_s = 5",
+                                 "link_mbit_s = 5", "uplink = 'a'", "hosts = '127.0.0.1'"}) {
+    EXPECT_EQ(list_findings("job_names = 'job-*'\njob_count = 100", keys),
+              list_findings("names = 'proc-[1-100]'", keys))
+        << keys;
+  }
+}
+
 }  // namespace
 }  // namespace tfb

@@ -56,6 +56,15 @@ TEST_F(KernelSettingsTest, DefaultNeighbourTableServesOnlyReceivers) {
   EXPECT_THAT(list_errors(NodeRole::kSender), ElementsAre(HasSubstr("ipv6"), HasSubstr("ipv6")));
 }
 
+TEST_F(KernelSettingsTest, JobsCountAsPeers) {
+  write_setting("net.core.somaxconn", "128");
+  write_setting("net.netfilter.nf_conntrack_max", "2048");
+  const std::vector<std::string> expected = list_errors(NodeRole::kSender);
+  file_.replace_text("names = \"proc-[1-1400]\"", "job_names = 'job-*'\njob_count = 1400");
+  EXPECT_EQ(list_errors(NodeRole::kSender), expected);
+  EXPECT_EQ(expected.size(), 4);
+}
+
 TEST_F(KernelSettingsTest, PackagedSettingsServeEveryRole) {
   write_setting("net.core.somaxconn", "128");
   write_setting("net.netfilter.nf_conntrack_max", "2048");

@@ -30,6 +30,19 @@ TEST_F(ClusterSummaryTest, CountsALostFrameOfAnEarlierRun) {
   EXPECT_EQ(get_status().total_release_counts[to_integer(ReleaseResult::kLost)], 1U);
 }
 
+TEST_F(ClusterSummaryTest, ReceiverWhoseClusterFileLacksASenderOfTheRunIsNotReady) {
+  ReceiverReport report{.incarnation = incarnation_, .sequence = 1};
+  report.sender_count = 2;
+  farm_.record_report(report, true, now_);
+  EXPECT_TRUE(get_status().receivers[0].is_ready);
+  EXPECT_TRUE(farm_.find_broken_paths(state_, ReceiverId{0}, now_).empty());
+  report.sequence = 2;
+  report.sender_count = 1;
+  farm_.record_report(report, true, now_);
+  EXPECT_FALSE(get_status().receivers[0].is_ready);
+  EXPECT_EQ(farm_.find_broken_paths(state_, ReceiverId{0}, now_), std::vector{SenderId{1}});
+}
+
 TEST_F(ClusterSummaryTest, ATerminatedReceiverDrainsOnlyUntilItExits) {
   farm_.record_report({.incarnation = incarnation_, .sequence = 1}, true, now_);
   apply_accepted(ShutDownReceiver{ReceiverId{0}, incarnation_});
