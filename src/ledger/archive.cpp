@@ -13,6 +13,7 @@
 #include "ledger/block_file.h"
 #include "ledger/lost_ranges.h"
 #include "ledger/reader.h"
+#include "ledger/run_starts.h"
 
 namespace tfb {
 namespace {
@@ -81,6 +82,21 @@ std::vector<IndexedRecord> read_intact_names(const fs::path& directory, std::uin
   return std::move(records).value_or(std::vector<IndexedRecord>{});
 }
 
+[[noreturn]] void reject_unknown_run(RunId run_id) {
+  throw std::runtime_error(fmt::format("cannot archive: the ledger has no run {}", run_id));
+}
+
+bool is_run_archived(const LedgerReader& reader, RunId run_id) {
+  RunStartIndex starts(reader.get_end_index());
+  LedgerQuery query{{0, reader.get_end_index()}, {.types = RunStartIndex::get_record_types()}};
+  while (query.range.first < query.range.end) {
+    const LedgerPage page = reader.read_page(query);
+    starts.add_page(page);
+    query.range.first = page.next_index;
+  }
+  return starts.list_archived_runs().contains(run_id);
+}
+
 // Follows the ledger until every run that starts before `kept_run_id` has a final report. Their
 // stops and releases can follow that start.
 class ArchivePlanner {
@@ -102,8 +118,15 @@ class ArchivePlanner {
     if (is_start && run.run_id == kept_run_id_) {
       start_index = entry_->index;
     } else if (is_start || open_runs_.contains(run.run_id)) {
-      open_runs_[run.run_id].is_active = run.is_active();
+      archived_run_ids_.insert(run.run_id);
+      OpenRun& open_run = open_runs_[run.run_id];
+      open_run.is_active = run.is_active();
+      open_run.is_reserved = event.is_restored && run.senders.empty();
     }
+  }
+  void operator()(const RunEndChanged& event) {
+    const auto run = open_runs_.find(event.run_id);
+    if (run != open_runs_.end()) run->second.is_end_provisional = event.is_provisional;
   }
   void operator()(const FrameSaved& event) {
     const auto run = open_runs_.find(event.key.run_id);
@@ -113,11 +136,14 @@ class ArchivePlanner {
     erase_frames(event.key.run_id, {event.key.frame_id, event.key.frame_id});
   }
   void operator()(const FramesInherited& event) {
-    if (event.run_id != kept_run_id_ || event.outcome != Outcome::kSaved) return;
+    if (event.outcome != Outcome::kSaved || archived_run_ids_.contains(event.run_id) ||
+        (event.run_id != kept_run_id_ && !archived_run_ids_.contains(event.previous_run_id))) {
+      return;
+    }
     throw std::runtime_error(
         fmt::format("cannot archive: the report of run {} needs the records of frame {} in run {}; "
                     "choose another --before-run",
-                    kept_run_id_, event.range.first, event.previous_run_id));
+                    event.run_id, event.range.first, event.previous_run_id));
   }
   void operator()(const FrameRecordsLost& event) { erase_frames(event.run_id, event.range); }
   void operator()(const SenderRegistered& event) { keep_name(to_integer(event.sender_id)); }
@@ -137,11 +163,12 @@ class ArchivePlanner {
 
   void check_complete() const {
     if (is_complete()) return;
+    if (!start_index) reject_unknown_run(kept_run_id_);
+    const auto& [run_id, run] = *open_runs_.begin();
     throw std::runtime_error(
-        start_index ? fmt::format("cannot archive: run {0} has pending frames; start the replica, "
-                                  "and repeat this when tfb run report --run-id {0} is final",
-                                  open_runs_.begin()->first)
-                    : fmt::format("cannot archive: the ledger has no run {}", kept_run_id_));
+        fmt::format("cannot archive: run {0} has {1}; start the replica, and repeat this when tfb "
+                    "run report --run-id {0} is final",
+                    run_id, run.is_end_provisional ? "a provisional end" : "pending frames"));
   }
 
   std::vector<IndexedRecord> list_names() const {
@@ -156,9 +183,14 @@ class ArchivePlanner {
 
  private:
   struct OpenRun {
-    bool is_final() const { return !is_active && unreleased.empty(); }
+    bool is_final() const {
+      return !is_active && unreleased.empty() && (!is_end_provisional || is_reserved);
+    }
 
     bool is_active = false;
+    bool is_end_provisional = false;
+    // A recovery has found only the run's id. No command ends that state, so it blocks no archive.
+    bool is_reserved = false;
     std::set<FrameId> unreleased;
   };
 
@@ -175,6 +207,7 @@ class ArchivePlanner {
 
   RunId kept_run_id_;
   const IndexedRecord* entry_ = nullptr;
+  std::set<RunId> archived_run_ids_;
   std::map<RunId, OpenRun> open_runs_;
   std::map<std::pair<std::size_t, std::uint32_t>, IndexedRecord> names_;  // By type and node.
 };
@@ -271,6 +304,8 @@ void write_archive(const fs::path& directory, const fs::path& output, RecordRang
   write_start_index(partial_output, range.first);
   write_marker(get_marker_path(partial_output, range.end, "end"));
   write_marker(get_marker_path(partial_output, range.end, "pending"));
+  const std::uint64_t record_count = segments.empty() ? range.end : segments.back().range.end;
+  write_marker(get_number_pair_path(partial_output, {range.first, record_count}, "range"));
   for (const SegmentSummary& segment : segments) {
     copy_segment(directory, partial_output, segment.range);
   }
@@ -280,6 +315,16 @@ void write_archive(const fs::path& directory, const fs::path& output, RecordRang
 
 [[noreturn]] void reject_output(const fs::path& output) {
   throw std::runtime_error(fmt::format("cannot archive: {} exists", output.string()));
+}
+
+void check_output_directory(const fs::path& directory, const fs::path& output_directory) {
+  if (output_directory.empty())
+    throw std::invalid_argument("--output-directory is empty: expected a path");
+  const fs::path relative = fs::relative(fs::absolute(output_directory), fs::absolute(directory));
+  if (relative.empty() || *relative.begin() == "..") return;
+  throw std::invalid_argument(
+      fmt::format("--output-directory {} is invalid: expected a path outside the ledger {}",
+                  output_directory.string(), directory.string()));
 }
 
 std::vector<std::uint64_t> compute_record_checksums(const fs::path& directory,
@@ -346,6 +391,18 @@ std::optional<std::uint64_t> read_archive_end_index(const fs::path& directory) {
   return find_highest_marker(directory, "end");
 }
 
+std::optional<std::uint64_t> read_archive_record_count(const fs::path& directory) {
+  const std::set<NumberPair> ranges = list_number_pairs(directory, "range");
+  return ranges.empty() ? std::nullopt : std::optional(ranges.rbegin()->second);
+}
+
+bool are_archived_names_lost(const fs::path& directory) {
+  const std::uint64_t start_index = read_start_index(directory);
+  const fs::path path = get_marker_path(directory, start_index, "names");
+  return start_index > 0 && !read_names_file(path) &&
+         (fs::exists(path) || read_archive_end_index(directory));
+}
+
 std::vector<IndexedRecord> read_archived_names(const fs::path& directory,
                                                std::uint64_t start_index) {
   return read_names_file(get_marker_path(directory, start_index, "names"))
@@ -356,11 +413,13 @@ RecordRange archive_ledger(const fs::path& data_directory, RunId run_id,
                            const fs::path& output_directory) {
   const fs::path directory = get_ledger_directory(data_directory);
   const fs::path output = get_ledger_directory(output_directory);
+  check_output_directory(directory, output_directory);
   const bool is_repeat = fs::exists(output);
   if (is_repeat && !(fs::is_directory(output) && find_highest_marker(output, "pending"))) {
     reject_output(output);
   }
   const LedgerReader reader(directory);
+  if (is_run_archived(reader, run_id)) reject_unknown_run(run_id);
   ArchivePlanner planner(run_id);
   const SegmentMap removed_segments =
       is_repeat ? find_removed_segments(reader, output) : SegmentMap{};

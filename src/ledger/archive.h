@@ -1,8 +1,8 @@
 // Moves old records out of a ledger. An empty file INDEX.start marks the records below INDEX as
 // archived: they are neither read, nor copied, nor missing. INDEX.names keeps those of them that
 // give later records their node names, and the receivers' retirements. In an archive, an empty file
-// INDEX.end marks the start of the first run that it does not have whole, and INDEX.pending exists
-// until the command has finished.
+// INDEX.end marks the start of the first run that it does not have whole, FIRST-END.range names all
+// the records that were copied, and INDEX.pending exists until the command has finished.
 #pragma once
 
 #include <filesystem>
@@ -19,6 +19,11 @@ void write_start_index(const std::filesystem::path& directory, std::uint64_t sta
 void remove_start_markers(const std::filesystem::path& directory);
 // Returns nullopt unless `directory` is an archive.
 std::optional<std::uint64_t> read_archive_end_index(const std::filesystem::path& directory);
+// The index after an archive's last record, whatever its files have lost since. Returns nullopt for
+// an archive of release 0.4.0 or earlier, and for a replica's ledger.
+std::optional<std::uint64_t> read_archive_record_count(const std::filesystem::path& directory);
+// True if the file is damaged, or absent from an archive.
+bool are_archived_names_lost(const std::filesystem::path& directory);
 // In ledger order. Empty if the file is absent or damaged.
 std::vector<IndexedRecord> read_archived_names(const std::filesystem::path& directory,
                                                std::uint64_t start_index);

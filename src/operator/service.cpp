@@ -10,6 +10,7 @@
 #include "base/overloaded.h"
 #include "net/message_connection.h"
 #include "operator/client/requests.h"
+#include "operator/format/text.h"
 
 namespace tfb {
 namespace {
@@ -159,11 +160,15 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
     status_timer_.set_deadline(next_status_time_);
   }
 
+  Bytes encode_status(const ClusterStatus& status) const {
+    return encode(OperatorReply(ReplicaStatus{status, ledger_.get_state(), get_unix_time()}));
+  }
+
   void fetch_status() {
     next_status_time_ = socket_thread_.get_loop().get_time() + kStatusPeriod;
     post_to_replica([this, ids = std::exchange(status_clients_, {})] {
       socket_thread_.post_task([this, ids, status = replica_.get_status(replica_loop_.get_time())] {
-        const Bytes reply = encode(OperatorReply(ReplicaStatus{status, ledger_.get_state()}));
+        const Bytes reply = encode_status(status);
         for (const ClientId id : ids) send_reply(id, reply);
       });
     });
@@ -177,9 +182,7 @@ class OperatorService::Implementation : public std::enable_shared_from_this<Impl
                                  .recovery_wait_reason = replica_.get_recovery_wait_reason(),
                                  .term = replica_.get_term(),
                                  .ledger_record_count = replica_.get_record_count()};
-      socket_thread_.post_task([this, id, status] {
-        send_reply(id, encode(OperatorReply(ReplicaStatus{status, ledger_.get_state()})));
-      });
+      socket_thread_.post_task([this, id, status] { send_reply(id, encode_status(status)); });
     });
   }
 

@@ -1,7 +1,6 @@
 #include "operator/api/ledger_access.h"
 #include "operator/client/errors.h"
 #include "operator/diagnosis/diagnosis.h"
-#include "operator/format/text.h"
 
 namespace tfb {
 namespace {
@@ -10,22 +9,22 @@ constexpr std::chrono::minutes kDefaultPeriod(10);
 constexpr std::uint64_t kDefaultFindingCount = 20;
 
 Answer diagnose_cluster(OperatorApi& api, const LedgerQueryOptions& options) {
-  RecordFilter period = options.make_time_filter();
   LedgerAccess access(api, options);
+  const std::chrono::microseconds now = access.get_ledger_time();
+  RecordFilter period = options.make_time_filter(now);
   const bool is_live = access.get_view() && options.until.empty();
   LedgerEvidence evidence;
   const auto set_period = [&](std::chrono::microseconds end_time) {
     if (options.until.empty()) period.max_unix_time = end_time;
     if (options.since.empty()) period.min_unix_time = period.max_unix_time - kDefaultPeriod;
   };
-  set_period(get_unix_time());
+  set_period(now);
   std::optional<std::chrono::microseconds> last_record_time;
   try {
-    // The ledger's times come from the leader's clock, which may be ahead of this host's.
+    // An earlier leader's clock may have been ahead.
     for (const IndexedRecord& last : access.get_ledger().find_last_records({}, 1)) {
       last_record_time = last.record.unix_time;
-      set_period(
-          std::max(last.record.unix_time, is_live ? get_unix_time() : last.record.unix_time));
+      set_period(std::max(last.record.unix_time, is_live ? now : last.record.unix_time));
     }
     evidence = collect_ledger_evidence(access.get_ledger(), period);
   } catch (const OperatorError&) {

@@ -30,9 +30,8 @@ Parameter& add_limit_parameter(Operation& operation, LedgerQueryOptions& options
   return limit;
 }
 
-RecordFilter LedgerQueryOptions::make_time_filter() const {
+RecordFilter LedgerQueryOptions::make_time_filter(std::chrono::microseconds now) const {
   RecordFilter filter;
-  const auto now = get_unix_time();
   if (!since.empty()) filter.min_unix_time = parse_time(since, now);
   if (!until.empty()) filter.max_unix_time = parse_time(until, now);
   if (filter.min_unix_time > filter.max_unix_time) {
@@ -41,7 +40,12 @@ RecordFilter LedgerQueryOptions::make_time_filter() const {
   return filter;
 }
 
-LedgerAccess::LedgerAccess(OperatorApi& api, const LedgerQueryOptions& options) {
+LedgerAccess::LedgerAccess(OperatorApi& api, const LedgerQueryOptions& options)
+    : ledger_time_(get_unix_time()) {
+  // A malformed time is refused before any replica is asked.
+  for (const std::string& time : {options.since, options.until}) {
+    if (!time.empty()) parse_time(time, ledger_time_);
+  }
   if (options.data_directory.empty() || api.get_context().has_explicit_config) {
     nodes_.add_config(api.get_config());
   }
@@ -56,6 +60,7 @@ LedgerAccess::LedgerAccess(OperatorApi& api, const LedgerQueryOptions& options) 
     replica_index = find_node(api.get_config(), NodeRole::kScheduler, options.replica_name).index;
   }
   view_ = api.fetch_view(options);
+  if (const ReplicaStatus* status = view_->find_best_status()) ledger_time_ = status->unix_time;
   ledger_ = open_cluster_ledger(api.get_observer(), *view_, replica_index);
   nodes_.add_status(view_->get_status());
   ledger_->translate_ids_into(nodes_);
@@ -74,6 +79,11 @@ Answer LedgerAccess::qualify_answer(Answer answer) const {
     answer.quality = Answer::Quality::kIncomplete;
     answer.warnings.push_back(
         fmt::format("the ledger lacks {} records; the answer may be incomplete", missing_count));
+  }
+  if (ledger_->lacks_archived_names()) {
+    answer.quality = Answer::Quality::kIncomplete;
+    answer.warnings.emplace_back(
+        "the ledger's *.names file is damaged or absent; nodes may be unnamed");
   }
   if (view_ && !view_->has_majority()) {
     answer.quality = Answer::Quality::kOutdated;

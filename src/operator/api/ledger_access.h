@@ -13,7 +13,8 @@ struct LedgerQueryOptions : CommonOptions {
   std::string until;
   std::optional<std::uint64_t> limit;
 
-  RecordFilter make_time_filter() const;
+  // Ages count back from `now`.
+  RecordFilter make_time_filter(std::chrono::microseconds now) const;
 };
 
 void add_ledger_source_parameters(Operation& operation, LedgerQueryOptions& options);
@@ -30,6 +31,9 @@ class LedgerAccess {
   NodeDirectory& get_nodes() { return nodes_; }
   // It is set unless the query reads a data directory.
   const std::optional<ClusterView>& get_view() const { return view_; }
+  // When the query began: on the leader's clock, or else on that of the most current replica. This
+  // host's clock serves only for a data directory, or if no replica has answered.
+  std::chrono::microseconds get_ledger_time() const { return ledger_time_; }
   // Adds to `report` what limits it.
   Answer make_answer(Json report, std::string (*format_text)(const Json&)) const;
   // Sets the quality and the warnings of an answer that may be old or incomplete.
@@ -39,6 +43,7 @@ class LedgerAccess {
   std::optional<ClusterView> view_;
   std::optional<LedgerSession> ledger_;
   NodeDirectory nodes_;
+  std::chrono::microseconds ledger_time_;
 };
 
 }  // namespace tfb

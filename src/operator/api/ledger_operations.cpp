@@ -48,7 +48,6 @@ Answer query_waiting_frames(OperatorApi& api, const QueryOptions& options) {
 
 Answer query_frames(OperatorApi& api, const QueryOptions& options) {
   if (options.lists_waiting_frames) return query_waiting_frames(api, options);
-  RecordFilter filter = options.make_time_filter();
   const FrameRange range{options.first_frame_id.value_or(0),
                          options.last_frame_id.value_or(kMaxFrameId)};
   if (range.first > range.last) {
@@ -56,6 +55,7 @@ Answer query_frames(OperatorApi& api, const QueryOptions& options) {
         fmt::format("--first {} is above --last {}", range.first, range.last));
   }
   LedgerAccess access(api, options);
+  RecordFilter filter = options.make_time_filter(access.get_ledger_time());
   LedgerSession& ledger = access.get_ledger();
   const RunId run_id = ledger.find_run(options.run_id).run_id;
   if (options.frame_id) {
@@ -71,8 +71,8 @@ Answer query_frames(OperatorApi& api, const QueryOptions& options) {
 }
 
 Answer query_events(OperatorApi& api, const QueryOptions& options) {
-  const RecordFilter filter = options.make_time_filter();
   LedgerAccess access(api, options);
+  const RecordFilter filter = options.make_time_filter(access.get_ledger_time());
   return access.make_answer(describe_events(access.get_ledger(), access.get_nodes(), filter,
                                             options.limit.value_or(kDefaultLimit)),
                             format_events);
@@ -119,8 +119,8 @@ RunId get_record_run_id(const LedgerRecord& record) {
 }
 
 Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
-  RecordFilter filter = options.make_time_filter();
   LedgerAccess access(api, options);
+  RecordFilter filter = options.make_time_filter(access.get_ledger_time());
   if (options.run_id) {
     access.get_ledger().require_run(*options.run_id);
     filter.frames = RunFrames{*options.run_id};

@@ -9,6 +9,7 @@
 
 #include "ledger/archive.h"
 #include "ledger/reader.h"
+#include "ledger/run_starts.h"
 #include "operator/client/errors.h"
 
 namespace tfb {
@@ -77,6 +78,23 @@ LedgerPage fetch_page(ClusterClient& client, std::vector<ReplicaIndex>& replicas
   return std::move(*best);
 }
 
+RunId get_changed_run_id(const LedgerEvent& event) {
+  if (const auto* change = std::get_if<RunChanged>(&event)) return change->run.run_id;
+  if (const auto* change = std::get_if<SendersChanged>(&event)) return change->run.run_id;
+  return std::get<RunEndChanged>(event).run_id;
+}
+
+// An archive has the stop of each of its runs, so its files have then lost their end.
+bool lacks_run_stop(LedgerSession archive) {
+  std::map<RunId, bool> are_active;
+  for (const IndexedRecord& entry : archive.read_run_records()) {
+    if (const auto* change = std::get_if<RunChanged>(&entry.record.event))
+      are_active[change->run.run_id] = change->run.is_active();
+  }
+  return archive.count_missing_records() == 0 &&
+         std::ranges::any_of(are_active, [](const auto& entry) { return entry.second; });
+}
+
 }  // namespace
 
 // Every run has its own list, so records that are missing elsewhere do not limit an answer.
@@ -101,13 +119,15 @@ void LedgerSession::load_node_history() {
   receivers_ = std::move(receivers);
 }
 
+void LedgerSession::translate_ids(IndexedRecord& entry) {
+  if (senders_) senders_->translate_ids(entry, *nodes_);
+  receivers_.translate_ids(entry);
+}
+
 void LedgerSession::visit_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit) {
   if (nodes_ != nullptr && !senders_) load_node_history();
   visit_stored_pages(query, [&](LedgerPage& page) {
-    for (IndexedRecord& entry : page.records) {
-      if (senders_) senders_->translate_ids(entry, *nodes_);
-      receivers_.translate_ids(entry);
-    }
+    for (IndexedRecord& entry : page.records) translate_ids(entry);
     return visit(page);
   });
 }
@@ -178,44 +198,40 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
   bool has_own_run = false;  // `found` is not a restored run.
   std::set<RunId> started_run_ids;
   std::set<std::tuple<RunId, FrameId, std::optional<FrameId>>> stops;
-  visit_stored_pages(
-      {{0, record_count_}, {.types = get_type_mask<RunChanged, RunEndChanged, SendersChanged>()}},
-      [&](const LedgerPage& page) {
-        for (const IndexedRecord& entry : page.records) {
-          if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
-            if (change->end_frame_id && found && found->run_id == change->run_id) {
-              found->end_frame_id = change->end_frame_id;
-            }
-            continue;
-          }
-          if (const auto* change = std::get_if<SendersChanged>(&entry.record.event)) {
-            if (found && found->run_id == change->run.run_id) found = change->run;
-            continue;
-          }
-          const auto& [run, is_restored] = std::get<RunChanged>(entry.record.event);
-          if (!is_restored) context.record_run(run);
-          // The record of a start may also be among the missing ones.
-          const bool may_be_start = !run.end_frame_id || !missing_records_.empty();
-          const bool is_new = !started_run_ids.contains(run.run_id);
-          if (may_be_start && entry.index < archive_end_index_) started_run_ids.insert(run.run_id);
-          if (!started_run_ids.contains(run.run_id)) continue;
-          // A stop is repeated after the restoration of earlier runs.
-          const bool is_repeated =
-              !run.is_active() &&
-              !stops.emplace(run.run_id, run.first_frame_id, run.end_frame_id).second;
-          // A run stops after the start of one that continues it.
-          const bool is_latest = !found || is_repeated || (is_new && !found->is_active()) ||
-                                 run.state == RunState::kRunning || run.run_id == found->run_id;
-          if (run_id ? run.run_id != run_id : !is_latest || (is_restored && has_own_run)) continue;
-          has_own_run |= !is_restored;
-          // The senders may have other ids by the time that a provisional end moves.
-          const bool is_known = found && found->run_id == run.run_id;
-          std::vector<SenderId> senders = is_known ? found->senders : run.senders;
-          found = run;
-          found->senders = std::move(senders);
-        }
-        return true;  // A provisional end can move after the stop.
-      });
+  for (const IndexedRecord& entry : read_run_records()) {
+    if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
+      if (change->end_frame_id && found && found->run_id == change->run_id) {
+        found->end_frame_id = change->end_frame_id;
+      }
+      continue;
+    }
+    if (const auto* change = std::get_if<SendersChanged>(&entry.record.event)) {
+      if (found && found->run_id == change->run.run_id) found = change->run;
+      continue;
+    }
+    const auto& [run, is_restored] = std::get<RunChanged>(entry.record.event);
+    if (!is_restored) context.record_run(run);
+    // The record of a start may also be among the missing ones.
+    const bool may_be_start = !run.end_frame_id || !missing_records_.empty();
+    const bool is_new = !started_run_ids.contains(run.run_id);
+    if (may_be_start && entry.index < archive_end_index_) started_run_ids.insert(run.run_id);
+    if (!started_run_ids.contains(run.run_id)) continue;
+    // A stop is repeated after the restoration of earlier runs.
+    const bool is_repeated =
+        !run.is_active() && !stops.emplace(run.run_id, run.first_frame_id, run.end_frame_id).second;
+    // A run stops after the start of one that continues it, and an open start moves after the
+    // start of a concurrent run.
+    const bool is_latest = !found || is_repeated || (is_new && !found->is_active()) ||
+                           (is_new && run.state == RunState::kRunning) ||
+                           run.run_id == found->run_id;
+    if (run_id ? run.run_id != run_id : !is_latest || (is_restored && has_own_run)) continue;
+    has_own_run |= !is_restored;
+    // The senders may have other ids by the time that a provisional end moves.
+    const bool is_known = found && found->run_id == run.run_id;
+    std::vector<SenderId> senders = is_known ? found->senders : run.senders;
+    found = run;
+    found->senders = std::move(senders);
+  }
   // A gap may have the stop of a run, and an archive only a part of its records.
   if (!run_id && found && missing_records_.empty() && archive_end_index_ == UINT64_MAX) {
     std::set<RunId> active_ids;
@@ -236,17 +252,45 @@ RunInfo LedgerSession::find_run(std::optional<RunId> run_id) {
 }
 
 std::set<RunId> LedgerSession::list_partial_runs() {
-  std::set<RunId> run_ids;
-  visit_stored_pages({{std::min(archive_end_index_, record_count_), record_count_},
-                      {.types = get_type_mask<RunChanged>()}},
+  if (archive_end_index_ == UINT64_MAX) return {};
+  RunStartIndex starts(record_count_);
+  const FrameSet missing_records = missing_records_;  // The query may need no earlier record.
+  visit_stored_pages({{0, record_count_}, {.types = RunStartIndex::get_record_types()}},
                      [&](const LedgerPage& page) {
-                       for (const IndexedRecord& entry : page.records) {
-                         const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
-                         if (!run.end_frame_id) run_ids.insert(run.run_id);
-                       }
+                       starts.add_page(page);
                        return true;
                      });
-  return run_ids;
+  missing_records_ = missing_records;
+  return starts.list_runs_starting_from(archive_end_index_);
+}
+
+std::vector<IndexedRecord> LedgerSession::read_run_records() {
+  RunStartIndex starts(record_count_);
+  std::vector<IndexedRecord> records;
+  const RecordTypeMask types =
+      RunStartIndex::get_record_types() | get_type_mask<RunEndChanged, SendersChanged>();
+  visit_stored_pages({{0, record_count_}, {.types = types}}, [&](LedgerPage& page) {
+    starts.add_page(page);
+    for (IndexedRecord& entry : page.records) {
+      if (!std::holds_alternative<SendersListed>(entry.record.event))
+        records.push_back(std::move(entry));
+    }
+    return true;
+  });
+  std::set<RunId> separated_run_ids = starts.list_archived_runs();
+  separated_run_ids.merge(starts.list_runs_starting_from(archive_end_index_));
+  std::erase_if(records, [&](const IndexedRecord& entry) {
+    return separated_run_ids.contains(get_changed_run_id(entry.record.event));
+  });
+  return records;
+}
+
+void LedgerSession::visit_run_records(const std::function<void(const IndexedRecord&)>& visit) {
+  if (nodes_ != nullptr && !senders_) load_node_history();
+  for (IndexedRecord& entry : read_run_records()) {
+    translate_ids(entry);
+    visit(entry);
+  }
 }
 
 void LedgerSession::reject_query(const std::string& message) const {
@@ -350,9 +394,24 @@ LedgerSession open_stored_ledger(const std::filesystem::path& data_directory) {
   // The end comes first, so that the reader has every record below it even if the ledger grows.
   const std::uint64_t end_index = find_end_index(directory);
   const auto reader = std::make_shared<LedgerReader>(directory);
-  return {[reader](const LedgerQuery& query) { return reader->read_page(query); },
-          std::max(end_index, reader->get_end_index()),
-          read_archive_end_index(directory).value_or(UINT64_MAX)};
+  const auto read_page = [reader](const LedgerQuery& query) { return reader->read_page(query); };
+  std::uint64_t record_count = std::max(end_index, reader->get_end_index());
+  const std::optional<std::uint64_t> archive_end_index = read_archive_end_index(directory);
+  if (const auto archived_count = read_archive_record_count(directory)) {
+    if (!archive_end_index) {
+      throw OperatorError(OperatorError::Kind::kRefused,
+                          fmt::format("the archive {} is incomplete: its *.end file is absent",
+                                      directory.string()));
+    }
+    record_count = std::max(record_count, *archived_count);
+  } else if (archive_end_index) {
+    // Earlier releases did not store the count, so this is a lower bound.
+    record_count = std::max(record_count, *archive_end_index);
+    if (lacks_run_stop({read_page, record_count, *archive_end_index})) ++record_count;
+  }
+  LedgerSession session(read_page, record_count, archive_end_index.value_or(UINT64_MAX));
+  if (are_archived_names_lost(directory)) session.mark_archived_names_lost();
+  return session;
 }
 
 LedgerSession open_cluster_ledger(ClusterClient& client, const ClusterView& view,

@@ -62,6 +62,11 @@ class LedgerSession {
   void require_run(RunId run_id);
   // Of an archive: the runs that start at its end or later.
   std::set<RunId> list_partial_runs();
+  // The RunChanged, RunEndChanged and SendersChanged records of the runs that no archive has
+  // separated from this ledger, with stored node ids.
+  std::vector<IndexedRecord> read_run_records();
+  // Visits the same records, with translated ids.
+  void visit_run_records(const std::function<void(const IndexedRecord&)>& visit);
   // For a run that find_run has returned.
   RunSenders find_run_senders(RunId run_id);
   LedgerContext find_context_before(const std::vector<IndexedRecord>& records);
@@ -73,6 +78,8 @@ class LedgerSession {
 
   // Without a majority, the cluster may have later records than the replicas that have answered.
   void mark_stale() { is_stale_ = true; }
+  void mark_archived_names_lost() { lacks_archived_names_ = true; }
+  bool lacks_archived_names() const { return lacks_archived_names_; }
   // Throws the OperatorError of a query for something that the ledger does not have.
   [[noreturn]] void reject_query(const std::string& message) const;
 
@@ -86,9 +93,11 @@ class LedgerSession {
   void visit_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit);
   void visit_stored_pages(LedgerQuery query, const std::function<bool(LedgerPage&)>& visit);
   void load_node_history();
+  void translate_ids(IndexedRecord& entry);
 
   PageSource source_;
   bool is_stale_ = false;
+  bool lacks_archived_names_ = false;
   NodeDirectory* nodes_ = nullptr;
   std::optional<SenderHistory> senders_;
   ReceiverHistory receivers_;  // Loaded with senders_.

@@ -24,6 +24,7 @@ using OperatorRequest =
 struct ReplicaStatus {
   ClusterStatus cluster;
   LedgerState ledger;
+  std::chrono::microseconds unix_time{};  // On the replica's clock, as in the records that it adds.
 };
 
 struct LedgerRefusal {

@@ -22,7 +22,9 @@ struct FieldWriter {
   void add_frame_fields(const Event& event) {
     json["run_id"] = event.key.run_id;
     json["frame_id"] = event.key.frame_id;
-    if constexpr (requires { event.attempt; }) json["attempt"] = to_integer(event.attempt);
+    if constexpr (requires { event.attempt; }) {
+      set_position_member(json, "attempt", to_integer(event.attempt));
+    }
     if constexpr (requires { event.receiver_id; }) {
       json["receiver"] = nodes.get_name(event.receiver_id);
     }
@@ -41,13 +43,13 @@ struct FieldWriter {
 
   void operator()(const SenderRegistered& event) {
     json["sender"] = event.profile.name;
-    json["incarnation"] = to_integer(event.incarnation);
+    set_position_member(json, "incarnation", to_integer(event.incarnation));
     json["labels"] = event.profile.labels;
   }
 
   void operator()(const ReceiverRegistered& event) {
     json["receiver"] = event.profile.name;
-    json["incarnation"] = to_integer(event.incarnation);
+    set_position_member(json, "incarnation", to_integer(event.incarnation));
     json["labels"] = event.profile.labels;
     json["slot_count"] = event.profile.slot_count;
     json["slot_bytes"] = event.profile.slot_bytes;
@@ -126,7 +128,7 @@ struct FieldWriter {
 
   void operator()(const FrameAssigned& event) {
     add_frame_fields(event);
-    json["incarnation"] = to_integer(event.incarnation);
+    set_position_member(json, "incarnation", to_integer(event.incarnation));
     json["number"] = event.number;
     json["credit_limit"] = event.credit_limit;
     json["frame_bytes"] = event.frame_bytes;
@@ -195,7 +197,7 @@ struct FieldWriter {
 
   void operator()(const BackupAssigned& event) {
     add_frame_fields(event);
-    json["incarnation"] = to_integer(event.incarnation);
+    set_position_member(json, "incarnation", to_integer(event.incarnation));
     json["frame_bytes"] = event.frame_bytes;
     json["source"] = event.source_id ? Json(nodes.get_name(*event.source_id)) : Json();
   }

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <map>
 #include <optional>
@@ -92,6 +93,18 @@ std::string format_node_names(std::vector<std::string> names) {
 }
 
 std::string escape_text(std::string text) {
+  // A terminal also interprets the C1 controls, as U+0080 to U+009F or as bytes outside a sequence.
+  int continuation_count = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(text[index]);
+    const int prefix_length = std::countl_one(byte);
+    if (byte >= 0x80 && byte < 0xa0 && continuation_count == 0) {
+      text[index] = '?';
+    } else if (byte >= 0x80 && byte < 0xa0 && text[index - 1] == '\xc2') {
+      text.replace(--index, 2, "?");
+    }
+    continuation_count = std::max(0, (prefix_length == 1 ? continuation_count : prefix_length) - 1);
+  }
   std::replace_if(
       text.begin(), text.end(), [](unsigned char byte) { return std::iscntrl(byte) != 0; }, '?');
   return text;

@@ -63,13 +63,13 @@ void update_attempts(const LedgerRecord& record, const NodeDirectory& nodes,
     return attempt;
   };
   std::visit(Overloaded{[&](const FrameAssigned& event) {
-                          attempts[event.attempt] = {
-                              {"attempt", to_integer(event.attempt)},
-                              {"receiver", nodes.get_name(event.receiver_id)},
-                              {"time", format_unix_time(record.unix_time)},
-                              {"unix_time_us", record.unix_time.count()},
-                              {"age_ms", to_milliseconds(event.age)},
-                              {"result", nullptr}};
+                          Json& attempt = attempts[event.attempt] = Json::object();
+                          set_position_member(attempt, "attempt", to_integer(event.attempt));
+                          attempt.update({{"receiver", nodes.get_name(event.receiver_id)},
+                                          {"time", format_unix_time(record.unix_time)},
+                                          {"unix_time_us", record.unix_time.count()},
+                                          {"age_ms", to_milliseconds(event.age)},
+                                          {"result", nullptr}});
                         },
                         [&](const AttemptRevoked& event) {
                           end_attempt(event.attempt, get_name(event.cause))["missing_senders"] =

@@ -40,15 +40,10 @@ Json describe_runs(LedgerSession& ledger, const NodeDirectory& nodes, std::uint6
     };
     std::visit(Overloaded{record_change, record_senders, record_end, [](const auto&) {}},
                entry.record.event);
-    return true;
   };
-  ledger.visit_records({.types = get_type_mask<RunChanged, SendersChanged, RunEndChanged>()},
-                       read_record);
-  // An archive has only a part of their records.
-  const std::set<RunId> partial_run_ids = ledger.list_partial_runs();
+  ledger.visit_run_records(read_record);
   Json entries = Json::array();
   for (auto id = run_ids.rbegin(); id != run_ids.rend() && entries.size() < limit; ++id) {
-    if (partial_run_ids.contains(*id)) continue;
     const auto& [run, start_time, stop_time] = runs.at(*id);
     Json& entry = entries.emplace_back(describe_run(run));
     entry["senders"] = nodes.get_names(run.senders);

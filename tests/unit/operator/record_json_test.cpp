@@ -19,5 +19,29 @@ TEST(RecordJsonTest, RestoredSenderChangeListsEveryRangeBelowItsBoundary) {
   EXPECT_EQ(sets, (decltype(sets){{100, 149, 2}, {150, 199, 1}, {200, 219, 2}}));
 }
 
+TEST(RecordJsonTest, AdjacentPositionsDifferAsDoublesAfterAForcedRecovery) {
+  const auto describe_assignment = [](std::uint64_t position) {
+    FrameAssigned assignment{.attempt = AttemptId{position}};
+    assignment.incarnation = Incarnation{position};
+    return describe_record({0, {{}, assignment}}, NodeDirectory{});
+  };
+  constexpr std::uint64_t kPosition = (std::uint64_t{1} << 56) + (std::uint64_t{3} << 36);
+  for (const std::string key : {"attempt", "incarnation"}) {
+    EXPECT_LT(describe_assignment(kPosition)[key].get<double>(),
+              describe_assignment(kPosition + 1)[key].get<double>());
+    EXPECT_EQ(describe_assignment(kPosition + 1)[key + "_exact"], std::to_string(kPosition + 1));
+    EXPECT_EQ(describe_assignment(7)[key], 7);
+    EXPECT_FALSE(describe_assignment(7).contains(key + "_exact"));
+  }
+}
+
+TEST(RecordJsonTest, IdThatADoubleCannotHoldIsAlsoAString) {
+  const Json report = Json::parse(
+      R"({"runs":[{"run_id":9007199254740993,"frame_id":9007199254740991}],"count":9007199254740993})");
+  EXPECT_EQ(format_json(report),
+            R"({"runs":[{"run_id":9007199254740993,"run_id_exact":"9007199254740993",)"
+            R"("frame_id":9007199254740991}],"count":9007199254740993})");
+}
+
 }  // namespace
 }  // namespace tfb

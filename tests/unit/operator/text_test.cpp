@@ -75,5 +75,9 @@ TEST(JsonText, StoredTextStaysText) {
   EXPECT_TRUE(Json::accept(format_json(values)));
 }
 
+TEST(TextTest, C1ControlsAreReplaced) {
+  EXPECT_EQ(escape_text("\x1b[ \xc2\x9b[ \x9b[ \xc2\xb5s \xc3\x9b"), "?[ ?[ ?[ \xc2\xb5s \xc3\x9b");
+}
+
 }  // namespace
 }  // namespace tfb
