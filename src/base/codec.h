@@ -45,7 +45,7 @@ template <template <typename...> typename Template, typename... Arguments>
 inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
 template <typename T>
-concept ByteString = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
+concept ByteString = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string> || T::kIsByteString;
 template <typename T>
 concept Map = requires {
   typename T::mapped_type;

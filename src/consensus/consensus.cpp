@@ -250,9 +250,11 @@ class Consensus::Implementation : public RaftTransport {
             [&](VoteRequest& request) { receive_vote_request(header, request); },
             [&](VoteResult& result) { raft_->receive_vote_result(header, result); },
             [&](SnapshotChunk& chunk) {
-              auto snapshot = assembler_.add_chunk(header.source, chunk, options_.replica_count);
+              auto snapshot =
+                  assembler_.add_chunk(header.source, chunk, options_.replica_count, *this);
               if (snapshot) raft_->receive_snapshot(header, std::move(*snapshot));
             },
+            [&](SnapshotProgress& progress) { raft_->receive_snapshot_progress(header, progress); },
             [](auto&) {},
         },
         body);
@@ -284,6 +286,7 @@ class Consensus::Implementation : public RaftTransport {
     }
     if (is_idle_) advance_recovery();
     send_status();
+    applier_.extend_snapshot();
   }
 
   void run_leader_tasks() {

@@ -32,7 +32,11 @@ class ReplicatedApplication {
   virtual void apply_entry(ByteView entry) = 0;
   // Follows restore_snapshot and each committed entry, of any type.
   virtual void record_applied_entry(EntryId /*entry*/) {}
+  // Begins a snapshot of the state as it is applied now, and returns its first bytes, if any.
   virtual Bytes create_snapshot() = 0;
+  // Called at once, and then in each heartbeat period, until it returns true or restore_snapshot is
+  // called. Appends a bounded part of that snapshot, and returns true if it is complete.
+  virtual bool extend_snapshot(Bytes& /*snapshot*/) { return true; }
   virtual void restore_snapshot(ByteView snapshot) = 0;
   // For how long this leader may be silent beyond the election timeout. If `is_copy_imminent`, the
   // application is about to create a snapshot or to start as a leader.

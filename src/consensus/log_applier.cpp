@@ -20,8 +20,12 @@ double LogApplier::get_interval_fraction() const {
   const std::uint64_t interval =
       std::uint64_t{options_.snapshot_interval_entries} * (32 + options_.replica_index) / 32;
   const std::uint64_t entry_count = applied_entry_.index - log_.get_snapshot().last_entry.index;
+  // It grows with a large snapshot, so that the mean cost per entry is bounded.
+  const double scale =
+      std::max(static_cast<double>(log_.get_snapshot().data.size()) / kSnapshotIntervalBytes, 1.0);
   return std::max(static_cast<double>(entry_count) / static_cast<double>(interval),
-                  static_cast<double>(bytes_since_snapshot_) / kSnapshotIntervalBytes);
+                  static_cast<double>(bytes_since_snapshot_) / kSnapshotIntervalBytes) /
+         scale;
 }
 
 void LogApplier::restore_snapshot() {
@@ -58,16 +62,27 @@ void LogApplier::update_caught_up(RaftId own_id) {
   is_caught_up_ = application_.get_durable_record_count() >= *catch_up_record_count_;
 }
 
+void LogApplier::extend_snapshot() {
+  if (!pending_snapshot_) return;
+  std::optional<Bytes>& data = pending_snapshot_->partial_data;
+  if (!data || !application_.extend_snapshot(*data)) return;
+  pending_snapshot_->snapshot.data = std::move(*data);
+  data.reset();
+}
+
 void LogApplier::advance_compaction(RaftInstance& raft) {
   const std::uint64_t snapshot_index = log_.get_snapshot().last_entry.index;
   if (!pending_snapshot_) {
     if (get_interval_fraction() < 1 || applied_membership_.empty()) return;
-    pending_snapshot_ = {{applied_entry_, applied_membership_, application_.create_snapshot()},
-                         application_.get_applied_record_count()};
+    pending_snapshot_ = {{applied_entry_, applied_membership_},
+                         application_.get_applied_record_count(),
+                         application_.create_snapshot()};
     bytes_since_snapshot_ = 0;
+    extend_snapshot();
   }
   const std::uint64_t index = pending_snapshot_->snapshot.last_entry.index;
-  if (application_.get_durable_record_count() < pending_snapshot_->record_count ||
+  if (pending_snapshot_->partial_data ||
+      application_.get_durable_record_count() < pending_snapshot_->record_count ||
       log_.get_durable_index() < index) {
     return;
   }

@@ -33,11 +33,14 @@ class LogApplier {
   }
 
   void apply_committed_entries(RaftInstance& raft, RaftId own_id);
+  // Call once in each heartbeat period.
+  void extend_snapshot();
 
  private:
   struct PendingSnapshot {
     Snapshot snapshot;
     std::uint64_t record_count = 0;
+    std::optional<Bytes> partial_data;  // Until it is complete, and moves to `snapshot`.
   };
 
   // How much of the snapshot interval has been applied.

@@ -57,6 +57,7 @@ std::optional<ConsensusMessage> decode_consensus_message(ByteView bytes, Replica
           [&](const SnapshotChunk& chunk) {
             return is_valid_entry_id(chunk.last_entry, term) && chunk.last_entry.index > 0;
           },
+          [&](const SnapshotProgress&) { return true; },
       },
       message->body);
   const auto is_valid_time = [](Duration time) { return time >= 0s && time <= kMaxBusyTime; };
@@ -66,27 +67,6 @@ std::optional<ConsensusMessage> decode_consensus_message(ByteView bytes, Replica
     return std::nullopt;
   }
   return message;
-}
-
-std::optional<Snapshot> SnapshotAssembler::add_chunk(RaftId source, const SnapshotChunk& chunk,
-                                                     std::uint32_t replica_count) {
-  if (chunk.offset == 0) {
-    source_ = source;
-    last_entry_ = chunk.last_entry;
-    bytes_.clear();
-  }
-  if (source != source_ || chunk.last_entry != last_entry_ || chunk.offset != bytes_.size() ||
-      bytes_.size() + chunk.data.size() > kMaxSnapshotBytes) {
-    return std::nullopt;
-  }
-  bytes_.insert(bytes_.end(), chunk.data.begin(), chunk.data.end());
-  if (!chunk.is_last) return std::nullopt;
-  auto snapshot = decode<Snapshot>(std::exchange(bytes_, {}));
-  if (!snapshot || snapshot->last_entry != last_entry_ ||
-      !is_valid_membership(snapshot->membership, replica_count)) {
-    return std::nullopt;
-  }
-  return snapshot;
 }
 
 }  // namespace tfb

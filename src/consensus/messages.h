@@ -11,7 +11,6 @@ namespace tfb {
 
 // Entries and snapshots are split into messages of about this size. A larger entry travels alone.
 inline constexpr std::size_t kMaxConsensusPayloadBytes = std::size_t{256} << 10;
-inline constexpr std::size_t kMaxSnapshotBytes = std::size_t{256} << 20;
 
 inline constexpr Duration kMaxBusyTime = 1s;
 
@@ -70,16 +69,23 @@ struct VoteResult {
   bool is_granted = false;
 };
 
-// A part of an encoded Snapshot.
+// A part of Snapshot::data.
 struct SnapshotChunk {
   EntryId last_entry;
   std::uint64_t offset = 0;
-  bool is_last = false;
   Bytes data;
+  Bytes description;  // Only in the last chunk: the encoded Snapshot without its data.
 };
 
-using MessageBody = std::variant<PeerStatus, RecoveryProposal, AppendRequest, AppendResult,
-                                 CommitNotice, VoteRequest, VoteResult, SnapshotChunk>;
+// Answers each chunk.
+struct SnapshotProgress {
+  EntryId last_entry;
+  std::uint64_t received_bytes = 0;
+};
+
+using MessageBody =
+    std::variant<PeerStatus, RecoveryProposal, AppendRequest, AppendResult, CommitNotice,
+                 VoteRequest, VoteResult, SnapshotChunk, SnapshotProgress>;
 
 struct MessageHeader {
   RaftId source{};
@@ -101,18 +107,5 @@ struct ConsensusMessage {
 // Returns nullopt if `bytes` is malformed or inconsistent, or is not from replica `peer`.
 std::optional<ConsensusMessage> decode_consensus_message(ByteView bytes, ReplicaIndex peer,
                                                          std::uint32_t replica_count);
-
-// Joins the consecutive chunks of one snapshot.
-class SnapshotAssembler {
- public:
-  // Returns the snapshot after its last chunk, unless one was lost or the result is malformed.
-  std::optional<Snapshot> add_chunk(RaftId source, const SnapshotChunk& chunk,
-                                    std::uint32_t replica_count);
-
- private:
-  RaftId source_{};
-  EntryId last_entry_;
-  Bytes bytes_;
-};
 
 }  // namespace tfb

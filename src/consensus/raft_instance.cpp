@@ -208,6 +208,12 @@ void RaftInstance::receive_snapshot(const MessageHeader& header, Snapshot snapsh
   receive_message(header, message, {.snapshot = std::move(snapshot)});
 }
 
+void RaftInstance::receive_snapshot_progress(const MessageHeader& header,
+                                             const SnapshotProgress& progress) {
+  if (is_leader() && get_match_index(header.source) < progress.last_entry.index)
+    snapshot_sender_.record_progress(header.source, progress);
+}
+
 void RaftInstance::record_durable_index() {
   const std::uint64_t durable_index = log_.get_durable_index();
   if (durable_index <= raft_.last_stored) return;
@@ -274,7 +280,7 @@ void RaftInstance::run_step(raft_event event, Payload payload) {
   store_update(update, std::move(payload));
   commit_index_ = std::max<std::uint64_t>(commit_index_, raft_.commit_index);
   for (const raft_message& message : std::span(update.messages.batch, update.messages.n)) {
-    send_raft_message(message, log_, transport_);
+    send_raft_message(message, log_, transport_, snapshot_sender_);
   }
 }
 

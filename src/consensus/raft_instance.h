@@ -5,7 +5,7 @@
 #include "consensus/active_clock.h"
 #include "consensus/raft_library.h"
 #include "consensus/raft_log.h"
-#include "consensus/raft_transport.h"
+#include "consensus/snapshot_transfer.h"
 
 namespace tfb {
 
@@ -48,6 +48,7 @@ class RaftInstance {
                             bool has_leader);
   void receive_vote_result(const MessageHeader& header, const VoteResult& result);
   void receive_snapshot(const MessageHeader& header, Snapshot snapshot);
+  void receive_snapshot_progress(const MessageHeader& header, const SnapshotProgress& progress);
 
   // Call after RaftLog::complete_writes.
   void record_durable_index();
@@ -72,6 +73,7 @@ class RaftInstance {
   RaftLog& log_;
   RaftTransport& transport_;
   const ActiveClock& clock_;
+  SnapshotSender snapshot_sender_{log_, transport_};
   raft raft_{};
   std::uint64_t commit_index_ = 0;
   std::uint64_t first_index_of_term_ = 0;

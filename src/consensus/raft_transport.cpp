@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/codec.h"
+#include "consensus/snapshot_transfer.h"
 
 namespace tfb {
 namespace {
@@ -28,19 +28,10 @@ void send_entries(RaftId destination, const raft_append_entries& source, const R
   transport.send_body(destination, std::move(request));
 }
 
-void send_snapshot(RaftId destination, const Snapshot& snapshot, RaftTransport& transport) {
-  const Bytes bytes = encode(snapshot);
-  check_invariant(bytes.size() <= kMaxSnapshotBytes, "a snapshot is within kMaxSnapshotBytes");
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kMaxConsensusPayloadBytes) {
-    const std::size_t end = std::min(offset + kMaxConsensusPayloadBytes, bytes.size());
-    transport.send_body(destination, SnapshotChunk{snapshot.last_entry, offset, end == bytes.size(),
-                                                   Bytes(&bytes[offset], bytes.data() + end)});
-  }
-}
-
 }  // namespace
 
-void send_raft_message(const raft_message& message, const RaftLog& log, RaftTransport& transport) {
+void send_raft_message(const raft_message& message, const RaftLog& log, RaftTransport& transport,
+                       SnapshotSender& snapshots) {
   const RaftId destination{message.server_id};
   switch (message.type) {
     case RAFT_APPEND_ENTRIES:
@@ -49,9 +40,7 @@ void send_raft_message(const raft_message& message, const RaftLog& log, RaftTran
       }
       break;
     case RAFT_INSTALL_SNAPSHOT:
-      if (transport.is_id_reachable(destination)) {
-        send_snapshot(destination, log.get_snapshot(), transport);
-      }
+      if (transport.is_id_reachable(destination)) snapshots.start_transfer(destination);
       break;
     case RAFT_APPEND_ENTRIES_RESULT: {
       const raft_append_entries_result& result = message.append_entries_result;

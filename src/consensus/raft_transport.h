@@ -18,7 +18,10 @@ class RaftTransport {
   virtual void record_term(std::uint64_t term) = 0;
 };
 
-// Fills in entries or the snapshot from `log`, and splits them into messages of bounded size.
-void send_raft_message(const raft_message& message, const RaftLog& log, RaftTransport& transport);
+class SnapshotSender;
+
+// Fills in the entries from `log`, and splits them into messages of bounded size.
+void send_raft_message(const raft_message& message, const RaftLog& log, RaftTransport& transport,
+                       SnapshotSender& snapshots);
 
 }  // namespace tfb

@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/shared_bytes.h"
 #include "consensus/log_lineage.h"
 
 namespace tfb {
@@ -41,7 +41,7 @@ struct Snapshot {
 
   EntryId last_entry;  // Index 0 means that there is no snapshot.
   Membership membership;
-  Bytes data;
+  SharedBytes data;
   std::optional<LogLineage> lineage;  // Absent in format version 1.
   bool operator==(const Snapshot&) const = default;
 };

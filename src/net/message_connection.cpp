@@ -14,10 +14,14 @@ namespace {
 
 constexpr std::size_t kPrefixBytes = sizeof(std::uint32_t);
 constexpr std::size_t kReadBytes = 64 << 10;
+constexpr std::uint32_t kContinuationBit = 1U << 31;
+// It only keeps a faulty peer from exhausting the memory.
+constexpr std::size_t kMaxJoinedBytes = 1 << 30;
 
-// Frees the memory that a rare large message left: a scheduler has thousands of connections.
+// Frees the memory that a burst left: a scheduler has thousands of connections, and in time each
+// has one.
 void clear_buffer(Bytes& buffer) {
-  constexpr std::size_t kMaxIdleBytes = 16 << 10;
+  constexpr std::size_t kMaxIdleBytes = 1 << 10;
   buffer.clear();
   if (buffer.capacity() > kMaxIdleBytes) buffer.shrink_to_fit();
 }
@@ -44,16 +48,27 @@ void MessageConnection::send_message(ByteView message) {
 
 void MessageConnection::queue_message(ByteView message) {
   if (!watch_) return;
-  if (get_queued_bytes() > limits_.max_queued_bytes) {
+  if (get_queued_bytes() - queued_part_bytes_ > limits_.max_queued_bytes) {
     ++get_network_counters().queue_overflow_count;
     return close_connection(fmt::format("the peer does not read: {} bytes are queued, limit {}",
                                         get_queued_bytes(), limits_.max_queued_bytes));
   }
-  check_invariant(message.size() <= UINT32_MAX, "the message size fits in its prefix");
-  const std::uint32_t prefix = htole32(static_cast<std::uint32_t>(message.size()));
+  const bool needs_parts = limits_.has_parts && message.size() > MessageLimits::kMaxPartBytes;
+  for (; needs_parts && message.size() > MessageLimits::kMaxPartBytes;
+       message = message.subspan(MessageLimits::kMaxPartBytes)) {
+    queue_part(message.first(MessageLimits::kMaxPartBytes), /*is_continued=*/true);
+  }
+  queue_part(message, /*is_continued=*/false);
+  if (needs_parts && !is_sending_parts()) queued_part_bytes_ = get_queued_bytes();
+}
+
+void MessageConnection::queue_part(ByteView part, bool is_continued) {
+  check_invariant(part.size() < kContinuationBit, "the message size fits in its prefix");
+  const std::uint32_t prefix =
+      htole32(static_cast<std::uint32_t>(part.size()) | (is_continued ? kContinuationBit : 0));
   const auto* prefix_bytes = reinterpret_cast<const std::uint8_t*>(&prefix);
   output_.insert(output_.end(), prefix_bytes, prefix_bytes + kPrefixBytes);
-  output_.insert(output_.end(), message.begin(), message.end());
+  output_.insert(output_.end(), part.begin(), part.end());
 }
 
 void MessageConnection::flush_messages() {
@@ -61,7 +76,9 @@ void MessageConnection::flush_messages() {
   const ssize_t count =
       send(socket_.get(), output_.data() + output_offset_, get_queued_bytes(), MSG_NOSIGNAL);
   if (count < 0 && errno != EAGAIN) return close_connection(std::generic_category().message(errno));
-  output_offset_ += std::max<ssize_t>(count, 0);
+  const std::size_t sent_bytes = std::max<ssize_t>(count, 0);
+  output_offset_ += sent_bytes;
+  queued_part_bytes_ -= std::min(queued_part_bytes_, sent_bytes);
   is_blocked_ = get_queued_bytes() > 0;
   watch_->set_events(is_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
   if (output_offset_ < get_queued_bytes()) return;
@@ -116,18 +133,29 @@ ByteView MessageConnection::dispatch_messages(ByteView input) {
   while (watch_ && input.size() >= kPrefixBytes) {
     std::uint32_t prefix = 0;
     std::memcpy(&prefix, input.data(), kPrefixBytes);
-    const std::size_t size = le32toh(prefix);
+    const std::uint32_t continuation_bit =
+        limits_.has_parts ? le32toh(prefix) & kContinuationBit : 0;
+    const std::size_t size = le32toh(prefix) ^ continuation_bit;
     if (size > limits_.max_input_bytes) {
       reject_input(fmt::format("a message has {} bytes, limit {}", size, limits_.max_input_bytes));
+    } else if (joined_parts_.size() + size > kMaxJoinedBytes) {
+      reject_input(
+          fmt::format("the parts of a message exceed the limit of {} bytes", kMaxJoinedBytes));
     } else if (input.size() < kPrefixBytes + size) {
       break;
-    } else if (on_message_(input.subspan(kPrefixBytes, size))) {
+    } else if (dispatch_part(input.subspan(kPrefixBytes, size), continuation_bit != 0)) {
       input = input.subspan(kPrefixBytes + size);
     } else {
       reject_input("a message is malformed");
     }
   }
   return input;
+}
+
+bool MessageConnection::dispatch_part(ByteView part, bool is_continued) {
+  if (!is_continued && joined_parts_.empty()) return on_message_(part);
+  joined_parts_.insert(joined_parts_.end(), part.begin(), part.end());
+  return is_continued || on_message_(std::exchange(joined_parts_, {}));
 }
 
 }  // namespace tfb

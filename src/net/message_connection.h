@@ -1,4 +1,5 @@
 // Messages over an authenticated socket, each preceded by its size as 4 little-endian bytes.
+// The highest bit of the size marks a part that the next one continues.
 #pragma once
 
 #include <optional>
@@ -9,9 +10,14 @@
 namespace tfb {
 
 struct MessageLimits {
+  static constexpr std::size_t kMaxPartBytes = 1 << 20;
+
   std::size_t max_input_bytes = 1 << 20;   // Of one message. Memory grows only as bytes arrive.
   std::size_t max_queued_bytes = 4 << 20;  // A send onto a longer queue closes the connection.
   std::size_t max_read_count = 1;          // Of 64 KiB each, for one wake-up.
+  // If both ends set it, a message above kMaxPartBytes travels in parts, as fast as the peer reads.
+  // max_input_bytes then limits a part, and max_queued_bytes what waits behind one such message.
+  bool has_parts = false;
 };
 
 class MessageConnection {
@@ -31,22 +37,32 @@ class MessageConnection {
   void queue_message(ByteView message);
   void flush_messages();
   std::size_t get_queued_bytes() const { return output_.size() - output_offset_; }
+  bool is_sending_parts() const { return queued_part_bytes_ > 0; }
+  // The memory of its queues.
+  std::size_t get_capacity_bytes() const {
+    return input_.capacity() + joined_parts_.capacity() + output_.capacity();
+  }
   // Discards the queue. on_close follows.
   void close_connection(std::string cause);
 
  private:
+  void queue_part(ByteView part, bool is_continued);
   void handle_events(std::uint32_t events);
   // Returns true if the socket may have more input.
   bool read_messages();
   // Returns the bytes of the incomplete last message.
   ByteView dispatch_messages(ByteView input);
+  // Returns false if it completes a malformed message.
+  bool dispatch_part(ByteView part, bool is_continued);
 
   FileDescriptor socket_;
   MessageLimits limits_;
   MessageCallback on_message_;
   CloseCallback on_close_;
   Bytes input_;
+  Bytes joined_parts_;
   Bytes output_;
+  std::size_t queued_part_bytes_ = 0;  // The head of the queue, up to the end of such a message.
   std::size_t output_offset_ = 0;
   bool is_blocked_ = false;  // The socket's buffer is full.
   std::string close_cause_;

@@ -9,8 +9,7 @@
 namespace tfb {
 namespace {
 
-// The largest message to a sender is a snapshot of every unreleased frame.
-constexpr MessageLimits kLimits{.max_input_bytes = 64 << 20};
+constexpr MessageLimits kLimits{.has_parts = true};
 // For how long a receiver without any link leaves a replica undialed while it waits for another.
 constexpr Duration kDialTurnTimeout = 5 * kReceiverRedialPeriod;
 
@@ -47,7 +46,13 @@ ReplicaLinks::ReplicaLinks(NodeContext& context, Callbacks callbacks)
 }
 
 void ReplicaLinks::send_message(ReplicaIndex replica, ByteView message) {
-  if (auto& connection = links_[replica].connection) connection->send_message(message);
+  auto& connection = links_[replica].connection;
+  // Only a report can be that large, and reports are repeated.
+  if (!connection ||
+      (connection->is_sending_parts() && message.size() > MessageLimits::kMaxPartBytes)) {
+    return;
+  }
+  connection->send_message(message);
 }
 
 void ReplicaLinks::add_metrics(MetricsPage& page) const {

@@ -18,7 +18,8 @@ class ReplicaLinks {
   ReplicaLinks(NodeContext& context, Callbacks callbacks);
   ~ReplicaLinks() { context_.replica_directory.set_change_callback({}); }
 
-  // Discards the message if the replica is not connected.
+  // Discards the message if the replica is not connected, or has not yet read an earlier message
+  // and both need several parts.
   void send_message(ReplicaIndex replica, ByteView message);
   // This node's address on its latest connection to a replica; empty before the first.
   const std::string& get_local_host() const { return local_host_; }

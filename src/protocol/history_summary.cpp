@@ -108,9 +108,17 @@ void HistorySummary::apply_decisions(const Decisions& decisions) {
   decisions.visit_events(EventApplier{*this});
 }
 
-void HistorySummary::remove_old_runs() {
+void HistorySummary::remove_old_runs(std::size_t max_run_count) {
+  std::size_t kept_count = 0;
+  for (std::size_t sender_count = 0; kept_count < std::min(runs.entries.size(), max_run_count);
+       ++kept_count) {
+    const RunInfo& run = runs.entries.rbegin()[static_cast<std::ptrdiff_t>(kept_count)].run;
+    sender_count += run.senders.size();
+    for (const std::vector<SenderId>& set : run.sender_sets.lists) sender_count += set.size();
+    if (kept_count >= kMinRunCount && sender_count > kMaxRunSenderCount) break;
+  }
   std::set<RunId> old_run_ids;
-  for (std::size_t index = 0; index + kMaxRunCount < runs.entries.size(); ++index) {
+  for (std::size_t index = 0; index + kept_count < runs.entries.size(); ++index) {
     const RunInfo& run = runs.entries[index].run;
     const auto frame = unreleased_frames.lower_bound({run.run_id, 0});
     const bool has_frames = frame != unreleased_frames.end() && frame->first.run_id == run.run_id;

@@ -36,8 +36,10 @@ constexpr bool are_different_frames(FrameDigest left, FrameDigest right) {
 // Facts about one log at one point. It may lack some, so the absence of a fact proves nothing.
 // Stored format.
 struct HistorySummary {
-  // Of the latest runs. It also has those with unreleased frames.
-  static constexpr std::size_t kMaxRunCount = 64;
+  // It has as many of the latest runs as a RunCatalog, while their sets have this many senders in
+  // total. It also has those with unreleased frames.
+  static constexpr std::size_t kMaxRunSenderCount = 64 * kMaxSenderCount;
+  static constexpr std::size_t kMinRunCount = 64;
 
   LogPoint get_point() const { return {lineage.epoch_id, position}; }
   // True if its log has had the decisions up to `point`, or has restored them.
@@ -48,7 +50,7 @@ struct HistorySummary {
   bool is_consistent() const;
   // Ignores decisions that it has already.
   void apply_decisions(const Decisions& decisions);
-  void remove_old_runs();
+  void remove_old_runs(std::size_t max_run_count = RunCatalog::kMaxRunCount);
 
   LogPosition position = 0;
   Lineage lineage;

@@ -15,6 +15,7 @@
 #include "protocol/queue_report.h"
 #include "protocol/run_catalog.h"
 #include "protocol/run_table.h"
+#include "protocol/summary_parts.h"
 #include "protocol/tuning.h"
 
 namespace tfb {
@@ -276,8 +277,13 @@ struct OutcomeReply {
   OutcomeRanges outcomes;  // The sender asks again for the others.
 };
 
+// The sender has this many parts of a SenderSnapshot, and asks for more.
+struct SnapshotReceipt {
+  std::uint32_t part_count = 0;
+};
+
 using NodeMessage = std::variant<NodeReport, SubscribeSender, UnsubscribeSender, SubscribeReceiver,
-                                 KnownPosition, OutcomeRequest, HistorySummary>;
+                                 KnownPosition, OutcomeRequest, SummaryPart, SnapshotReceipt>;
 
 // Of a partition's latest run, while its end is provisional.
 struct ProvisionalStop {
@@ -302,6 +308,8 @@ struct DecisionBatch {
   EpochId epoch_id{};  // Of to_position.
 };
 
+// A snapshot with many frames travels in parts. Those before the last have only the lists of
+// frames, each as of its own time. A process that is not the registered one may get no frames.
 struct SenderSnapshot {
   LogPosition position = 0;
   Incarnation incarnation{};  // Of the addressed sender.
@@ -322,6 +330,9 @@ struct SenderSnapshot {
   PointSet
       merged_points;  // As in DecisionLoss, like the next. Only for a sender with a lost point.
   std::vector<FrameIdentity> conflicting_frames;
+  std::uint32_t part_index = 0;
+  bool is_last_part = true;
+  std::vector<FrameKey> changed_keys;  // What the earlier parts say about these frames is void.
 };
 
 // The process that has this name is alive, so the one that asked for it must exit.

@@ -26,7 +26,4 @@ struct NodeKnowledge {
   EpochId epoch_id{};        // Of `position`.
 };
 
-// A sender answers with its HistorySummary.
-struct SummaryRequest {};
-
 }  // namespace tfb

@@ -56,6 +56,8 @@ using ReleaseRanges = FrameRangeMap<ReleaseResult>;
 // into kUnknown; a frame of an active run never loses the fact that it has an outcome.
 struct OutcomeHistory {
   static constexpr std::size_t kMaxSpanCount = 16384;
+  // Spans of stray ids cannot be merged, so the leader adds none beyond this count.
+  static constexpr std::size_t kMaxStraySpanCount = kMaxSpanCount / 2;
   static constexpr std::size_t kVersion1FieldCount = 2;
 
   std::optional<Outcome> find_outcome(FrameKey key) const;

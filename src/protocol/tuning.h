@@ -83,6 +83,11 @@ inline constexpr Duration kMinBatchPeriod = 1ms;
 // backlog takes several, or recording it would stall a new leader for longer than the election
 // timeout.
 inline constexpr std::size_t kMinRepeatedPieceCount = 128;
+// A part of a snapshot or a summary lists this many frames, and a status this many overdue pieces
+// or unserved attempts. Such a message has at most 200 kB, and takes about 1 ms to encode.
+inline constexpr std::size_t kMaxPartFrameCount = 4096;
+// The leader tracks at least this many overdue frames that one sender has reported first.
+inline constexpr std::size_t kMinStartedFrameLimit = 16384;
 // The round-trip time is a mean of this many statuses: three rounds at 80 senders per replica.
 inline constexpr int kEchoSampleCount = 256;
 

@@ -86,8 +86,12 @@ bool Replica::receive_node_message(ConnectionId connection, ByteView message, Ti
                           restorer_.record_point(connection, answer.journal_point);
                           return true;
                         },
-                        [&](HistorySummary& summary) {
-                          return restorer_.receive_summary(connection, std::move(summary));
+                        [&](SummaryPart& part) {
+                          return restorer_.receive_summary_part(connection, std::move(part), now);
+                        },
+                        [&](const SnapshotReceipt& receipt) {
+                          committed_.get_stream().record_receipt(connection, receipt);
+                          return true;
                         },
                     },
                     *decoded);
@@ -207,7 +211,8 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
   committed_.advance_time(now, unix_time);
   comparator_.advance_time(now);
   if (!comparator_.is_disputed()) restorer_.advance_time(consensus_, now, unix_time);
-  if (update_term() && !comparator_.is_disputed()) {
+  if (!update_term() && leader_copier_) copy_leader_state();
+  if (leader_ && !comparator_.is_disputed()) {
     const auto defer_submission = [&] {
       leader_->defer_submission(committed_.get_stream().get_submission_time(
           leader_->get_last_submit_time(), leader_->has_retry_command()));
@@ -227,6 +232,7 @@ void Replica::advance_time(TimePoint now, std::chrono::microseconds unix_time) {
 
 TimePoint Replica::get_next_deadline() const {
   if (has_current_state() && committed_.get_views().has_views_to_send()) return now_;
+  if (leader_copier_ || (restorer_.is_copying_state() && !comparator_.is_disputed())) return now_;
   return std::min({consensus_.get_next_deadline(), link_.get_next_deadline(),
                    now_ + get_timing().replica_timeout / 2,
                    committed_.get_view_filter().get_next_deadline(),
@@ -268,16 +274,29 @@ bool Replica::update_term() {
   const bool is_restoring = restorer_.update_restoration(consensus_, now_);
   if (leader_ && (is_restoring || !leader_->is_current())) {
     leader_->redirect_pending_commands();
-    leader_.reset();
+    // Freeing its copy of the state takes as long as making it.
+    output_.run_in_background([former = std::shared_ptr(std::move(leader_))] {});
   }
-  if (!leader_ && !is_restoring && consensus_.is_leader()) {
-    // Probes that the old leader committed just before it failed may never have been sent.
-    farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
-    farm_.begin_term(now_);
-    leader_.emplace(get_state(), farm_, options_, consensus_, output_, service_time_, now_,
-                    unix_time_);
+  const std::uint64_t leader_term = !is_restoring && consensus_.is_leader() ? get_term() : 0;
+  if (std::exchange(leader_term_, leader_term) != leader_term) leader_copier_.reset();
+  if (leader_term != 0 && !leader_ && !leader_copier_) {
+    leader_copier_.emplace(get_state());
+    copy_leader_state();
   }
-  return leader_.has_value();
+  return leader_ != nullptr;
+}
+
+void Replica::copy_leader_state() {
+  std::optional<ClusterState> copy = leader_copier_.value().copy_slice();
+  if (!copy) return;
+  leader_copier_.reset();
+  check_invariant(copy->position == get_state().position,
+                  "a term commits no command before its Leader exists");
+  // Probes that the old leader committed just before it failed may never have been sent.
+  farm_.restart_timers(now_ - 2 * get_timing().election_timeout, now_);
+  farm_.begin_term(now_);
+  leader_ = std::make_unique<Leader>(get_state(), std::move(*copy), farm_, options_, consensus_,
+                                     output_, service_time_, now_, unix_time_);
 }
 
 void Replica::answer_handover(ConnectionId connection, const HandoverReport& report) {
@@ -428,11 +447,12 @@ void Replica::begin_recovery_check(std::uint64_t check_id, std::span<const ByteV
 
 // Thousands of nodes connect before a run and after a recovery. Another leader would be as slow.
 Duration Replica::get_busy_time(bool is_copy_imminent) const {
-  // A restoration is planned in one step, and a successor would have to begin it again.
+  // A successor would have to begin a restoration again.
   if (restorer_.is_active()) return Duration::max();
   const bool is_farm_connecting =
       is_starting_ || !get_state().has_active_run() || survey_.is_active(now_);
-  return (is_copy_imminent ? committed_.estimate_copy_time() : 0s) +
+  const Duration snapshot_time = is_copy_imminent ? committed_.estimate_snapshot_start_time() : 0s;
+  return (leader_ ? snapshot_time : committed_.estimate_term_start_time()) +
          (is_farm_connecting ? kIdlePeriodFactor * get_timing().election_timeout : 0s);
 }
 

@@ -76,6 +76,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void set_time(TimePoint now);
   // Begins or ends leader_, to follow the consensus layer. Returns whether this replica leads.
   bool update_term();
+  // Copies one slice, and creates leader_ after the last.
+  void copy_leader_state();
   // `connection` is empty for a forwarded report.
   bool receive_report(NodeReport report, std::optional<ConnectionId> connection);
   template <typename Message, typename Registration>
@@ -105,7 +107,11 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   void apply_entry(ByteView entry) override;
   void record_applied_entry(EntryId entry) override { comparator_.record_entry(entry); }
   Bytes create_snapshot() override { return committed_.create_snapshot(); }
-  void restore_snapshot(ByteView snapshot) override { committed_.restore_snapshot(snapshot); }
+  bool extend_snapshot(Bytes& snapshot) override { return committed_.extend_snapshot(snapshot); }
+  void restore_snapshot(ByteView snapshot) override {
+    comparator_.cancel_checksum();
+    committed_.restore_snapshot(snapshot);
+  }
   Duration get_busy_time(bool is_copy_imminent) const override;
   std::uint64_t get_applied_record_count() const override { return get_state().record_count; }
   std::uint64_t get_durable_record_count() const override { return durable_record_count_; }
@@ -123,8 +129,10 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   DecisionRestorer restorer_{get_state(), options_, output_};
   std::map<ConnectionId, SenderId> sender_ids_;
   std::map<ConnectionId, std::uint64_t> process_tokens_;
-  std::chrono::microseconds unix_time_{};  // At the latest advance_time.
-  std::optional<Leader> leader_;
+  std::chrono::microseconds unix_time_{};     // At the latest advance_time.
+  std::uint64_t leader_term_ = 0;             // 0 unless this replica may have leader_.
+  std::optional<StateCopier> leader_copier_;  // From the start of that term until it has.
+  std::unique_ptr<Leader> leader_;
   bool is_serving_ = false;
   bool is_starting_ = true;  // The nodes may still be connecting to this process.
   TimePoint service_start_time_ = kLongAgo;

@@ -25,9 +25,12 @@ std::optional<HistorySummary> read_segment(const RecordJournal::Segment& records
   return summary;
 }
 
-// Removes half of the ranges, which only the reports need, or else the oldest quarter of the
-// frames, which are the first to get backups. Returns false if it has neither.
+// Removes half of the old runs or of the ranges, which only the reports need, or else the oldest
+// quarter of the frames, which are the first to get backups. Returns false if it has neither.
 bool shrink_summary(HistorySummary& summary) {
+  const std::size_t run_count = summary.runs.entries.size();
+  summary.remove_old_runs(std::max(run_count / 2, HistorySummary::kMinRunCount));
+  if (summary.runs.entries.size() < run_count) return true;
   const RunId run_id = summary.runs.entries.empty() ? 0 : summary.runs.entries.back().run.run_id;
   const std::size_t span_count =
       std::max(summary.outcomes.ranges.spans.size(), summary.releases.spans.size());

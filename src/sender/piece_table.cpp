@@ -11,8 +11,11 @@ namespace tfb {
 
 namespace {
 
-// Each expiry visits every undecided piece, which a saturated sender cannot afford per frame.
+// Each expiry visits every piece that is not overdue, which a saturated sender cannot afford per
+// frame.
 constexpr Duration kMinExpiryPeriod = 20ms;
+// One drop can cover millions of overdue pieces. This many take about 0.5 ms.
+constexpr std::size_t kMaxOverdueDropCount = 512;
 
 }  // namespace
 
@@ -49,9 +52,8 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   counters_.held_bytes += published.size_bytes;
   // If the process was paused after it had read the clock, the publication is later than `now`.
   const TimePoint expiry_time = piece.published.publish_time + options_.timing.get_expiry_age();
-  undecided_[key] = expiry_time;
+  set_expiry_time(key, expiry_time);
   check_invariant(undecided_.size() <= pieces_.size(), "every undecided key has a piece");
-  next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
   if (published.kind == PieceKind::kData) {
     unreported_.push_back(key);
     ++new_piece_count_;
@@ -236,6 +238,7 @@ void PieceTable::announce_run_if_settled() {
 }
 
 void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
+  finish_drops();
   has_snapshot_ = true;
   history_ = snapshot.history;
   run_ = snapshot.run;
@@ -265,14 +268,14 @@ void PieceTable::apply_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
   for (const FrameKey key : snapshot.unreleased_frames) check_saved_piece(key);
   if (unavailable_.restore_releases(run_.run_id, history_)) store_state();
   // No decision will come for an overdue piece of a run that has not started.
-  for (auto& [key, expiry_time] : undecided_) {
-    if (!catalog_.has_started(key.run_id) && expiry_time == kNever)
-      next_expiry_time_ = expiry_time = now;
+  for (const auto& [key, expiry_time] : undecided_) {
+    if (!catalog_.has_started(key.run_id) && expiry_time == kNever) set_expiry_time(key, now);
   }
   for (const FrameAssigned& assignment : snapshot.open_attempts) start_attempt(assignment, now);
-  backups_.end_attempts([&](const AttemptKey& open) {
-    return std::ranges::count(snapshot.open_backups, open.attempt, &BackupAssigned::attempt) == 0;
-  });
+  std::set<AttemptId> open_backups;
+  for (const BackupAssigned& backup : snapshot.open_backups) open_backups.insert(backup.attempt);
+  backups_.end_attempts(
+      [&](const AttemptKey& open) { return !open_backups.contains(open.attempt); });
   for (const BackupAssigned& backup : snapshot.open_backups) start_backup(backup, now);
   flush_releases();
 }
@@ -286,6 +289,7 @@ void PieceTable::start_attempt(const FrameAssigned& assignment, TimePoint now) {
     return;
   }
   Piece& piece = entry->second;
+  piece.is_assigned = true;
   if (piece.attempt == assignment.attempt) return;
   end_attempt(key);
   // An earlier process may have expired this piece and told the readout that its frame is dropped.
@@ -346,15 +350,43 @@ void PieceTable::check_saved_piece(FrameKey key) {
 
 void PieceTable::drop_pieces(const FramesDropped& drop) {
   history_.record_outcome(drop.run_id, drop.range, drop.reason);
-  while (true) {
-    const auto entry = undecided_.lower_bound({drop.run_id, drop.range.first});
-    if (entry == undecided_.end() || entry->first > FrameKey{drop.run_id, drop.range.last}) return;
-    remove_piece(entry->first, drop.reason);
+  if (!remove_dropped_pieces(drop)) unfinished_drops_.push_back(drop);
+}
+
+// The overdue pieces come first, and never expire, so they can wait for a later call.
+bool PieceTable::remove_dropped_pieces(const FramesDropped& drop) {
+  FrameKey next_key{drop.run_id, drop.range.first};
+  bool is_finished = true;
+  for (std::size_t overdue_count = 0;;) {
+    const auto entry = undecided_.lower_bound(next_key);
+    if (entry == undecided_.end() || entry->first > FrameKey{drop.run_id, drop.range.last})
+      return is_finished;
+    if (entry->first < first_expiring_key_ && ++overdue_count > kMaxOverdueDropCount) {
+      is_finished = false;
+      next_key = first_expiring_key_;
+    } else {
+      remove_piece(entry->first, drop.reason);
+    }
+  }
+}
+
+void PieceTable::continue_drops(TimePoint now) {
+  if (now < get_next_drop_time()) return;
+  drop_time_ = now;
+  if (remove_dropped_pieces(unfinished_drops_.front())) unfinished_drops_.pop_front();
+  flush_releases();
+}
+
+// Call before the pieces are looked up by other keys or in another history.
+void PieceTable::finish_drops() {
+  while (!unfinished_drops_.empty()) {
+    if (remove_dropped_pieces(unfinished_drops_.front())) unfinished_drops_.pop_front();
   }
 }
 
 // The RunChanged events of both runs follow.
 void PieceTable::continue_run(const RunContinued& continuation) {
+  finish_drops();
   const RunInfo& next = continuation.run;
   const bool is_own = next.partition_index == run_.partition_index;
   // Of a run in another partition, it matters only whether it has had this sender.
@@ -439,7 +471,7 @@ void PieceTable::change_key(FrameKey key, FrameKey new_key) {
   pieces_.erase(key);
   undecided_.erase(key);
   pieces_[new_key] = piece;
-  undecided_[new_key] = expiry_time;
+  set_expiry_time(new_key, expiry_time);
 }
 
 void PieceTable::announce_run() {
@@ -457,18 +489,23 @@ void PieceTable::record_save_while_excluded(FrameKey key, TimePoint now) {
 }
 
 void PieceTable::change_run(const RunInfo& run) {
+  finish_drops();
   run_ = run;
   reported_.record_run(run.run_id, run.run_uid);
   announce_run();
   is_unavailable_reported_ = false;
-  unreported_.clear();
+  has_run_changed_ = true;
   for (const FrameKey key : list_undecided_keys()) {
-    if (const auto outcome = find_known_outcome(pieces_.at(key).published)) {
+    if (const auto outcome = find_known_outcome(pieces_.at(key).published))
       remove_piece(key, *outcome);
-    } else {
-      unreported_.push_back(key);
-    }
   }
+}
+
+void PieceTable::set_expiry_time(FrameKey key, TimePoint time) {
+  undecided_[key] = time;
+  if (time == kNever) return;
+  next_expiry_time_ = std::min(next_expiry_time_, time);
+  first_expiring_key_ = std::min(first_expiring_key_, key);
 }
 
 void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
@@ -479,15 +516,15 @@ void PieceTable::expire_pieces(TimePoint now, bool has_scheduler_contact) {
     return has_snapshot_ && (!catalog_.has_started(key.run_id) || !is_run_sender(key));
   };
   std::vector<FrameKey> expired_keys;
-  for (auto& [key, expiry_time] : undecided_) {
-    if (expiry_time > now) {
-      next_expiry_time_ = std::min(next_expiry_time_, expiry_time);
-      continue;
-    }
-    expiry_time = kNever;
+  for (auto entry = undecided_.lower_bound(std::exchange(first_expiring_key_, kNoKey));
+       entry != undecided_.end(); ++entry) {
+    const auto [key, expiry_time] = *entry;
+    if (expiry_time == kNever) continue;
+    set_expiry_time(key, expiry_time > now ? expiry_time : kNever);
+    if (expiry_time > now) continue;
     const Piece& piece = pieces_.at(key);
     check_invariant(!piece.is_saved, "a saved piece never expires");
-    if (piece.may_have_been_sent() && !is_before_run(key)) continue;
+    if (piece.may_have_been_sent() && !is_before_run(key) && !is_ignored(piece)) continue;
     if (!has_snapshot_ && unavailable_.may_be_released(key)) continue;
     const bool awaits_run_start = has_scheduler_contact && !catalog_.has_started(key.run_id);
     unavailable_.add_range(key.run_id, {key.frame_id, key.frame_id},
@@ -535,31 +572,15 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   status.omissions = omissions_.count_due_frames(now);
   status.held_piece_count = pieces_.size();
   status.held_bytes = counters_.held_bytes;
-  if (scope != ReportScope::kNew) unreported_ = list_undecided_keys();
-  // The leader gets time to decide the pieces that it has just been told.
-  if (scope != ReportScope::kNew || unreported_.size() > new_piece_count_) {
-    repeat_time_ = now + options_.timing.drop_margin;
-  }
-  if (now >= repeat_time_) repeat_overdue_pieces(now);
-  // However rare the statuses are, a backlog is repeated in a small share of its age.
-  const std::size_t new_count = std::exchange(new_piece_count_, 0);
-  const std::size_t repeat_count =
-      kMinRepeatedPieceCount +
-      static_cast<std::size_t>(static_cast<double>(new_count) / kSlackShare);
-  const std::size_t report_count = std::min(unreported_.size(), new_count + repeat_count);
   PieceRangeWriter writer(status.pieces);
-  for (const FrameKey key : std::span(unreported_).first(report_count)) {
+  for (const FrameKey key : take_pieces_to_report(scope, now)) {
     const auto entry = pieces_.find(key);
-    if (key.run_id != catalog_.get_run(run_, key.frame_id).run_id || entry == pieces_.end())
-      continue;
-    const Piece& piece = entry->second;
-    if (piece.published.kind != PieceKind::kData || !is_run_sender(key)) continue;
-    writer.append_piece({key.frame_id, piece.published.size_bytes,
-                         to_microseconds(std::max(now - piece.published.publish_time, 0ns))});
+    if (entry == pieces_.end() || !is_reportable(entry->second)) continue;
+    const PublishedPiece& piece = entry->second.published;
+    writer.append_piece(
+        {key.frame_id, piece.size_bytes, to_microseconds(std::max(now - piece.publish_time, 0ns))});
   }
-  unreported_.erase(unreported_.begin(),
-                    unreported_.begin() + static_cast<std::ptrdiff_t>(report_count));
-  status.has_unreported_pieces = !unreported_.empty();
+  status.has_unreported_pieces = !unreported_.empty() || backlog_.has_unreported_pieces();
   // Without its unavailable range, an unserved attempt would drop the frame as missing_piece.
   if (scope != ReportScope::kNew || !is_unavailable_reported_ || !unserved_attempts_.empty()) {
     unavailable_.remove_decided(run_, catalog_, history_);
@@ -570,14 +591,84 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
     status.unserved_attempts.push_back({key, assignment.attempt});
   }
   backups_.add_unserved_attempts(status);
+  // Each is handled by itself, so the statuses can take turns with a long list.
+  std::vector<AttemptKey>& unserved = status.unserved_attempts;
+  if (unserved.size() <= kMaxPartFrameCount) return;
+  unserved_offset_ = (unserved_offset_ + kMaxPartFrameCount) % unserved.size();
+  std::ranges::rotate(unserved, unserved.begin() + static_cast<std::ptrdiff_t>(unserved_offset_));
+  unserved.resize(kMaxPartFrameCount);
 }
 
-// The leader tracks a bounded number of frames, so it may have ignored a part of a backlog.
-void PieceTable::repeat_overdue_pieces(TimePoint now) {
-  repeat_time_ = now + options_.timing.drop_margin;
-  for (const auto& [key, expiry_time] : undecided_) {
-    if (expiry_time == kNever) unreported_.push_back(key);
+bool PieceTable::is_reportable(const Piece& piece) const {
+  const FrameKey key = piece.published.key;
+  return key.run_id == catalog_.get_run(run_, key.frame_id).run_id &&
+         piece.published.kind == PieceKind::kData && is_run_sender(key);
+}
+
+// The pieces that can still be saved never wait for the overdue ones.
+std::vector<FrameKey> PieceTable::take_pieces_to_report(ReportScope scope, TimePoint now) {
+  const bool is_full = std::exchange(has_run_changed_, false) || scope != ReportScope::kNew;
+  if (is_full) {
+    backlog_.begin_pass(/*is_repeat=*/false, now);
+    backlog_time_ = kLongAgo;
+    unreported_.clear();
+    for (auto entry = undecided_.lower_bound(first_expiring_key_); entry != undecided_.end();
+         ++entry) {
+      if (!backlog_.is_overdue(entry->second)) unreported_.push_back(entry->first);
+    }
   }
+  // The leader gets time to decide the pieces that it has just been told. It tracks a bounded
+  // number of frames, so it may have ignored some.
+  if (now >= repeat_time_ && backlog_.is_pass_finished() && unreported_.size() <= new_piece_count_)
+    backlog_.begin_pass(/*is_repeat=*/true, now);
+  if (!backlog_.is_pass_finished() || unreported_.size() > new_piece_count_)
+    repeat_time_ = now + options_.timing.drop_margin;
+  // However rare the statuses are, a backlog is repeated in a small share of its age.
+  const std::size_t new_count = std::exchange(new_piece_count_, 0);
+  const std::size_t repeat_count =
+      kMinRepeatedPieceCount +
+      static_cast<std::size_t>(static_cast<double>(new_count) / kSlackShare);
+  std::vector<FrameKey> keys = take_overdue_pieces(new_count, now);
+  const auto end = unreported_.begin() +
+                   static_cast<std::ptrdiff_t>(std::min(
+                       {unreported_.size(), new_count + repeat_count, kMinStartedFrameLimit}));
+  keys.insert(keys.end(), unreported_.begin(), end);
+  unreported_.erase(unreported_.begin(), end);
+  return keys;
+}
+
+// While the readout publishes, the leader's time is for the new frames. They pass the backlog,
+// which the leader then drops as a gap. Otherwise the senders share what it can record in one
+// round.
+std::vector<FrameKey> PieceTable::take_overdue_pieces(std::size_t new_count, TimePoint now) {
+  const bool is_publishing = now - data_time_ < options_.timing.drop_margin;
+  if (backlog_.is_pass_finished() ||
+      (is_publishing && now - backlog_time_ < options_.timing.batch_period / 2)) {
+    return {};
+  }
+  backlog_time_ = now;
+  const std::size_t share_count =
+      is_publishing ? 0 : kMinStartedFrameLimit / std::max<std::size_t>(run_.senders.size(), 1);
+  const bool may_refuse_strays = history_.ranges.spans.size() >= OutcomeHistory::kMaxStraySpanCount;
+  const auto is_reported = [&](FrameKey key) {
+    Piece& piece = pieces_.at(key);
+    // The outcome may be that of an unfinished drop.
+    if (!is_reportable(piece) || (!unfinished_drops_.empty() && history_.find_outcome(key)))
+      return false;
+    if (may_refuse_strays && !backlog_.has_unreported_pieces()) ++piece.ignored_count;
+    if (is_ignored(piece)) set_expiry_time(key, now);
+    return true;
+  };
+  return backlog_.take_pieces(
+      std::min(kMinRepeatedPieceCount + std::max(new_count, share_count), kMaxPartFrameCount),
+      is_reported, now);
+}
+
+// The leader leaves the pieces of excess stray ids to their expiry. A recovered one may expire too,
+// since the snapshot has every open attempt that an earlier process can have served.
+bool PieceTable::is_ignored(const Piece& piece) const {
+  return !piece.is_assigned &&
+         piece.ignored_count * options_.timing.drop_margin >= options_.timing.frame_deadline;
 }
 
 void PieceTable::mark_unavailable(RunId run_id, FrameRange range, Outcome reason) {

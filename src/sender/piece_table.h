@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/frame_map.h"
@@ -8,6 +9,7 @@
 #include "sender/discard_counter.h"
 #include "sender/omission_meter.h"
 #include "sender/outcome_journal.h"
+#include "sender/overdue_backlog.h"
 #include "sender/readout_history.h"
 #include "sender/run_membership.h"
 #include "sender/sender.h"
@@ -51,6 +53,11 @@ class PieceTable {
   // Drops the pieces at the expiry age that this sender can prove were never sent.
   void expire_pieces(TimePoint now, bool has_scheduler_contact);
   TimePoint get_next_expiry_time() const { return next_expiry_time_; }
+  // Removes further pieces of a drop that has had too many for one step.
+  void continue_drops(TimePoint now);
+  TimePoint get_next_drop_time() const {
+    return unfinished_drops_.empty() ? kNever : drop_time_ + kMinBatchPeriod;
+  }
 
   enum class ReportScope : std::uint8_t {
     kNew,  // What has not been reported yet.
@@ -69,6 +76,8 @@ class PieceTable {
   DiscardCounter& get_discard_counter() { return discards_; }
 
  private:
+  static constexpr FrameKey kNoKey{UINT64_MAX, UINT64_MAX};  // Above the key of any piece.
+
   struct Piece {
     bool may_have_been_sent() const {
       return is_sent || (published.is_recovered &&
@@ -78,8 +87,10 @@ class PieceTable {
     PublishedPiece published;
     AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
-    bool is_sent = false;      // By this process.
-    RunId stamped_run_id = 0;  // `published` has the run that the piece belongs to.
+    bool is_sent = false;             // By this process.
+    bool is_assigned = false;         // This process has seen an attempt for its frame.
+    std::uint16_t ignored_count = 0;  // Of its repeated reports; see is_ignored.
+    RunId stamped_run_id = 0;         // `published` has the run that the piece belongs to.
     // The order of publication. `published.publish_time` loses it at a reboot.
     std::uint64_t sequence = 0;
   };
@@ -94,6 +105,10 @@ class PieceTable {
   void start_backup(const BackupAssigned& backup, TimePoint now);
   void save_piece(FrameKey key);
   void drop_pieces(const FramesDropped& drop);
+  // Returns false if some remain.
+  bool remove_dropped_pieces(const FramesDropped& drop);
+  void finish_drops();
+  void set_expiry_time(FrameKey key, TimePoint time);
   void change_run(const RunInfo& run);
   void continue_run(const RunContinued& continuation);
   void apply_run_change(const RunInfo& run, TimePoint now);
@@ -103,7 +118,10 @@ class PieceTable {
   void announce_run_if_settled();
   bool is_run_sender(FrameKey key) const { return membership_.may_contain_frame(key); }
   void record_save_while_excluded(FrameKey key, TimePoint now);
-  void repeat_overdue_pieces(TimePoint now);
+  bool is_reportable(const Piece& piece) const;
+  std::vector<FrameKey> take_pieces_to_report(ReportScope scope, TimePoint now);
+  std::vector<FrameKey> take_overdue_pieces(std::size_t new_count, TimePoint now);
+  bool is_ignored(const Piece& piece) const;
   void mark_unavailable(RunId run_id, FrameRange range, Outcome reason);
   std::optional<FrameRange> find_readout_range(RunId run_id, TimePoint time) const;
   void store_state();
@@ -147,11 +165,18 @@ class PieceTable {
   // For flush_releases.
   std::vector<PieceHandle> removed_handles_;
   bool is_state_outdated_ = false;
-  TimePoint next_expiry_time_ = kNever;  // A lower bound.
+  TimePoint next_expiry_time_ = kNever;   // A lower bound.
+  FrameKey first_expiring_key_ = kNoKey;  // Every lower key of undecided_ has kNever.
+  std::deque<FramesDropped> unfinished_drops_;
+  TimePoint drop_time_ = kLongAgo;  // Of the latest continue_drops that had work.
   std::vector<FrameKey> unreported_;
-  std::size_t new_piece_count_ = 0;   // Published since the last status.
-  TimePoint repeat_time_ = kLongAgo;  // When the overdue pieces are reported again.
+  bool has_run_changed_ = false;  // Since the last status, so the next reports every piece.
+  OverdueBacklog backlog_{undecided_, options_.timing};
+  TimePoint backlog_time_ = kLongAgo;  // Of the latest status with a part of backlog_.
+  std::size_t new_piece_count_ = 0;    // Published since the last status.
+  TimePoint repeat_time_ = kLongAgo;   // When the overdue pieces are reported again.
   std::map<FrameKey, FrameAssigned> unserved_attempts_;
+  std::size_t unserved_offset_ = 0;  // Of the first one in the latest status that lacked some.
   std::multimap<FrameKey, Piece> forgotten_pieces_;  // Not in pieces_.
   DiscardCounter discards_{options_, run_, history_};
   BackupTransfers backups_{output_};

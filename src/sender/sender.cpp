@@ -8,6 +8,7 @@
 #include "sender/decision_journal.h"
 #include "sender/piece_table.h"
 #include "sender/replica_selector.h"
+#include "sender/snapshot_collector.h"
 
 namespace tfb {
 
@@ -65,6 +66,25 @@ class Sender::Implementation {
     return true;
   }
 
+  void receive_snapshot_part(ReplicaIndex replica, SenderSnapshot part, TimePoint now) {
+    if (!snapshots_.can_add_part(replica, part)) return selector_.renew_subscriptions();
+    if (const auto snapshot = snapshots_.add_part(replica, std::move(part)))
+      receive_snapshot(*snapshot, now);
+  }
+
+  void send_summary_part(ReplicaIndex replica, const SummaryRequest& request) {
+    if (request.part_index == 0)
+      summaries_.insert_or_assign(replica, SummarySplitter(journal_.get_summary()));
+    const auto splitter = summaries_.find(replica);
+    if (splitter == summaries_.end() ||
+        splitter->second.get_next_part_index() != request.part_index) {
+      return;
+    }
+    SummaryPart part = splitter->second.take_part();
+    if (part.is_last) summaries_.erase(splitter);
+    output_.send_to_replica(replica, encode(NodeMessage{std::move(part)}));
+  }
+
   void receive_snapshot(const SenderSnapshot& snapshot, TimePoint now) {
     const EpochId epoch_id = snapshot.summary.lineage.epoch_id;
     if (!journal_.can_follow(snapshot) ||
@@ -115,6 +135,9 @@ class Sender::Implementation {
     // Without a registration, the journal lacks position_, so a recovery may never restore it.
     selector_.advance_time(now, needs_snapshot_ || !is_registered() ? 0 : position_,
                            journal_.get_knowledge(), get_replica_timeout());
+    if (const auto receipt = snapshots_.take_receipt(now))
+      output_.send_to_replica(receipt->replica, encode(NodeMessage{receipt->message}));
+    table_.continue_drops(now);
     const auto replica = selector_.get_current_replica();
     if (now >= expiry_start_time_) table_.expire_pieces(now, replica && is_registered());
     if (now < answer_time_) return;
@@ -135,6 +158,7 @@ class Sender::Implementation {
   TimePoint get_next_deadline() const {
     if (!selector_.get_current_replica()) return advance_time_ + options_.timing.progress_period;
     return std::min({answer_time_, selector_.get_next_deadline(get_replica_timeout()),
+                     table_.get_next_drop_time(),
                      std::max(table_.get_next_expiry_time(), expiry_start_time_)});
   }
 
@@ -338,6 +362,8 @@ class Sender::Implementation {
   RateWindow publication_rate_{kRateWindow};  // In bytes.
   PieceTable table_;
   ReplicaSelector selector_;
+  SnapshotCollector snapshots_{options_.timing};
+  std::map<ReplicaIndex, SummarySplitter> summaries_;  // Those that the replicas are reading.
   DecisionJournal journal_{options_.journal_memory, options_.sender_names};
   Incarnation incarnation_{};
   bool has_been_registered_ = false;
@@ -375,10 +401,12 @@ void Sender::mark_piece_corrupt(FrameKey key) {
 
 void Sender::set_replica_connected(ReplicaIndex replica, bool is_connected) {
   implementation_->selector_.set_connected(replica, is_connected);
+  implementation_->snapshots_.discard_parts(replica);
+  implementation_->summaries_.erase(replica);
 }
 
 bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint now) {
-  const auto decoded = decode<SenderMessage>(message);
+  auto decoded = decode<SenderMessage>(message);
   if (!decoded || is_superseded()) return decoded.has_value();
   if (const auto* batch = std::get_if<DecisionBatch>(&*decoded)) {
     return implementation_->receive_batch(replica, *batch, now);
@@ -399,16 +427,16 @@ bool Sender::receive_message(ReplicaIndex replica, ByteView message, TimePoint n
     implementation_->output_.send_to_replica(replica, encode(NodeMessage{answer}));
     return true;
   }
-  if (std::holds_alternative<SummaryRequest>(*decoded)) {
-    implementation_->output_.send_to_replica(
-        replica, encode(NodeMessage{implementation_->journal_.get_summary()}));
+  if (const auto* request = std::get_if<SummaryRequest>(&*decoded)) {
+    implementation_->send_summary_part(replica, *request);
     return true;
   }
   if (const auto* reply = std::get_if<OutcomeReply>(&*decoded)) {
     implementation_->table_.apply_ledger_outcomes(reply->outcomes);
     return true;
   }
-  implementation_->receive_snapshot(std::get<SenderSnapshot>(*decoded), now);
+  implementation_->receive_snapshot_part(replica, std::get<SenderSnapshot>(std::move(*decoded)),
+                                         now);
   return true;
 }
 

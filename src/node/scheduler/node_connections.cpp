@@ -5,7 +5,7 @@
 namespace tfb {
 namespace {
 
-constexpr MessageLimits kLimits{.max_input_bytes = 4 << 20, .max_queued_bytes = 4 << 20};
+constexpr MessageLimits kLimits{.has_parts = true};
 // A write takes about 10 us, so a slice delays replica traffic by about 0.3 ms.
 constexpr int kSliceConnectionCount = 32;
 
@@ -30,6 +30,12 @@ void NodeConnections::queue_message(ConnectionId connection, ByteView message) {
   // A connection with queued bytes is either listed or waits for its socket.
   if (found->second.get_queued_bytes() == 0) unflushed_.push_back(connection);
   found->second.queue_message(message);
+}
+
+bool NodeConnections::is_congested(ConnectionId connection) const {
+  const auto found = connections_.find(connection);
+  return found != connections_.end() &&
+         found->second.get_queued_bytes() > kLimits.max_queued_bytes / 4;
 }
 
 void NodeConnections::flush_slice() {

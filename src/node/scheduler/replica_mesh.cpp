@@ -9,10 +9,10 @@
 namespace tfb {
 namespace {
 
-// The largest message is a snapshot. A follower forwards the statuses of many senders, so its
-// connection gets as many reads as a slice of the nodes' connections. See journal/leader-load.md.
+// A follower forwards the statuses of many senders, so its connection gets as many reads as a slice
+// of the nodes' connections. See journal/leader-load.md.
 constexpr MessageLimits kLimits{
-    .max_input_bytes = 256 << 20, .max_queued_bytes = 64 << 20, .max_read_count = 32};
+    .max_queued_bytes = 64 << 20, .max_read_count = 32, .has_parts = true};
 // Precedes an IdentityMessage. No other message begins with it.
 constexpr std::uint8_t kIdentityPrefix = 0xFF;
 

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "consensus/disk_store.h"
+#include "net/job_pool.h"
 #include "net/listener.h"
 #include "node/data_directory.h"
 #include "node/scheduler/block_cache.h"
@@ -258,6 +259,9 @@ class SchedulerNode final : ReplicaOutput {
   void send_to_node(ConnectionId connection, ByteView message) override {
     nodes_.queue_message(connection, message);
   }
+  bool is_node_congested(ConnectionId connection) const override {
+    return nodes_.is_congested(connection);
+  }
   void send_to_replica(ReplicaIndex peer, ByteView message) override {
     mesh_.queue_message(peer, message);
   }
@@ -280,6 +284,7 @@ class SchedulerNode final : ReplicaOutput {
       replica_.complete_release_lookup(result, context_.loop.get_time());
     });
   }
+  void run_in_background(std::function<void()> job) override { jobs_.add_job(std::move(job)); }
   void complete_command(std::uint64_t request_id, const CommandResult& result) override {
     operator_service_.complete_command(request_id, result);
   }
@@ -295,6 +300,7 @@ class SchedulerNode final : ReplicaOutput {
   ModeratedLoop node_loop_;
   ReplicaMesh mesh_;
   NodeConnections nodes_;
+  JobPool jobs_{1};
   Replica replica_;
   OperatorService operator_service_;
   OutcomeService outcome_service_{context_.loop, ledger_, *this};

@@ -4,15 +4,12 @@
 #include <utility>
 
 #include "base/check.h"
+#include "scheduler/state/unsaved_frames.h"
 
 namespace tfb {
 
 namespace {
 
-// Bounds what one sender's wrong ids can add, unless the frames of two deadlines are more.
-constexpr FrameId kMinStartedFrameLimit = 16384;
-// Spans of stray ids cannot be merged, so they may take only a part of the history.
-constexpr std::size_t kMaxStraySpanCount = OutcomeHistory::kMaxSpanCount / 2;
 constexpr std::chrono::microseconds kMaxAge = 24h;
 
 // It is coarse, so that the other senders' times seldom move a frame in age_order_.
@@ -46,8 +43,9 @@ void FrameTracker::begin_run(TimePoint now) {
   activity_time_ = completion_time_ = now;
   run_start_ = {partition_.run.run_id, partition_.run.first_frame_id};
   restore_position(now);
-  for (const auto& [key, record] : state_.frames) {
-    if (record.is_saved || state_.find_partition(key.run_id) != &partition_) continue;
+  for (const FrameKey key : list_unsaved_frames(state_)) {
+    const FrameRecord& record = state_.frames.at(key);
+    if (state_.find_partition(key.run_id) != &partition_) continue;
     Frame& frame =
         add_frame(key.frame_id, now - record.assignment_age, SenderId{}, /*was_expired=*/false);
     if (record.is_incomplete()) continue;
@@ -81,9 +79,8 @@ void FrameTracker::restore_position(TimePoint now) {
       }
     }
   }
-  for (const auto& [key, frame] : state_.frames) {
-    if (!frame.is_saved && state_.find_partition(key.run_id) == &partition_)
-      frame_ids.push_back(key.frame_id);
+  for (const FrameKey key : list_unsaved_frames(state_)) {
+    if (state_.find_partition(key.run_id) == &partition_) frame_ids.push_back(key.frame_id);
   }
   std::ranges::sort(frame_ids);
   position_ = ReadoutPosition(timing_.get_drop_age(), settled_ids);
@@ -172,7 +169,7 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
 
 void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   Readout& readout = readouts_.at(to_integer(status.sender_id));
-  if (!status.has_unreported_pieces) readout.report_time = now;
+  (status.has_unreported_pieces ? readout.backlog_time : readout.report_time) = now;
   readout.declared_last_frame_id = status.declared_last_frame_id;
   readout.omissions = status.omissions;
   if (!status.latest_piece) return;
@@ -349,7 +346,7 @@ bool FrameTracker::admit_drop(RunFrames frames, TimePoint now) {
   const FrameId end = position_.get_end_frame_id();
   const auto frame = frames_.find(range.first);
   if (range.first < end || range.first - end < max_started_count_ ||
-      decided.spans.size() < kMaxStraySpanCount ||
+      decided.spans.size() < OutcomeHistory::kMaxStraySpanCount ||
       decided.find_outcome({run_id, range.first - 1}) ||
       decided.find_outcome({run_id, range.first}) ||
       (frame != frames_.end() && 2 * frame->second.piece_count > partition_.run.senders.size()) ||
@@ -362,7 +359,7 @@ bool FrameTracker::admit_drop(RunFrames frames, TimePoint now) {
         std::distance(decided.spans.lower_bound({partition_.run.run_id, end + max_started_count_}),
                       decided.spans.upper_bound({partition_.run.run_id, kMaxFrameId}));
   }
-  if (stray_span_count_ < kMaxStraySpanCount) {
+  if (stray_span_count_ < OutcomeHistory::kMaxStraySpanCount) {
     ++stray_span_count_;
     return true;
   }

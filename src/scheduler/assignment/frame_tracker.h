@@ -40,8 +40,9 @@ class FrameTracker {
     TimePoint publish_time = kLongAgo;
     // When this leader saw latest_frame_id change. An overflow range has no publish_time.
     TimePoint advance_time = kLongAgo;
-    Duration skip_duration{};          // See SenderStatus.
-    TimePoint report_time = kLongAgo;  // Of its sender's latest status that left no backlog.
+    Duration skip_duration{};           // See SenderStatus.
+    TimePoint report_time = kLongAgo;   // Of its sender's latest status that left no backlog.
+    TimePoint backlog_time = kLongAgo;  // Of the latest one that left some.
     std::optional<StopReport> stop_report;
     std::optional<FrameId> declared_last_frame_id;
     OmissionCounts omissions;
@@ -126,6 +127,7 @@ class FrameTracker {
   // A direct-mapped cache of frames_, by the low bits of the id. Its size is a power of two.
   std::vector<Frame*> frame_index_ = std::vector<Frame*>(1);
   std::set<std::pair<std::int64_t, FrameId>> age_order_;  // Of frames_, by get_age_rank.
+  // Bounds what one sender's wrong ids can add. It covers the frames of two deadlines.
   FrameId max_started_count_;
   // Of frames_, by first_sender and was_expired: an old backlog displaces no new frame.
   std::vector<std::array<std::uint32_t, 2>> started_frame_counts_;

@@ -49,8 +49,22 @@ void ReadoutPosition::set_start(FrameId frame_id) {
 
 void ReadoutPosition::record_frame(FrameId frame_id, TimePoint publish_time, TimePoint now) {
   if (frame_id < passed_id_ || frame_id == get_newest_frame_id()) return;
+  // The senders report an overdue frame after later ones, which is no return to lower ids.
+  auto first_later = arrivals_.end();
+  if (publish_time != kLongAgo && now - publish_time >= drop_age_) {
+    for (; first_later != arrivals_.begin() && first_later[-1].frame_id > frame_id &&
+           first_later[-1].publish_time > publish_time;
+         --first_later) {
+      if (arrivals_.end() - first_later == kConfirmationCount) return;
+    }
+  }
+  const std::vector<Arrival> later_arrivals(first_later, arrivals_.end());
   add_recent_id(frame_id);
   add_arrival({frame_id, publish_time, now});
+  for (const Arrival& later : later_arrivals) {
+    add_recent_id(later.frame_id);
+    add_arrival(later);
+  }
 }
 
 void ReadoutPosition::add_recent_id(FrameId frame_id) {

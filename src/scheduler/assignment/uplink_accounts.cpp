@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "protocol/uplink.h"
+#include "scheduler/state/unsaved_frames.h"
 
 namespace tfb {
 
@@ -15,8 +16,9 @@ void UplinkAccounts::inherit_limits(const std::vector<UplinkLimit>& limits, Time
                              .limit_end_time = now + farm_.get_timing().frame_deadline};
   }
   if (limits.empty()) return;
-  for (const auto& [key, frame] : state_.frames) {
-    if (!frame.receiver_id || frame.is_saved) continue;
+  for (const FrameKey key : list_unsaved_frames(state_)) {
+    const FrameRecord& frame = state_.frames.at(key);
+    if (!frame.receiver_id) continue;
     const ReceiverRecord& receiver = state_.get_receiver(*frame.receiver_id);
     const auto entry = accounts_.find(get_uplink_name(receiver.profile.labels));
     if (entry == accounts_.end() || !partition_.has_receiver(receiver)) continue;

@@ -30,9 +30,17 @@ SavedFrameQueue::SavedFrameQueue(const ClusterState& state, const FarmMonitor& f
       farm_(farm),
       dispatchers_(dispatchers),
       propose_command_(std::move(propose_command)) {
-  for (const auto& [key, frame] : state.frames) {
-    if (needs_owner(&frame)) add_frame(key);
+  scan_frames();
+}
+
+void SavedFrameQueue::scan_frames() {
+  if (!scan_key_) return;
+  auto entry = state_.frames.lower_bound(*scan_key_);
+  for (std::size_t count = 0; count < kMaxStepSkipCount && entry != state_.frames.end();
+       ++count, ++entry) {
+    if (needs_owner(&entry->second)) add_frame(entry->first);
   }
+  scan_key_ = entry == state_.frames.end() ? std::nullopt : std::optional(entry->first);
 }
 
 void SavedFrameQueue::add_frame(FrameKey key) {
@@ -52,6 +60,7 @@ void SavedFrameQueue::record_effects(const Effects& effects) {
 }
 
 std::vector<ExtentRequest> SavedFrameQueue::assign_frames(TimePoint now) {
+  scan_frames();
   if (runs_.empty()) return {};
   const bool is_full_check = now >= check_time_ && check_pacer_.is_due(now);
   const std::vector<ReceiverId> ready_ids = take_ready_receivers(is_full_check, now);

@@ -44,6 +44,8 @@ class SavedFrameQueue {
     std::vector<FrameKey> skipped_keys;
   };
 
+  // Visits further frames, for those that have lost their owners before this term.
+  void scan_frames();
   void add_frame(FrameKey key);
   std::vector<ReceiverId> take_ready_receivers(bool is_full_check, TimePoint now);
   // Returns the id at which a further search continues, or 0 after the last frame.
@@ -61,8 +63,9 @@ class SavedFrameQueue {
   std::deque<FrameDispatcher>& dispatchers_;
   ProposeCommand propose_command_;
   std::map<RunId, RunQueue> runs_;
-  RunId next_run_id_ = 0;             // The runs take turns at being the first.
-  std::set<ReceiverId> changed_ids_;  // Since the latest step.
+  std::optional<FrameKey> scan_key_ = FrameKey{};  // Empty once scan_frames has visited all.
+  RunId next_run_id_ = 0;                          // The runs take turns at being the first.
+  std::set<ReceiverId> changed_ids_;               // Since the latest step.
   // The latest frame that each receiver has got with OwnerRank::kActiveRun.
   std::map<ReceiverId, FrameKey> other_run_keys_;
   TimePoint check_time_ = kLongAgo;  // Of the next step that considers every receiver.

@@ -159,9 +159,23 @@ void apply_without_effects(ClusterState& state, std::span<const ByteView> entrie
   for (const ByteView entry : entries) apply_to_copy(state, entry);
 }
 
-Bytes CommittedState::create_snapshot() const { return encode(state_); }
+Bytes CommittedState::create_snapshot() {
+  snapshot_encoder_.emplace(state_);
+  // A reallocation would copy the whole snapshot in one step. Unused pages cost no memory.
+  constexpr std::size_t kReservedBytesPerFrame = 512;
+  Bytes snapshot;
+  snapshot.reserve(kReservedBytesPerFrame * state_.frames.size());
+  return snapshot;
+}
+
+bool CommittedState::extend_snapshot(Bytes& snapshot) {
+  const bool is_complete = snapshot_encoder_.value().append_slice(snapshot);
+  if (is_complete) snapshot_encoder_.reset();
+  return is_complete;
+}
 
 void CommittedState::restore_snapshot(ByteView snapshot) {
+  snapshot_encoder_.reset();
   const ClusterState previous = std::exchange(state_, decode_snapshot(snapshot));
   const auto get_name = [](const SenderRecord& sender) { return sender.profile.name; };
   if (!std::ranges::equal(previous.senders, state_.senders, {}, get_name, get_name)) drops_ = {};

@@ -7,6 +7,7 @@
 #include "scheduler/distribution/view_filter.h"
 #include "scheduler/distribution/view_publisher.h"
 #include "scheduler/health/farm_monitor.h"
+#include "scheduler/state/state_slices.h"
 
 namespace tfb {
 
@@ -19,11 +20,17 @@ class CommittedState {
   // `is_serving` is whether the nodes learn of the entry from this replica now. This method and
   // restore_snapshot throw std::runtime_error for another format version.
   void apply_entry(ByteView bytes, bool is_serving, TimePoint now);
-  Bytes create_snapshot() const;
+  // These are as in ReplicatedApplication.
+  Bytes create_snapshot();
+  bool extend_snapshot(Bytes& snapshot);
   void restore_snapshot(ByteView snapshot);
   // About twice the time measured on a busy machine; see journal/consensus-elections.md.
-  Duration estimate_copy_time() const {
+  Duration estimate_term_start_time() const {
     return 3us * (state_.receivers.size() + state_.frames.size());
+  }
+  // The same for the first slice of a snapshot, which copies the receivers' lists of frames.
+  Duration estimate_snapshot_start_time() const {
+    return 3us * state_.receivers.size() + 30ns * state_.frames.size();
   }
   void advance_time(TimePoint now, std::chrono::microseconds unix_time);
   // Call for each report that the FarmMonitor has stored.
@@ -46,6 +53,7 @@ class CommittedState {
   FarmMonitor& farm_;
   ReplicaOutput& output_;
   ClusterState state_;
+  std::optional<StateEncoder> snapshot_encoder_;
   DecisionStream stream_;
   ViewFilter view_filter_{state_, farm_};
   ViewPublisher views_;

@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "scheduler/state/sender_ids.h"
 
 namespace tfb {
 
@@ -38,39 +37,6 @@ bool adds_restored_run(const LedgerEvent& event) {
   return change != nullptr && change->is_restored;
 }
 
-const FrameMove* find_move_from_senders(const ClusterState& state, FrameKey key) {
-  const auto move = state.moves.find(key);
-  return move != state.moves.end() && move->second.is_from_senders() ? &move->second : nullptr;
-}
-
-std::vector<RunId> list_open_run_ids(const ClusterState& state) {
-  std::vector<RunId> run_ids;
-  for (const PartitionState& partition : state.partitions) {
-    if (partition.is_run_start_open) run_ids.push_back(partition.run.run_id);
-  }
-  return run_ids;
-}
-
-// See SenderSnapshot::summary.
-HistorySummary summarize_state(const ClusterState& state) {
-  HistorySummary summary{.lineage = state.lineage,
-                         .sender_names = state.list_sender_names(),
-                         .runs = state.run_history,
-                         .open_run_ids = list_open_run_ids(state),
-                         .releases = state.releases};
-  for (const PartitionState& partition : state.partitions) {
-    for (const ProvisionalRun& provisional : partition.provisional_runs)
-      summary.provisional_run_ids.push_back(provisional.run.run_id);
-  }
-  for (const auto& [key, frame] : state.frames) {
-    if (!frame.is_saved) continue;
-    summary.unreleased_frames[key] = {frame.frame_digest, frame.payload_bytes, frame.frame_bytes,
-                                      frame.copies.save_position, frame.copies.is_late};
-  }
-  summary.remove_old_runs();
-  return summary;
-}
-
 }  // namespace
 
 DecisionStream::DecisionStream(const ClusterState& state, const Timing& timing,
@@ -81,11 +47,21 @@ void DecisionStream::add_subscriber(ConnectionId connection, const SubscribeSend
   subscribers_[connection] = {subscription.sender_id,
                               subscription.position,
                               {subscription.knowledge.epoch_id,
-                               std::max(subscription.position, subscription.knowledge.position)}};
+                               std::max(subscription.position, subscription.knowledge.position)},
+                              subscription.process_token};
+  splitters_.erase(connection);
   has_new_subscriber_ = true;
 }
 
-void DecisionStream::remove_subscriber(ConnectionId connection) { subscribers_.erase(connection); }
+void DecisionStream::remove_subscriber(ConnectionId connection) {
+  subscribers_.erase(connection);
+  splitters_.erase(connection);
+}
+
+void DecisionStream::record_receipt(ConnectionId connection, const SnapshotReceipt& receipt) {
+  const auto splitter = splitters_.find(connection);
+  if (splitter != splitters_.end()) splitter->second.record_receipt(receipt);
+}
 
 void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
   const bool has_start_changed =
@@ -100,6 +76,7 @@ void DecisionStream::append_events(const std::vector<LedgerEvent>& events) {
       (is_new_epoch && lineage.earlier_points.last_points.empty())) {
     return clear_backlog();
   }
+  for (auto& entry : splitters_) entry.second.record_events(events);
   Decisions decisions{.position = state_.position, .open_run_ids = open_run_ids_};
   if (is_new_epoch) decisions.epoch_change = {lineage.earlier_points.last_points.back(), epoch_id_};
   bool is_from_receiver = false;  // The assignment that follows needs no piece from a sender.
@@ -128,6 +105,7 @@ void DecisionStream::clear_backlog() {
   open_run_ids_ = list_open_run_ids(state_);
   epoch_id_ = state_.lineage.epoch_id;
   backlog_.clear();
+  splitters_.clear();
   backlog_bytes_ = 0;
   backlog_position_ = state_.position;
 }
@@ -140,6 +118,7 @@ void DecisionStream::record_provisional_stop(PartitionIndex index, LogPosition p
 }
 
 bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
+  send_snapshot_part(now);
   const bool is_round_due = now >= get_batch_time();
   const bool is_batch_due = is_round_due || now >= retry_batch_time_;
   if (!is_batch_due && !has_new_subscriber_) return false;
@@ -160,9 +139,10 @@ bool DecisionStream::send_batches(std::uint64_t term, TimePoint now) {
     if ((subscriber.is_new || needs_snapshot) && catch_up_bytes > kMaxCatchUpBytesPerRound)
       continue;
     if (needs_snapshot) {
-      const Bytes snapshot = encode_snapshot(subscriber);
-      catch_up_bytes += 4 * snapshot.size();  // Each is encoded separately.
-      output_.send_to_node(connection, snapshot);
+      const std::optional<Bytes> snapshot = encode_last_part(connection, subscriber);
+      if (!snapshot) continue;
+      catch_up_bytes += 4 * snapshot->size();  // Each is encoded separately.
+      output_.send_to_node(connection, *snapshot);
       subscriber.position = state_.position;
     }
     Bytes& batch = batches[subscriber.position];
@@ -204,7 +184,10 @@ void DecisionStream::check_round_trip(ConnectionId connection, Subscriber& subsc
 }
 
 TimePoint DecisionStream::get_next_deadline() const {
-  return subscribers_.empty() ? kNever : std::min(get_batch_time(), retry_batch_time_);
+  if (subscribers_.empty()) return kNever;
+  const bool is_part_due =
+      std::ranges::any_of(splitters_, [](const auto& entry) { return entry.second.is_part_due(); });
+  return std::min({get_batch_time(), retry_batch_time_, is_part_due ? next_part_time_ : kNever});
 }
 
 TimePoint DecisionStream::get_collection_end_time() const {
@@ -274,48 +257,27 @@ Bytes DecisionStream::encode_batch(std::uint64_t term, LogPosition from_position
   return encode(SenderMessage{std::move(batch)});
 }
 
-Bytes DecisionStream::encode_snapshot(const Subscriber& subscriber) const {
-  const SenderId sender_id = subscriber.sender_id;
-  SenderSnapshot snapshot{.position = state_.position,
-                          .run = state_.get_partition(sender_id).run,
-                          .history = state_.history};
-  snapshot.run_catalog = state_.run_catalog;
-  snapshot.summary = summarize_state(state_);
-  if (subscriber.has_lost_point) {
-    const DecisionLoss& loss = state_.decision_loss;
-    snapshot.merged_points = loss.merged_points;
-    snapshot.conflicting_frames.assign(loss.conflicting_frames.begin(),
-                                       loss.conflicting_frames.end());
+// The parts take turns with the other work of the thread, and go to one sender after the other.
+void DecisionStream::send_snapshot_part(TimePoint now) {
+  if (now < next_part_time_) return;
+  for (auto& [connection, splitter] : splitters_) {
+    if (!splitter.is_part_due()) continue;
+    output_.send_to_node(connection, encode(SenderMessage{splitter.take_part()}));
+    next_part_time_ = now + kMinBatchPeriod;
+    return;
   }
-  if (to_integer(sender_id) < state_.listed_sender_count) {
-    snapshot.sender_name = state_.senders[to_integer(sender_id)].profile.name;
-  }
-  if (to_integer(sender_id) < state_.senders.size()) {
-    snapshot.incarnation = state_.senders[to_integer(sender_id)].incarnation;
-    std::tie(snapshot.excluded_run_ids, snapshot.included_run_ids) =
-        list_run_memberships(state_, sender_id);
-    snapshot.process_token = state_.senders[to_integer(sender_id)].process_token;
-  }
-  for (const auto& [key, frame] : state_.frames) {
-    if (frame.is_saved && !frame.copies.are_pieces_released)
-      snapshot.unreleased_frames.push_back(key);
-    for (const BackupRecord& backup : frame.copies.backups) {
-      if (backup.is_saved || backup.source_id) continue;
-      snapshot.open_backups.push_back({key, backup.attempt, backup.holder_id,
-                                       state_.get_receiver(backup.holder_id).incarnation,
-                                       frame.frame_bytes});
-    }
-    const FrameMove* move = find_move_from_senders(state_, key);
-    if (frame.attempt == AttemptId{} && move == nullptr) continue;
-    const ReceiverId target_id = move != nullptr ? move->receiver_id : *frame.receiver_id;
-    snapshot.open_attempts.push_back({.key = key,
-                                      .attempt = move != nullptr ? move->attempt : frame.attempt,
-                                      .receiver_id = target_id,
-                                      .incarnation = state_.get_receiver(target_id).incarnation,
-                                      .frame_bytes = frame.frame_bytes,
-                                      .payload_bytes = frame.payload_bytes,
-                                      .is_saved = frame.is_saved});
-  }
+}
+
+std::optional<Bytes> DecisionStream::encode_last_part(ConnectionId connection,
+                                                      const Subscriber& subscriber) {
+  const std::size_t index = to_integer(subscriber.sender_id);
+  const bool is_registered = index < state_.senders.size() &&
+                             state_.senders[index].process_token == subscriber.process_token;
+  SnapshotSplitter& splitter = splitters_.try_emplace(connection, state_).first->second;
+  if (is_registered && !splitter.is_next_part_last()) return std::nullopt;
+  SenderSnapshot snapshot = splitter.is_next_part_last() ? splitter.take_part() : SenderSnapshot{};
+  splitters_.erase(connection);
+  describe_cluster(state_, subscriber.sender_id, subscriber.has_lost_point, snapshot);
   return encode(SenderMessage{std::move(snapshot)});
 }
 

@@ -5,6 +5,7 @@
 
 #include "scheduler/distribution/batch_pacer.h"
 #include "scheduler/distribution/replica_interface.h"
+#include "scheduler/distribution/sender_snapshot.h"
 #include "scheduler/health/retry_tracker.h"
 #include "scheduler/state/cluster_state.h"
 
@@ -17,6 +18,7 @@ class DecisionStream {
 
   void add_subscriber(ConnectionId connection, const SubscribeSender& subscription);
   void remove_subscriber(ConnectionId connection);
+  void record_receipt(ConnectionId connection, const SnapshotReceipt& receipt);
   // Call after each applied entry.
   void append_events(const std::vector<LedgerEvent>& events);
   // Call when a snapshot has replaced the state.
@@ -67,6 +69,7 @@ class DecisionStream {
     SenderId sender_id{};
     LogPosition position = 0;
     LogPoint known_point;
+    std::uint64_t process_token = 0;
     bool has_lost_point = false;
     bool is_new = true;
     TimePoint notice_time = kLongAgo;  // Of its first batch or its latest StatusOverdue.
@@ -76,7 +79,9 @@ class DecisionStream {
   bool admit_subscriber(Subscriber& subscriber) const;
   void check_round_trip(ConnectionId connection, Subscriber& subscriber, TimePoint now);
   Bytes encode_batch(std::uint64_t term, LogPosition from_position, TimePoint now) const;
-  Bytes encode_snapshot(const Subscriber& subscriber) const;
+  void send_snapshot_part(TimePoint now);
+  // Returns nullopt while the snapshot needs earlier parts, which send_snapshot_part then sends.
+  std::optional<Bytes> encode_last_part(ConnectionId connection, const Subscriber& subscriber);
   TimePoint get_batch_time() const;
   TimePoint get_retry_time(TimePoint previous_time) const;
   Duration get_status_delay() const { return pacer_.get_status_delay(state_.senders.size()); }
@@ -86,6 +91,8 @@ class DecisionStream {
   ReplicaOutput& output_;
   BatchPacer pacer_;
   std::map<ConnectionId, Subscriber> subscribers_;
+  std::map<ConnectionId, SnapshotSplitter> splitters_;  // Of the snapshots in progress.
+  TimePoint next_part_time_ = kLongAgo;
   // By SenderId: when the batch was sent that its latest status answers.
   std::vector<TimePoint> echo_times_ = std::vector(kMaxSenderCount, kLongAgo);
   Duration forwarding_delay_{};

@@ -1,6 +1,8 @@
 // What a replica and its parts need from their environment.
 #pragma once
 
+#include <functional>
+
 #include "consensus/consensus.h"
 #include "protocol/messages.h"
 #include "protocol/operator_command.h"
@@ -20,6 +22,8 @@ class ReplicaOutput {
   virtual ~ReplicaOutput() = default;
   // Messages on one connection arrive in order, or the connection is closed.
   virtual void send_to_node(ConnectionId connection, ByteView message) = 0;
+  // True while the node is so far behind in reading that a message which can wait should.
+  virtual bool is_node_congested(ConnectionId /*connection*/) const { return false; }
   // Discards the message if the peer is not connected.
   virtual void send_to_replica(ReplicaIndex peer, ByteView message) = 0;
   // See ConsensusOutput::write_storage.
@@ -40,6 +44,9 @@ class ReplicaOutput {
   virtual void look_up_releases(const ReleaseLookup& /*lookup*/) {}
   // Called after each committed command, so that a test can check the state's invariants.
   virtual void observe_state(const ClusterState& /*state*/) {}
+  // Runs `job`, which shares no data with the replica, on another thread if the environment has
+  // one.
+  virtual void run_in_background(std::function<void()> job) { std::exchange(job, {})(); }
   virtual void complete_command(std::uint64_t request_id, const CommandResult& result) = 0;
 };
 

@@ -27,7 +27,7 @@ std::uint64_t get_interval_entries(const ClusterState& state) {
 
 void StateComparator::record_entry(EntryId entry) {
   applied_entry_ = entry;
-  if (entry.index % get_interval_entries(state_) == 0) compute_own_checksum();
+  if (entry.index % get_interval_entries(state_) == 0) begin_own_checksum();
 }
 
 void StateComparator::receive_checksums(ReplicaIndex peer, StateChecksums message) {
@@ -42,11 +42,15 @@ void StateComparator::advance_time(TimePoint now) {
         "replicas: move this replica's data directory away and start it again",
         disputed_entry_.value().index));
   }
+  if (encoder_ && now >= slice_time_) {
+    slice_time_ = now + options_.timing.heartbeat_period;
+    add_slice();
+  }
   if (now >= send_time_) {
     send_time_ = now + kSendPeriod;
     // The replicas of an idle cluster all stay at its last entry.
-    if (std::exchange(previous_applied_entry_, applied_entry_) == applied_entry_) {
-      compute_own_checksum();
+    if (std::exchange(previous_applied_entry_, applied_entry_) == applied_entry_ && !encoder_) {
+      begin_own_checksum();
     }
     has_unsent_checksum_ = !own_checksums_.empty();
   }
@@ -59,12 +63,23 @@ void StateComparator::advance_time(TimePoint now) {
   }
 }
 
-void StateComparator::compute_own_checksum() {
+void StateComparator::begin_own_checksum() {
   if (!state_.has_common_base() ||
       (!own_checksums_.empty() && own_checksums_.back().checksum.entry == applied_entry_)) {
     return;
   }
-  own_checksums_.push_back({{applied_entry_, compute_checksum(encode(state_))}});
+  encoder_.emplace(state_);
+  partial_checksum_ = {applied_entry_};
+  add_slice();
+}
+
+void StateComparator::add_slice() {
+  Bytes slice = encode(partial_checksum_.value);
+  const bool is_complete = encoder_.value().append_slice(slice);
+  partial_checksum_.value = compute_checksum(slice);
+  if (!is_complete) return;
+  encoder_.reset();
+  own_checksums_.push_back({partial_checksum_});
   if (own_checksums_.size() > kMaxChecksumCount) own_checksums_.pop_front();
   has_unsent_checksum_ = true;
   compare_checksums();

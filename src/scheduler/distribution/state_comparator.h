@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "scheduler/distribution/leader_link.h"
+#include "scheduler/state/state_slices.h"
 
 namespace tfb {
 
@@ -28,6 +29,8 @@ class StateComparator {
   void record_entry(EntryId entry);
   void receive_checksums(ReplicaIndex peer, StateChecksums message);
   void handle_peer_disconnect(ReplicaIndex peer) { receive_checksums(peer, {}); }
+  // Call before a snapshot replaces the state.
+  void cancel_checksum() { encoder_.reset(); }
   // Throws StateDivergedError.
   void advance_time(TimePoint now);
 
@@ -43,7 +46,9 @@ class StateComparator {
     bool has_mismatch = false;
   };
 
-  void compute_own_checksum();
+  // The checksum of a large state takes further slices, one in each heartbeat period.
+  void begin_own_checksum();
+  void add_slice();
   void compare_checksums();
 
   const ClusterState& state_;
@@ -51,6 +56,9 @@ class StateComparator {
   ReplicaOutput& output_;
   std::deque<OwnChecksum> own_checksums_;       // The latest ones, oldest first.
   std::vector<StateChecksums> peer_checksums_;  // Indexed by ReplicaIndex.
+  std::optional<StateEncoder> encoder_;
+  StateChecksum partial_checksum_;  // Of the slices that encoder_ has given.
+  TimePoint slice_time_ = kLongAgo;
   EntryId applied_entry_;
   EntryId previous_applied_entry_;  // At the start of this send period.
   TimePoint send_time_ = kLongAgo;

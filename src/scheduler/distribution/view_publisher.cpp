@@ -54,6 +54,7 @@ std::optional<ReceiverId> ViewPublisher::remove_subscriber(ConnectionId connecti
   unregistered_.erase({entry->second.name, connection});
   if (entry->second.is_outdated) std::erase(outdated_, connection);
   waiting_.erase(connection);
+  congested_.erase(connection);
   subscribers_.erase(entry);
   if (!receiver_id) return std::nullopt;
   Connections& connections = get_connections(*receiver_id);
@@ -121,6 +122,11 @@ void ViewPublisher::send_views(ViewTimestamp timestamp,
     for (const ConnectionId connection : std::exchange(waiting_, {})) mark_outdated(connection);
     if (open_runs_.update_runs()) mark_all_changed();
   }
+  std::erase_if(congested_, [&](ConnectionId connection) {
+    if (output_.is_node_congested(connection)) return false;
+    mark_outdated(connection);
+    return true;
+  });
   std::size_t cost = 0;
   for (std::size_t count = 0;
        count < kMaxViewsPerRound && cost < kMaxRoundCost && !outdated_.empty(); ++count) {
@@ -132,6 +138,10 @@ void ViewPublisher::send_views(ViewTimestamp timestamp,
     if (subscriber.point && !state_.has_point(*subscriber.point) &&
         !state_.is_loss_recorded(*subscriber.point)) {
       waiting_.insert(connection);
+      continue;
+    }
+    if (output_.is_node_congested(connection)) {
+      congested_.insert(connection);
       continue;
     }
     subscriber.point.reset();

@@ -66,6 +66,7 @@ class ViewPublisher {
   std::deque<ConnectionId> outdated_;
   // The state neither has their points nor a record of their loss.
   std::set<ConnectionId> waiting_;
+  std::set<ConnectionId> congested_;  // Their views are outdated, and wait for their queues.
   LogPosition checked_position_ = 0;  // At the latest test of waiting_.
   LogPosition restored_run_position_ = 0;
   bool has_sent_part_ = false;

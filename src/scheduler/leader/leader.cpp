@@ -29,16 +29,17 @@ BeginTerm create_term_command(const ClusterState& state, std::uint64_t term,
 
 }  // namespace
 
-Leader::Leader(const ClusterState& committed_state, const FarmMonitor& farm,
-               const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
-               TimePoint outage_start_time, TimePoint now, std::chrono::microseconds unix_time)
+Leader::Leader(const ClusterState& committed_state, ClusterState state_copy,
+               const FarmMonitor& farm, const ReplicaOptions& options, Consensus& consensus,
+               ReplicaOutput& output, TimePoint outage_start_time, TimePoint now,
+               std::chrono::microseconds unix_time)
     : committed_state_(committed_state),
       farm_(farm),
       options_(options),
       consensus_(consensus),
       output_(output),
       term_(consensus.get_term()),
-      proposer_(committed_state,
+      proposer_(std::move(state_copy),
                 create_term_command(committed_state, term_, options.consensus, unix_time), farm,
                 options.consensus.timing, outage_start_time, now, options.consensus.random_seed),
       registrar_(proposer_, farm, options.consensus.timing, now),

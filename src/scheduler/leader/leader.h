@@ -21,7 +21,8 @@ class Leader {
  public:
   // Begins the current term of `consensus`. `outage_start_time` is when this replica last had
   // a lasting leader. `committed_state` follows the log, and outlives the object.
-  Leader(const ClusterState& committed_state, const FarmMonitor& farm,
+  // `state_copy` equals it.
+  Leader(const ClusterState& committed_state, ClusterState state_copy, const FarmMonitor& farm,
          const ReplicaOptions& options, Consensus& consensus, ReplicaOutput& output,
          TimePoint outage_start_time, TimePoint now, std::chrono::microseconds unix_time);
 

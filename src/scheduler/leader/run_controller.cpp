@@ -164,7 +164,17 @@ bool RunController::must_defer_stop(const StopRunRequest& request, TimePoint now
     return time < first_stop_time_ - timing_.batch_period &&
            now - std::max(time, farm_.get_restart_time()) < timing_.get_drop_age();
   });
-  if (std::cmp_less(2 * reported_count, partition_.run.senders.size() + is_any_late) ||
+  const bool lacks_reports =
+      std::cmp_less(2 * reported_count, partition_.run.senders.size() + is_any_late);
+  // The newest frame may be at the end of a backlog, however long its report takes.
+  const auto is_reporting_backlog = [&](SenderId id) {
+    const FrameTracker::Readout& readout = tracker_.get_readout(id);
+    return readout.report_time < first_stop_time_ - timing_.batch_period &&
+           readout.backlog_time > now - timing_.get_drop_age();
+  };
+  if (lacks_reports && std::ranges::any_of(partition_.run.senders, is_reporting_backlog))
+    return true;
+  if (lacks_reports ||
       (!request.last_frame_id && get_boundaries(now).has_complete_frame_beyond_end())) {
     return now - first_stop_time_ < timing_.get_drop_age();
   }

@@ -14,10 +14,13 @@ constexpr Duration kConnectTimeout = 3 * kReceiverRedialPeriod;
 // After a forced recovery, the wait for a known node, which a loaded host may delay. A later
 // restoration interrupts a working cluster, so it waits only for kConnectTimeout.
 constexpr Duration kAbsenceTimeout = 3s;
-// A summary that arrives later starts another restoration.
+// For each part. A summary that arrives later starts another restoration.
 constexpr Duration kSummaryTimeout = 500ms;
 // An entry ends with the command that reaches it.
 constexpr std::size_t kEntryBytes = 64 << 10;
+// One step applies the entries that are committed together, and each has thousands of frames.
+constexpr std::uint64_t kMaxPendingEntryCount = 2;
+static_assert(kMaxPendingEntryCount <= kMaxUncommittedEntryCount);
 
 }  // namespace
 
@@ -49,12 +52,21 @@ void DecisionRestorer::record_claims(ConnectionId connection, std::span<const Co
   }
 }
 
-bool DecisionRestorer::receive_summary(ConnectionId connection, HistorySummary summary) {
-  if (!summary.is_consistent()) return false;
-  const auto node = nodes_.find(connection);
-  if (node == nodes_.end() || !std::exchange(node->second.is_summary_requested, false)) return true;
-  record_point(connection, summary.get_point());
-  if (needs_restoration(node->second)) summaries_.push_back(std::move(summary));
+bool DecisionRestorer::receive_summary_part(ConnectionId connection, SummaryPart part,
+                                            TimePoint now) {
+  if (!part.summary.is_consistent()) return false;
+  const auto entry = nodes_.find(connection);
+  if (entry == nodes_.end() || !entry->second.is_summary_requested) return true;
+  Node& node = entry->second;
+  if (part.part_index != node.summary_parts.get_next_part_index()) return false;
+  std::optional<HistorySummary> summary = node.summary_parts.add_part(std::move(part));
+  if (!summary) {
+    request_summary_part(connection, now);
+    return true;
+  }
+  node.is_summary_requested = false;
+  record_point(connection, summary->get_point());
+  if (needs_restoration(node)) summaries_.push_back(std::move(*summary));
   summary_deadline_ = kLongAgo;
   return true;
 }
@@ -73,6 +85,8 @@ bool DecisionRestorer::update_restoration(const Consensus& consensus, TimePoint 
   if (std::exchange(leader_term_, leader_term) != leader_term || is_committed) {
     phase_ = Phase::kIdle;
     is_check_due_ = true;
+    copier_.reset();
+    plan_ = {};
     unsubmitted_commands_.clear();
   }
   if (leader_term == 0) {
@@ -91,21 +105,39 @@ void DecisionRestorer::advance_time(Consensus& consensus, TimePoint now,
                                     std::chrono::microseconds unix_time) {
   if (!update_restoration(consensus, now)) return;
   if (phase_ == Phase::kCollecting && !is_awaiting_nodes(now) && now >= summary_deadline_) {
-    if (request_next_summary()) {
-      summary_deadline_ = now + kSummaryTimeout;
-    } else if (consensus.get_uncommitted_entry_count() == 0) {
-      std::ranges::move(merge_summaries(state_, take_evidence(consensus, unix_time)),
-                        std::back_inserter(unsubmitted_commands_));
-      phase_ = Phase::kCommitting;
+    if (!request_next_summary(now) && consensus.get_uncommitted_entry_count() == 0) {
+      copier_.emplace(state_);
+      phase_ = Phase::kPlanning;
     }
   }
+  if (copier_) {
+    if (auto copy = copier_->copy_slice())
+      begin_plan(std::move(*copy), take_evidence(consensus, unix_time));
+  }
+  if (plan_.valid() && plan_.wait_for(0s) == std::future_status::ready) {
+    std::ranges::move(plan_.get(), std::back_inserter(unsubmitted_commands_));
+    phase_ = Phase::kCommitting;
+  }
   submit_commands(consensus, now, unix_time);
+}
+
+// The plan visits every frame. Meanwhile this replica keeps its term, and the state does not
+// change.
+void DecisionRestorer::begin_plan(ClusterState state_copy, LossEvidence evidence) {
+  copier_.reset();
+  // The promise keeps no reference to the inputs, so the job's thread frees them too.
+  const auto plan = std::make_shared<std::promise<std::vector<Command>>>();
+  plan_ = plan->get_future();
+  output_.run_in_background(
+      [plan, state = std::move(state_copy), evidence = std::move(evidence)]() mutable {
+        plan->set_value(merge_summaries(std::move(state), evidence));
+      });
 }
 
 void DecisionRestorer::submit_commands(Consensus& consensus, TimePoint now,
                                        std::chrono::microseconds unix_time) {
   while (!unsubmitted_commands_.empty() && consensus.is_leader() &&
-         consensus.get_uncommitted_entry_count() < kMaxUncommittedEntryCount) {
+         consensus.get_uncommitted_entry_count() < kMaxPendingEntryCount) {
     CommandBatch batch{.unix_time = unix_time,
                        .uncommitted_entry_count = consensus.get_uncommitted_entry_count()};
     for (std::size_t size_bytes = 0; size_bytes < kEntryBytes && !unsubmitted_commands_.empty();
@@ -156,7 +188,7 @@ void DecisionRestorer::clear_handled_points() {
 }
 
 // Within a history, the summary with the highest position contains the others.
-bool DecisionRestorer::request_next_summary() {
+bool DecisionRestorer::request_next_summary(TimePoint now) {
   std::map<LogPosition, ConnectionId> candidates;
   for (const auto& [connection, node] : nodes_) {
     const auto contains_node = [point = node.point](const HistorySummary& summary) {
@@ -168,10 +200,16 @@ bool DecisionRestorer::request_next_summary() {
     }
   }
   if (candidates.empty()) return false;
-  const ConnectionId connection = candidates.rbegin()->second;
-  nodes_.at(connection).is_summary_requested = true;
-  output_.send_to_node(connection, encode(SenderMessage{SummaryRequest{}}));
+  request_summary_part(candidates.rbegin()->second, now);
   return true;
+}
+
+void DecisionRestorer::request_summary_part(ConnectionId connection, TimePoint now) {
+  Node& node = nodes_.at(connection);
+  node.is_summary_requested = true;
+  summary_deadline_ = now + kSummaryTimeout;
+  output_.send_to_node(
+      connection, encode(SenderMessage{SummaryRequest{node.summary_parts.get_next_part_index()}}));
 }
 
 LossEvidence DecisionRestorer::take_evidence(const Consensus& consensus,

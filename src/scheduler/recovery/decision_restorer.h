@@ -2,10 +2,12 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <set>
 
 #include "scheduler/distribution/replica_interface.h"
 #include "scheduler/recovery/summary_merger.h"
+#include "scheduler/state/state_slices.h"
 
 namespace tfb {
 
@@ -23,8 +25,8 @@ class DecisionRestorer {
   void record_point(ConnectionId connection, LogPoint point);
   // A backup of this cluster shows lost decisions also if its receiver has no journal.
   void record_claims(ConnectionId connection, std::span<const CopyClaim> claims);
-  // Returns false if `summary` is malformed.
-  [[nodiscard]] bool receive_summary(ConnectionId connection, HistorySummary summary);
+  // Returns false if `part` is malformed.
+  [[nodiscard]] bool receive_summary_part(ConnectionId connection, SummaryPart part, TimePoint now);
 
   // True from a forced recovery, or a restoration's first entry, until its last entry is applied. A
   // node that is served before would discard the saved frames that the log lacks.
@@ -32,6 +34,8 @@ class DecisionRestorer {
   // Begins or ends a restoration. Returns true while one is in progress.
   bool update_restoration(const Consensus& consensus, TimePoint now);
   bool is_active() const { return phase_ != Phase::kIdle; }
+  // True if advance_time has a slice of work.
+  bool is_copying_state() const { return copier_.has_value(); }
   void advance_time(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
 
  private:
@@ -39,6 +43,7 @@ class DecisionRestorer {
     std::string receiver_name;
     LogPoint point;  // Empty once the log has it, or has recorded its loss.
     bool is_summary_requested = false;
+    SummaryAssembler summary_parts;
   };
 
   void begin_collection(bool is_forced, TimePoint now);
@@ -47,7 +52,9 @@ class DecisionRestorer {
   bool needs_restoration(const Node& node) const;
   void clear_handled_points();
   // Returns false if the summaries contain every sender's point.
-  bool request_next_summary();
+  bool request_next_summary(TimePoint now);
+  void request_summary_part(ConnectionId connection, TimePoint now);
+  void begin_plan(ClusterState state_copy, LossEvidence evidence);
   LossEvidence take_evidence(const Consensus& consensus, std::chrono::microseconds unix_time);
   void submit_commands(Consensus& consensus, TimePoint now, std::chrono::microseconds unix_time);
 
@@ -59,13 +66,15 @@ class DecisionRestorer {
   bool is_check_due_ = false;
   std::uint64_t leader_term_ = 0;  // 0 unless this replica leads.
 
-  enum class Phase : std::uint8_t { kIdle, kCollecting, kCommitting };
+  enum class Phase : std::uint8_t { kIdle, kCollecting, kPlanning, kCommitting };
   Phase phase_ = Phase::kIdle;
   TimePoint connect_deadline_;
   TimePoint absence_deadline_;
   std::set<std::string> awaited_receivers_;
   TimePoint summary_deadline_ = kLongAgo;
   std::vector<HistorySummary> summaries_;
+  std::optional<StateCopier> copier_;
+  std::future<std::vector<Command>> plan_;
   std::deque<Command> unsubmitted_commands_;
 };
 

@@ -43,6 +43,7 @@ class SummaryMerger {
   void merge_runs() {
     if (extends_log_)
       sequence_.add_command(ExtendLineage{summary_.get_point(), list_lost_points()});
+    if (extends_log_) merge_forgotten_runs();
     RunAdvancer advancer(sequence_, summary_);
     for (const RunHistory::Entry& entry : summary_.runs.entries) {
       RunDescriptor descriptor = summary_.runs.get_descriptor(entry);
@@ -65,6 +66,16 @@ class SummaryMerger {
   bool extends_log() const { return extends_log_; }
 
  private:
+  // The summary keeps the outcomes of a run for longer than its descriptor.
+  void merge_forgotten_runs() {
+    for (const RunId run_id : std::vector(state_.history.active_run_ids)) {
+      const std::optional<RunDescriptor> descriptor = state_.run_history.find_descriptor(run_id);
+      if (!descriptor || summary_.runs.find_entry(run_id) != nullptr) continue;
+      add_parts(*descriptor, &MergeSummary::releases, list_releases(run_id));
+      add_parts(*descriptor, &MergeSummary::spans, list_missing_spans(run_id, {0, kMaxFrameId}));
+    }
+  }
+
   void merge_run(const RunDescriptor& descriptor) {
     const RunId run_id = descriptor.run.run_id;
     if (state_.can_use_run_id(descriptor.run)) sequence_.add_command(MergeSummary{descriptor});
@@ -74,13 +85,26 @@ class SummaryMerger {
       sequence_.add_command(MergeSummary{.descriptor = descriptor, .series_id = series_id});
     }
     add_parts(descriptor, &MergeSummary::releases, list_releases(run_id));
-    add_parts(descriptor, &MergeSummary::frames, list_missing_frames(run_id, /*is_late=*/false));
-    if (extends_log_) inherit_frames(run_id);
-    if ((extends_log_ && is_active(run_id)) || state_.decision_loss.is_unsettled(run_id)) {
-      add_parts(descriptor, &MergeSummary::spans, list_missing_spans(run_id));
-    }
+    // The history cannot merge the spans around a hole, so the holes are filled after each part.
+    const auto frames = list_missing_frames(run_id, /*is_late=*/false);
+    FrameId next_id = 0;
+    split_into_parts(frames, [&](const std::vector<std::pair<FrameId, UnreleasedFrame>>& part) {
+      add_parts(descriptor, &MergeSummary::frames, part);
+      const FrameId last_id = part.back().first;
+      if (last_id != frames.back().first)
+        merge_outcomes(descriptor, {std::exchange(next_id, last_id + 1), last_id});
+    });
+    merge_outcomes(descriptor, {next_id, kMaxFrameId});
     add_parts(descriptor, &MergeSummary::spans, list_releases_beyond_end(run_id));
     add_parts(descriptor, &MergeSummary::frames, list_missing_frames(run_id, /*is_late=*/true));
+  }
+
+  void merge_outcomes(const RunDescriptor& descriptor, FrameRange range) {
+    const RunId run_id = descriptor.run.run_id;
+    if (extends_log_) inherit_frames(run_id, range);
+    if ((extends_log_ && is_active(run_id)) || state_.decision_loss.is_unsettled(run_id)) {
+      add_parts(descriptor, &MergeSummary::spans, list_missing_spans(run_id, range));
+    }
   }
 
   template <typename Item>
@@ -146,9 +170,9 @@ class SummaryMerger {
     return frames;
   }
 
-  std::vector<MergeSummary::Span> list_missing_spans(RunId run_id) const {
+  std::vector<MergeSummary::Span> list_missing_spans(RunId run_id, FrameRange frame_ids) const {
     std::vector<MergeSummary::Span> spans;
-    for (const FrameRange hole : state_.history.ranges.find_holes(run_id, {0, kMaxFrameId})) {
+    for (const FrameRange hole : state_.history.ranges.find_holes(run_id, frame_ids)) {
       for (const auto& [range, outcome] : summary_.outcomes.ranges.list_spans(run_id, hole)) {
         for (const auto& [released, result] : summary_.releases.list_spans(run_id, range)) {
           spans.push_back({released, Outcome::kSaved, result});
@@ -178,13 +202,13 @@ class SummaryMerger {
   }
 
   // An id that has an outcome in two runs of a series has it from the earlier one.
-  void inherit_frames(RunId run_id) {
+  void inherit_frames(RunId run_id, FrameRange frame_ids) {
     const auto entry = state_.run_catalog.entries.find(run_id);
     if (entry == state_.run_catalog.entries.end() || !is_active(run_id)) return;
     const RunId previous_run_id = entry->second.previous_run_id;
     const OutcomeRanges& outcomes = summary_.outcomes.ranges;
-    for (const auto& [earlier, earlier_outcome] :
-         outcomes.list_spans(previous_run_id, {entry->second.boundary, kMaxFrameId})) {
+    frame_ids.first = std::max(frame_ids.first, entry->second.boundary);
+    for (const auto& [earlier, earlier_outcome] : outcomes.list_spans(previous_run_id, frame_ids)) {
       for (const auto& [range, outcome] : outcomes.list_spans(run_id, earlier)) {
         if (outcome == earlier_outcome)
           sequence_.add_command(FramesInherited{run_id, range, outcome, previous_run_id});

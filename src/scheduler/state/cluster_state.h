@@ -13,6 +13,7 @@
 #include "scheduler/state/extent_list.h"
 #include "scheduler/state/frame_copies.h"
 #include "scheduler/state/sender_save_counts.h"
+#include "scheduler/state/versioned_map.h"
 
 namespace tfb {
 
@@ -148,6 +149,8 @@ struct FrameRecord {
   FrameCopies copies;
   FrameDigest frame_digest{};  // Set by the first save.
 };
+
+using FrameTable = VersionedMap<FrameKey, FrameRecord>;
 
 // A run whose end is provisional.
 struct ProvisionalRun {
@@ -295,7 +298,7 @@ struct ClusterState {
   std::vector<SenderRecord> senders;
   std::vector<ReceiverRecord> receivers;
   std::map<std::string, ReceiverId> receiver_ids;
-  std::map<FrameKey, FrameRecord> frames;
+  FrameTable frames;
   // For each run that may have frames: the senders of all its sets.
   std::map<RunId, std::vector<SenderId>> run_senders;
   OutcomeHistory history;

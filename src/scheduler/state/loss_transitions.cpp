@@ -38,8 +38,8 @@ void Transition::add_unrecorded_frames(RunFrames frames) {
 
 // None of `frames` has an outcome.
 void Transition::settle_range(RunFrames frames, Outcome outcome, ReleaseResult result) {
-  for (const FrameKey key : list_unsaved_frames(frames.run_id, frames.range.first)) {
-    if (key.frame_id > frames.range.last) break;
+  for (const FrameKey key :
+       list_unsaved_frames(frames.run_id, frames.range.first, frames.range.last)) {
     end_attempt(key, RevocationCause::kRecordsLost, {});
     state_.frames.erase(key);
   }

@@ -147,7 +147,7 @@ void Transition::end_reservation(RunId run_id) {
   // The run's senders are now known, and may have the pieces.
   for (auto frame = state_.frames.lower_bound({run_id, 0});
        frame != state_.frames.end() && frame->first.run_id == run_id; ++frame) {
-    frame->second.copies.are_pieces_released = false;
+    state_.frames.at(frame->first).copies.are_pieces_released = false;
   }
   emit_event(RunEndChanged{run_id, /*is_provisional=*/false});
 }

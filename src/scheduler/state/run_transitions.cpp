@@ -119,8 +119,7 @@ bool Transition::operator()(const ReachRunEnd& command) {
 bool Transition::operator()(const FramesInherited& command) {
   const auto [run_id, range, outcome, previous_run_id] = command;
   if (find_active_run(run_id) == nullptr || range.last > kMaxFrameId) return false;
-  const std::vector<FrameKey> keys = list_unsaved_frames(run_id, range.first);
-  if (!keys.empty() && keys.front().frame_id <= range.last) return false;
+  if (!list_unsaved_frames(run_id, range.first, range.last).empty()) return false;
   const std::vector<FrameRange> holes = state_.history.ranges.find_holes(run_id, range);
   for (const FrameRange hole : holes) {
     state_.history.record_outcome(run_id, hole, outcome);
@@ -300,10 +299,11 @@ bool Transition::change_run(RunInfo run) {
   return emit_event(RunChanged{std::move(run)});
 }
 
-std::vector<FrameKey> Transition::list_unsaved_frames(RunId run_id, FrameId first_frame_id) const {
+std::vector<FrameKey> Transition::list_unsaved_frames(RunId run_id, FrameId first_frame_id,
+                                                      FrameId last_frame_id) const {
   std::vector<FrameKey> keys;
   for (auto entry = state_.frames.lower_bound({run_id, first_frame_id});
-       entry != state_.frames.end() && entry->first.run_id == run_id; ++entry) {
+       entry != state_.frames.end() && entry->first <= FrameKey{run_id, last_frame_id}; ++entry) {
     if (!entry->second.is_saved) keys.push_back(entry->first);
   }
   return keys;

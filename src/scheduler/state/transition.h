@@ -173,7 +173,8 @@ class Transition {
   bool stop_run(RunInfo run, FrameId end_frame_id);
   bool change_run(RunInfo run);
   void confirm_run_end(PartitionState& partition, const ConfirmRunEnd& command = {});
-  std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id) const;
+  std::vector<FrameKey> list_unsaved_frames(RunId run_id, FrameId first_frame_id,
+                                            FrameId last_frame_id = kMaxFrameId) const;
   bool has_undecided_frames(const RunInfo& run) const;
   bool emit_sender_list();
   // `next` is the latest run with other sets, which differ from `first_frame_id` on.

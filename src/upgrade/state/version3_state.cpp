@@ -20,7 +20,7 @@ struct Version3State {
   std::vector<SenderRecord> senders;
   std::vector<ReceiverRecord> receivers;
   std::map<std::string, ReceiverId> receiver_ids;
-  std::map<FrameKey, FrameRecord> frames;
+  FrameTable frames;
   std::map<RunId, std::vector<SenderId>> run_senders;
   OutcomeHistory history;
   ReplicaAddresses replica_addresses;

@@ -76,7 +76,7 @@ TEST_F(DiskStoreTest, LoadsTheSampleOfFormatVersion1) {
   const StoredConsensusState loaded = reopen_store();
   EXPECT_EQ(store_->get_load_warning(), "");
   EXPECT_EQ(loaded.metadata, (ConsensusMetadata{9, {8, {2, 10}}, true}));
-  EXPECT_EQ(loaded.snapshot, (Snapshot{{2, 10}, membership, {1, 2, 3}}));
+  EXPECT_EQ(loaded.snapshot, (Snapshot{{2, 10}, membership, Bytes{1, 2, 3}}));
   ASSERT_EQ(loaded.entries.size(), 2U);
   EXPECT_EQ(decode_membership(loaded.entries[0]), membership);
   EXPECT_EQ(loaded.entries[1], (LogEntry{9, EntryType::kCommand, {4, 5}}));

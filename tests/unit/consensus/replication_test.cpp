@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "consensus/messages.h"
+#include "consensus/snapshot_transfer.h"
 #include "simulated_cluster.h"
 
 namespace tfb {
@@ -72,6 +72,44 @@ TEST(ReplicationTest, LeaderReportsLagAndReachability) {
   EXPECT_LT(members[1].lag_entry_count, 5U);
   EXPECT_FALSE(members[2].is_reachable);
   EXPECT_NEAR(static_cast<double>(members[2].lag_entry_count), 200, 5);
+}
+
+// The transfer takes longer than the library's timeout for an installation.
+TEST(ReplicationTest, SnapshotIsSentOnceWithinAWindowAndResumesAfterALoss) {
+  constexpr std::size_t kSnapshotBytes = std::size_t{14} << 20;
+  SimulatedCluster cluster(
+      {.snapshot_interval_entries = 500, .snapshot_padding_bytes = kSnapshotBytes});
+  ASSERT_TRUE(cluster.run_until_healthy());
+  ASSERT_EQ(cluster.get_leader_index(), 0U);
+  SimulatedReplica& follower = cluster.get_replica(2);
+  follower.stop_process();
+  follower.disk = {};
+  cluster.run_for(700ms);
+  cluster.is_submitting = false;
+  std::size_t sent_bytes = 0;
+  std::size_t received_bytes = 0;
+  cluster.message_observer = [&](ReplicaIndex source, ByteView bytes) {
+    const MessageBody body = decode_consensus_message(bytes, source, 3).value().body;
+    if (const auto* progress = std::get_if<SnapshotProgress>(&body))
+      received_bytes = progress->received_bytes;
+    if (const auto* chunk = std::get_if<SnapshotChunk>(&body)) {
+      sent_bytes += chunk->data.size();
+      EXPECT_LT(chunk->offset, received_bytes + SnapshotSender::kWindowBytes);
+    }
+  };
+  follower.start_process();
+  for (const std::size_t cut_bytes : {kSnapshotBytes / 3, 2 * kSnapshotBytes / 3}) {
+    ASSERT_TRUE(cluster.run_until([&] { return received_bytes > cut_bytes; }));
+    cluster.set_link_cut(0, 2, true);
+    cluster.run_for(10ms);
+    cluster.heal_links();
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return follower.restore_count == 1; }));
+  cluster.run_for(2s);
+  EXPECT_LT(sent_bytes, kSnapshotBytes + 3 * SnapshotSender::kWindowBytes);
+  cluster.message_observer = {};
+  cluster.is_submitting = true;
+  EXPECT_TRUE(cluster.run_until_healthy());
 }
 
 }  // namespace

@@ -107,5 +107,41 @@ TEST_F(MessageConnectionTest, FloodingPeerGetsOneReadForEachIteration) {
   wait_until(loop_, [&] { return messages_.size() == (128 << 10) / 4; });
 }
 
+TEST_F(MessageConnectionTest, MessageAboveBothLimitsTravelsInPartsAndIsDeliveredWhole) {
+  MessageConnection peer(loop_, open_connection({.has_parts = true}), {.has_parts = true}, {}, {});
+  std::mt19937 generator(1);
+  for (const std::size_t size_bytes : {(9U << 20) + 5, 6U << 20}) {
+    std::vector<Bytes> expected{Bytes{1}, Bytes(size_bytes), Bytes{2}};
+    std::ranges::generate(expected[1], std::ref(generator));
+    messages_.clear();
+    for (const Bytes& message : expected) peer.send_message(message);
+    EXPECT_TRUE(peer.is_sending_parts());
+    wait_until(loop_, [&] { return messages_.size() == expected.size(); });
+    EXPECT_TRUE(messages_ == expected);
+    EXPECT_FALSE(peer.is_sending_parts());
+  }
+}
+
+TEST_F(MessageConnectionTest, DeliversNoMessageThatLacksItsLastPart) {
+  RawPeer(loop_, open_connection({.has_parts = true})).send_bytes(Bytes{1, 0, 0, 0x80, 9});
+  EXPECT_EQ(wait_for_close(), "the peer closed the connection");
+  EXPECT_TRUE(messages_.empty());
+}
+
+TEST_F(MessageConnectionTest, BoundsTheQueueBehindAMessageInParts) {
+  const FileDescriptor peer = open_connection({.has_parts = true});
+  for (int index = 0; index < 10; ++index) connection_->send_message(Bytes(3 << 20));
+  EXPECT_LE(connection_->get_queued_bytes(), 10 << 20);
+  EXPECT_THAT(wait_for_close(), testing::HasSubstr("the peer does not read"));
+}
+
+TEST_F(MessageConnectionTest, KeepsNoMemoryOfABurst) {
+  MessageConnection peer(loop_, open_connection(), {}, {}, {});
+  for (int index = 0; index < 80; ++index) peer.queue_message(Bytes(100));
+  peer.flush_messages();
+  wait_until(loop_, [&] { return messages_.size() == 80; });
+  EXPECT_LE(peer.get_capacity_bytes(), 1 << 10);
+}
+
 }  // namespace
 }  // namespace tfb

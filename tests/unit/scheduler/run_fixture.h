@@ -181,7 +181,7 @@ class RunTest : public testing::Test {
       send_status(index, is_full_status);
     run_controller_->advance_time(now_);
     proposer_->advance_time(now_);
-    for (const auto& [key, frame] : std::map(get_state().frames)) {
+    for (const auto& [key, frame] : FrameTable(get_state().frames)) {
       if (list_cut_senders(key).empty() &&
           proposer_->propose_command(SaveFrame{key, frame.attempt}, now_)) {
         saved_ids_.insert(key.frame_id);

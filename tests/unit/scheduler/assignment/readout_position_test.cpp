@@ -310,5 +310,16 @@ TEST_F(RunTest, PiecesOfAnEarlyReadoutAreNoDropsOfTheRun) {
   EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 0);
 }
 
+TEST(ReadoutPositionOfBacklog, OverdueFramesThatAreReportedLateDoNotMoveItBack) {
+  const TimePoint now{1h};
+  ReadoutPosition position(1700ms);
+  for (FrameId index = 0; index < 40; ++index) {
+    position.record_frame(100'000 + index, now, now);
+    position.record_frame(index, now - 1min, now);
+  }
+  EXPECT_EQ(position.get_end_frame_id(), 100'040);
+  EXPECT_EQ(position.find_recent_end(), 100'040);
+}
+
 }  // namespace
 }  // namespace tfb

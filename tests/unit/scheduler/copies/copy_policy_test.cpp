@@ -361,7 +361,7 @@ TEST_F(CopyPolicyTest, EarlierStallOfTheFarmDoesNotDelayTheBackupsOfALaterFrame)
   start_farm(4);
   for (std::uint32_t index = 0; index < 4; ++index) save_frames(1, ReceiverId{index});
   advance_by(1min);
-  for (const auto& [key, frame] : std::map(state_.frames)) {
+  for (const auto& [key, frame] : FrameTable(state_.frames)) {
     apply_to_state(ReleaseFrame{key, state_.get_receiver(*frame.receiver_id).incarnation});
   }
   save_frames(1);

@@ -28,7 +28,7 @@ struct CommittedStateTest : testing::Test {
 
 TEST_F(CommittedStateTest, SnapshotWithOtherSendersEndsTheRecentDrops) {
   apply_commands({drop});
-  committed.restore_snapshot(committed.create_snapshot());
+  committed.restore_snapshot(encode(committed.get_state()));
   EXPECT_EQ(count_recent_drops(), 1);
   committed.restore_snapshot(encode(make_running_cluster(1, {1})));
   EXPECT_EQ(count_recent_drops(), 0);

@@ -117,5 +117,21 @@ TEST_F(StateComparatorTest, StatesOfEarlierFormatsAreComparedAfterTheyAdoptTheLe
   EXPECT_TRUE(get_comparator(2).is_disputed());
 }
 
+TEST_F(StateComparatorTest, LargeStatesAreComparedInSlicesAsOfOneEntry) {
+  constexpr FrameId kFrameCount = 60'000;
+  for (ComparedReplica& replica : replicas_) {
+    for (FrameId id = 0; id < kFrameCount; ++id) replica.state.frames[{1, id}].is_saved = true;
+  }
+  replicas_[2].state.frames.at({1, kFrameCount - 1}).is_saved = false;
+  apply_entries(4096);
+  EXPECT_TRUE(replicas_[0].output.replica_messages.empty());
+  replicas_[1].state.frames.erase({1, kFrameCount - 2});  // By a later entry.
+  for (int step = 0; step < 200; ++step) advance_time(1ms);
+  exchange_checksums(0, 1);
+  exchange_checksums(0, 2);
+  EXPECT_EQ(get_comparator(1).get_counters().confirmed_count, 1);
+  EXPECT_TRUE(get_comparator(2).is_disputed());
+}
+
 }  // namespace
 }  // namespace tfb

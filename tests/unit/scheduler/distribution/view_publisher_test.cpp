@@ -10,8 +10,10 @@ struct ViewOutput : RecordedOutput {
   void send_to_node(ConnectionId /*connection*/, ByteView message) override {
     views.push_back(std::get<ReceiverView>(decode<ReceiverMessage>(message).value()));
   }
+  bool is_node_congested(ConnectionId /*connection*/) const override { return is_congested; }
 
   std::vector<ReceiverView> views;
+  bool is_congested = false;
 };
 
 TEST(ViewPublisher, ReceiverWithALostPointGetsNoViewUntilTheLossIsRecorded) {
@@ -29,6 +31,24 @@ TEST(ViewPublisher, ReceiverWithALostPointGetsNoViewUntilTheLossIsRecorded) {
   ASSERT_TRUE(apply_command(state, EndRestoration{}, effects));
   publisher.send_views({}, [](PartitionIndex) { return 0.0; });
   EXPECT_GT(output.views.at(0).loss_position, knowledge.position);
+}
+
+TEST(ViewPublisher, ReceiverThatDoesNotReadGetsOnlyTheLatestViewAfterwards) {
+  ClusterState state = make_running_cluster(1, {1});
+  ViewOutput output;
+  ViewPublisher publisher(state, output);
+  publisher.add_subscriber(ConnectionId{1}, {state.receivers[0].profile.name});
+  for (const bool is_congested : {true, true, false, false}) {
+    output.is_congested = is_congested;
+    if (is_congested) {
+      ++state.position;
+      publisher.mark_changed(ReceiverId{0});
+    }
+    publisher.send_views({}, [](PartitionIndex) { return 0.0; });
+    EXPECT_FALSE(publisher.has_views_to_send());
+    ASSERT_EQ(output.views.size(), is_congested ? 0 : 1);
+  }
+  EXPECT_EQ(output.views[0].position, state.position);
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ class RunControllerTest : public testing::Test {
       for (std::size_t index = 0; index < readouts_.size(); ++index) send_status(index);
       run_controller_->advance_time(now_);
       proposer_->advance_time(now_);
-      for (const auto& [key, frame] : std::map(state.frames)) {
+      for (const auto& [key, frame] : FrameTable(state.frames)) {
         if (!proposer_->propose_command(SaveFrame{key, frame.attempt}, now_)) continue;
         proposer_->propose_command(
             ReleaseFrame{key, state.get_receiver(*frame.receiver_id).incarnation}, now_);

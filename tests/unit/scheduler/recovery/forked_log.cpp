@@ -3,6 +3,7 @@
 #include "recorded_output.h"
 #include "scheduler/distribution/decision_stream.h"
 #include "sender/decision_journal.h"
+#include "sender/snapshot_collector.h"
 
 namespace tfb {
 namespace {
@@ -44,15 +45,25 @@ bool ForkedLog::commit_command(const Command& command) {
   events.insert(events.end(), effects.events.begin(), effects.events.end());
   stream.append_events(effects.events);
   if (std::holds_alternative<ListSenders>(command)) stream.clear_backlog();
-  stream.send_batches(1, TimePoint(1h));
-  if (const auto* snapshot = std::get_if<SenderSnapshot>(&output.messages.at(0))) {
-    DecisionJournal journal({});
-    journal.record_snapshot(*snapshot);
-    summary = journal.get_summary();
+  SnapshotCollector collector{Timing()};
+  std::optional<DecisionBatch> batch;
+  for (TimePoint now{1h}; !batch; now += 1s) {
+    stream.send_batches(1, now);
+    for (SenderMessage& message : std::exchange(output.messages, {})) {
+      if (auto* part = std::get_if<SenderSnapshot>(&message); part == nullptr) {
+        batch = std::get<DecisionBatch>(message);
+      } else if (const auto snapshot = collector.add_part(0, std::move(*part))) {
+        DecisionJournal journal({});
+        journal.record_snapshot(*snapshot);
+        summary = journal.get_summary();
+      }
+    }
+    if (const auto receipt = collector.take_receipt(now))
+      stream.record_receipt(ConnectionId{1}, receipt->message);
   }
-  const auto& batch = std::get<DecisionBatch>(output.messages.back());
-  if (!batch.decisions.empty()) summary.apply_decisions(decode<Decisions>(batch.decisions).value());
-  summary.position = batch.to_position;
+  if (!batch->decisions.empty())
+    summary.apply_decisions(decode<Decisions>(batch->decisions).value());
+  summary.position = batch->to_position;
   return true;
 }
 

@@ -106,7 +106,7 @@ TEST(SummaryMerger, RestoresEveryRunOutcomeAndReleaseAlsoAfterAnInterruption) {
       for (const Command& command : commands) ASSERT_TRUE(kept.commit_command(command));
     }
     kept.restore_decisions({lost.summary});
-    for (const auto& [key, frame] : std::map(lost.state.frames)) {
+    for (const auto& [key, frame] : FrameTable(lost.state.frames)) {
       lost.commit_command(SettleFrames{key.run_id, {key.frame_id, key.frame_id}});
     }
     expect_equal_decisions(kept.state, lost.state);
