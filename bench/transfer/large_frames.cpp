@@ -59,7 +59,9 @@ std::filesystem::path time_copies(const std::filesystem::path& directory,
   });
   const BackupFiles files({directory}, 0);
   const StoredBackup backup{kKey};
-  print_duration("backup_write", [&] { check_file_status(files.write_file(backup, pieces)); });
+  print_duration("backup_write", [&] {
+    check_file_status(files.write_files(std::array{BackupContent{backup, pieces}}).front());
+  });
   const auto send_backup = [&](int socket) {
     check_file_status(files.read_file(backup, /*is_uncached=*/true, [&](ByteView bytes) {
       send_bytes(socket, bytes);

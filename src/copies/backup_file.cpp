@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cinttypes>
+#include <map>
 
 #include "base/checksum.h"
 #include "protocol/frame_digest.h"
@@ -94,6 +95,12 @@ void read_frame(int descriptor, std::uint64_t& offset_bytes, const StoredBackup&
   }
 }
 
+bool is_disk_full(const std::runtime_error& error) {
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  return system_error != nullptr &&
+         (system_error->code().value() == ENOSPC || system_error->code().value() == EDQUOT);
+}
+
 // Such a file does not name its cluster, so it is used only if the log lists its attempt.
 std::string get_version_2_name(const StoredBackup& backup) {
   return fmt::format("run-{}-frame-{}-{}.tfb", backup.key.run_id, backup.key.frame_id,
@@ -156,13 +163,14 @@ void BackupFiles::list_directory(const std::filesystem::path& directory,
     }
     if (backup.is_version2 || name == get_name(backup)) {
       const FileCheck check = check_file(backup, [&](int descriptor, std::uint64_t& offset_bytes) {
+        const std::optional<BackupOrigin> origin = read_origin(descriptor);
+        backup.origin = origin.value_or(BackupOrigin{});
         const std::vector<PieceEntry> entries = read_entries(descriptor, offset_bytes, key);
         backup.frame_digest = compute_frame_digest(key, entries);
         backup.frame_bytes = count_frame_bytes(entries);
         backup.payload_bytes = count_payload_bytes(entries);
         // A file of format version 3 has its cluster's copy_token in its name.
-        backup.origin = read_origin(descriptor)
-                            .value_or(BackupOrigin{ClusterUid{suffix}, {EpochId{}, attempt}});
+        backup.origin = origin.value_or(BackupOrigin{ClusterUid{suffix}, {EpochId{}, attempt}});
       });
       listing.has_unreadable_file |= check.status == SlotStatus::kUnreadable;
       if (check.status < SlotStatus::kUnreadable) listing.backups.push_back(backup);
@@ -174,24 +182,55 @@ void BackupFiles::list_directory(const std::filesystem::path& directory,
   }
 }
 
-FileCheck BackupFiles::write_file(const StoredBackup& backup,
-                                  std::span<const PieceView> pieces) const {
-  const std::filesystem::path partial_path = get_path(backup).concat(kPartialSuffix);
-  try {
+std::vector<FileCheck> BackupFiles::write_files(std::span<const BackupContent> contents) const {
+  std::vector<FileCheck> checks(contents.size());
+  const auto run_step = [&](const auto& step) {
+    for (std::size_t index = 0; index < contents.size(); ++index) {
+      if (checks[index].status != SlotStatus::kComplete) continue;
+      const std::filesystem::path path = get_path(contents[index].backup).concat(kPartialSuffix);
+      try {
+        step(contents[index], path);
+      } catch (const std::runtime_error& error) {
+        std::error_code ignored;
+        remove(path, ignored);
+        checks[index] = {is_disk_full(error) ? SlotStatus::kNoSpace : SlotStatus::kFailed,
+                         error.what()};
+      }
+    }
+  };
+  std::map<AttemptId, FileDescriptor> files;  // A later descriptor could miss a write's error.
+  run_step([&](const BackupContent& content, const std::filesystem::path& path) {
+    const auto& [backup, pieces] = content;
     create_synced_directories(directories_.front());
-    RecordingWriter writer(partial_path);
+    RecordingWriter writer(path);
+    FileDescriptor file = open_file(path, O_WRONLY);
     writer.write_frame({backup.key.run_id, backup.key.frame_id, pieces});
-    write_at_offset(open_file(partial_path, O_WRONLY).get(), OriginRecord::kOffsetBytes,
+    write_at_offset(file.get(), OriginRecord::kOffsetBytes,
                     get_object_bytes(OriginRecord{backup.origin}));
-    writer.sync_file();
-    rename(partial_path, get_path(backup));
+    // This begins the writeback, so that the first fsync commits the metadata of all files.
+    sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    files.emplace(backup.attempt, std::move(file));
+  });
+  run_step([&](const BackupContent& content, const std::filesystem::path& path) {
+    check_system_call(fsync(files.extract(content.backup.attempt).mapped().get()),
+                      "cannot sync " + path.string());
+  });
+  run_step([&](const BackupContent& content, const std::filesystem::path& path) {
+    rename(path, get_path(content.backup));
+  });
+  // A second sync after a failed one would prove nothing.
+  std::exception_ptr sync_error;
+  try {
     sync_directory(directories_.front());
-    return {.directory_id = find_directory_id()};
-  } catch (const std::runtime_error& error) {
-    std::error_code ignored;
-    remove(partial_path, ignored);
-    return {SlotStatus::kFailed, error.what()};
+  } catch (const std::system_error&) {
+    sync_error = std::current_exception();
   }
+  if (sync_error) run_step([&](const auto&...) { std::rethrow_exception(sync_error); });
+  const std::optional<DirectoryId> directory_id = find_directory_id();
+  for (FileCheck& check : checks) {
+    if (check.status == SlotStatus::kComplete) check.directory_id = directory_id;
+  }
+  return checks;
 }
 
 FileCheck BackupFiles::check_file(const StoredBackup& backup,
@@ -240,9 +279,9 @@ FileCheck BackupFiles::read_file(const StoredBackup& backup, bool is_uncached,
 std::error_code BackupFiles::delete_file(const StoredBackup& backup) const {
   std::error_code error;
   for (const std::filesystem::path& path : list_paths(backup)) {
-    if (remove(path, error) || error) break;
+    if (remove(path, error) || error) return error;
   }
-  return error;
+  return make_error_code(std::errc::no_such_file_or_directory);
 }
 
 }  // namespace tfb

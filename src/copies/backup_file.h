@@ -26,11 +26,17 @@ struct DirectoryListing {
 };
 
 struct FileCheck {
-  // kComplete, kUnreadable, kNotFound, kFailed after a write, or kMissing if the file is corrupt.
+  // kComplete, kUnreadable, kNotFound, kFailed or kNoSpace after a write, or kMissing if the file
+  // is corrupt.
   SlotStatus status = SlotStatus::kComplete;
   std::string cause;
   std::uint64_t offset_bytes = 0;  // Of a failed read.
   std::optional<DirectoryId> directory_id;
+};
+
+struct BackupContent {
+  StoredBackup backup;
+  std::vector<PieceView> pieces;
 };
 
 // One receiver's files. `copy_token` is as in CopySource. Only list_files throws.
@@ -47,12 +53,14 @@ class BackupFiles {
   std::optional<DirectoryId> find_directory_id() const;
 
   DirectoryListing list_files() const;
-  FileCheck write_file(const StoredBackup& backup, std::span<const PieceView> pieces) const;
+  // Returns a result for each. The files share their waits for the disk.
+  std::vector<FileCheck> write_files(std::span<const BackupContent> contents) const;
   // Reads one block at `offset_bytes`; with `is_uncached`, from the disk.
   FileCheck probe_file(const StoredBackup& backup, std::uint64_t offset_bytes,
                        bool is_uncached) const;
   // Verifies the digest and every checksum. A file that is read in part counts as kComplete.
   FileCheck read_file(const StoredBackup& backup, bool is_uncached, const Consumer& consume) const;
+  // An absent file gives no_such_file_or_directory.
   std::error_code delete_file(const StoredBackup& backup) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "copies/backup_store.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include "base/log.h"
 #include "copies/frame_stream.h"
@@ -10,12 +11,15 @@ namespace {
 
 // Each file's checksums are verified at the start, and then this often.
 constexpr Duration kScrubPeriod = 10min;
-// A receiver that is refused dials again.
-constexpr std::size_t kMaxSendCount = 16;
+// Each file of a batch has an open descriptor.
+constexpr std::ptrdiff_t kMaxBatchSize = 16;
+constexpr std::size_t kSendThreadCount = 16;
+// With those that wait for a thread. A receiver that is refused dials again.
+constexpr std::size_t kMaxSendCount = 256;
 
 }  // namespace
 
-// Beside the sends, one thread each checks, scrubs, and frees memory.
+// One thread each checks, scrubs, and frees memory.
 BackupStore::BackupStore(EventLoop& loop, BackupDirectories directories, Callbacks callbacks,
                          BackupTiming timing)
     : loop_(loop),
@@ -24,13 +28,15 @@ BackupStore::BackupStore(EventLoop& loop, BackupDirectories directories, Callbac
       disk_(std::move(directories), 0),
       check_timer_(loop, [this] { check_files(); }),
       read_timer_(loop, [this] { handle_read_timeout(); }),
-      other_jobs_(kMaxSendCount + 3) {}
+      send_jobs_(kSendThreadCount),
+      other_jobs_(3) {}
 
 // The deletions take no time on a disk that works, and nobody else knows these files any longer.
 BackupStore::~BackupStore() {
   *is_destroyed_ = true;
+  send_jobs_.abandon_jobs();
   other_jobs_.abandon_jobs();
-  write_jobs_.abandon_jobs(running_write_ ? 0s : timing_.check_period);
+  write_jobs_.abandon_jobs(is_write_running_ ? 0s : timing_.check_period);
 }
 
 void BackupStore::list_backups(std::uint64_t copy_token) {
@@ -79,43 +85,59 @@ void BackupStore::write_backup(const StoredBackup& backup,
   begin_write();
 }
 
-// Writes wait on the loop, where a deletion frees their memory although the disk is blocked.
+// Writes wait on the loop, where a deletion frees their memory although the disk is blocked. Those
+// that wait begin together.
 void BackupStore::begin_write() {
-  if (running_write_ || waiting_writes_.empty()) return;
-  const Write write = std::move(waiting_writes_.front());
-  waiting_writes_.pop_front();
-  running_write_ = write.backup;
+  if (is_write_running_ || waiting_writes_.empty()) return;
+  is_write_running_ = true;
+  const auto end = waiting_writes_.begin() + std::min(std::ssize(waiting_writes_), kMaxBatchSize);
+  const std::vector<Write> writes(waiting_writes_.begin(), end);
+  waiting_writes_.erase(waiting_writes_.begin(), end);
+  std::vector<Memory> buffers;
+  for (const Write& write : writes) {
+    running_writes_.emplace(write.backup.attempt, write.backup);
+    buffers.push_back(std::move(buffers_.extract(write.backup.attempt).mapped()));
+  }
   const bool is_started = write_jobs_.try_add_job(
-      [this, tasks = loop_.get_task_queue(), disk = disk_, write,
-       memory = std::move(buffers_.extract(write.backup.attempt).mapped())] {
-        std::vector<PieceView> pieces;
-        pieces.reserve(write.locations.size());
-        for (const PieceLocation& piece : write.locations) {
-          pieces.push_back({to_integer(piece.sender_id),
-                            {memory.get() + piece.offset_bytes, piece.size_bytes},
-                            piece.checksum});
+      [this, tasks = loop_.get_task_queue(), disk = disk_, writes, buffers = std::move(buffers)] {
+        std::vector<BackupContent> contents;
+        for (const auto& [backup, locations] : writes) {
+          const std::uint8_t* const memory = buffers[contents.size()].get();
+          std::vector<PieceView>& pieces = contents.emplace_back(BackupContent{backup}).pieces;
+          pieces.reserve(locations.size());
+          for (const PieceLocation& piece : locations) {
+            pieces.push_back({to_integer(piece.sender_id),
+                              {memory + piece.offset_bytes, piece.size_bytes},
+                              piece.checksum});
+          }
+          std::ranges::sort(pieces, {}, &PieceView::sender_id);
         }
-        std::ranges::sort(pieces, {}, &PieceView::sender_id);
-        tasks->post_task(std::bind_front(&BackupStore::finish_write, this, write.backup,
-                                         disk.write_file(write.backup, pieces)));
+        tasks->post_task(
+            std::bind_front(&BackupStore::finish_writes, this, writes, disk.write_files(contents)));
       });
-  if (!is_started) finish_write(write.backup, {SlotStatus::kFailed, "cannot start a thread"});
+  if (is_started) return;
+  finish_writes(writes, {writes.size(), FileCheck{SlotStatus::kFailed, "cannot start a thread"}});
 }
 
-void BackupStore::finish_write(const StoredBackup& backup, const FileCheck& check) {
-  const bool is_written = check.status == SlotStatus::kComplete;
-  ++(is_written ? counters_.written_count : counters_.write_error_count);
-  if (!is_written) log_error("backup_not_written", {{"cause", check.cause}});
-  if (std::exchange(running_write_, std::nullopt)->attempt == backup.attempt) {
+void BackupStore::finish_writes(const std::vector<Write>& writes,
+                                const std::vector<FileCheck>& checks) {
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    const StoredBackup& backup = writes[index].backup;
+    const FileCheck& check = checks[index];
+    const bool is_written = check.status == SlotStatus::kComplete;
+    ++(is_written ? counters_.written_count : counters_.write_error_count);
+    if (!is_written) log_error("backup_not_written", {{"cause", check.cause}});
+    if (running_writes_.erase(backup.attempt) == 0) continue;
     // The file of a failed write exists if only the directory's sync has failed.
     files_[backup.attempt] = {.backup = backup,
-                              .status = check.status,
+                              .status = is_written ? SlotStatus::kComplete : SlotStatus::kFailed,
                               .directory_id = check.directory_id,
                               .is_checked = true,
                               .scrub_time = loop_.get_time() + kScrubPeriod};
     callbacks_.on_status(backup.attempt, check.status, backup.frame_digest);
     schedule_check(timing_.check_period);
   }
+  is_write_running_ = false;
   begin_write();
 }
 
@@ -124,15 +146,24 @@ void BackupStore::delete_backup(const AttemptKey& backup) {
                 [&](const Write& write) { return write.backup.attempt == backup.attempt; });
   free_memory(backup.attempt);
   const auto file = files_.extract(backup.attempt);
-  if (!file && !is_writing(backup.attempt)) return;
-  const StoredBackup stored =
-      is_writing(backup.attempt) ? std::exchange(*running_write_, {}) : file.mapped().backup;
-  write_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, stored] {
+  const auto write = running_writes_.extract(backup.attempt);
+  if (!file && !write) return;
+  const StoredBackup stored = write ? write.mapped() : file.mapped().backup;
+  const SlotStatus status = write ? SlotStatus::kWriting : file.mapped().status;
+  const bool was_written = status != SlotStatus::kWriting && status != SlotStatus::kFailed;
+  write_jobs_.add_job([this, tasks = loop_.get_task_queue(), disk = disk_, stored, status,
+                       was_written] {
     const std::error_code error = disk.delete_file(stored);
-    if (!error) return;
-    tasks->post_task([this, stored, path = disk.get_path(stored), error] {
-      log_warning("backup_not_deleted", {{"path", path.string()}, {"cause", error.message()}});
-      undeleted_backups_.push_back(stored);
+    const bool is_absent = error == std::errc::no_such_file_or_directory;
+    if (!error || (is_absent && (!was_written || status == SlotStatus::kMissing))) return;
+    tasks->post_task([this, stored, path = disk.get_path(stored), error, is_absent, was_written] {
+      if (!is_absent)
+        log_warning("backup_not_deleted", {{"path", path.string()}, {"cause", error.message()}});
+      if (is_absent || !was_written) {
+        may_have_hidden_file_ = true;
+      } else {
+        undeleted_backups_.push_back(stored);
+      }
       schedule_check(timing_.check_period);
     });
   });
@@ -144,12 +175,14 @@ bool BackupStore::is_readable(AttemptId attempt) const {
 }
 
 void BackupStore::send_backup(const AttemptKey& backup, FileDescriptor socket) {
-  if (send_count_ == kMaxSendCount || !files_.contains(backup.attempt)) return;
+  const auto max_count =
+      std::clamp<std::size_t>(sysconf(_SC_OPEN_MAX) / 16, kSendThreadCount, kMaxSendCount);
+  if (send_count_ >= max_count || !files_.contains(backup.attempt)) return;
   set_blocking(socket.get());
   const bool is_started =
-      other_jobs_.try_add_job([this, tasks = loop_.get_task_queue(), disk = disk_,
-                               backup = files_.at(backup.attempt).backup,
-                               socket = std::make_shared<FileDescriptor>(std::move(socket))] {
+      send_jobs_.try_add_job([this, tasks = loop_.get_task_queue(), disk = disk_,
+                              backup = files_.at(backup.attempt).backup,
+                              socket = std::make_shared<FileDescriptor>(std::move(socket))] {
         std::string send_error;
         const FileCheck check = disk.read_file(backup, /*is_uncached=*/false, [&](ByteView bytes) {
           try {
@@ -177,6 +210,8 @@ void BackupStore::schedule_check(Duration delay) {
 void BackupStore::check_files() {
   check_time_ = kNever;
   is_checking_ = true;
+  // The directory may have been replaced, and have returned, since the previous check.
+  if (std::exchange(may_have_hidden_file_, false)) listed_directory_id_.reset();
   read_timer_.set_timeout(timing_.read_timeout);
   const bool is_started =
       other_jobs_.try_add_job([this, tasks = loop_.get_task_queue(), disk = disk_, files = files_,
@@ -206,8 +241,14 @@ void BackupStore::check_files() {
 void BackupStore::finish_check() {
   is_checking_ = false;
   read_timer_.set_deadline(kNever);
-  for (const StoredBackup& backup : std::exchange(undeleted_backups_, {})) add_file(backup, {});
-  if (!files_.empty() || !listed_directory_id_) schedule_check(timing_.check_period);
+  for (const StoredBackup& backup : std::exchange(undeleted_backups_, {})) {
+    if (files_.contains(backup.attempt)) continue;
+    add_file(backup, {});
+    // The log would list a file that is claimed, so it must be read first.
+    apply_read(backup.attempt, {SlotStatus::kUnreadable, "its deletion has failed"});
+  }
+  // Also without a file: a disk that is mounted later may have some.
+  schedule_check(timing_.check_period);
   scrub_next_file();
 }
 
@@ -244,6 +285,10 @@ void BackupStore::apply_check(AttemptId attempt, const FileCheck& check) {
   const auto entry = files_.find(attempt);
   if (entry == files_.end()) return;
   File& file = entry->second;
+  if (file.backup.is_corrupt && check.status == SlotStatus::kNotFound) {
+    file.backup.is_corrupt = false;
+    return callbacks_.on_stored_backup(StoredBackup(file.backup));
+  }
   if (file.status == SlotStatus::kMissing || file.status == SlotStatus::kFailed) return;
   const bool is_deleted = check.status == SlotStatus::kNotFound && check.directory_id &&
                           check.directory_id == file.directory_id;
@@ -257,7 +302,10 @@ void BackupStore::apply_check(AttemptId attempt, const FileCheck& check) {
     log_error(status == SlotStatus::kMissing ? "backup_lost" : "backup_not_read",
               {{"path", disk_.get_path(file.backup).string()}, {"cause", check.cause}});
   }
-  callbacks_.on_status(attempt, status, file.backup.frame_digest);
+  file.backup.is_corrupt = check.status == SlotStatus::kMissing;
+  const StoredBackup backup = file.backup;  // The callbacks may delete the file.
+  callbacks_.on_status(attempt, status, backup.frame_digest);
+  if (backup.is_corrupt) callbacks_.on_stored_backup(backup);
 }
 
 void BackupStore::apply_probe(AttemptId attempt, const FileCheck& check) {
@@ -287,13 +335,17 @@ void BackupStore::handle_read_timeout() {
 }
 
 void BackupStore::scrub_next_file() {
-  const auto entry = std::ranges::find_if(files_, [&](const auto& candidate) {
+  if (is_scrubbing_) return;
+  const auto is_due = [&](const auto& candidate) {
     const File& file = candidate.second;
     return (file.status == SlotStatus::kComplete ||
             (file.has_failed_read && file.status != SlotStatus::kMissing)) &&
            file.scrub_time <= loop_.get_time();
-  });
-  if (entry == files_.end() || is_scrubbing_) return;
+  };
+  auto entry = std::find_if(files_.upper_bound(scrubbed_attempt_), files_.end(), is_due);
+  if (entry == files_.end()) entry = std::ranges::find_if(files_, is_due);
+  if (entry == files_.end()) return;
+  scrubbed_attempt_ = entry->first;
   is_scrubbing_ =
       other_jobs_.try_add_job([this, tasks = loop_.get_task_queue(), disk = disk_,
                                backup = entry->second.backup, is_destroyed = is_destroyed_] {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 
 #include "copies/backup_file.h"
 #include "net/event_loop.h"
@@ -72,12 +71,10 @@ class BackupStore {
     TimePoint scrub_time = kLongAgo;  // When its checksums are due to be verified.
   };
 
-  bool is_writing(AttemptId attempt) const {
-    return running_write_ && running_write_->attempt == attempt;
-  }
+  bool is_writing(AttemptId attempt) const { return running_writes_.contains(attempt); }
   void free_memory(AttemptId attempt);
   void begin_write();
-  void finish_write(const StoredBackup& backup, const FileCheck& check);
+  void finish_writes(const std::vector<Write>& writes, const std::vector<FileCheck>& checks);
   void schedule_check(Duration delay);
   void check_files();
   void finish_check();
@@ -95,8 +92,9 @@ class BackupStore {
   std::uint64_t copy_token_ = 0;
   BackupFiles disk_;
   std::map<AttemptId, Memory> buffers_;  // Of the backups whose writes have not begun.
-  std::deque<Write> waiting_writes_;
-  std::optional<StoredBackup> running_write_;  // Its attempt is 0 once that backup is deleted.
+  std::vector<Write> waiting_writes_;
+  bool is_write_running_ = false;
+  std::map<AttemptId, StoredBackup> running_writes_;  // Without those that are deleted since.
   std::map<AttemptId, File> files_;
   std::optional<std::optional<DirectoryId>> listed_directory_id_;  // Empty: no listing yet.
   std::vector<StoredBackup> undeleted_backups_;  // After an error. The next check reports them.
@@ -104,13 +102,16 @@ class BackupStore {
   BackupCounters counters_;
   bool is_checking_ = false;
   bool is_scrubbing_ = false;
-  TimePoint check_time_ = kNever;  // Of the next check.
+  AttemptId scrubbed_attempt_{};       // The latest. The next search begins after it.
+  bool may_have_hidden_file_ = false;  // A deleted backup's file was absent.
+  TimePoint check_time_ = kNever;      // Of the next check.
   std::size_t send_count_ = 0;
   Timer check_timer_;
   Timer read_timer_;
   // The jobs may outlive this object, so they use it only in the tasks that they post.
   const std::shared_ptr<std::atomic<bool>> is_destroyed_ = std::make_shared<std::atomic<bool>>();
   JobPool write_jobs_{1};  // One thread keeps a file's write and its deletion in order.
+  JobPool send_jobs_;
   JobPool other_jobs_;
 };
 

@@ -7,6 +7,9 @@
 namespace tfb {
 namespace {
 
+// Of one source. One connects while the other transfers; more would only crowd its server.
+constexpr std::size_t kMaxTurnCount = 2;
+
 // The senders are all that can be compared for a frame whose digest the log does not have yet.
 void check_content(const Assembly& assembly, const std::vector<PieceLocation>& pieces) {
   if (!matches_digest(compute_frame_digest(assembly.key, pieces), assembly.frame_digest)) {
@@ -50,9 +53,33 @@ void CopyFetcher::begin_assembly(const Assembly& assembly, std::span<std::uint8_
     } catch (const std::system_error& error) {  // The attempt stalls, and the leader replaces it.
       log_warning("copy_not_fetched",
                   {{"peer", fetch.assembly.source->name}, {"cause", error.what()}});
+      end_turn(fetch);
     }
   });
-  fetch.dialer->start_dialing();
+  sources_[assembly.source->address].waiting_attempts.push_back(assembly.attempt);
+  begin_turns(assembly.source->address);
+}
+
+void CopyFetcher::cancel_assembly(AttemptId attempt) {
+  if (auto entry = fetches_.extract(attempt)) end_turn(entry.mapped());
+}
+
+void CopyFetcher::end_turn(Fetch& fetch) {
+  if (!std::exchange(fetch.has_turn, false)) return;
+  --sources_.at(fetch.assembly.source->address).turn_count;
+  begin_turns(fetch.assembly.source->address);
+}
+
+void CopyFetcher::begin_turns(const std::string& address) {
+  Source& source = sources_.at(address);
+  for (; source.turn_count < kMaxTurnCount && !source.waiting_attempts.empty();
+       source.waiting_attempts.pop_front()) {
+    const auto entry = fetches_.find(source.waiting_attempts.front());
+    if (entry == fetches_.end() || std::exchange(entry->second.has_turn, true)) continue;
+    ++source.turn_count;
+    entry->second.dialer->start_dialing();
+  }
+  if (source.turn_count == 0) sources_.erase(address);
 }
 
 std::optional<AssemblyProgress> CopyFetcher::find_progress(AttemptId attempt) const {
@@ -79,10 +106,12 @@ void CopyFetcher::receive_copy(Fetch& fetch, int socket) {
 void CopyFetcher::end_connection(AttemptId attempt,
                                  const std::optional<std::vector<PieceLocation>>& pieces) {
   const auto entry = fetches_.find(attempt);
-  if (entry == fetches_.end()) return;
-  entry->second.thread.reset();
-  if (!pieces) return entry->second.dialer->start_dialing();
-  on_complete_(fetches_.extract(entry).mapped().assembly, *pieces);
+  if (entry == fetches_.end() || !entry->second.thread) return;
+  Fetch& fetch = entry->second;
+  fetch.thread.reset();
+  if (!pieces) sources_.at(fetch.assembly.source->address).waiting_attempts.push_back(attempt);
+  end_turn(fetch);
+  if (pieces) on_complete_(fetches_.extract(entry).mapped().assembly, *pieces);
 }
 
 }  // namespace tfb

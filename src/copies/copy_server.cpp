@@ -9,8 +9,10 @@
 namespace tfb {
 namespace {
 
-// Of unauthenticated connections, and of transfers. A receiver that is refused dials again.
+// Of the transfers from slots. A receiver that is refused dials again.
 constexpr std::size_t kMaxConnectionCount = 16;
+// After a retirement, every receiver may fetch from this one at once.
+constexpr std::size_t kMaxCopyHandshakeCount = 256;
 
 }  // namespace
 
@@ -27,9 +29,10 @@ CopyServer::CopyServer(EventLoop& loop, const Credentials& credentials, const En
 }
 
 void CopyServer::listen_on(const Endpoint& endpoint) {
-  listener_.emplace(loop_, credentials_,
-                    ListenOptions{.endpoint = endpoint, .max_handshake_count = kMaxConnectionCount},
-                    std::bind_front(&CopyServer::serve_peer, this));
+  listener_.emplace(
+      loop_, credentials_,
+      ListenOptions{.endpoint = endpoint, .max_handshake_count = kMaxCopyHandshakeCount},
+      std::bind_front(&CopyServer::serve_peer, this));
 }
 
 // A slot may be reused during the transfer. The peer then finds a wrong checksum.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "config/placement.h"
+#include "preflight/backup_check.h"
 #include "preflight/farm_load.h"
 #include "preflight/placement_check.h"
 #include "preflight/scheduler_load.h"
@@ -64,19 +65,6 @@ class ConfigChecker {
  private:
   void add_finding(Severity severity, std::string check, std::string message) {
     findings_.push_back({severity, std::move(check), std::move(message)});
-  }
-
-  double get_share_hz(const NodeGroup& receivers) const {
-    return load_.frame_rate_hz * receivers.settings.capacity_hz / load_.capacity_hz;
-  }
-
-  double get_link_load(const NodeGroup& group) const {
-    const auto get_node_bytes_per_s = [&](const NodeGroup& nodes) {
-      return nodes.role == NodeRole::kSender ? nodes.settings.piece_bytes * load_.frame_rate_hz
-                                             : get_share_hz(nodes) * load_.frame_bytes;
-    };
-    return sum_link_bytes_per_s(config_, group, get_node_bytes_per_s) /
-           get_payload_bytes_per_s(group.settings);
   }
 
   bool has_one_receiver_host() const {
@@ -248,7 +236,7 @@ class ConfigChecker {
 
   // Returns the link's load.
   double check_sender_link(const NodeGroup& group) {
-    const double link_load = get_link_load(group);
+    const double link_load = load_.get_link_load(config_, group);
     add_finding(
         select_severity(link_load > kMaxLinkLoad, link_load > kMaxAdvisedSenderLoad), "link_load",
         fmt::format("{}; retries, backups and backlogs need {:.0f}%, and {:.0f}% is advised",
@@ -305,15 +293,16 @@ class ConfigChecker {
 
   void check_receiver_group(const NodeGroup& group) {
     const NodeSettings& settings = group.settings;
-    const double share_frames = get_share_hz(group) * kBalanceWindowSeconds;
+    const double share_frames = load_.get_share_hz(group) * kBalanceWindowSeconds;
     add_finding(select_severity(false, share_frames < kMinShareFrames), "balance",
                 fmt::format("{}: the share is {:.1f} frames in {} s, so the balance bound is {}",
                             describe_group(group), share_frames, kBalanceWindowSeconds,
                             share_frames < kMinShareFrames ? "1.1 frames instead of 10%" : "10%"));
+    check_backup_time(config_, load_, group, findings_);
     if (load_.frame_bytes == 0) return;
     check_frame_space(group);
     if (!check_link_declared(group)) return;
-    const double link_load = get_link_load(group);
+    const double link_load = load_.get_link_load(config_, group);
     add_finding(select_severity(link_load > 1, link_load > kMaxLinkLoad), "link_load",
                 describe_link_load(group, link_load));
     check_deadline(group);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/transport_tuning.h"
+#include "preflight/placement_check.h"
 #include "protocol/backup_timing.h"
 #include "protocol/buffer_content.h"
 #include "protocol/buffer_limits.h"
@@ -66,6 +67,19 @@ double FarmLoad::get_buffer_time_s(const NodeGroup& senders) const {
   const NodeSettings& settings = senders.settings;
   const std::uint64_t piece_count = settings.buffer_bytes / get_aligned_size(settings.piece_bytes);
   return std::min<std::uint64_t>(piece_count, settings.max_piece_count) / frame_rate_hz;
+}
+
+double FarmLoad::get_share_hz(const NodeGroup& receivers) const {
+  return frame_rate_hz * receivers.settings.capacity_hz / capacity_hz;
+}
+
+double FarmLoad::get_link_load(const ClusterConfig& config, const NodeGroup& group) const {
+  const auto get_node_bytes_per_s = [&](const NodeGroup& nodes) {
+    return nodes.role == NodeRole::kSender ? nodes.settings.piece_bytes * frame_rate_hz
+                                           : get_share_hz(nodes) * frame_bytes;
+  };
+  return sum_link_bytes_per_s(config, group, get_node_bytes_per_s) /
+         get_payload_bytes_per_s(group.settings);
 }
 
 double get_payload_bytes_per_s(const NodeSettings& settings) {

@@ -16,6 +16,9 @@ struct FarmLoad {
   double get_wire_time_s(const NodeGroup& receivers) const;
   // How long an empty buffer lasts, for senders with piece_bytes.
   double get_buffer_time_s(const NodeGroup& senders) const;
+  double get_share_hz(const NodeGroup& receivers) const;
+  // The mean load of the group's busiest link, as a fraction of its declared rate.
+  double get_link_load(const ClusterConfig& config, const NodeGroup& group) const;
 
   double frame_rate_hz;
   double frame_bytes = 0;

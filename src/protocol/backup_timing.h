@@ -13,6 +13,10 @@ inline constexpr Duration kBackupDelay = 3s;
 // What remains of the promised 10 s for the copies.
 inline constexpr Duration kBackupCopyTime = 10s - kBackupDelay;
 
+// A holder builds backups in memory beside its slots: one at a time, or several within these.
+inline constexpr std::uint64_t kMaxOpenBackupBytes = 64 << 20;
+inline constexpr std::size_t kMaxOpenBackupCountPerHolder = 64;
+
 // Of one frame, by Little's law.
 inline Duration get_processing_time(std::uint32_t worker_count, double capacity_hz) {
   return convert_seconds(worker_count / capacity_hz);

@@ -65,6 +65,7 @@ struct StoredBackup {
   std::uint64_t payload_bytes = 0;
   bool is_version2 = false;  // Its name has no run_uid or token, so it may be any cluster's.
   BackupOrigin origin;       // From the file header.
+  bool is_corrupt = false;   // A read has shown it, and the file still exists.
 };
 
 }  // namespace tfb

@@ -62,7 +62,9 @@ inline constexpr std::size_t kMaxReceiverCount = 65536;
 inline constexpr std::size_t kMaxSlotCount = 4096;
 // Of a cluster's frames between their assignment and their release. Further ones are refused.
 inline constexpr std::size_t kMaxUnreleasedFrameCount = 1 << 20;
-inline constexpr std::size_t kMaxBackupCount = 256;   // On one receiver.
+// In one journal record, and among one report's claims. Up to format version 4, also on one
+// receiver.
+inline constexpr std::size_t kMaxBackupCount = 256;
 inline constexpr std::size_t kMaxAddressBytes = 262;  // HOST:PORT with the longest DNS name.
 inline constexpr std::uint64_t kMaxPieceBytes = std::uint64_t{1} << 48;
 

@@ -262,7 +262,8 @@ enum class BackupDiscardCause : std::uint8_t {
   kFileLost,      // The file is missing or corrupt.
   kHolderRestarted,
   kHolderRetired,
-  kReplaced,  // Enough other backups are on receivers in service.
+  kReplaced,   // Enough other backups are on receivers in service.
+  kDisplaced,  // It is a second backup, and another frame's first needs its disk space.
   kCount
 };
 

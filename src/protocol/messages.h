@@ -145,6 +145,7 @@ enum class SlotStatus : std::uint8_t {
   kReleased,
   kFailed,
   kWriting,  // Only for a backup: it has every piece, and its file is not synced yet.
+  kNoSpace,  // Only for a backup: as kFailed, because the disk is full.
   // Only for a saved backup, whose file may still exist.
   kUnreadable,  // The disk fails or blocks, or the file has not been checked yet.
   kNotFound,    // The directory lacks the file, but may not be the one that it was written to.
@@ -175,6 +176,16 @@ struct SlotReport {
   std::vector<SenderId> progressing_senders;  // The same; reported only with a stall.
   FrameDigest frame_digest{};                 // Of the copy, once it has every piece.
   bool repeats_senders = false;               // Only on the wire; see sender_lists.h.
+};
+
+// A holder's saved backups with these attempts have no SlotReport, and are not known to be
+// readable.
+struct BackupRange {
+  bool operator==(const BackupRange&) const = default;
+
+  AttemptId first{};
+  AttemptId last{};
+  bool is_not_found = false;  // Otherwise they count as kUnreadable.
 };
 
 struct DigestReport {
@@ -220,14 +231,17 @@ struct ReceiverReport {
   bool requests_removal = false;          // A job that shuts down has no frame or backup left.
   // In use here, although the view does not list them. They are no credit.
   std::vector<Extent> unlisted_extents;
+  std::vector<BackupRange> faulty_backups;  // Those beyond the limit of `backups`; ascending.
 };
 
 // The frames in the buffer of a superseded receiver process: kComplete, kReleased or kFailed.
 struct HandoverReport {
+  static constexpr std::size_t kMaxBackupCount = kMaxSlotCount;
+
   std::vector<SlotReport> slots;
   std::vector<FrameKey> held_frames;  // By workers that are not hung.
-  std::vector<AttemptKey> backups;
-  std::string copy_address;  // Where the process serves them.
+  std::vector<AttemptKey> backups;    // Ascending. Further ones follow once these are replaced.
+  std::string copy_address;           // Where the process serves them.
 };
 
 // What a follower forwards to the leader.
@@ -426,6 +440,7 @@ struct HandoverReply {
   std::vector<AttemptId> backups;  // Those that the log lists, and that the successor lacks.
   // The log has released these saved frames, and has no record of their reconstruction or failure.
   std::vector<FrameKey> lost_frames;
+  AttemptId last_backup{UINT64_MAX};  // The reply says nothing about later ones.
 };
 
 using ReceiverMessage =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/buffer_content.h"
 #include "protocol/messages.h"
@@ -36,13 +37,14 @@ class BackupTable {
   BackupTable(std::uint32_t sender_count, ReceiverJournalRecord journal, BackupOutput& output)
       : sender_count_(sender_count), earlier_journal_(std::move(journal)), output_(output) {}
 
-  // A file that an earlier process left. Ignored if the table has the backup.
-  void add_stored_backup(const StoredBackup& stored);
+  // A file that an earlier process left. If the table has the backup, only is_corrupt changes.
+  // `view` is the one that was applied last, or null.
+  void add_stored_backup(const StoredBackup& stored, const ReceiverView* view);
   // Deletes the backups that `view` omits, except the unconfirmed ones, and applies its verdicts.
   void apply_view(const ReceiverView& view);
-  // kWriting, then kComplete; kFailed if the file cannot be written; kMissing if it is shown to be
-  // deleted or corrupt; kUnreadable or kNotFound until it is kComplete again. Ignored if the backup
-  // was deleted meanwhile. `frame_digest` comes with kWriting.
+  // kWriting, then kComplete; kFailed or kNoSpace if the file cannot be written; kMissing if it is
+  // shown to be deleted or corrupt; kUnreadable or kNotFound until it is kComplete again. Ignored
+  // if the backup was deleted meanwhile. `frame_digest` comes with kWriting.
   void set_status(AttemptId attempt, SlotStatus status, FrameDigest frame_digest);
 
   // Returns the file that is served for `key`: a listed one, readable if possible.
@@ -52,22 +54,28 @@ class BackupTable {
   // Every file becomes unconfirmed. Call it before apply_view. See CopyClaim.
   void record_decision_loss();
   void append_claims(std::vector<CopyClaim>& claims) const;
-  // The files that stay because of a verdict.
+  // The unlisted files that stay because of a verdict, or because they are corrupt.
   std::uint32_t count_unlisted_backups() const;
   void add_to_journal(ReceiverJournalRecord& record) const;
 
   // For a superseded process: the files that its successor may lack.
   std::vector<AttemptKey> list_required_backups() const;
-  void apply_handover(const std::vector<AttemptId>& required_attempts);
+  void apply_handover(const HandoverReply& reply);
 
   // Returns true once after each change that the scheduler should learn at once.
   bool take_change();
+  // One for each backup that is open or not readable.
   std::vector<SlotReport> create_reports();
+  // Sets `backups` and `faulty_backups`, which are bounded.
+  void add_to_report(ReceiverReport& report);
 
  private:
   struct Backup {
     bool is_copy_of(const ListedFrame& listed) const;
     CopyClaim create_claim(AttemptId attempt) const;
+    bool needs_report() const {
+      return is_listed && (!is_saved || status != SlotStatus::kComplete);
+    }
 
     FrameKey key;
     SlotStatus status{};
@@ -82,15 +90,43 @@ class BackupTable {
     std::uint64_t payload_bytes = 0;
     BackupOrigin origin;
     std::optional<CopyAction> verdict;
+    bool is_corrupt = false;
   };
+  // What each view and report needs, so that they visit no backup unless one has changed.
+  struct Summary {
+    std::vector<AttemptId> reported_attempts;
+    std::vector<BackupRange> faulty_backups;
+    std::vector<CopyClaim> claims;
+    std::uint32_t unlisted_count = 0;
+    ReceiverJournalRecord journal;
+  };
+  // What a view can change of a listed backup.
+  struct Listing {
+    bool operator==(const Listing&) const = default;
 
+    AttemptId attempt{};
+    FrameKey key;
+    FrameDigest frame_digest{};
+    bool is_saved = false;
+  };
+  using Backups = std::map<AttemptId, Backup>;
+
+  const Summary& get_summary() const;
+  SlotReport create_report(AttemptId attempt, const Backup& backup);
+  void insert_backup(AttemptId attempt, const Backup& backup);
+  // Deletes the backup, unless it is unconfirmed and may be needed.
+  void handle_unlisted_backup(Backups::iterator entry, const ReceiverView& view);
   void update_verdict(AttemptId attempt, Backup& backup, const ReceiverView& view);
   void add_backup(const ListedFrame& listed, const BackupOrigin& origin);
 
   std::uint32_t sender_count_;
   ReceiverJournalRecord earlier_journal_;
   BackupOutput& output_;
-  std::map<AttemptId, Backup> backups_;
+  Backups backups_;
+  std::set<std::pair<FrameKey, AttemptId>> attempts_by_key_;
+  mutable std::optional<Summary> summary_;  // Empty after a change of backups_.
+  // Of the latest view. Empty if the same view would now have another effect.
+  std::optional<std::vector<Listing>> listings_;
   std::vector<SlotReport> collision_reports_;  // Listed backups whose attempt another file has.
   LogPosition restored_run_position_ = 0;      // Of the previous view.
   SlotIndex next_slot_index_ = kMaxSlotCount;  // The transport needs a distinct one.

@@ -138,12 +138,11 @@ class Receiver::Implementation {
   void receive_handover_reply(const HandoverReply& reply) {
     if (!is_superseded_ || reply.position < view_.position) return;
     handover_.apply_reply(reply);
-    backups_.apply_handover(reply.backups);
+    backups_.apply_handover(reply);
   }
 
   void add_stored_backup(const StoredBackup& backup) {
-    backups_.add_stored_backup(backup);
-    if (is_registered() && !is_superseded_) backups_.apply_view(view_);
+    backups_.add_stored_backup(backup, is_registered() && !is_superseded_ ? &view_ : nullptr);
   }
 
   void set_sender_reachable(SenderId sender_id, bool is_reachable) {
@@ -341,7 +340,7 @@ class Receiver::Implementation {
     WorkerReport workers = deliverer_.create_worker_report(watchdog_, view_.worker_fault, now);
     workers.requeue_requests = requeues_.get_requests();
     workers.measured_capacity_hz = speed_meter_.get_capacity_hz();
-    send_to_replicas(ReceiverReport{
+    ReceiverReport report{
         .receiver_id = view_.receiver_id,
         .incarnation = view_.incarnation,
         .sequence = ++sequence_,
@@ -356,7 +355,6 @@ class Receiver::Implementation {
         .is_worker_absent = watchdog_.is_worker_absent(),
         .link_bytes_per_s = options_.link_bytes_per_s,
         .view_position = view_.position,
-        .backups = backups_.create_reports(),
         .workers = std::move(workers),
         .peak_bytes_per_s = forecaster_.get_peak_bytes_per_s(),
         .measured_frame_bytes = forecaster_.get_measured_frame_bytes(),
@@ -372,7 +370,9 @@ class Receiver::Implementation {
         .pause = {pause_count_, pause_duration_, find_age(pause_end_time_, now)},
         .lease_token = lease_.get_token(),
         .requests_removal = is_removable(),
-        .unlisted_extents = reported_extents_});
+        .unlisted_extents = reported_extents_};
+    backups_.add_to_report(report);
+    send_to_replicas(std::move(report));
     lost_senders_.clear();
     is_repeat_ = true;
   }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view kDiscardNames[] = {"stalled",   "piece_missing",    "write_failed",
                                               "file_lost", "holder_restarted", "holder_retired",
-                                              "replaced"};
+                                              "replaced",  "displaced"};
 static_assert(std::size(kDiscardNames) == to_integer(BackupDiscardCause::kCount));
 
 std::ptrdiff_t count_saved_backups(const FrameHistory& frame) {

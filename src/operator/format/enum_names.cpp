@@ -39,7 +39,7 @@ std::string get_name(RevocationCause cause) {
 
 std::string get_name(BackupDiscardCause cause) {
   return select_name(cause, {"stalled", "piece_missing", "write_failed", "file_lost",
-                             "holder_restarted", "holder_retired", "replaced"});
+                             "holder_restarted", "holder_retired", "replaced", "displaced"});
 }
 
 std::string get_name(ReturnCause cause) {

@@ -502,11 +502,8 @@ std::uint64_t TurnQueue::count_pending_bytes(ReceiverId receiver_id) const {
       byte_count -= std::min({slot.received_bytes, frame->frame_bytes, byte_count});
     }
   }
-  for (const FrameKey key : state_.get_receiver(receiver_id).backups) {
-    const FrameRecord& frame = state_.frames.at(key);
-    const BackupRecord& backup = *frame.copies.find_backup(receiver_id);
-    if (!backup.is_saved) add_attempt(report.backups, backup.attempt, frame.frame_bytes);
-  }
+  for (const OpenBackup& backup : state_.get_receiver(receiver_id).open_backups)
+    add_attempt(report.backups, backup.attempt, backup.frame_bytes);
   return byte_count;
 }
 

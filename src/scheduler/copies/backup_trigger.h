@@ -1,65 +1,93 @@
 #pragma once
 
+#include <deque>
+
 #include "protocol/backup_timing.h"
-#include "scheduler/health/farm_monitor.h"
+#include "scheduler/copies/copy_inventory.h"
+#include "scheduler/copies/full_senders.h"
 
 namespace tfb {
 
-// Decides which saved frames need backups. A scan has two passes over the frames: the first
-// measures the typical hold time, and the second finds the frames that are due. A scan of many
-// frames takes several slices.
+// Decides which saved frames need backups. It keeps each receiver's frames in the order of their
+// saves, and lists a frame when that becomes old or loses its slot. So a frame that is released in
+// time is never visited.
 class BackupTrigger {
  public:
-  BackupTrigger(const ClusterState& state, const FarmMonitor& farm) : state_(state), farm_(farm) {}
-
-  // Has no effect during a scan.
-  void begin_scan(TimePoint now);
-  // Call in each step. Visits a slice of the frames if one is due.
-  void continue_scan(TimePoint now);
-  // Returns them in ascending order. A frame that has a backup stays due until its release.
-  std::vector<FrameKey> list_due_frames();
-  // From when kBackupCopyTime counts, for a frame that list_due_frames has just returned.
-  TimePoint get_due_time(FrameKey key) const { return watched_frames_.at(key).due_time; }
-
- private:
-  enum class Pass : std::uint8_t { kNone, kHoldTimes, kDueFrames };
-
-  struct HeldFrame {
-    FrameKey key;
-    LogPosition slot_position = 0;
+  struct Verdict {
+    TimePoint due_time = kNever;  // From when kBackupCopyTime counts; kNever if it is not due.
+    // If it is not due: when to check it again, or kNever if take_frames will list it in time.
+    TimePoint check_time = kNever;
   };
 
-  struct WatchedFrame {
-    // Since when no running receiver is known to have the frame in a slot.
-    TimePoint exposure_time = kNever;
-    // The part of a stall of the farm that the frame has waited through ends at this time.
-    TimePoint allowance_end_time = kLongAgo;
-    TimePoint due_time = kNever;
+  BackupTrigger(const ClusterState& state, const FarmMonitor& farm, const FullSenders& full_senders)
+      : state_(state), farm_(farm), full_senders_(full_senders) {}
+
+  // Call for each event, after its command has been applied.
+  void record_event(const LedgerEvent& event);
+  // Call periodically. It visits every receiver.
+  void check_receivers(TimePoint now);
+  // Returns up to about `max_count` frames that may need backups. They may have been released.
+  std::vector<FrameKey> take_frames(std::size_t max_count, TimePoint now);
+  // For a saved frame. `exposure_time` is since when no running receiver is known to have it in a
+  // slot, or kNever; the caller keeps it between calls. A frame that has a backup stays due.
+  Verdict check_frame(FrameKey key, const CopyInventory& inventory, TimePoint& exposure_time,
+                      TimePoint now) const;
+
+ private:
+  struct HeldFrame {
+    FrameKey key;
+    LogPosition slot_position = 0;  // It may be that of a later command of the same range.
+  };
+  struct Owner {
+    bool is_down = false;
+    bool is_queued = false;        // In queued_owner_ids_.
+    std::deque<HeldFrame> frames;  // Saved in its slots and not moving, oldest first.
+    // The first of these have been listed for their age, and since the receiver is down.
+    std::size_t old_count = 0;
+    std::size_t exposed_count = 0;
+    LogPosition old_position = 0;  // Of the latest frame that has been listed for its age.
+  };
+  struct HoldSample {
+    TimePoint time;
+    Duration typical_hold_time{};
+  };
+  // Of the receivers of one partition, so that concurrent runs have their own.
+  struct HoldTimes {
+    std::vector<LogPosition> finished_positions;  // Of the slots, since the latest check.
+    TimePoint finished_save_time = kLongAgo;      // Of the frames that were finished last.
+    // Oldest first. The sum of time and typical_hold_time falls along the list.
+    std::deque<HoldSample> samples;
   };
 
   Duration get_age(LogPosition position, TimePoint now) const;
-  bool is_typical_receiver(ReceiverId receiver_id, TimePoint now) const;
-  void record_hold_time(FrameKey key, const FrameRecord& frame, TimePoint now);
-  void record_finished_frames(std::optional<FrameKey> end_key, TimePoint now);
-  void update_typical_hold_time(TimePoint now);
-  void check_frame(FrameKey key, const FrameRecord& frame, TimePoint now);
-  bool is_held_too_long(const FrameRecord& frame, WatchedFrame& watched, TimePoint now) const;
+  Duration get_owner_processing_time(ReceiverId receiver_id) const;
+  Owner* find_loaded_owner(ReceiverId receiver_id);
+  void load_owners();
+  // Returns the frame's slot_position if the owner's list had it.
+  std::optional<LogPosition> remove_frame(ReceiverId owner_id, FrameKey key);
+  // After the cancellation of its move.
+  void restore_frame(FrameKey key);
+  // True if the frame's age is that of its entry in the owner's list.
+  bool is_in_first_slot(FrameKey key, const FrameRecord& frame) const;
+  void update_hold_times(HoldTimes& times, std::vector<Duration>& oldest_ages, TimePoint now) const;
+  std::optional<FrameKey> take_owner_frame(ReceiverId owner_id, TimePoint now);
+  // True if a sender of the frame is full while its run's receivers have a free slot. The frames
+  // are then the reason that nothing is built, so their hold times show no stall of the workers.
+  bool blocks_new_frames(FrameKey key) const;
+  bool has_old_frame(ReceiverId owner_id, TimePoint now) const;
+  void scan_frames(std::size_t max_count, std::vector<FrameKey>& keys);
 
   const ClusterState& state_;
   const FarmMonitor& farm_;
-  std::map<FrameKey, WatchedFrame> watched_frames_;  // Those with any of its times.
-  Pass pass_ = Pass::kNone;
-  FrameKey next_key_;
-  TimePoint slice_time_ = kLongAgo;  // The earliest of the next slice.
-  // Ascending. The first pass moves each held frame from the second list to the first.
-  std::deque<HeldFrame> held_frames_;
-  std::deque<HeldFrame> previous_frames_;
-  std::vector<Duration> hold_times_;     // By ReceiverId: the longest in this pass.
-  std::vector<Duration> finished_ages_;  // Of the previous_frames_ that this pass has not found.
-  std::uint64_t reconstructed_count_ = UINT64_MAX;
-  Duration finished_age_{};  // Of the frames that were finished last, at update_time_.
-  Duration typical_hold_time_{};
-  TimePoint update_time_ = kLongAgo;
+  const FullSenders& full_senders_;
+  std::vector<Owner> owners_;  // By ReceiverId. Those from loaded_count_ on are not loaded.
+  std::size_t loaded_count_ = 0;
+  std::deque<ReceiverId> queued_owner_ids_;  // They have frames to list, and take turns.
+  std::deque<FrameKey> retired_keys_;        // Of the frames of retired owners.
+  std::array<HoldTimes, kMaxPartitionCount> hold_times_;
+  std::array<bool, kMaxPartitionCount> has_free_slot_{};
+  // One scan in a term finds the frames whose events preceded it.
+  std::optional<FrameKey> scan_key_ = FrameKey{};
 };
 
 }  // namespace tfb

@@ -2,26 +2,6 @@
 
 namespace tfb {
 
-namespace {
-
-bool is_same_host(std::string_view first, std::string_view second) {
-  return first == second && !first.empty() && first != "localhost" && first != "127.0.0.1" &&
-         first != "::1" && first != "[::1]";
-}
-
-std::string_view get_copy_host(const ReceiverRecord& receiver) {
-  return std::string_view(receiver.copy_address).substr(0, receiver.copy_address.rfind(':'));
-}
-
-}  // namespace
-
-bool are_on_one_host(const ClusterState& state, ReceiverId first_id, ReceiverId second_id) {
-  const ReceiverRecord& first = state.get_receiver(first_id);
-  const ReceiverRecord& second = state.get_receiver(second_id);
-  return first_id == second_id || is_same_host(first.host, second.host) ||
-         is_same_host(get_copy_host(first), get_copy_host(second));
-}
-
 std::vector<ReceiverId> CopyList::list_sources() const {
   std::vector<ReceiverId> sources;
   for (const BackupCopy& backup : backups) {
@@ -93,13 +73,18 @@ PieceState CopyInventory::get_piece_state(FrameKey key, const FrameRecord& frame
 BackupState CopyInventory::get_backup_state(const BackupRecord& backup) const {
   BackupState state = BackupState::kHolderDown;
   if (farm_.is_receiver_up(state_, backup.holder_id, now_)) {
-    const std::vector<SlotReport>& reports = farm_.get_receiver(backup.holder_id).report.backups;
-    const auto report = std::ranges::find(reports, backup.attempt, &SlotReport::attempt);
-    if (report == reports.end() || report->status == SlotStatus::kComplete) {
-      return BackupState::kAvailable;
+    const ReceiverReport& report = farm_.get_receiver(backup.holder_id).report;
+    const auto slot = std::ranges::find(report.backups, backup.attempt, &SlotReport::attempt);
+    const auto range =
+        std::ranges::lower_bound(report.faulty_backups, backup.attempt, {}, &BackupRange::last);
+    SlotStatus status = SlotStatus::kComplete;
+    if (slot != report.backups.end()) {
+      status = slot->status;
+    } else if (range != report.faulty_backups.end() && range->first <= backup.attempt) {
+      status = range->is_not_found ? SlotStatus::kNotFound : SlotStatus::kUnreadable;
     }
-    state =
-        report->status == SlotStatus::kNotFound ? BackupState::kNotFound : BackupState::kUnreadable;
+    if (status == SlotStatus::kComplete) return BackupState::kAvailable;
+    state = status == SlotStatus::kNotFound ? BackupState::kNotFound : BackupState::kUnreadable;
   }
   return backup.handover_address.empty() ? state : BackupState::kSuperseded;
 }

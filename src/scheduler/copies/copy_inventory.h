@@ -3,6 +3,7 @@
 #pragma once
 
 #include "scheduler/health/farm_monitor.h"
+#include "scheduler/state/copy_rules.h"
 
 namespace tfb {
 
@@ -74,9 +75,5 @@ class CopyInventory {
   TimePoint now_;
   mutable std::map<const std::vector<SenderId>*, SetState> set_states_;
 };
-
-// True if both have one entry of `hosts`, or one address. "localhost" names no host: no placement
-// protects a cluster that runs on one machine, so its receivers count as separate.
-bool are_on_one_host(const ClusterState& state, ReceiverId first_id, ReceiverId second_id);
 
 }  // namespace tfb

@@ -117,6 +117,8 @@ HandoverReply create_handover_reply(const HandoverReport& report, const ClusterS
                                     TimePoint now) {
   const CopyInventory inventory(state, farm, now);
   HandoverReply reply{state.position};
+  if (report.backups.size() >= HandoverReport::kMaxBackupCount)
+    reply.last_backup = report.backups.back().attempt;
   for (const SlotReport& slot : report.slots) {
     if (slot.status == SlotStatus::kComplete && may_be_lost(slot.key, state))
       reply.lost_frames.push_back(slot.key);

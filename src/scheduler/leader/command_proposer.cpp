@@ -168,6 +168,7 @@ void CommandProposer::record_commit(LogPosition position, TimePoint now) {
 
 void CommandProposer::handle_event(const LedgerEvent& event, TimePoint now) {
   losses_.record_event(event);
+  backups_.record_event(event, now);
   if (const auto* release = std::get_if<FrameReleased>(&event))
     claims_.record_release(release->key);
   for (FrameDispatcher& dispatcher : dispatchers_) dispatcher.handle_event(event, now);
@@ -206,7 +207,10 @@ void CommandProposer::advance_time(TimePoint now) {
   first_partition_index_ = (first_partition_index_ + 1) % dispatchers_.size();
   for (std::size_t index = 0; index < dispatchers_.size(); ++index)
     dispatchers_[(first_partition_index_ + index) % dispatchers_.size()].assign_frames(now);
-  backups_.advance_time(now, is_congested());
+  PartitionSet congested_partitions;
+  for (std::size_t index = 0; index < dispatchers_.size(); ++index)
+    congested_partitions[index] = dispatchers_[index].is_congested();
+  backups_.advance_time(now, congested_partitions);
   for (FrameDispatcher& dispatcher : dispatchers_) dispatcher.end_step();
 }
 

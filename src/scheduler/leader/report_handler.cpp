@@ -15,7 +15,7 @@ void ReportHandler::handle_sender_status(const SenderStatus& status, TimePoint n
     dispatchers_[partition->get_index()].record_pieces(status, now);
   // These come last: an unavailable piece has a more exact reason than missing_piece.
   for (const AttemptKey& unserved : status.unserved_attempts) {
-    backups_.record_missing_piece(status.sender_id, unserved);
+    backups_.record_missing_piece(status.sender_id, unserved, now);
     handle_unserved_attempt(status.sender_id, unserved, now);
   }
 }
@@ -105,6 +105,7 @@ void ReportHandler::handle_slot_report(const ReceiverReport& report, const SlotR
       propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kFailed}, now);
       break;
     case SlotStatus::kWriting:  // Only a backup has these.
+    case SlotStatus::kNoSpace:
     case SlotStatus::kUnreadable:
     case SlotStatus::kNotFound:
     case SlotStatus::kCount:
@@ -123,7 +124,7 @@ void ReportHandler::handle_other_content(const ReceiverReport& report, const Slo
     return;
   }
   if (!frame->copies.backups.empty()) {
-    propose_command_(ReleasePieces{slot.key}, now);
+    propose_command_(ReleasePieces{slot.key, PieceReleaseCause::kPieceMissing}, now);
   } else if (losses_.record_missing_piece(slot.key, now)) {
     propose_command_(ReleaseFrame{slot.key, report.incarnation, ReleaseResult::kLost}, now);
   }

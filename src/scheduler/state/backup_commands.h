@@ -40,9 +40,20 @@ struct ChangeCopyAddress {
   std::string copy_address;
 };
 
+enum class PieceReleaseCause : std::uint8_t {
+  kBackedUp,
+  kSenderFull,    // ReleasePieces::sender_id needs the space.
+  kPieceMissing,  // The senders' copy is incomplete, so it is no copy.
+  kCount
+};
+
 // The senders release the frame's pieces. From then on, receivers are the only sources.
 struct ReleasePieces {
+  static constexpr std::size_t kVersion3FieldCount = 1;
+
   FrameKey key;
+  PieceReleaseCause cause{};
+  SenderId sender_id{};
 };
 
 // Replaces the owner's open attempt.

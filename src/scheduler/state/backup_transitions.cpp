@@ -1,6 +1,16 @@
+#include "scheduler/state/copy_rules.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
+
+namespace {
+
+void remove_open_backup(ReceiverRecord& holder, AttemptId attempt) {
+  std::erase_if(holder.open_backups,
+                [&](const OpenBackup& backup) { return backup.attempt == attempt; });
+}
+
+}  // namespace
 
 bool Transition::operator()(const AssignBackup& command) {
   FrameRecord* frame = find_saved_frame(command.key);
@@ -9,7 +19,7 @@ bool Transition::operator()(const AssignBackup& command) {
       (frame->receiver_id == command.holder_id && command.source_id != command.holder_id) ||
       !frame->copies.can_add_backup(command.holder_id) ||
       get_receiver(command.holder_id).is_retired ||
-      (frame->copies.find_backup(command.holder_id) == nullptr &&
+      (format_version_ < 5 && frame->copies.find_backup(command.holder_id) == nullptr &&
        get_receiver(command.holder_id).backups.size() >= kMaxBackupCount)) {
     return false;
   }
@@ -22,6 +32,7 @@ bool Transition::add_backup(FrameKey key, const BackupRecord& backup) {
   ReceiverRecord& holder = change_receiver(backup.holder_id);
   if (frame.copies.find_backup(backup.holder_id) == nullptr) holder.backups.push_back(key);
   frame.copies.backups.push_back(backup);
+  holder.open_backups.push_back({backup.attempt, frame.frame_bytes});
   return emit_event(BackupAssigned{key, backup.attempt, backup.holder_id, holder.incarnation,
                                    frame.frame_bytes, backup.source_id});
 }
@@ -33,7 +44,7 @@ bool Transition::operator()(const SaveBackup& command) {
   const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
   if (backup == backups.end() || backup->is_saved) return false;
   backup->is_saved = true;
-  change_receiver(backup->holder_id);
+  remove_open_backup(change_receiver(backup->holder_id), command.attempt);
   return emit_event(BackupSaved{command.key, command.attempt, backup->holder_id});
 }
 
@@ -42,10 +53,14 @@ bool Transition::operator()(const DiscardBackup& command) {
   if (frame == nullptr) return false;
   auto& backups = frame->copies.backups;
   const auto backup = std::ranges::find(backups, command.attempt, &BackupRecord::attempt);
-  if (backup == backups.end()) return false;
+  if (backup == backups.end() ||
+      (format_version_ >= 5 && !can_discard_backup(state_, *frame, *backup, command.cause))) {
+    return false;
+  }
   const ReceiverId holder_id = backup->holder_id;
   backups.erase(backup);
   ReceiverRecord& holder = change_receiver(holder_id);
+  remove_open_backup(holder, command.attempt);
   if (frame->copies.find_backup(holder_id) == nullptr) std::erase(holder.backups, command.key);
   return emit_event(BackupDiscarded{command.key, command.attempt, holder_id, command.cause});
 }
@@ -73,7 +88,10 @@ bool Transition::operator()(const ChangeCopyAddress& command) {
 
 bool Transition::operator()(const ReleasePieces& command) {
   FrameRecord* frame = find_saved_frame(command.key);
-  if (frame == nullptr || std::exchange(frame->copies.are_pieces_released, true)) return false;
+  if (frame == nullptr || (format_version_ >= 5 && !can_release_pieces(state_, command)) ||
+      std::exchange(frame->copies.are_pieces_released, true)) {
+    return false;
+  }
   for (const BackupRecord& backup : std::vector(frame->copies.backups)) {
     if (backup.is_saved || backup.source_id) continue;
     (*this)(DiscardBackup{command.key, backup.attempt, BackupDiscardCause::kPieceMissing});
@@ -120,6 +138,14 @@ std::optional<ReceiverId> Transition::choose_source(const FrameRecord& frame) {
     if (source_id == frame.receiver_id) break;
   }
   return source_id;
+}
+
+void Transition::remove_backups(FrameKey key) {
+  for (const BackupRecord& backup : state_.frames.at(key).copies.backups) {
+    ReceiverRecord& holder = change_receiver(backup.holder_id);
+    std::erase(holder.backups, key);
+    remove_open_backup(holder, backup.attempt);
+  }
 }
 
 // A saved backup is a file, which outlives the holder's process.

@@ -123,6 +123,8 @@ struct ReceiverRecord {
   // Ascending: the runs that had this receiver, and unreleased frames, at their stop.
   std::vector<RunId> stopped_run_ids;
   std::vector<OpenAttempt> open_attempts;  // Of `frames`. See Transition::set_attempt.
+  std::vector<OpenBackup> open_backups;
+  LogPosition host_position = 0;  // Of the latest registration on another host than before.
 };
 
 // A frame from its first assignment to its release or drop.
@@ -343,6 +345,8 @@ std::optional<ClusterState> decode_version3_state(ByteView snapshot, std::uint32
 
 // Derives ReceiverRecord::open_attempts, which the format versions below 5 lack.
 void index_open_attempts(ClusterState& state);
+// Derives ReceiverRecord::open_backups, which the format versions below 5 lack.
+void index_open_backups(ClusterState& state);
 
 bool is_valid_capacity(double capacity_hz);
 bool has_sender_list(const ClusterState& state, const std::vector<std::string>& names);

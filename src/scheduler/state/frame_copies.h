@@ -20,6 +20,14 @@ struct BackupRecord {
   std::string handover_address;         // Of a superseded process of the holder that has the file.
 };
 
+// What the users of a holder's link and memory need of a BackupRecord that is not saved yet.
+struct OpenBackup {
+  bool operator==(const OpenBackup&) const = default;
+
+  AttemptId attempt{};
+  std::uint64_t frame_bytes = 0;
+};
+
 struct FrameCopies {
   static constexpr std::size_t kVersion2FieldCount = 6;
   static constexpr std::size_t kVersion3FieldCount = 7;

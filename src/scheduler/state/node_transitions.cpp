@@ -2,6 +2,7 @@
 #include <numbers>
 
 #include "base/codec.h"
+#include "scheduler/state/copy_rules.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -48,6 +49,7 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
   }
   if (format_version_ >= 5 && state_.base_revision < get_base_revision(5))
     upgrade_version4_senders();
+  if (format_version_ >= 5) index_open_backups(state_);
   state_.base_revision = get_base_revision(format_version_);
 }
 
@@ -125,6 +127,7 @@ bool Transition::operator()(const RegisterReceiver& command) {
   receiver.profile = profile;
   receiver.incarnation = Incarnation{position_};
   receiver.process_token = command.process_token;
+  if (!is_registered_on_same_host(receiver, command)) receiver.host_position = position_;
   receiver.copy_address = command.copy_address;
   receiver.host = command.host;
   if (receiver.copy_token == 0) {

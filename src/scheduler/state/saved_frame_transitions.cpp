@@ -80,9 +80,7 @@ void Transition::release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult 
                            frame.copies.is_late});
   count_releases(frame.copies.is_late ? std::nullopt : std::optional(key.run_id), result, 1);
   if (frame.receiver_id) change_receiver(*frame.receiver_id).remove_frame(key);
-  for (const BackupRecord& backup : frame.copies.backups) {
-    std::erase(change_receiver(backup.holder_id).backups, key);
-  }
+  remove_backups(key);
   state_.frames.erase(key);
 }
 

@@ -134,6 +134,8 @@ class Transition {
   void release_frame(FrameKey key, ReceiverId owner_id, ReleaseResult result);
   static std::optional<ReceiverId> choose_source(const FrameRecord& frame);
   bool add_backup(FrameKey key, const BackupRecord& backup);
+  // From their holders, before the frame is erased.
+  void remove_backups(FrameKey key);
   bool can_hold_copy(const AttachCopy& copy) const;
   bool attach_slot(ReceiverId receiver_id, const CopyClaim& claim);
   bool attach_backup(ReceiverId holder_id, const CopyClaim& claim);

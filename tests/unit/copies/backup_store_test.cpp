@@ -233,12 +233,58 @@ TEST_F(BackupStoreTest, DeletedBackupFreesItsMemoryWhileTheDiskIsBlocked) {
   EXPECT_EQ(store_->get_counters().written_count, 1);
 }
 
+TEST_F(BackupStoreTest, FileThatWasHiddenAtItsDeletionIsOfferedAgain) {
+  write_backup();
+  rename(directory_, root_.get_path() / "unmounted");
+  create_directory(directory_);
+  wait_for_status(SlotStatus::kNotFound);
+  store_->delete_backup({kBackup.key, kBackup.attempt});
+  run_loop_for(*loop_, 50ms);
+  stored_attempts_.clear();
+  rename(root_.get_path() / "unmounted", directory_);
+  wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
+}
+
+TEST_F(BackupStoreTest, CorruptFileIsReportedWithItsOriginUntilItIsRemoved) {
+  write_backup();
+  write_at_offset(open_file(get_path(), O_WRONLY).get(), 100, get_object_bytes(UINT64_MAX));
+  start_store();
+  wait_until(*loop_, [&] { return latest_stored_.is_corrupt; });
+  EXPECT_EQ(latest_stored_.origin, kBackup.origin);
+  remove(get_path());
+  wait_until(*loop_, [&] { return !latest_stored_.is_corrupt; });
+}
+
+TEST_F(BackupStoreTest, FailedWriteDoesNotFailTheOthersOfItsBatch) {
+  const StoredBackup failing{{1, 6}, AttemptId{12}};
+  const StoredBackup last{{1, 7}, AttemptId{13}};
+  write_backup();
+  store_->delete_backup({kBackup.key, kBackup.attempt});
+  create_directories(BackupFiles({directory_}, kCopyToken).get_path(failing) / "entry");
+  for (const StoredBackup& backup : {StoredBackup{{1, 4}, AttemptId{10}}, failing, last})
+    begin_write(backup);
+  wait_until(*loop_, [&] { return statuses_[last.attempt] == SlotStatus::kComplete; });
+  EXPECT_EQ(statuses_.at(failing.attempt), SlotStatus::kFailed);
+}
+
 TEST_F(BackupStoreTest, FileIsOfferedForDeletionAgainAfterAnError) {
   write_backup();
   remove(get_path());
   create_directories(get_path() / "entry that prevents the deletion");
   store_->delete_backup({kBackup.key, kBackup.attempt});
   wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
+  EXPECT_EQ(statuses_.at(kBackup.attempt), SlotStatus::kUnreadable);
+}
+
+TEST_F(BackupStoreTest, FailedWriteIsNotOfferedAsAFileAfterItsDeletionFails) {
+  open_file(directory_, O_WRONLY | O_CREAT);
+  begin_write(kBackup);
+  wait_for_status(SlotStatus::kFailed);
+  create_directory_symlink(directory_, root_.get_path() / "loop");
+  rename(root_.get_path() / "loop", directory_);
+  store_->delete_backup({kBackup.key, kBackup.attempt});
+  run_loop_for(*loop_, 100ms);
+  EXPECT_THAT(stored_attempts_, IsEmpty());
 }
 
 }  // namespace

@@ -50,5 +50,36 @@ TEST(CopyServerTest, SlotWithAnotherDigestIsNoCopyOfTheFrameWithItsKey) {
   wait_until(loop, [&] { return is_fetched; });
 }
 
+TEST(CopyServerTest, FetchesFromOneSourceTakeTurns) {
+  constexpr std::uint64_t kFetchCount = 200;
+  const TemporaryDirectory directory;
+  FrameStore slots({directory.get_path(), 1, kSlotBytes, 1});
+  const PieceLocation piece{SenderId{0}, 0, kSlotBytes, compute_checksum(slots.get_slot_memory(0))};
+  slots.seal_slot(0, kKey, {&piece, 1});
+
+  EventLoop loop;
+  const Credentials credentials{"cluster", PeerRole::kReceiver, "receiver", Key{1}};
+  BackupStore backups(loop, {directory.get_path() / "backups"}, {});
+  std::size_t request_count = 0;
+  std::size_t fetched_count = 0;
+  std::size_t max_open_count = 0;
+  const CopyServer server(
+      loop, credentials, {"127.0.0.1", 0}, slots, backups, [](FrameKey) {},
+      [&](FrameKey) {
+        max_open_count = std::max(max_open_count, ++request_count - fetched_count);
+        return std::nullopt;
+      });
+  std::vector memories(kFetchCount, Bytes(kSlotBytes));
+  CopyFetcher fetcher(loop, credentials, "", [&](const auto&, const auto&) { ++fetched_count; });
+  const CopySource source{credentials.name, format_endpoint({"127.0.0.1", server.get_port()})};
+  for (std::uint64_t index = 0; index < kFetchCount; ++index)
+    fetcher.begin_assembly({.attempt = AttemptId{index + 1}, .key = kKey, .source = source},
+                           memories[index]);
+  fetcher.cancel_assembly(AttemptId{1});
+  fetcher.cancel_assembly(AttemptId{100});
+  wait_until(loop, [&] { return fetched_count == kFetchCount - 2; });
+  EXPECT_LE(max_open_count, 2);
+}
+
 }  // namespace
 }  // namespace tfb

@@ -21,7 +21,9 @@ class BackupPlannerTest : public testing::Test {
 
   bool apply_to_state(const Command& command) {
     Effects effects;
-    return apply_command(state_, command, effects);
+    const bool is_applied = apply_command(state_, command, effects);
+    for (const LedgerEvent& event : effects.events) planner_->record_event(event, now_);
+    return is_applied;
   }
 
   // Frame n is saved on receiver n.
@@ -220,7 +222,8 @@ TEST_F(BackupPlannerTest, AttemptThatLackedAPieceIsReplacedWithoutABackoff) {
   reported_status_ = SlotStatus::kBuilding;
   are_receiver_copies_failing_ = true;
   advance_by(6s);
-  planner_->record_missing_piece(SenderId{0}, {{kRunId, 0}, get_copies().backups.at(0).attempt});
+  planner_->record_missing_piece(SenderId{0}, {{kRunId, 0}, get_copies().backups.at(0).attempt},
+                                 now_);
   for (int step = 0; step < 100 && !get_copies().are_pieces_released; ++step) advance_by(50ms);
   ASSERT_EQ(count_backups(), 2);
   EXPECT_EQ(get_copies().backups[0].source_id, ReceiverId{0});

@@ -117,7 +117,7 @@ TEST_F(FrameRequeuerTest, FramesReturnSinglyInFifoOrderWithinCreditAndKeepTheirC
 TEST_F(FrameRequeuerTest, FramesWithoutACopyDoNotWaitForOtherRedeliveries) {
   for (const FrameKey key : {kKey, kOtherKey}) {
     const AttemptId attempt = requeue_frame(key).backup_attempt;
-    ASSERT_TRUE(try_apply(ReleasePieces{key}));
+    ASSERT_TRUE(try_apply(ReleasePieces{key, PieceReleaseCause::kPieceMissing}));
     ASSERT_TRUE(try_apply(DiscardBackup{key, attempt, BackupDiscardCause::kFileLost}));
   }
   advance_time();

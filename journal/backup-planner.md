@@ -1,0 +1,52 @@
+# The backup planner with thousands of slots and concurrent runs
+
+**Problem.** The planner was written for one run of six-slot receivers. Every 100 ms it visited every frame that was due, and a sliced
+scan visited every saved frame twice. With 4,000 due frames a check outlasted the election timeout, and with 1,000,000 frames the scan
+would have taken 20 s, twice the time of P7. It also decided from one flag, one pacer and one hold time for all runs.
+
+## One rule gives up a copy
+
+The old rule asked whether a backup is on the owner's host, so it needed an owner.
+
+| Option | Verdict |
+|---|---|
+| Remember the former owner's host | A restored frame has none, and a retired owner's slot is no copy. |
+| The synced copies are on two hosts (chosen) | It needs no special case. `copy_rules.h` has it once, for the leader and the state. |
+
+The slot of an owner that is down still counts: that host is the one whose loss the others must survive. Otherwise a farm of two hosts
+could never free a dead receiver's frames. The state cannot check that a sender is full, or that one lacks a piece. It checks that the
+full sender is one of the frame's, and that no backup to another host is open.
+
+## Finding the due frames
+
+The options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Scan faster when there are more frames | Its cost per new frame grows with the held frames. |
+| Read each receiver's oldest frames from the state | It needs the age of the finished frames, which the state no longer has. |
+| Keep each receiver's frames in the order of their saves, from the events (chosen) | A frame that is released in time costs one append and one erasure. |
+
+A new leader loads 4,096 frames in a step, and scans the state once for frames that are in no slot or have backups.
+
+## Visiting them
+
+Events and open attempts schedule urgent visits, at most 256 in a step of 5 ms. Frames that wait for a holder or a source are visited in
+turn, 20,000 a second, so beyond 2,000 of them each is visited less often than every 100 ms. A frame with two backups has no plan and no
+visit, until an event or a fault of one of its holders concerns it.
+
+## Thousands of backups on one holder
+
+A report listed every backup that its holder cannot read, which after a restart is all of them.
+
+| Option | Verdict |
+|---|---|
+| List the first 64, and count all later ones as unreadable | Files that are not found stay in the log, so no new file of that holder would ever count. |
+| List the first 64, and the others as ranges of attempts (chosen) | A lost disk is one range. Beyond 64 ranges, some readable files count as unreadable, which only causes replacements. |
+
+The journal still confirms 256 backups; the others are confirmed by the first view, or claimed 256 at a time. A superseded process reports
+4,096 at a time, and the reply names the last one that it covers.
+
+A holder wrote one file at a time, with three syncs each. It now writes up to 16 waiting files, syncs each, and syncs the directory once.
+
+A reserve of disk space for first backups was rejected: its size would be a guess. Second backups are displaced instead.
