@@ -77,7 +77,7 @@ and receivers too, or it restores the decisions of the previous one.
 
 Positions repeat after a rollback, so each term and each restoration starts an *epoch* with a random id. A node presents
 its *point*, an epoch id and a position. The point is lost unless the log has that epoch up to that position. A log
-knows its latest 1,024 epochs; the position in a journal of 0.3.0 or earlier is tested against the positions that the log has skipped.
+knows its latest 1,024 epochs (and since [epoch-branches.md](epoch-branches.md), the older ones by branch); the position in a journal of 0.3.0 or earlier is tested against the positions that the log has skipped.
 
 After a forced recovery, and whenever a node presents a lost point, the leader waits 0.6 s for the nodes (after a forced
 recovery, up to 3 s for a missing one). It then merges the senders' summaries, that of the most nodes' history first, and

@@ -133,6 +133,10 @@ class Consensus::Implementation : public RaftTransport {
     const std::vector<RecoveryEntry> recoveries = log_.get_committed_lineage().lineage.recoveries;
     return recoveries.empty() ? 0 : std::max(recoveries.back().term, get_forced_recovery_term());
   }
+  std::uint64_t get_recovery_id() const {
+    const std::vector<RecoveryEntry>& recoveries = log_.get_lineage().recoveries;
+    return recoveries.empty() ? 0 : static_cast<std::uint64_t>(recoveries.back().first_id);
+  }
 
   std::optional<ReplicaIndex> get_leader_index() const {
     if (!raft_->is_leader()) return election_timer_.get_leader_index(get_term());
@@ -460,6 +464,8 @@ void Consensus::transfer_leadership(TimePoint now) { implementation_->transfer_l
 bool Consensus::is_leader() const { return implementation_->is_leader(); }
 std::uint64_t Consensus::get_term() const { return implementation_->get_term(); }
 std::uint64_t Consensus::get_recovery_term() const { return implementation_->get_recovery_term(); }
+
+std::uint64_t Consensus::get_recovery_id() const { return implementation_->get_recovery_id(); }
 
 std::uint64_t Consensus::get_forced_recovery_term() const {
   return implementation_->get_forced_recovery_term();

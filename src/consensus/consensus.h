@@ -105,6 +105,8 @@ class Consensus {
   std::uint64_t get_forced_recovery_term() const;
   // The same for the latest recovery of any kind. Only a recovery can lose committed entries.
   std::uint64_t get_recovery_term() const;
+  // A random id of the latest recovery in this replica's log, committed or not, or 0.
+  std::uint64_t get_recovery_id() const;
   // The leader, if this replica leads and is in contact with a quorum, or is in two-way contact
   // with the leader. Contact ends after the election timeout.
   std::optional<ReplicaIndex> get_leader_index() const;

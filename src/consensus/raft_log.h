@@ -23,6 +23,7 @@ class RaftLog {
   // Committed or not. It reads the entries from the end.
   Membership find_latest_membership() const;
   CommittedLineage get_committed_lineage() const;
+  const LogLineage& get_lineage() const { return lineage_; }  // Committed or not.
 
   // The log, as it is now, is on disk up to this index.
   std::uint64_t get_durable_index() const { return durable_index_; }

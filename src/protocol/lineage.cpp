@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace tfb {
+namespace {
+
+auto* find_branch_end(auto& branch_ends, LogPoint point) {
+  const auto end = std::ranges::find_if(branch_ends, [&](LogPoint other) {
+    return get_branch_id(other.epoch_id) == get_branch_id(point.epoch_id);
+  });
+  return end == branch_ends.end() ? nullptr : &*end;
+}
+
+void extend_branch(std::vector<LogPoint>& branch_ends, LogPoint point) {
+  if (get_branch_id(point.epoch_id) == 0) return;
+  if (LogPoint* end = find_branch_end(branch_ends, point)) {
+    if (point.position > end->position) *end = point;
+    return;
+  }
+  if (branch_ends.size() >= PointSet::kMaxEpochCount) branch_ends.erase(branch_ends.begin());
+  branch_ends.push_back(point);
+}
+
+}  // namespace
 
 bool LogPoint::is_comparable_to(LogPoint other) const {
   return epoch_id == other.epoch_id &&
@@ -19,17 +39,25 @@ const LogPoint* PointSet::find_last_point(LogPoint point_of_epoch) const {
 
 bool PointSet::contains_point(LogPoint point) const {
   const LogPoint* last = find_last_point(point);
-  return last != nullptr && point.position <= last->position;
+  if (last != nullptr && point.position <= last->position) return true;
+  const LogPoint* end = find_branch_end(branch_ends, point);
+  return end != nullptr && point.position <= end->position;
 }
 
 void PointSet::add_point(LogPoint point) {
-  if (contains_point(point)) return;
+  // Also if its branch has it, so that find_last_point finds it.
+  if (const LogPoint* last = find_last_point(point); last && point.position <= last->position)
+    return;
   std::erase_if(last_points, [&](LogPoint last) { return last.is_comparable_to(point); });
-  if (last_points.size() >= kMaxEpochCount) last_points.erase(last_points.begin());
+  if (last_points.size() >= kMaxEpochCount) {
+    extend_branch(branch_ends, last_points.front());
+    last_points.erase(last_points.begin());
+  }
   last_points.push_back(point);
 }
 
 void PointSet::add_points(const PointSet& other) {
+  for (const LogPoint end : other.branch_ends) extend_branch(branch_ends, end);
   for (const LogPoint point : other.last_points) add_point(point);
 }
 

@@ -22,7 +22,16 @@ struct LogPoint {
   LogPosition position = 0;
 };
 
-// A prefix of each of several epochs. Beyond kMaxEpochCount, the first added epoch is removed.
+// The high bits of an EpochId identify its branch: the epochs of one log between two recoveries.
+// Only a recovery forks a log, so the positions order the points of one branch. Branch 0 is
+// unknown, and each epoch of format version 4 has a random branch of its own.
+inline constexpr unsigned kBranchShift = 36;
+constexpr std::uint64_t get_branch_id(EpochId epoch_id) {
+  return to_integer(epoch_id) >> kBranchShift;
+}
+
+// A prefix of each of several epochs. Beyond kMaxEpochCount, the first added epoch is merged into
+// its branch. Beyond as many branches, the first added one is removed.
 struct PointSet {
   static constexpr std::size_t kMaxEpochCount = 1024;
 
@@ -33,6 +42,7 @@ struct PointSet {
   void add_points(const PointSet& other);
 
   std::vector<LogPoint> last_points;
+  std::vector<LogPoint> branch_ends;  // The highest merged point of each branch.
 };
 
 // The epochs of one log. The `position` of each method is that log's latest.

@@ -16,11 +16,11 @@ namespace {
 
 constexpr std::size_t kMaxCommandsPerEntry = 512;
 
-BeginTerm create_term_command(const ClusterState& state, std::uint64_t term,
+BeginTerm create_term_command(const ClusterState& state, const Consensus& consensus,
                               const ConsensusOptions& options,
                               std::chrono::microseconds unix_time) {
-  const EpochId epoch_id = draw_epoch_id(state, term, options.random_seed, unix_time);
-  return {.term = term,
+  const EpochId epoch_id = draw_epoch_id(state, consensus, options.random_seed, unix_time);
+  return {.term = consensus.get_term(),
           .replica_index = options.replica_index,
           .position_offset = get_position_offset(epoch_id),
           .epoch_id = epoch_id,
@@ -40,7 +40,7 @@ Leader::Leader(const ClusterState& committed_state, ClusterState state_copy,
       output_(output),
       term_(consensus.get_term()),
       proposer_(std::move(state_copy),
-                create_term_command(committed_state, term_, options.consensus, unix_time), farm,
+                create_term_command(committed_state, consensus, options.consensus, unix_time), farm,
                 options.consensus.timing, outage_start_time, now, options.consensus.random_seed),
       registrar_(proposer_, farm, options.consensus.timing, now),
       scanner_(proposer_, farm, options.consensus.timing, now),

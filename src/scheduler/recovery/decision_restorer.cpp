@@ -215,7 +215,7 @@ void DecisionRestorer::request_summary_part(ConnectionId connection, TimePoint n
 LossEvidence DecisionRestorer::take_evidence(const Consensus& consensus,
                                              std::chrono::microseconds unix_time) {
   const EpochId epoch_id =
-      draw_epoch_id(state_, consensus.get_term(), options_.consensus.random_seed, unix_time);
+      draw_epoch_id(state_, consensus, options_.consensus.random_seed, unix_time);
   LossEvidence evidence{.beginning = {.epoch_id = epoch_id,
                                       .position_offset = get_position_offset(epoch_id),
                                       .base_state = encode_base_state(state_)},

@@ -1,22 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "recovery/forking_cluster.h"
+#include "replica_copy.h"
 
 namespace tfb::simulation {
 namespace {
-
-void recover_from_copy(ForkingCluster& cluster, const StoredConsensusState& log,
-                       const std::vector<LedgerRecord>& ledger) {
-  for (ForkingReplica& replica : cluster.replicas) {
-    replica.kill_process();
-    replica.wipe_disk();
-  }
-  cluster.replicas[0].log = log;
-  cluster.replicas[0].ledger = ledger;
-  cluster.replicas[0].force_recovery();
-  for (ForkingReplica& replica : cluster.replicas) replica.start_process();
-  cluster.environment.run_for(5s);
-}
 
 void restart_processes(auto& hosts) {
   for (Host& host : hosts) {
