@@ -40,3 +40,14 @@ receivers that may take it, with or without a free slot. An extent that overlaps
 oldest, so it looked like the next to be released.
 
 Letting a move use the claimed copy in place was rejected: the log would need a second kind of assignment without credit or extent.
+
+## A second review of the relaxed rules
+
+A model that wrote neither the rules nor the simulator read the four changes of `ba506bb8`.
+
+| Change | Judgement |
+|---|---|
+| A piece's file after an `unknown` release | Sound. It excuses a file, never a deletion. The last-copy check still found [a needless `unknown` release](bugs/forgotten-piece-of-restored-frame.md), and the rule had no part in [the lost pieces](bugs/restarted-sender-forgets-series.md) |
+| An exhausted slot from an old disk | Sound, but wider than its comment: any destroyed copy counts, not only a rollback. The frame must still have been exhausted on that receiver |
+| `copy_claimed` | Sound. It applies only to an owner that has not had the frame in a slot |
+| Dead data connections | It changes the model and no check. The model replaces exactly the stalled connections, which the real probes cannot know, so only cluster tests show their cost |

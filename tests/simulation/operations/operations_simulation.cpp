@@ -137,7 +137,8 @@ class OperationsSimulation final : public ForkingSimulation {
     record_step("retire", name);
     host.has_been_retired = true;
     cluster_.checker.record_fault(host);
-    for (const FrameCopy* copy : host.list_copies()) retired_serials_.insert(copy->get_serial());
+    for (const FrameCopy* copy : host.list_copies())
+      cluster_.checker.frames.at(copy->get_serial()).retired_receivers.insert(&host);
     execute_command({"retire", RetireRequest{{{name}}}}, kCommandTimeout);
   }
 
@@ -209,6 +210,16 @@ class OperationsSimulation final : public ForkingSimulation {
     return frame.is_saved && frame.delivery_count == 0 && !frame.is_quarantined;
   }
 
+  bool has_copy(FrameSerial serial) const {
+    return cluster_.checker.has_receiver_copy(serial) || cluster_.checker.has_all_pieces(serial);
+  }
+
+  bool has_copy(FrameKey key) const {
+    return std::ranges::any_of(cluster_.checker.frames, [&](const auto& entry) {
+      return entry.second.saved_key == key && has_copy(entry.first);
+    });
+  }
+
   bool has_listed_senders(FrameSerial serial) const {
     return std::ranges::all_of(cluster_.checker.frames.at(serial).senders,
                                [&](const Host* host) { return cluster_.is_listed(*host); });
@@ -273,6 +284,13 @@ class OperationsSimulation final : public ForkingSimulation {
     if (cluster_.sender_order.size() != listed_count) restart_cluster();
   }
 
+  std::vector<WaitingFrame> list_waiting_frames() const {
+    WaitScan scan({.max_listed_count = WaitQuery::kMaxListedCount});
+    const ForkingReplica& host = cluster_.replicas.front();
+    host.find_replica()->advance_scan(scan, SIZE_MAX, host.get_local_time());
+    return scan.take_report().frames;
+  }
+
   // The least that the manual asks of an operator. Each command could hide a forgotten frame.
   void follow_status_advice() {
     const ClusterStatus status = cluster_.get_status();
@@ -283,6 +301,12 @@ class OperationsSimulation final : public ForkingSimulation {
       if (receiver.is_retired || std::ranges::any_of(cluster_.receivers, is_running)) continue;
       record_step("retire", receiver.profile.name);
       execute_command({"retire", RetireRequest{{{receiver.profile.name}}}}, kCommandTimeout);
+    }
+    for (const WaitingFrame& wait : list_waiting_frames()) {
+      if (wait.cause != WaitCause::kHolders || has_copy(wait.key)) continue;
+      record_step("abandon", fmt::format("{}", wait.key));
+      execute_command({"abandon", AbandonRequest{wait.key.run_id, wait.key.frame_id}},
+                      kStepTimeout);
     }
     for (const ActiveRun& active : status.runs) {
       const auto serves_run = [&](const ReceiverSummary& receiver) {
@@ -298,15 +322,10 @@ class OperationsSimulation final : public ForkingSimulation {
   // Returns why the frames that were published before `end_serial` are not settled.
   std::optional<std::string> find_waiting_frame(FrameSerial end_serial) const {
     const CopyChecker& checker = cluster_.checker;
-    WaitScan scan({.max_listed_count = WaitQuery::kMaxListedCount});
-    const ForkingReplica& host = cluster_.replicas.front();
-    host.find_replica()->advance_scan(scan, SIZE_MAX, host.get_local_time());
-    const std::vector<WaitingFrame> waits = scan.take_report().frames;
+    const std::vector<WaitingFrame> waits = list_waiting_frames();
     for (const auto& [serial, frame] : checker.frames) {
       if (serial >= end_serial) break;
-      if (!is_pending(serial) ||
-          !(checker.has_receiver_copy(serial) || checker.has_all_pieces(serial)))
-        continue;
+      if (!is_pending(serial) || !has_copy(serial)) continue;
       const auto wait = std::ranges::find(waits, frame.saved_key, &WaitingFrame::key);
       return fmt::format("no delivery: {} (serial {}) has a copy, and {}", frame.saved_key, serial,
                          wait == waits.end() ? "the log does not list it"
@@ -331,7 +350,7 @@ class OperationsSimulation final : public ForkingSimulation {
     for (const auto& [serial, frame] : cluster_.checker.frames) {
       require_property(
           !frame.is_saved || !frame.is_quarantined || frame.delivery_count > 0 ||
-              retired_serials_.contains(serial),
+              !frame.retired_receivers.empty(),
           "no delivery: {} (serial {}) is a file, although no operator has retired its "
           "receiver",
           frame.saved_key, serial);
@@ -343,7 +362,6 @@ class OperationsSimulation final : public ForkingSimulation {
   ConcurrentRunControl runs_{cluster_, random_};
   Duration frame_period_ = random_.draw_log_duration(30ms, 200ms);
   FrameSerial next_serial_ = 0;
-  std::set<FrameSerial> retired_serials_;  // A receiver had a copy when the operator retired it.
 };
 
 }  // namespace

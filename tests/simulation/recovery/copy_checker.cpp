@@ -91,7 +91,9 @@ void CopyChecker::record_delivery(const Host& receiver, const FrameCopy& copy, b
   PublishedFrame& frame = frames.at(copy.get_serial());
   ++frame.delivery_count;
   frame.unmarked_delivery_count += is_marked ? 0 : 1;
-  require_property(cluster_.shape.loses_decisions || is_marked || frame.delivery_count == 1,
+  // The manual says to stop the workers of a cut-off receiver before its retirement.
+  if (cluster_.shape.loses_decisions || frame.retired_receivers.contains(&receiver)) return;
+  require_property(is_marked || frame.delivery_count == 1,
                    "redelivery: {} delivers {} (serial {}) again, unmarked", receiver.get_name(),
                    copy.key, copy.get_serial());
 }

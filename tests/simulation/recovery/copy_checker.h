@@ -45,6 +45,7 @@ struct PublishedFrame {
   std::uint32_t unmarked_delivery_count = 0;
   bool is_quarantined = false;
   std::set<std::string> faulty_machine_names;  // A fault there may have destroyed a copy.
+  std::set<const Host*> retired_receivers;     // They had a copy when the operator retired them.
 };
 
 class CopyChecker {

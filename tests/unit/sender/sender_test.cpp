@@ -555,6 +555,16 @@ TEST_F(SenderTest, SendsAPieceThatAwaitsTheLedgerIfItsSaveIsRestored) {
   }
 }
 
+TEST_F(SenderTest, KnownIssueSentPieceIsReleasedAlthoughAnAbsentReceiverMayHaveTheOnlyOtherCopy) {
+  publish_piece();
+  receive_events({FrameAssigned{kKey, kAttempt}, FrameRecordsLost{1, {5, 5}, Outcome::kUnknown}});
+  OutcomeReply reply;
+  reply.outcomes.fill_range(1, {5, 5}, Outcome::kUnknown);
+  receive_message(reply);
+  ASSERT_THAT(output_.outcomes, ElementsAre(Outcome::kUnknown));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(output_.releases, IsEmpty()), "output_.releases");
+}
+
 TEST_F(SenderTest, EveryReportOfAnUnservedAttemptHasTheReasonOfItsPiece) {
   publish_piece();
   advance_by(3s);
