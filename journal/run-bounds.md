@@ -71,3 +71,15 @@ An end that the operator gives is only planned, until
 the log records that the readouts have reached it. One that is set while most senders are down is
 provisional. The run is stopped when every id up to it has an outcome. Pieces of a
 run that has not started yet are held for 1.85 s.
+
+## What no protocol can decide
+
+In each row, two histories give the cluster the same input up to the moment of the answer, and need different answers. Only the readout or the operator can
+tell them apart, and each row has the declaration that does.
+
+| Limit | The two histories | Declaration | Answer without it |
+|---|---|---|---|
+| A planned end waits | The readouts have ended early, or they pause and will go on. A producer's exit proves nothing, because it may restart. | `finish_run`, `--readout-ended` | None: the run stays `stopping` with `is_end_planned`, and the wait names the option. |
+| A near or repeated stray id moves a bound; a far real frame is outside the run | Every readout publishes the same ids, once as real frames after a gap, and once by mistake. | `--first-frame-id`, `finish_run`, `--last-frame-id` | Every saved frame is delivered, and is in the report or its `saved_beyond_end`. **Nothing marks an inferred bound,** so the gap's drops can be of ids that the detector never had. |
+| After a stop without the senders, a piece is `outside_run` and its frame later `missing_piece` | One sender returns with a piece beyond the provisional end. The absent readouts have reached that id, or have not. | `--last-frame-id` | The piece is due in 2 s, and `outside_run` says nothing about its frame. The report is not final until the end is. |
+| Such a frame is `unknown` | The piece preceded the stop, or followed it, and the clock that would order them has restarted. | `--last-frame-id` | `unknown` |

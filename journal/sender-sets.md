@@ -27,7 +27,8 @@ recovery restores from another branch. Beyond 256 spans, those without a frame a
 
 An outcome is final within a run. A continuation voids the drops beyond its boundary; a set cannot. A readout that is 400 ids ahead
 therefore costs the ids that it has published too early as well, where the automatic continuation built them. Withholding those drops
-was rejected on paper: the sender would expire the pieces itself, and tell its readout `scheduler_unavailable`, which is false.
+was rejected on paper: the sender would expire the pieces itself, and tell its readout `scheduler_unavailable`, which is false. The leader now
+[discards such pieces](bugs/early-ids-stay-dropped.md) instead.
 
 ## Evidence
 

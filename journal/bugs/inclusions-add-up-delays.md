@@ -12,7 +12,8 @@ least the previous boundary.
 
 **What remains:** An exclusion within 0.6 s after an inclusion takes effect at that inclusion's boundary. The tester's script now
 loses 6 frames. No lower boundary is possible: the inclusion's is committed, senders and readouts may have acted on it, and the runs
-of a series have ascending ids. `KnownIssueExclusionJustAfterAnInclusionWaitsForItsBoundary` is expected to fail.
+of a series have ascending ids. `KnownIssueExclusionJustAfterAnInclusionWaitsForItsBoundary` is expected to fail. Within one run, this is
+[fixed](exclusion-waits-for-inclusion.md).
 
 **Cost:** The runs between concurrent commands can be empty.
 

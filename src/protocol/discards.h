@@ -11,7 +11,7 @@ namespace tfb {
 
 enum class DiscardCause : std::uint8_t {
   kDuplicate,   // Its frame already had a piece of this sender.
-  kOutsideRun,  // A run was running, but the piece had another run id, or too low a frame id.
+  kOutsideRun,  // A run was running, but the piece had another run id, or a frame id out of turn.
   kBeforeRun,   // The same, but the readouts had not yet reached the run's first frame.
   kCorrupt,     // Its descriptor was invalid, or its bytes changed after their first read.
   kCount
@@ -43,11 +43,21 @@ inline constexpr Duration kDiscardReportPeriod = 500ms;
 
 // The increase of one total.
 struct PiecesDiscarded {
+  static constexpr std::size_t kVersion3FieldCount = 5;
+
+  // Requires is_ahead.
+  FrameRange get_range() const {
+    return {latest_key.frame_id + 1 - piece_count, latest_key.frame_id};
+  }
+
   RunId run_id = 0;
   SenderId sender_id{};
   DiscardCause cause{};
   std::uint64_t piece_count = 0;
   FrameKey latest_key;
+  // No total has these: the leader orders the discard of consecutive ids ahead of the other
+  // readouts.
+  bool is_ahead = false;
 };
 
 }  // namespace tfb

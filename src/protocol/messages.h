@@ -133,8 +133,10 @@ struct SenderStatus {
   bool is_readout_absent = false;         // No producer has the piece buffer open.
   // For a frame deadline after a gap in the batches: the age of the last batch before the gap.
   std::optional<std::chrono::microseconds> batch_gap_age;
-  std::chrono::microseconds batch_gap_duration{};  // Of that gap.
-  std::optional<FrameId> declared_last_frame_id;   // By the readout, for the series of run_id.
+  std::chrono::microseconds batch_gap_end_age{};
+  // The first part of that gap, up to the end of the sender's own last pause in it.
+  std::chrono::microseconds batch_gap_pause_duration{};
+  std::optional<FrameId> declared_last_frame_id;  // By the readout, for run_id.
   OmissionCounts omissions;
 };
 

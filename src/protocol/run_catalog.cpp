@@ -89,9 +89,15 @@ bool RunCatalog::is_consistent() const {
 }
 
 RunId RunCatalog::find_unused_run_id(RunId previous_run_id) const {
-  RunId run_id = previous_run_id + 1;
-  while (has_started(run_id)) run_id = std::max(run_id, forgotten_run_id) + 1;
-  return run_id;
+  const auto find_after = [&](RunId run_id) {
+    while (run_id != UINT64_MAX) {
+      run_id = std::min(std::max(run_id, forgotten_run_id), kMaxRunId) + 1;
+      if (!has_started(run_id)) break;
+    }
+    return run_id;
+  };
+  const RunId run_id = find_after(previous_run_id);
+  return run_id <= kMaxRunId ? run_id : find_after(0);
 }
 
 void RunCatalog::add_to_list(RunId run_id, std::vector<RunId>& run_ids) const {

@@ -7,6 +7,8 @@ namespace tfb {
 // A single frame id that is further above the previous one is taken for a stray one.
 inline constexpr FrameId kMaxFrameIdStep = 1024;
 
+inline constexpr RunId kMaxRunId = UINT64_MAX - 1;
+
 struct RunFrames {
   RunId run_id = 0;
   FrameRange range{0, kMaxFrameId};
@@ -60,7 +62,8 @@ struct RunCatalog {
   }
   // The runs that still have frames without an outcome must keep their entries.
   bool can_record_continuation() const { return stopping_runs.size() + 1 < kMaxRunCount; }
-  // Returns the next one after `previous_run_id`.
+  // Returns the next one after `previous_run_id`, or else the lowest. It exceeds kMaxRunId if none
+  // is left.
   RunId find_unused_run_id(RunId previous_run_id) const;
   // Also removes the forgotten runs from `run_ids`, which bounds it.
   void add_to_list(RunId run_id, std::vector<RunId>& run_ids) const;

@@ -31,7 +31,8 @@ void PieceTable::add_piece(PublishedPiece published, TimePoint now) {
   const RunId stamped_run_id = std::exchange(published.key, key).run_id;
   readout_history_.record_piece({stamped_run_id, key.frame_id}, published.publish_time);
   latest_piece_ = published;
-  if (published.kind == PieceKind::kData) omissions_.record_piece(key.frame_id);
+  if (published.kind == PieceKind::kData && key.run_id == run_.run_id)
+    omissions_.record_piece(key.frame_id);
   // An overflow is the readout's own failure only if no piece waits for the rest of the cluster.
   const bool is_blocked = counters_.held_bytes > 0 || pieces_.size() > undecided_.size();
   if (published.kind == PieceKind::kData ||
@@ -186,7 +187,8 @@ void PieceTable::apply_event(const FrameAssigned& assignment, TimePoint now) {
 void PieceTable::apply_event(const FrameSaved& save, TimePoint now) {
   const auto [run_id, frame_id] = save.key;
   history_.record_outcome(run_id, {frame_id, frame_id}, Outcome::kSaved);
-  if (!save.is_copy && membership_.awaits_inclusion()) record_save_while_excluded(save.key, now);
+  if (!save.is_copy && run_id == run_.run_id && membership_.awaits_inclusion())
+    record_save_while_excluded(save.key, now);
   end_attempt(save.key);
   recall_forgotten_piece(save.key);
   save_piece(save.key);
@@ -210,6 +212,7 @@ void PieceTable::apply_event(const LedgerEvent& event, TimePoint now) {
                  [&](const FramesInherited& frames) {
                    drop_pieces({frames.run_id, frames.range, frames.outcome});
                  },
+                 [&](const PiecesDiscarded& discard) { discard_early_pieces(discard); },
                  [&](const FrameReleased& release) { apply_event(release, now); },
                  [&](const BackupAssigned& backup) { start_backup(backup, now); },
                  [&](const BackupSaved& backup) { backups_.end_attempt(backup.attempt); },
@@ -381,6 +384,18 @@ void PieceTable::continue_drops(TimePoint now) {
 void PieceTable::finish_drops() {
   while (!unfinished_drops_.empty()) {
     if (remove_dropped_pieces(unfinished_drops_.front())) unfinished_drops_.pop_front();
+  }
+}
+
+// The readout may publish these ids again.
+void PieceTable::discard_early_pieces(const PiecesDiscarded& discard) {
+  if (!discard.is_ahead || discard.sender_id != options_.sender_id) return;
+  const FrameKey first{discard.run_id, discard.get_range().first};
+  for (auto entry = undecided_.lower_bound(first);
+       entry != undecided_.end() && entry->first <= discard.latest_key;
+       entry = undecided_.lower_bound(first)) {
+    pieces_.at(entry->first).is_discard_recorded = true;
+    remove_piece(entry->first, Outcome::kOutsideRun);
   }
 }
 
@@ -745,7 +760,7 @@ void PieceTable::report_outcome(const Piece& piece, Outcome outcome) {
   }
   outcome = get_piece_outcome(piece, outcome);
   ++counters_.outcome_counts.at(to_integer(outcome));
-  discards_.record_outcome(piece.published, outcome);
+  if (!piece.is_discard_recorded) discards_.record_outcome(piece.published, outcome);
   output_.report_outcome(piece.published.handle, outcome);
   if (outcome == Outcome::kSaved || (is_drop(outcome) && !has_earlier_piece_in_other_run(piece)))
     reported_.record_piece(piece.published);

@@ -87,10 +87,11 @@ class PieceTable {
     PublishedPiece published;
     AttemptId attempt{};  // The attempt that the transport serves, or 0.
     bool is_saved = false;
-    bool is_sent = false;             // By this process.
-    bool is_assigned = false;         // This process has seen an attempt for its frame.
-    std::uint16_t ignored_count = 0;  // Of its repeated reports; see is_ignored.
-    RunId stamped_run_id = 0;         // `published` has the run that the piece belongs to.
+    bool is_sent = false;              // By this process.
+    bool is_assigned = false;          // This process has seen an attempt for its frame.
+    bool is_discard_recorded = false;  // By the leader.
+    std::uint16_t ignored_count = 0;   // Of its repeated reports; see is_ignored.
+    RunId stamped_run_id = 0;          // `published` has the run that the piece belongs to.
     // The order of publication. `published.publish_time` loses it at a reboot.
     std::uint64_t sequence = 0;
   };
@@ -108,6 +109,7 @@ class PieceTable {
   // Returns false if some remain.
   bool remove_dropped_pieces(const FramesDropped& drop);
   void finish_drops();
+  void discard_early_pieces(const PiecesDiscarded& discard);
   void set_expiry_time(FrameKey key, TimePoint time);
   void change_run(const RunInfo& run);
   void continue_run(const RunContinued& continuation);

@@ -9,7 +9,7 @@ namespace {
 // kept an earlier set, and does not count.
 std::optional<FrameRange> find_latest_membership(const RunInfo& run, SenderId id) {
   const FrameId boundary = std::min(run.get_latest_boundary(), kMaxFrameId);
-  SenderSets sets = run.sender_sets;
+  SenderSets sets = run.get_sender_sets();
   sets.replace_ranges({{boundary, kMaxFrameId}}, SenderSets::create_uniform(run.senders));
   std::optional<FrameRange> range;
   bool is_open = false;
@@ -80,6 +80,21 @@ bool RunMembership::awaits_inclusion() const {
          run_.auto_exclusion_counts.contains(options_.profile.name);
 }
 
+FrameId RunMembership::find_first_owed_frame(FrameId frame_id,
+                                             const OutcomeHistory& history) const {
+  FrameId first_owed_id = frame_id;
+  for (auto run = catalog_.stopping_runs.rbegin(); run != catalog_.stopping_runs.rend(); ++run) {
+    if (run->partition_index != run_.partition_index || run->first_frame_id >= frame_id) continue;
+    if (!run->contains_sender(options_.sender_id)) break;
+    const FrameId first_id =
+        find_latest_membership(*run, options_.sender_id).value_or(FrameRange{frame_id}).first;
+    const FrameId hole_id = history.ranges.find_first_hole({run->run_id, first_id});
+    if (hole_id < run->end_frame_id) first_owed_id = std::min(first_owed_id, hole_id);
+    if (first_id > run->first_frame_id) break;
+  }
+  return first_owed_id;
+}
+
 // The readout of an excluded sender still owes the pieces up to the boundary. That of an included
 // one begins at the boundary. One that awaits its inclusion must keep publishing.
 RunMembership::Announcement RunMembership::create_announcement(
@@ -89,16 +104,20 @@ RunMembership::Announcement RunMembership::create_announcement(
   RunInfo& run = announcement.run;
   if (awaits_inclusion()) {
     run.senders = {id};
+    run.first_frame_id = find_first_owed_frame(run.first_frame_id, history);
     return announcement;
   }
   for (const RunInfo& stopping : catalog_.stopping_runs) {
     if (stopping.contains_sender(id) && !run_.contains_sender(id)) run = stopping;
   }
+  const FrameId run_first_frame_id = run.first_frame_id;
   const std::optional<FrameRange> range =
       run.sender_sets.is_empty() ? std::nullopt : find_latest_membership(run, id);
-  if (!range) return announcement;
-  run.first_frame_id = std::min(range->first, run.end_frame_id.value_or(range->first));
-  if (run.contains_sender(id)) return announcement;
+  if (range) run.first_frame_id = std::min(range->first, run.end_frame_id.value_or(range->first));
+  // After an inclusion within the run, the earlier runs' frames are beyond a gap.
+  if (run.contains_sender(id) && run.first_frame_id == run_first_frame_id)
+    run.first_frame_id = find_first_owed_frame(run.first_frame_id, history);
+  if (!range || run.contains_sender(id)) return announcement;
   run.end_frame_id = std::min(range->last + 1, run.end_frame_id.value_or(range->last + 1));
   if (run.is_active() && !history.ranges.find_holes(run.run_id, *range).empty()) {
     run.senders = {id};

@@ -45,6 +45,10 @@ class RunMembership {
   Announcement create_announcement(const OutcomeHistory& history) const;
 
  private:
+  // Lowers `frame_id`, the first of a run, to the first frame without an outcome that the runs
+  // before it need from this sender.
+  FrameId find_first_owed_frame(FrameId frame_id, const OutcomeHistory& history) const;
+
   struct RunSets {
     SenderSets sets;
     std::optional<SenderId> piece_id;  // Of this sender.

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/sliding_windows.h"
 #include "sender/decision_journal.h"
+#include "sender/end_declaration.h"
 #include "sender/piece_table.h"
 #include "sender/replica_selector.h"
 #include "sender/snapshot_collector.h"
@@ -44,6 +45,8 @@ class Sender::Implementation {
     if (term_ != 0 && now - batch_time_ > kReconnectTime) {
       batch_gap_start_time_ = batch_time_;
       batch_gap_end_time_ = now;
+      batch_gap_pause_duration_ =
+          std::max(has_paused(now) ? now : resume_time_, batch_time_) - batch_time_;
     }
     batch_time_ = now;
     const auto stop = std::ranges::find(batch.provisional_stops, table_.get_run().run_id,
@@ -129,8 +132,10 @@ class Sender::Implementation {
 
   void advance_time(TimePoint now) {
     // After a start or a pause, the log gets time to supply outcomes before pieces expire.
-    if (now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare))
+    if (has_paused(now)) {
+      resume_time_ = now;
       expiry_start_time_ = now + options_.timing.get_lag_timeout();
+    }
     advance_time_ = now;
     // Without a registration, the journal lacks position_, so a recovery may never restore it.
     selector_.advance_time(now, needs_snapshot_ || !is_registered() ? 0 : position_,
@@ -237,6 +242,10 @@ class Sender::Implementation {
     stop_update_time_ = now;
   }
 
+  bool has_paused(TimePoint now) const {
+    return now - advance_time_ > scale_duration(options_.timing.frame_deadline, kSlackShare);
+  }
+
   bool has_status_gap(TimePoint now) const {
     return now - status_time_ > options_.timing.get_sender_timeout() / 2;
   }
@@ -254,17 +263,16 @@ class Sender::Implementation {
     status.is_readout_absent = !output_.has_readout();
     if (now - batch_gap_end_time_ < options_.timing.frame_deadline) {
       status.batch_gap_age = to_microseconds(now - batch_gap_start_time_);
-      status.batch_gap_duration = to_microseconds(batch_gap_end_time_ - batch_gap_start_time_);
+      status.batch_gap_end_age = to_microseconds(now - batch_gap_end_time_);
+      status.batch_gap_pause_duration = to_microseconds(batch_gap_pause_duration_);
     }
     status.position = position_;
     if (table_.take_missing_piece()) missing_piece_position_ = position_;
     status.missing_piece_position =
         options_.release_on_saved ? UINT64_MAX : missing_piece_position_;
     table_.fill_status(status, scope, now);
-    if (last_frame_ &&
-        table_.get_catalog().find_last_of_series(last_frame_->run_id) == status.run_id) {
-      status.declared_last_frame_id = last_frame_->frame_id;
-    }
+    status.declared_last_frame_id =
+        end_declaration_.find_last_frame_id(table_.get_run(), table_.get_catalog());
     if (stop_time_ != kNever && batch_time_ - stop_update_time_ >= options_.timing.drop_margin) {
       status.stop_report = table_.create_stop_report(stop_time_);
       if (timed_run_id_ != stopped_run_id_) status.stop_report->first_unordered_id = 0;
@@ -346,7 +354,9 @@ class Sender::Implementation {
   TimePoint batch_time_;
   TimePoint batch_gap_start_time_ = kLongAgo;
   TimePoint batch_gap_end_time_ = kLongAgo;
-  std::optional<FrameKey> last_frame_;
+  Duration batch_gap_pause_duration_{};
+  TimePoint resume_time_ = kLongAgo;  // The end of the latest pause.
+  EndDeclaration end_declaration_;
   RunId stopped_run_id_ = 0;
   RunId timed_run_id_ = 0;        // Unless it is stopped_run_id_, stop_time_ may be too late.
   TimePoint stop_time_ = kNever;  // Of stopped_run_id_, while its end is provisional.
@@ -386,6 +396,7 @@ void Sender::add_piece(const PublishedPiece& piece, TimePoint now) {
   if (!piece.is_recovered)
     implementation_->publication_rate_.add_amount(static_cast<double>(piece.size_bytes), {},
                                                   piece.publish_time);
+  implementation_->end_declaration_.record_piece(piece.key, implementation_->table_.get_catalog());
   if (!is_superseded()) implementation_->table_.add_piece(piece, now);
 }
 
@@ -393,7 +404,9 @@ void Sender::add_overflow_range(RunId run_id, FrameRange range) {
   if (!is_superseded()) implementation_->table_.add_overflow_range(run_id, range);
 }
 
-void Sender::set_last_frame(std::optional<FrameKey> key) { implementation_->last_frame_ = key; }
+void Sender::set_last_frame(std::optional<FrameKey> key) {
+  implementation_->end_declaration_.set_last_frame(key);
+}
 
 void Sender::mark_piece_corrupt(FrameKey key) {
   if (implementation_->table_.mark_piece_corrupt(key)) implementation_->request_snapshot();

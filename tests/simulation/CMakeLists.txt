@@ -78,6 +78,9 @@ add_test(NAME simulation_view_from_before_a_continuation COMMAND tfb-simulate --
 foreach(seed 6003033 5091473)
   add_test(NAME simulation_saved_stray_${seed} COMMAND tfb-simulate --seed ${seed})
 endforeach()
+add_test(NAME simulation_stray_of_the_only_sender COMMAND tfb-simulate --seed 42052734)
+add_test(NAME simulation_senders_of_an_inherited_frame COMMAND tfb-simulate --profile runs --seed
+                                                               50307552)
 # Continuations while every frame overflows, and just after a jump of the frame ids.
 foreach(seed 1413 7215 13475 22473 111194 8411015)
   add_test(NAME simulation_boundary_${seed} COMMAND tfb-simulate --seed ${seed})
@@ -92,9 +95,6 @@ if(NOT TFB_SANITIZERS)
     set_tests_properties(simulation_known_issue_${name}
                          PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+ failed: ${symptom}")
   endfunction()
-  add_known_issue(stray_of_the_only_sender "liveness: the run does not stop" --seed 42052734)
-  add_known_issue(sender_set_of_a_concurrent_run "P2: the run's sets have other senders for frame"
-                  --profile runs --seed 50307552)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"

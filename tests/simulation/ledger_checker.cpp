@@ -244,13 +244,22 @@ void LedgerChecker::check_event(const SendersChanged& event) {
                           : event.included_senders.empty() ? "senders_changed.auto_excluded"
                                                            : "senders_changed.auto_included"];
   const RunInfo& previous = run.parts.at(info.run_id);
-  require_property(run.info.run_id == info.run_id && previous.is_active() && !run.is_end_final &&
-                       boundary >= std::max(previous.first_frame_id, sets.rbegin()->first) &&
-                       boundary < previous.end_frame_id.value_or(UINT64_MAX) &&
-                       !info.senders.empty() && !has_saved_frame_from({info.run_id, boundary}),
-                   "ledger: run {} cannot change its senders at frame id {}", info.run_id,
-                   boundary);
-  sets[boundary] = run.info.senders = run.parts.at(info.run_id).senders = info.senders;
+  // Only an exclusion may precede the latest boundary. It then applies to each set from there on.
+  const FrameId latest_boundary = std::max(boundary, sets.rbegin()->first);
+  require_property(
+      run.info.run_id == info.run_id && previous.is_active() && !run.is_end_final &&
+          boundary >= previous.first_frame_id &&
+          (boundary == latest_boundary || std::ranges::includes(previous.senders, info.senders)) &&
+          boundary < previous.end_frame_id.value_or(UINT64_MAX) && !info.senders.empty() &&
+          !has_saved_frame_from({info.run_id, boundary}),
+      "ledger: run {} cannot change its senders at frame id {}", info.run_id, boundary);
+  sets.try_emplace(boundary, std::prev(sets.upper_bound(boundary))->second);
+  for (auto set = sets.find(boundary); set->first < latest_boundary; ++set) {
+    std::vector<SenderId> remaining;
+    std::ranges::set_difference(set->second, event.excluded_senders, std::back_inserter(remaining));
+    if (!remaining.empty()) set->second = remaining;
+  }
+  sets[latest_boundary] = run.info.senders = run.parts.at(info.run_id).senders = info.senders;
   for (auto entry = history_.frames.lower_bound({info.run_id, previous.first_frame_id});
        entry != history_.frames.upper_bound({info.run_id, UINT64_MAX}); ++entry) {
     const auto& [key, frame] = *entry;

@@ -40,10 +40,18 @@ class RunRecords:
             return
         run_id = record["run_id"]
         rows = self._index.find_rows(run_id, record["first_frame_id"], _END_FRAME_ID)
-        excluded = self._all_senders - _parse_indexes(record["senders"])
-        for row in rows:
-            if row not in saved_rows:
-                self._excluded_senders[row] = excluded
+        # An exclusion just after an inclusion also changes the frames below first_frame_id.
+        earlier_sets = [
+            other
+            for other in record.get("other_sets", [])
+            if other["last_frame_id"] < record["first_frame_id"]
+        ]
+        for sender_set in (*earlier_sets, record):
+            excluded = self._all_senders - _parse_indexes(sender_set["senders"])
+            last_frame_id = sender_set.get("last_frame_id", _END_FRAME_ID)
+            for row in self._index.find_rows(run_id, sender_set["first_frame_id"], last_frame_id):
+                if row not in saved_rows:
+                    self._excluded_senders[row] = excluded
         self.sender_changes += [
             SenderChange(index, run_id, rows.start, is_inclusion, record["is_automatic"])
             for key, is_inclusion in (("excluded_senders", False), ("included_senders", True))

@@ -150,7 +150,8 @@ ControlCommand add_sender_command(Operations& operations, const std::string& nam
                           });
   result.operation.add_integer(
       "--run-id", result.options.start.run_id,
-      "Change no other run than this one. Required while several are active", 1, UINT64_MAX - 1);
+      "The run to change, or one that it continues. Required while several are active", 1,
+      UINT64_MAX - 1);
   result.options.waits = true;
   return result;
 }

@@ -89,24 +89,13 @@ Answer query_run_report(OperatorApi& api, const QueryOptions& options) {
   LedgerAccess access(api, options);
   LedgerSession& ledger = access.get_ledger();
   const RunInfo run = ledger.find_run(options.run_id);
-  RunAccount account = read_run_account(ledger, run);
+  const RunAccount account = read_run_account(ledger, run);
   if (options.prints_csv) {
     return access.qualify_answer({describe_frame_ranges(account), format_frame_ranges_as_csv});
   }
-  // The ids of the discard records are translated.
-  const RunSenders senders = ledger.find_run_senders(run.run_id);
-  ledger.visit_records(
-      {.types = get_type_mask<PiecesDiscarded>()}, [&](const IndexedRecord& entry) {
-        const auto& discard = std::get<PiecesDiscarded>(entry.record.event);
-        if (discard.run_id == run.run_id) {
-          account.discard_counts[discard.sender_id].at(to_integer(discard.cause)) +=
-              discard.piece_count;
-        }
-        return true;
-      });
-  account.constant_senders = list_constant_senders(senders);
   Json report = describe_run_account(account, options.block_frame_count);
-  add_sender_report(ledger, access.get_nodes(), account, senders, report);
+  add_sender_report(ledger, access.get_nodes(), account, ledger.find_run_senders(run.run_id),
+                    report);
   if (options.lists_ranges) report["ranges"] = describe_frame_ranges(account);
   return access.make_answer(report, format_run_account);
 }

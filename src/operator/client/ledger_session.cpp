@@ -310,7 +310,10 @@ void LedgerSession::require_run(RunId run_id) {
 RunSenders LedgerSession::find_run_senders(RunId run_id) {
   if (nodes_ != nullptr && !senders_) load_node_history();
   RunSenders found;
+  RunInfo latest;
+  std::set<SenderId> members;
   const auto add_sets = [&](const RunInfo& run, std::uint64_t index) {
+    members.insert(run.senders.begin(), run.senders.end());
     if (found.sets.is_empty()) found.sets = SenderSets::create_uniform({});
     // A later record may have forgotten the senders of old frames.
     found.sets.replace_known_ranges(run.get_sender_sets());
@@ -326,12 +329,22 @@ RunSenders LedgerSession::find_run_senders(RunId run_id) {
       }
       // A later record may have the ids of another list. A reserved run has no senders at first.
       const RunInfo& run = std::get<RunChanged>(entry.record.event).run;
-      if (run.run_id == run_id && found.sender_ids.empty()) add_sets(run, entry.index);
+      if (run.run_id != run_id) continue;
+      if (found.sender_ids.empty()) add_sets(run, entry.index);
+      latest = run;
     }
     return true;
   };
   visit_stored_pages({{0, record_count_}, {.types = get_type_mask<RunChanged, SendersChanged>()}},
                      read_page);
+  // An inherited frame keeps its senders, but may lie beyond the run's end.
+  const FrameId end = latest.end_frame_id.value_or(kMaxFrameId + 1);
+  if (!found.sets.is_empty() && end > latest.first_frame_id) {
+    for (const auto& [range, set] : found.sets.split_range({latest.first_frame_id, end - 1}))
+      members.insert(set->begin(), set->end());
+  }
+  std::erase_if(found.sender_ids,
+                [&](const auto& entry) { return !members.contains(entry.first); });
   return found;
 }
 

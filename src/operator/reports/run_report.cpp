@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/overloaded.h"
 #include "operator/format/enum_names.h"
 #include "operator/format/json_text.h"
 #include "operator/format/record_json.h"
@@ -48,37 +49,81 @@ Json describe_blocks(const RunAccount& account, std::uint64_t block_size) {
   return blocks;
 }
 
-// A frame of which any sender accepts a piece has an outcome. The others have no id in the run.
-std::uint64_t count_discarded_frames(const RunAccount& account) {
-  std::optional<std::uint64_t> min_count;
-  for (const SenderId sender_id : account.constant_senders) {
-    const auto entry = account.discard_counts.find(sender_id);
-    if (entry == account.discard_counts.end()) return 0;
-    min_count = std::min(min_count.value_or(UINT64_MAX),
-                         entry->second[to_integer(DiscardCause::kDuplicate)] +
-                             entry->second[to_integer(DiscardCause::kOutsideRun)]);
-  }
-  return min_count.value_or(0);
+// A frame of which any sender accepts a piece has an outcome. The others have no id in the run, and
+// count once each sender of the set in force has discarded a piece.
+void read_discards(LedgerSession& ledger, RunAccount& account) {
+  std::vector<SenderId> senders;
+  std::map<SenderId, std::uint64_t> unmatched_counts;
+  const auto record_discard = [&](const PiecesDiscarded& discard) {
+    if (discard.run_id != account.run.run_id) return;
+    account.discard_counts.at(to_integer(discard.cause)) += discard.piece_count;
+    if (discard.cause != DiscardCause::kDuplicate && discard.cause != DiscardCause::kOutsideRun)
+      return;
+    unmatched_counts[discard.sender_id] += discard.piece_count;
+    if (std::ranges::count(senders, discard.sender_id) == 0) return;
+    std::uint64_t frame_count = discard.piece_count;
+    for (const SenderId id : senders) frame_count = std::min(frame_count, unmatched_counts[id]);
+    for (const SenderId id : senders) unmatched_counts[id] -= frame_count;
+    account.discarded_frame_count += frame_count;
+  };
+  const auto record_start = [&](const RunChanged& change) {
+    if (change.run.run_id == account.run.run_id && senders.empty()) senders = change.run.senders;
+  };
+  const auto record_change = [&](const SendersChanged& change) {
+    if (change.run.run_id == account.run.run_id) senders = change.run.senders;
+  };
+  ledger.visit_records(
+      {.types = get_type_mask<PiecesDiscarded, RunChanged, SendersChanged>()},
+      [&](const IndexedRecord& entry) {
+        std::visit(Overloaded{record_discard, record_start, record_change, [](const auto&) {}},
+                   entry.record.event);
+        return true;
+      });
 }
 
 Json describe_discarded_pieces(const RunAccount& account) {
   Json by_cause;
-  for (std::uint8_t index = 0; index < to_integer(DiscardCause::kCount); ++index) {
-    std::uint64_t count = 0;
-    for (const auto& [sender_id, counts] : account.discard_counts) count += counts.at(index);
-    by_cause[std::string(get_name(DiscardCause{index}))] = count;
-  }
+  for (std::uint8_t index = 0; index < to_integer(DiscardCause::kCount); ++index)
+    by_cause[std::string(get_name(DiscardCause{index}))] = account.discard_counts.at(index);
   return by_cause;
+}
+
+// Adds the sizes of the frames of `run_id` in `frames`, or marks them as incomplete.
+void read_sizes(LedgerSession& ledger, RunId run_id, const FrameSet& frames, RecordTypeMask types,
+                RunAccount& account) {
+  const auto add_save = [&](const FrameSaved& save) {
+    if (!save.is_copy)
+      account.progress.outcomes[Outcome::kSaved].payload_bytes += save.payload_bytes;
+  };
+  const auto add_release = [&](const FrameReleased& release) {
+    if (!release.is_late)
+      account.progress.releases[release.result].payload_bytes += release.payload_bytes;
+  };
+  const auto add_loss = [&](const FrameRecordsLost& loss) {
+    if (loss.is_unordered) return;  // They were never saved.
+    account.are_saved_bytes_incomplete |= loss.outcome == Outcome::kSaved;
+    account.results_with_incomplete_bytes.insert(loss.result);
+  };
+  for (const FrameRange range : frames) {
+    ledger.visit_records(
+        {.types = types, .frames = RunFrames{run_id, range}}, [&](const IndexedRecord& entry) {
+          std::visit(Overloaded{add_save, add_release, add_loss, [](const auto&) {}},
+                     entry.record.event);
+          return true;
+        });
+  }
 }
 
 FrameSet intersect_frames(const FrameSet& left, const FrameSet& right) {
   return subtract_frames(left, subtract_frames(left, right));
 }
 
-// Adds the releases of the `saved` frames, which runs before `run_id` in its series have recorded.
+// Adds the releases and sizes of the `saved` frames, which runs before `run_id` in its series have
+// recorded.
 void add_inherited_releases(LedgerSession& ledger, RunId run_id,
                             std::map<RunId, RunId> previous_run_ids, FrameSet saved,
-                            RunProgress& progress) {
+                            RunAccount& account) {
+  RunProgress& progress = account.progress;
   while (!saved.empty() && previous_run_ids.contains(run_id)) {
     run_id = previous_run_ids.extract(run_id).mapped();
     RunProgress earlier = ledger.summarize_run(run_id);
@@ -86,79 +131,29 @@ void add_inherited_releases(LedgerSession& ledger, RunId run_id,
       for (const FrameRange range : intersect_frames(saved, totals.frames))
         add_frames(progress.releases[result].frames, range);
     }
-    saved = subtract_frames(saved, earlier.outcomes[Outcome::kSaved].frames);
+    const FrameSet& recorded = earlier.outcomes[Outcome::kSaved].frames;
+    read_sizes(
+        ledger, run_id, intersect_frames(saved, recorded),
+        get_type_mask<FrameSaved, FrameReleased, FrameRecordsLost>() | kUnreconstructedRelease,
+        account);
+    saved = subtract_frames(saved, recorded);
   }
   // Their records are archived.
-  for (const FrameRange range : saved)
+  for (const FrameRange range : saved) {
     add_frames(progress.releases[ReleaseResult::kUnknown].frames, range);
-}
-
-// A run with one set needs no such tables.
-std::string format_sender_sets(const Json& report) {
-  if (report.value("sender_sets", Json()).size() < 2) return "";
-  Json rows = Json::array();
-  for (const auto& item : report["sender_live_fractions"].items()) {
-    if (item.value() != report["live_fraction"])
-      rows.push_back({{"sender", item.key()}, {"live_fraction", item.value()}});
+    account.are_saved_bytes_incomplete = true;
+    account.results_with_incomplete_bytes.insert(ReleaseResult::kUnknown);
   }
-  return "\n" +
-         format_objects(report["sender_sets"],
-                        {"first_frame_id", "last_frame_id", "live_count", "excluded_senders"}) +
-         "\n" + format_objects(rows, {"sender", "live_fraction"});
 }
 
-}  // namespace
-
-std::uint64_t count_live_frames(const RunAccount& account, FrameRange range) {
-  const FrameSet& reconstructed =
-      account.progress.releases.at(ReleaseResult::kReconstructed).frames;
-  return count_frames_within(reconstructed, range) + count_frames_within(account.unreleased, range);
-}
-
-Json compute_live_fraction(const RunAccount& account, std::uint64_t live_count) {
-  const double frame_count = static_cast<double>(count_frames(account.frame_ids)) +
-                             static_cast<double>(count_discarded_frames(account));
-  return frame_count == 0 ? Json() : Json(static_cast<double>(live_count) / frame_count);
-}
-
-RunAccount read_run_account(LedgerSession& ledger, const RunInfo& run) {
-  RunProgress progress = ledger.summarize_run(run.run_id);
-  const FrameId end_frame_id = run.end_frame_id.value_or(kMaxFrameId + 1);
-  bool is_end_provisional = false;
-  std::map<RunId, RunId> previous_run_ids;
-  FrameSet saved;
-  const auto read_record = [&](const IndexedRecord& entry) {
-    if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
-      if (change->run_id == run.run_id) is_end_provisional = change->is_provisional;
-      return true;
-    }
-    const auto& frames = std::get<FramesInherited>(entry.record.event);
-    if (frames.outcome == Outcome::kSaved) previous_run_ids[frames.run_id] = frames.previous_run_id;
-    const FrameId first = std::max(frames.range.first, run.first_frame_id);
-    const FrameId end = std::min(frames.range.last + 1, end_frame_id);
-    if (frames.run_id != run.run_id || first >= end) return true;
-    add_frames(frames.outcome == Outcome::kUnknown
-                   ? progress.releases[ReleaseResult::kUnknown].frames
-                   : progress.outcomes[frames.outcome].frames,
-               {first, end - 1});
-    if (frames.outcome == Outcome::kSaved) add_frames(saved, {first, end - 1});
-    return true;
-  };
-  ledger.visit_records({.types = get_type_mask<FramesInherited, RunEndChanged>()}, read_record);
-  add_inherited_releases(ledger, run.run_id, std::move(previous_run_ids), std::move(saved),
-                         progress);
-  RunAccount account = make_run_account(run, std::move(progress));
-  account.is_end_provisional = is_end_provisional;
-  account.late_frames = read_late_frames(ledger, run.run_id);
-  return account;
-}
-
-RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
-  for (const Outcome outcome : list_frame_outcomes()) progress.outcomes.try_emplace(outcome);
+// Derives the members that follow from `run` and `progress`, and clips that to the run.
+void classify_frames(RunAccount& account) {
+  const RunInfo& run = account.run;
+  for (const Outcome outcome : list_frame_outcomes())
+    account.progress.outcomes.try_emplace(outcome);
   for (std::uint8_t index = 0; index < to_integer(ReleaseResult::kCount); ++index) {
-    progress.releases.try_emplace(static_cast<ReleaseResult>(index));
+    account.progress.releases.try_emplace(static_cast<ReleaseResult>(index));
   }
-  RunAccount account{.run = run, .progress = std::move(progress), .constant_senders = run.senders};
   account.unreleased = account.progress.outcomes.at(Outcome::kSaved).frames;
   FrameSet unknown{{run.first_frame_id, kMaxFrameId}};
   for (const auto& [outcome, totals] : account.progress.outcomes) {
@@ -193,6 +188,74 @@ RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
     account.beyond_end_release_counts[result] = clip_frames(totals.frames);
   }
   account.has_unreleased_frame_beyond_end = clip_frames(account.unreleased) > 0;
+}
+
+// A run with one set needs no such tables.
+std::string format_sender_sets(const Json& report) {
+  if (report.value("sender_sets", Json()).size() < 2) return "";
+  Json rows = Json::array();
+  for (const auto& item : report["sender_live_fractions"].items()) {
+    if (item.value() != report["live_fraction"])
+      rows.push_back({{"sender", item.key()}, {"live_fraction", item.value()}});
+  }
+  return "\n" +
+         format_objects(report["sender_sets"],
+                        {"first_frame_id", "last_frame_id", "live_count", "excluded_senders"}) +
+         "\n" + format_objects(rows, {"sender", "live_fraction"});
+}
+
+}  // namespace
+
+std::uint64_t count_live_frames(const RunAccount& account, FrameRange range) {
+  const FrameSet& reconstructed =
+      account.progress.releases.at(ReleaseResult::kReconstructed).frames;
+  return count_frames_within(reconstructed, range) + count_frames_within(account.unreleased, range);
+}
+
+Json compute_live_fraction(const RunAccount& account, std::uint64_t live_count) {
+  const double frame_count = static_cast<double>(count_frames(account.frame_ids)) +
+                             static_cast<double>(account.discarded_frame_count);
+  return frame_count == 0 ? Json() : Json(static_cast<double>(live_count) / frame_count);
+}
+
+RunAccount read_run_account(LedgerSession& ledger, const RunInfo& run) {
+  RunAccount account{.run = run, .progress = ledger.summarize_run(run.run_id)};
+  RunProgress& progress = account.progress;
+  const FrameId end_frame_id = run.end_frame_id.value_or(kMaxFrameId + 1);
+  std::map<RunId, RunId> previous_run_ids;
+  FrameSet saved;
+  const auto read_record = [&](const IndexedRecord& entry) {
+    if (const auto* change = std::get_if<RunEndChanged>(&entry.record.event)) {
+      if (change->run_id == run.run_id) account.is_end_provisional = change->is_provisional;
+      return true;
+    }
+    const auto& frames = std::get<FramesInherited>(entry.record.event);
+    if (frames.outcome == Outcome::kSaved) previous_run_ids[frames.run_id] = frames.previous_run_id;
+    const FrameId first = std::max(frames.range.first, run.first_frame_id);
+    const FrameId end = std::min(frames.range.last + 1, end_frame_id);
+    if (frames.run_id != run.run_id || first >= end) return true;
+    add_frames(frames.outcome == Outcome::kUnknown
+                   ? progress.releases[ReleaseResult::kUnknown].frames
+                   : progress.outcomes[frames.outcome].frames,
+               {first, end - 1});
+    if (frames.outcome == Outcome::kSaved) add_frames(saved, {first, end - 1});
+    if (frames.outcome == Outcome::kUnknown)
+      account.results_with_incomplete_bytes.insert(ReleaseResult::kUnknown);
+    return true;
+  };
+  ledger.visit_records({.types = get_type_mask<FramesInherited, RunEndChanged>()}, read_record);
+  add_inherited_releases(ledger, run.run_id, std::move(previous_run_ids), std::move(saved),
+                         account);
+  read_sizes(ledger, run.run_id, {{0, kMaxFrameId}}, get_type_mask<FrameRecordsLost>(), account);
+  read_discards(ledger, account);
+  account.late_frames = read_late_frames(ledger, run.run_id);
+  classify_frames(account);
+  return account;
+}
+
+RunAccount make_run_account(const RunInfo& run, RunProgress progress) {
+  RunAccount account{.run = run, .progress = std::move(progress)};
+  classify_frames(account);
   return account;
 }
 
@@ -234,9 +297,12 @@ Json describe_run_account(const RunAccount& account,
     report["released_beyond_end"][get_name(result)] = count;
   }
   report["total"] = released_count + pending_count + dropped_count;
-  report["bytes"] = bytes;
+  report["bytes"] = report["min_bytes"] = bytes;
+  if (account.are_saved_bytes_incomplete) report["bytes"]["saved"] = nullptr;
+  for (const ReleaseResult result : account.results_with_incomplete_bytes)
+    report["bytes"][get_name(result)] = nullptr;
   report["late_frames"] = describe_late_frames(account.late_frames);
-  report["discarded_frames"] = count_discarded_frames(account);
+  report["discarded_frames"] = account.discarded_frame_count;
   report["discarded_pieces"] = describe_discarded_pieces(account);
   report["live_fraction"] =
       compute_live_fraction(account, count_live_frames(account, {0, kMaxFrameId}));

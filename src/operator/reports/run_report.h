@@ -23,13 +23,16 @@ struct RunAccount {
   bool has_unreleased_frame_beyond_end = false;
   FrameSet unreleased;       // Saved, and waiting for reconstruction.
   FrameSet without_outcome;  // Recorded only in missing records.
-  std::map<SenderId, DiscardCounts> discard_counts;
-  std::vector<SenderId> constant_senders;  // Those of every set, with the ids of discard_counts.
+  // The ledger lacks the sizes of some saved frames, and of some frames with these results.
+  bool are_saved_bytes_incomplete = false;
+  std::set<ReleaseResult> results_with_incomplete_bytes;
+  DiscardCounts discard_counts{};
+  std::uint64_t discarded_frame_count = 0;
   LateFrames late_frames;
 };
 
 RunAccount make_run_account(const RunInfo& run, RunProgress progress);
-// Also counts the frames that `run` has inherited. Their bytes stay with the earlier run.
+// Also counts the frames that `run` has inherited, and the discarded pieces.
 RunAccount read_run_account(LedgerSession& ledger, const RunInfo& run);
 
 // A frame is live if reconstruction has received it, or can still receive it.

@@ -24,17 +24,6 @@ std::set<SenderId> find_listed_senders(LedgerSession& ledger, RunId run_id) {
 
 }  // namespace
 
-std::vector<SenderId> list_constant_senders(const RunSenders& senders) {
-  std::vector<SenderId> ids;
-  for (const auto& [piece_id, sender_id] : senders.sender_ids) {
-    const auto has_sender = [id = piece_id](const std::vector<SenderId>& list) {
-      return std::ranges::binary_search(list, id);
-    };
-    if (std::ranges::all_of(senders.sets.lists, has_sender)) ids.push_back(sender_id);
-  }
-  return ids;
-}
-
 void add_sender_report(LedgerSession& ledger, const NodeDirectory& nodes, const RunAccount& account,
                        const RunSenders& senders, Json& report) {
   std::set<SenderId> excluded = find_listed_senders(ledger, account.run.run_id);

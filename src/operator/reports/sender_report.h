@@ -5,9 +5,6 @@
 
 namespace tfb {
 
-// The senders that every set has, with the ids of the session's NodeDirectory.
-std::vector<SenderId> list_constant_senders(const RunSenders& senders);
-
 // Adds the run's senders, its sets and each sender's live fraction to the `report` of `account`.
 // A sender of the cluster file at the run's start that no set has is in excluded_senders.
 void add_sender_report(LedgerSession& ledger, const NodeDirectory& nodes, const RunAccount& account,

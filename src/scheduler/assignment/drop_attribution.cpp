@@ -107,7 +107,10 @@ std::vector<SenderId> DropAttribution::list_unreached_senders(TimePoint now) con
   std::vector<std::size_t> failure_counts(state.senders.size());
   std::size_t receiver_count = 0;
   for (const auto& [name, receiver_id] : state.receiver_ids) {
-    if (!context_.farm.is_receiver_up(state, receiver_id, now)) continue;
+    if (&state.get_partition(receiver_id) != &context_.partition ||
+        !context_.farm.is_receiver_up(state, receiver_id, now)) {
+      continue;
+    }
     const ReceiverRecord& receiver = state.get_receiver(receiver_id);
     const ReceiverReport& report = context_.farm.get_receiver(receiver_id).report;
     const std::vector<SenderId> failed_senders = list_failed_senders(report);

@@ -138,6 +138,9 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
     assigner_.record_drop(drop.range);
     assigner_.remove_frames(drop.run_id, drop.range);
   };
+  const auto handle_discard = [&](const PiecesDiscarded& discard) {
+    if (discard.is_ahead && has_run(discard.run_id)) tracker_.remove_frames(discard.get_range());
+  };
   const auto handle_inheritance = [&](const FramesInherited& frames) {
     handle_drop({frames.run_id, frames.range, frames.outcome});
   };
@@ -166,8 +169,8 @@ void FrameDispatcher::handle_event(const LedgerEvent& event, TimePoint now) {
     for (const auto& entry : state_.receiver_ids) turns_.update_receiver(entry.second, now);
   };
   std::visit(Overloaded{handle_assignment, handle_revocation, handle_save, handle_drop,
-                        handle_inheritance, handle_record_loss, handle_release, handle_run_change,
-                        handle_sender_change, [](const auto&) {}},
+                        handle_discard, handle_inheritance, handle_record_loss, handle_release,
+                        handle_run_change, handle_sender_change, [](const auto&) {}},
              event);
 }
 
@@ -283,6 +286,10 @@ void FrameDispatcher::drop_expired_frames(TimePoint now) {
   report_wait_duration_ = awaits_reports ? report_wait_duration_ + check_period : 0ns;
   if (!run.is_active() || (awaits_reports && !is_wait_over)) return;
   for (const DropFrames& drop : expiry_.find_drops(now)) {
+    if (drop.reason == Outcome::kMissingPiece && tracker_.is_ahead_of_readouts(drop.range.first) &&
+        propose_command_(DiscardEarlyPieces{drop.run_id, drop.range, drop.senders}, now)) {
+      continue;
+    }
     if (!tracker_.admit_drop({drop.run_id, drop.range}, now)) continue;
     const FrameKey key{drop.run_id, drop.range.first};
     if (const FrameRecord* frame = state_.find_frame(key)) {

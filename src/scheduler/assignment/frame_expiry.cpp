@@ -114,6 +114,9 @@ DropFrames FrameExpiry::create_drop(FrameId frame_id, TimePoint now) const {
              frame.last_piece_time - std::max(frame.first_piece_time, context_.term_start_time) >
                  half_age) {
     drop.senders = {frame.last_sender};
+  } else if (!has_other_cause && frame.last_publish_time > frame.first_piece_time + half_age) {
+    // The ages of the pieces show a late readout to a new leader too.
+    drop.senders = {frame.last_publisher};
   } else if (record == nullptr && !has_other_cause &&
              frame.first_piece_time < context_.term_start_time &&
              (!list_returned_senders(frame).empty() ||
@@ -170,6 +173,7 @@ std::vector<SenderId> FrameExpiry::list_cut_excluded_senders(FrameId frame_id) c
              std::ranges::binary_search(slot.missing_senders, sender_id);
     };
     return std::ranges::none_of(state.receiver_ids, [&](const auto& entry) {
+      if (&state.get_partition(entry.second) != &context_.partition) return false;
       const ReceiverReport& report = context_.farm.get_receiver(entry.second).report;
       return std::ranges::binary_search(report.disconnected_senders, sender_id) ||
              std::ranges::any_of(report.slots, awaits_sender);

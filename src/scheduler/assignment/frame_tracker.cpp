@@ -106,6 +106,7 @@ void FrameTracker::record_run_change(const RunInfo& run, TimePoint now) {
   } else {
     // The drops beyond the boundary that the run does not inherit are void.
     settled_end_ = std::min(settled_end_, run.first_frame_id);
+    for (Readout& readout : readouts_) readout.declared_last_frame_id.reset();
   }
   run_start_ = run_start;
   lagging_frame_id_.reset();
@@ -155,6 +156,9 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
       frame->largest_piece = {status.sender_id, size_bytes};
     frame->last_sender = status.sender_id;
     frame->last_piece_time = now;
+    const bool is_latest = now - age > frame->last_publish_time;
+    frame->last_publisher = is_latest ? status.sender_id : frame->last_publisher;
+    frame->last_publish_time = std::max(frame->last_publish_time, now - age);
     ++frame->piece_count;
     if (frame->piece_count == sender_count / 2 + 1) {
       activity_time_ = now;
@@ -170,7 +174,8 @@ std::vector<FrameId> FrameTracker::record_pieces(const SenderStatus& status, Tim
 void FrameTracker::record_readout(const SenderStatus& status, TimePoint now) {
   Readout& readout = readouts_.at(to_integer(status.sender_id));
   (status.has_unreported_pieces ? readout.backlog_time : readout.report_time) = now;
-  readout.declared_last_frame_id = status.declared_last_frame_id;
+  readout.declared_last_frame_id =
+      status.run_id == partition_.run.run_id ? status.declared_last_frame_id : std::nullopt;
   readout.omissions = status.omissions;
   if (!status.latest_piece) return;
   if (readout.publish_time == kLongAgo || readout.latest_frame_id != status.latest_piece->frame_id)
@@ -313,6 +318,19 @@ bool FrameTracker::has_wrong_frame_id(const Frame& frame) const {
     return !frame.has_piece_of(id) && is_below(id, holder_time - timing_.drop_margin);
   };
   return std::cmp_greater(std::ranges::count_if(senders, publishes_lower_ids), frame.piece_count);
+}
+
+bool FrameTracker::is_ahead_of_readouts(FrameId frame_id) const {
+  const Frame& frame = get_frame(frame_id);
+  if (!has_wrong_frame_id(frame)) return false;
+  const std::vector<SenderId>& senders = state_.get_senders(partition_, frame_id);
+  const std::optional<FrameId> reached_id = find_reached_frame_id(senders);
+  const auto present = reached_id ? frames_.find(*reached_id) : frames_.end();
+  return present != frames_.end() && present->first < frame_id &&
+         std::ranges::all_of(senders, [&](SenderId id) {
+           return !frame.has_piece_of(id) || (get_readout(id).latest_frame_id >= frame_id &&
+                                              !present->second.has_piece_of(id));
+         });
 }
 
 // Returns the id below which the readouts have had drop_age to fill any gap.

@@ -24,13 +24,15 @@ class FrameTracker {
 
     FrameId frame_id = 0;
     TimePoint first_piece_time = kNever;
-    TimePoint last_piece_time = kLongAgo;
+    TimePoint last_piece_time = kLongAgo;    // Of its report.
+    TimePoint last_publish_time = kLongAgo;  // Of the piece of last_publisher.
     std::size_t piece_count = 0;
     std::uint64_t frame_bytes = 0;
     std::uint64_t payload_bytes = 0;
     PieceSize largest_piece;  // Its size is 0 for a frame that an earlier leader has completed.
     SenderId first_sender{};
     SenderId last_sender{};
+    SenderId last_publisher{};
     bool was_expired = false;  // When it was first reported.
     PieceBits piece_bits;
   };
@@ -80,6 +82,9 @@ class FrameTracker {
   std::vector<SenderId> list_missing_senders(const Frame& frame) const;
   // The missing senders, or the few that have the frame if their ids disagree with the others'.
   std::vector<SenderId> list_responsible_senders(const Frame& frame) const;
+  // True if the few readouts that have the tracked frame have jumped over the others' present id,
+  // and have stayed ahead. A readout that is merely earlier than the others has that id too.
+  bool is_ahead_of_readouts(FrameId frame_id) const;
   // Returns the ranges that the readout has passed over and that can no longer be filled.
   std::vector<FrameRange> take_expired_gaps(TimePoint now);
   // Call before a drop. Returns false if it is of stray ids, and the history has too many of those.

@@ -25,7 +25,7 @@ bool concerns_senders(const LedgerEvent& event) {
                         [](const OperatorCommandLogged&) { return false; },
                         [](const OutageObserved&) { return false; },
                         [](const ConditionObserved&) { return false; },
-                        [](const PiecesDiscarded&) { return false; },
+                        [](const PiecesDiscarded& discard) { return discard.is_ahead; },
                         [](const FrameReturned&) { return false; },
                         [](const auto&) { return true; },
                     },

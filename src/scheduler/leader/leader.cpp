@@ -57,7 +57,15 @@ void Leader::add_run_controllers(TimePoint now) {
 bool Leader::must_defer_command(const OperatorCommand& command, TimePoint now) {
   add_run_controllers(now);
   const auto index = select_partition(get_state(), options_, command);
-  return index && *index < runs_.size() && runs_[*index].must_defer_command(command, now);
+  if (index && *index < runs_.size() && runs_[*index].must_defer_command(command, now)) return true;
+  // A start also makes the provisional end of each partition final whose senders it takes.
+  const auto* start = std::get_if<StartRunRequest>(&command.request);
+  if (start == nullptr) return false;
+  std::set<PartitionIndex> indexes;
+  for (const SenderId id : select_senders(options_, start->senders))
+    indexes.insert(get_state().get_partition(id).get_index());
+  return std::ranges::any_of(
+      indexes, [&](PartitionIndex other) { return runs_[other].must_defer_command(command, now); });
 }
 
 void Leader::handle_sender_status(const SenderStatus& status, TimePoint now) {

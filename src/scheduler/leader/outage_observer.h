@@ -16,7 +16,8 @@ class OutageObserver {
                  TimePoint now)
       : state_(state), farm_(farm), outage_start_time_(outage_start_time), term_start_time_(now) {}
 
-  // Returns each outage once, when half of the latest run's senders have reported it.
+  // Returns each outage once, when half of the senders of the active runs have reported it.
+  // Without an active run, those of the latest count.
   std::optional<OutageObserved> record_status(const SenderStatus& status, TimePoint now);
 
  private:
@@ -28,6 +29,8 @@ class OutageObserver {
   std::set<SenderId> reporting_senders_;  // Since first_report_time_.
   TimePoint first_report_time_ = kLongAgo;
   TimePoint batch_time_ = kLongAgo;  // The latest that any sender had before its gap.
+  TimePoint watch_time_ = kNever;    // Since which a sender has run without getting a batch.
+  TimePoint gap_end_time_ = kNever;  // The earliest of any sender.
 };
 
 }  // namespace tfb

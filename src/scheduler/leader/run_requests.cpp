@@ -30,14 +30,35 @@ Refusal check_first_frame_id(FrameId frame_id) {
   return fmt::format("first_frame_id={} exceeds {}", frame_id, kMaxFrameId);
 }
 
-// A sender that an operator has named has no backoff, and does not return by itself.
-std::map<std::string, std::uint32_t> remove_named_senders(
-    std::map<std::string, std::uint32_t> auto_exclusion_counts, const ContinueRunRequest& request) {
-  std::erase_if(auto_exclusion_counts, [&](const auto& entry) {
-    return request.selects_sender(entry.first, /*is_in_run=*/false) ||
-           !request.selects_sender(entry.first, /*is_in_run=*/true);
-  });
-  return auto_exclusion_counts;
+// An automatic exclusion lasts through every `request`, unless that names the sender, or another
+// run has taken the sender since the stop. A named sender has no backoff either.
+std::map<std::string, std::uint32_t> select_auto_exclusions(const ClusterState& state,
+                                                            const PartitionState& partition,
+                                                            const ContinueRunRequest& request) {
+  std::map<std::string, std::uint32_t> counts;
+  for (std::size_t index = 0; index < state.listed_sender_count; ++index) {
+    const auto entry = partition.run.auto_exclusion_counts.find(state.senders[index].profile.name);
+    if (entry != partition.run.auto_exclusion_counts.end() &&
+        !request.selects_sender(entry->first, /*is_in_run=*/false) &&
+        request.selects_sender(entry->first, /*is_in_run=*/true) &&
+        &state.get_partition(static_cast<SenderId>(index)) == &partition) {
+      counts.insert(*entry);
+    }
+  }
+  return counts;
+}
+
+// With `accepts_predecessor`, `run_id` may also be of the series whose stop the latest run
+// followed.
+Refusal check_continued_run(const ClusterState& state, const PartitionState& partition,
+                            RunId run_id, bool accepts_predecessor = false) {
+  const RunId last_id = state.run_catalog.find_last_of_series(run_id);
+  if (run_id == 0 || last_id == partition.run.run_id ||
+      (accepts_predecessor && last_id == partition.stopped_run.run_id)) {
+    return std::nullopt;
+  }
+  return require_started_run(state, run_id)
+      .value_or(fmt::format("run {} is no longer running", run_id));
 }
 
 }  // namespace
@@ -135,9 +156,15 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
                .first_frame_id = request.first_frame_id.value_or(0),
                .senders = select_next_senders(state_, partition_, request),
                .receivers = current.receivers,
+               .auto_exclusion_counts = select_auto_exclusions(state_, partition_, request),
                .partition_index = partition_.get_index()};
   if (const auto& pending = partition_.pending_run) {
+    if (request.previous_run_id != pending->run.run_id) {
+      if (auto refusal = check_continued_run(state_, partition_, request.previous_run_id))
+        return refusal;
+    }
     if (pending->run.run_id != next.run_id || pending->run.senders != next.senders ||
+        pending->run.auto_exclusion_counts != next.auto_exclusion_counts ||
         pending->run.first_frame_id != next.first_frame_id ||
         pending->is_start_open != !request.first_frame_id) {
       return describe_pending_run(*pending);
@@ -149,12 +176,17 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
                               : can_continue_run(partition_)) &&
       next.senders == current.senders &&
       request.run_id.value_or(current.run_id) == current.run_id) {
+    // It may repeat the request that has made this run pending.
+    if (auto refusal = check_continued_run(state_, partition_, request.previous_run_id,
+                                           request.first_frame_id || request.run_id))
+      return refusal;
+    plan_.commands.emplace_back(ChangeSenders{.run_id = current.run_id,
+                                              .senders = next.senders,
+                                              .auto_exclusion_counts = next.auto_exclusion_counts});
     return confirm_active_run(request.first_frame_id);
   }
-  if (request.previous_run_id != 0 &&
-      state_.run_catalog.find_last_of_series(request.previous_run_id) != current.run_id) {
-    return fmt::format("run {} is no longer running", request.previous_run_id);
-  }
+  if (auto refusal = check_continued_run(state_, partition_, request.previous_run_id))
+    return refusal;
   const bool is_continuation = can_continue_run(state_, partition_, request);
   // A repeat after a stop must not begin to take data again.
   if (!is_continuation && !request.first_frame_id && !request.run_id) {
@@ -177,20 +209,16 @@ Refusal RunPlanner::operator()(const ContinueRunRequest& request) {
 
 Refusal RunPlanner::plan_sender_change(const ContinueRunRequest& request, bool is_automatic) {
   const RunInfo& run = partition_.run;
-  if (request.previous_run_id != 0 &&
-      state_.run_catalog.find_last_of_series(request.previous_run_id) != run.run_id) {
-    return require_started_run(state_, request.previous_run_id)
-        .value_or(fmt::format("run {} is no longer running", request.previous_run_id));
-  }
+  if (auto refusal = check_continued_run(state_, partition_, request.previous_run_id))
+    return refusal;
   if (!can_continue_run(partition_)) {
     return run.is_active() ? fmt::format("run {} is no longer running", run.run_id)
                            : "no run is active: use tfb run start";
   }
   const SenderChange change{
       .senders = select_next_senders(state_, partition_, request),
-      .auto_exclusion_counts = is_automatic
-                                   ? run.auto_exclusion_counts
-                                   : remove_named_senders(run.auto_exclusion_counts, request),
+      .auto_exclusion_counts = is_automatic ? run.auto_exclusion_counts
+                                            : select_auto_exclusions(state_, partition_, request),
       .is_automatic = is_automatic};
   plan_.wait = {WaitGoal::kBoundaryPassed, partition_.run.run_id};
   if (change.senders == run.senders) {
@@ -244,7 +272,7 @@ Refusal RunPlanner::plan_continuation(const ContinueRunRequest& request,
   if (auto refusal = check_inclusion(senders, request.allow_unready_receivers)) return refusal;
   const SenderChange change{
       .senders = std::move(senders),
-      .auto_exclusion_counts = remove_named_senders(partition_.run.auto_exclusion_counts, request),
+      .auto_exclusion_counts = select_auto_exclusions(state_, partition_, request),
       .starts_run = true,
       .run_id = request.run_id};
   plan_.commands =
@@ -348,6 +376,7 @@ Refusal RunPlanner::check_receiver_owners(const NodeSelector& selector) {
 }
 
 Refusal RunPlanner::check_run_id(RunId run_id) const {
+  if (run_id > kMaxRunId) return fmt::format("run_id={} exceeds {}", run_id, kMaxRunId);
   const RunCatalog& catalog = state_.run_catalog;
   for (const PartitionState& other : state_.partitions) {
     if (other.pending_run && other.pending_run->run.run_id == run_id)
@@ -430,7 +459,10 @@ Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_recei
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const PartitionState* owner = state_.find_owner(receiver);
-    const bool is_kept = receiver.is_assigned && partition_.is_in_use();
+    const bool is_kept =
+        partition_.is_in_use() &&
+        (receiver.is_assigned ||
+         std::ranges::count(receiver.former_partition_indexes, partition_.get_index()) > 0);
     if (owner != nullptr && owner != &partition_) continue;
     if ((is_kept ? owner != nullptr : matcher.matches_node(receiver.profile)) &&
         !receiver.is_retired && !receiver.is_draining &&

@@ -91,7 +91,8 @@ bool is_blocking_frames(const CommandProposer& proposer, const FrameTracker& tra
 std::optional<PlannedSet> plan_early_exclusion(const CommandProposer& proposer,
                                                const FrameTracker& tracker, const FarmMonitor& farm,
                                                const RunBoundaries& boundaries,
-                                               const PlannedSet& next, TimePoint now) {
+                                               const PlannedSet& next, bool starts_run,
+                                               TimePoint now) {
   const PartitionState& partition = tracker.get_partition();
   std::vector<SenderId> remaining;
   std::ranges::set_intersection(partition.run.senders, next.senders, std::back_inserter(remaining));
@@ -102,7 +103,8 @@ std::optional<PlannedSet> plan_early_exclusion(const CommandProposer& proposer,
            is_blocking_frames(proposer, tracker, farm, id, now);
   };
   if (std::ranges::none_of(partition.run.senders, has_failed)) return std::nullopt;
-  return PlannedSet{std::min(boundaries.find_boundary(remaining), next.first_frame_id), remaining};
+  return PlannedSet{std::min(boundaries.find_boundary(remaining, starts_run), next.first_frame_id),
+                    remaining};
 }
 
 // Each of `sets` is a run. The last one gets the requested id.
@@ -114,15 +116,22 @@ void add_continuations(const ClusterState& state, const PartitionState& partitio
     const bool is_last = &set == &sets.back();
     RunId run_id = state.find_unused_run_id(previous_run_id);
     if (!is_last && run_id == change.run_id) run_id = state.find_unused_run_id(run_id);
-    const RunInfo run{.run_id = is_last ? change.run_id.value_or(run_id) : run_id,
-                      .state = RunState::kRunning,
-                      .first_frame_id = set.first_frame_id,
-                      .senders = set.senders,
-                      .receivers = partition.run.receivers,
-                      .auto_exclusion_counts = change.auto_exclusion_counts,
-                      .partition_index = partition.get_index()};
+    RunInfo run{.run_id = is_last ? change.run_id.value_or(run_id) : run_id,
+                .state = RunState::kRunning,
+                .first_frame_id = set.first_frame_id,
+                .senders = set.senders,
+                .receivers = partition.run.receivers,
+                .auto_exclusion_counts = change.auto_exclusion_counts,
+                .partition_index = partition.get_index()};
+    const std::vector<FramesInherited> inherited = boundaries.list_inherited_frames(run);
+    // A frame that is or may be saved keeps its senders.
+    std::vector<FrameRange> ranges;
+    for (const FramesInherited& frames : inherited) ranges.push_back(frames.range);
+    SenderSets sender_sets = run.get_sender_sets();
+    sender_sets.replace_ranges(ranges, partition.run.get_sender_sets());
+    if (sender_sets != run.get_sender_sets()) run.sender_sets = std::move(sender_sets);
     commands.emplace_back(ContinueRun{previous_run_id, run});
-    for (FramesInherited frames : boundaries.list_inherited_frames(run)) {
+    for (FramesInherited frames : inherited) {
       frames.previous_run_id = previous_run_id;
       commands.emplace_back(frames);
     }
@@ -142,14 +151,15 @@ std::vector<Command> prepare_sender_change(CommandProposer& proposer, const Fram
   const FrameId lower_bound = partition.run.first_frame_id;
   if (was_start_open)
     proposer.propose_command(boundaries.find_continued_start(change.senders), now);
-  std::vector<PlannedSet> sets{{boundaries.find_boundary(change.senders), change.senders}};
+  std::vector<PlannedSet> sets{
+      {boundaries.find_boundary(change.senders, change.starts_run), change.senders}};
   const FrameId boundary = sets.back().first_frame_id;
   if (boundary >= partition.run.end_frame_id.value_or(kMaxFrameId + 1)) return {};
   // Without a frame before the boundary, the start stays open.
   const bool stays_open = was_start_open && boundary == lower_bound;
   if (!stays_open) {
-    if (auto exclusion =
-            plan_early_exclusion(proposer, tracker, farm, boundaries, sets.back(), now))
+    if (auto exclusion = plan_early_exclusion(proposer, tracker, farm, boundaries, sets.back(),
+                                              change.starts_run, now))
       sets.insert(sets.begin(), std::move(*exclusion));
   }
   std::vector<Command> commands;

@@ -116,6 +116,14 @@ bool RunBoundaries::is_known(FrameKey key) const {
   return state_.history.ranges.find_outcome(key) || tracker_.get_frames().contains(key.frame_id);
 }
 
+bool RunBoundaries::is_stray(FrameId frame_id) const {
+  const FrameKey newest = partition_.newest_frame;
+  const std::optional<FrameId> reached_id = tracker_.find_reached_frame_id(partition_.run.senders);
+  return state_.find_partition(newest.run_id) == &partition_ && newest.frame_id < frame_id &&
+         reached_id.value_or(0) < frame_id &&
+         !is_known(state_.run_catalog.resolve_key({partition_.run.run_id, frame_id - 1}));
+}
+
 // Adds the adjacent frames that have an outcome. Readouts that have counted up from the announced
 // first frame id owe the run every frame since.
 FrameId RunBoundaries::extend_start(FrameId frame_id) const {
@@ -266,7 +274,9 @@ std::optional<FrameId> RunBoundaries::find_last_saved_frame_id(const RunInfo& ru
   const FrameId end = find_end_frame_id(run);
   for (auto entry = std::make_reverse_iterator(spans.lower_bound({run.run_id, end}));
        entry != spans.rend() && entry->first >= FrameKey{run.run_id, run.first_frame_id}; ++entry) {
-    if (entry->second.outcome == Outcome::kSaved) return entry->second.last;
+    const auto [last, outcome] = entry->second;
+    if (outcome == Outcome::kSaved && !(last == entry->first.frame_id && is_stray(last)))
+      return last;
   }
   return std::nullopt;
 }
@@ -293,7 +303,7 @@ bool RunBoundaries::has_reached_end() const {
           find_end_frame_id(*run) >= end);
 }
 
-FrameId RunBoundaries::find_boundary(const std::vector<SenderId>& senders) const {
+FrameId RunBoundaries::find_boundary(const std::vector<SenderId>& senders, bool starts_run) const {
   const RunInfo& latest = partition_.run;
   // The latest id of a sender that has just stalled is out of date.
   const std::vector<SenderId> reporting_senders =
@@ -320,7 +330,13 @@ FrameId RunBoundaries::find_boundary(const std::vector<SenderId>& senders) const
   FrameId position = find_position(latest, find_complete_end(), reach);
   const FrameId min_boundary = latest.get_latest_boundary();
   if (std::ranges::includes(latest.senders, senders)) {
-    return find_exclusion_boundary(std::max(position, min_boundary), senders);
+    const auto is_excluded = [&](SenderId id) {
+      return is_in_run(id) && !std::ranges::binary_search(senders, id);
+    };
+    if (!starts_run && position < min_boundary &&
+        std::ranges::any_of(latest.get_senders(position), is_excluded))
+      return find_exclusion_boundary(position, latest.first_frame_id, senders);
+    return find_exclusion_boundary(std::max(position, min_boundary), min_boundary, senders);
   }
   // The readouts may not have reached the boundary of an earlier inclusion.
   const std::vector<RunInfo>& runs = state_.list_stopping_runs(partition_);
@@ -388,7 +404,7 @@ std::optional<ConfirmRunEnd> RunBoundaries::plan_end_confirmation() const {
 // time left for the transfer. They get half of the free slots at most, so they displace no new
 // frame. The attempts that wait for the excluded sender yield their slots.
 FrameId RunBoundaries::find_exclusion_boundary(
-    FrameId position, const std::vector<SenderId>& remaining_senders) const {
+    FrameId position, FrameId min_boundary, const std::vector<SenderId>& remaining_senders) const {
   std::int64_t free_slot_count = -std::ranges::count_if(state_.frames, [&](const auto& entry) {
     return !entry.second.is_incomplete() &&
            &state_.get_serving_partition(entry.first.run_id) == &partition_;
@@ -398,8 +414,7 @@ FrameId RunBoundaries::find_exclusion_boundary(
       free_slot_count += count_usable_slots(receiver);
   }
   FrameId boundary = position;
-  for (; boundary > partition_.run.get_latest_boundary() && free_slot_count >= 2;
-       --boundary, free_slot_count -= 2) {
+  for (; boundary > min_boundary && free_slot_count >= 2; --boundary, free_slot_count -= 2) {
     const auto entry = tracker_.get_frames().find(boundary - 1);
     if (entry == tracker_.get_frames().end() ||
         now_ - entry->second.first_piece_time > timing_.get_drop_age() / 2 ||

@@ -24,14 +24,15 @@ class RunBoundaries {
   bool can_start_move_down() const;
   // Where a stop ends `run`. Stray ids and one sender's wrong ids add no other ids to the run.
   FrameId find_end_frame_id(const RunInfo& run) const;
-  // Returns the highest saved frame of `run` below that end.
+  // Returns the highest saved frame of `run` below that end, other than a stray one.
   std::optional<FrameId> find_last_saved_frame_id(const RunInfo& run) const;
   // True if a frame beyond that end has all its pieces and no outcome. A stop would discard it.
   bool has_complete_frame_beyond_end() const;
   // True if the readouts have arrived at the end of the stopping series.
   bool has_reached_end() const;
   // Where a set with `senders` begins, in the latest run or in one that continues it.
-  FrameId find_boundary(const std::vector<SenderId>& senders) const;
+  // Within the run, an exclusion may precede the boundary of an inclusion.
+  FrameId find_boundary(const std::vector<SenderId>& senders, bool starts_run) const;
 
   // The frames of the latest run from the boundary of `next` on that are or may be saved. A drop is
   // inherited only if `next` would repeat it; see Transition::drop_range.
@@ -53,6 +54,8 @@ class RunBoundaries {
   std::optional<FrameId> find_first_common_frame_id(bool accepts_outliers) const;
   bool is_outlier(FrameId frame_id) const;
   bool is_known(FrameKey key) const;
+  // True if the readouts have published the frame out of turn, and have gone on below it.
+  bool is_stray(FrameId frame_id) const;
   // True once the run's first pieces have reached the drop age.
   bool has_start_timed_out() const;
   FrameId extend_start(FrameId frame_id) const;
@@ -70,7 +73,7 @@ class RunBoundaries {
                                                  Duration max_age) const;
   // The latest id of most senders that still report, if they are at least half of the run's.
   std::optional<FrameId> find_live_frame_id(const RunInfo& run) const;
-  FrameId find_exclusion_boundary(FrameId position,
+  FrameId find_exclusion_boundary(FrameId position, FrameId min_boundary,
                                   const std::vector<SenderId>& remaining_senders) const;
   bool has_most_pieces(FrameId frame_id, const FrameTracker::Frame& frame) const;
   // The frames that the readouts publish in `duration`.

@@ -115,7 +115,7 @@ struct ReceiverRecord {
   // With buffer_bytes: of `frames`, and of the moves to it. A frame that a claim has attached, or
   // that precedes a change of buffer_bytes, has none: its receiver places it, and reports where.
   ExtentList extents;
-  // AssignReceivers has taken it out of these, so their selectors skip it while they are in use.
+  // AssignReceivers has taken it out of these, so their selectors skip it until a new start.
   std::vector<PartitionIndex> former_partition_indexes;
   // The log has dropped the copies that this name had before it: by a retirement, or because the
   // name was not listed.
@@ -189,7 +189,7 @@ struct PartitionState {
   std::optional<PendingRun> pending_run;
   RunInfo stopped_run;              // The latest to stop.
   std::uint64_t outcome_count = 0;  // The saves and drops of all its runs.
-  LogPosition start_position = 0;   // Since which it has been in use without a gap.
+  LogPosition start_position = 0;   // Of the latest start that was no restart.
 };
 
 // Counts the format versions that have BeginTerm::base_state.

@@ -211,6 +211,14 @@ struct AssignReceivers {
   std::vector<ReceiverId> receiver_ids;
 };
 
+// The readouts of `senders` have jumped to these ids, which the others have not reached. The frames
+// get no outcome, so the run can still build them.
+struct DiscardEarlyPieces {
+  RunId run_id = 0;
+  FrameRange range;
+  std::vector<SenderId> senders;
+};
+
 struct TestPaths {
   std::vector<SenderId> senders;  // As in PathTest, like the next.
   std::uint32_t group_count = 1;
@@ -261,7 +269,7 @@ using Command = std::variant<
     SetPendingRun, RecordRequest, OutageObserved, BeginRestoration, ExtendLineage, MergeSummary,
     RecordConflicts, EndRestoration, AttachCopy, AdoptFrame, DisownFrame, SetVerdicts, RequeueFrame,
     RecordSilence, RemoveReceiver, RenewLease, ChangeSenders, RestoreSenderSets, AssignFrameRange,
-    SaveFrameRange, ReleaseFrameRange, AssignReceivers, RetireJob>;
+    SaveFrameRange, ReleaseFrameRange, AssignReceivers, RetireJob, DiscardEarlyPieces>;
 
 // The version of CommandBatch and of ClusterState, which is the snapshot.
 inline constexpr std::uint32_t kStateFormatVersion = 5;

@@ -27,4 +27,30 @@ bool Transition::operator()(const DiscardReport& command) {
   return has_changed;
 }
 
+bool Transition::operator()(const DiscardEarlyPieces& command) {
+  const auto& [run_id, range, senders] = command;
+  const RunInfo* run = find_active_run(run_id);
+  const auto is_listed = [&](SenderId id) { return to_integer(id) < state_.listed_sender_count; };
+  if (run == nullptr || senders.empty() || !std::ranges::all_of(senders, is_listed) ||
+      range.first > range.last || !run->contains_frame({run_id, range.first}) ||
+      !run->contains_frame({run_id, range.last}) ||
+      !state_.history.ranges.list_spans(run_id, range).empty() ||
+      state_.frames.lower_bound({run_id, range.first}) !=
+          state_.frames.upper_bound({run_id, range.last})) {
+    return false;
+  }
+  const std::uint64_t piece_count = range.last - range.first + 1;
+  for (const SenderId id : senders) {
+    if (PartitionState* partition = find_partition(run_id))
+      partition->counters.discard_counts[to_integer(DiscardCause::kOutsideRun)] += piece_count;
+    emit_event(PiecesDiscarded{run_id,
+                               id,
+                               DiscardCause::kOutsideRun,
+                               piece_count,
+                               {run_id, range.last},
+                               /*is_ahead=*/true});
+  }
+  return true;
+}
+
 }  // namespace tfb

@@ -47,8 +47,7 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
         index_open_attempts(state_);
     }
   }
-  if (format_version_ >= 5 && state_.base_revision < get_base_revision(5))
-    upgrade_version4_senders();
+  if (format_version_ >= 5 && state_.base_revision < get_base_revision(5)) upgrade_version4_runs();
   if (format_version_ >= 5) index_open_backups(state_);
   state_.base_revision = get_base_revision(format_version_);
 }
@@ -247,6 +246,7 @@ bool Transition::add_receiver(const RegisterReceiver& registration) {
                            static_cast<VirtualTime>(phase * 1e9 / profile.capacity_hz),
               .removal_position = receiver.removal_position,
               .retirement_position = position_};
+  receiver.is_selected = format_version_ < 5;  // select_partition prefers the present partition.
   return true;
 }
 

@@ -36,13 +36,15 @@ const PartitionState& ClusterState::get_serving_partition(RunId run_id) const {
 }
 
 bool ClusterState::owns_sender(const PartitionState& partition, SenderId id) const {
-  if (partition.pending_run && partition.pending_run->run.contains_sender(id)) return true;
+  if (to_integer(id) >= senders.size()) return false;
+  const auto may_need_sender = [&](const RunInfo& run) {
+    return run.contains_sender(id) ||
+           run.auto_exclusion_counts.contains(senders[to_integer(id)].profile.name);
+  };
+  if (partition.pending_run && may_need_sender(partition.pending_run->run)) return true;
   const RunInfo& latest = partition.run;
-  if (!latest.is_active() || to_integer(id) >= senders.size()) return false;
-  if (latest.contains_sender(id) ||
-      latest.auto_exclusion_counts.contains(senders[to_integer(id)].profile.name)) {
-    return true;
-  }
+  if (!latest.is_active()) return false;
+  if (may_need_sender(latest)) return true;
   const auto awaits_piece = [&](const RunInfo& run) {
     const FrameId end = run.end_frame_id.value_or(kMaxFrameId + 1);
     if (end <= run.first_frame_id) return false;
@@ -64,12 +66,15 @@ const PartitionState* ClusterState::find_owner(const ReceiverRecord& receiver) c
 }
 
 RunId ClusterState::find_unused_run_id(RunId previous_run_id) const {
-  const RunId run_id = run_catalog.find_unused_run_id(previous_run_id);
-  const bool is_pending = std::ranges::any_of(partitions, [&](const PartitionState& partition) {
+  RunId run_id = run_catalog.find_unused_run_id(previous_run_id);
+  const auto is_reserving = [&](const PartitionState& partition) {
     return partition.pending_run && partition.pending_run->run.run_id == run_id &&
            partition.run.run_id != previous_run_id;
-  });
-  return is_pending ? find_unused_run_id(run_id) : run_id;
+  };
+  for (std::size_t count = 0;
+       count < partitions.size() && std::ranges::any_of(partitions, is_reserving); ++count)
+    run_id = run_catalog.find_unused_run_id(run_id);
+  return run_id;
 }
 
 const PartitionState& ClusterState::get_default_partition() const {

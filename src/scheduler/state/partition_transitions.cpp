@@ -6,6 +6,10 @@ namespace tfb {
 
 namespace {
 
+bool has_left_partition(const ReceiverRecord& receiver, const PartitionState& partition) {
+  return std::ranges::count(receiver.former_partition_indexes, partition.get_index()) > 0;
+}
+
 ReceiverChanged describe_assignment(ReceiverId id, const ReceiverRecord& receiver, RunId run_id) {
   return {.receiver_id = id,
           .is_draining = receiver.is_draining || receiver.is_shutting_down,
@@ -58,7 +62,9 @@ void Transition::select_receivers(const PartitionState& partition, bool is_conti
   for (std::uint32_t id = 0; id < state_.receivers.size(); ++id) {
     ReceiverRecord& receiver = state_.receivers[id];
     const PartitionState* owner = state_.find_owner(receiver);
-    if ((owner != nullptr && owner != &partition) || (is_continuation && receiver.is_assigned))
+    if (!is_continuation) std::erase(receiver.former_partition_indexes, index);
+    if ((owner != nullptr && owner != &partition) || (is_continuation && receiver.is_assigned) ||
+        has_left_partition(receiver, partition))
       continue;
     if (matcher.matches_node(receiver.profile)) {
       receiver.is_assigned = false;
@@ -75,19 +81,25 @@ void Transition::select_partition(ReceiverId id) {
   const PartitionState& current =
       state_.partitions[receiver.next_partition_index.value_or(receiver.partition_index)];
   if (receiver.is_assigned && current.is_in_use()) return;
+  // The latest start has left out the other runs' receivers, so its selection is the narrowest.
+  std::vector<const PartitionState*> candidates;
+  for (const PartitionState& partition : state_.partitions) candidates.push_back(&partition);
+  std::ranges::stable_sort(candidates, std::greater(), &PartitionState::start_position);
+  if (format_version_ < 5 || receiver.is_selected || receiver.next_partition_index)
+    candidates.insert(candidates.begin(), &current);
+  std::erase_if(candidates, [&](const PartitionState* partition) {
+    return !matches_selector(partition->run.receivers, receiver.profile.name,
+                             receiver.profile.labels) ||
+           has_left_partition(receiver, *partition);
+  });
+  const auto in_use = std::ranges::find_if(candidates, &PartitionState::is_in_use);
+  // A restart may still continue the stopped run.
+  if (format_version_ >= 5 && receiver.is_assigned && in_use == candidates.end()) return;
   receiver.is_assigned = receiver.is_selected = false;
   receiver.next_partition_index.reset();
-  for (const bool must_be_in_use : {true, false}) {
-    const auto try_partition = [&](const PartitionState& partition) {
-      if ((must_be_in_use && !partition.is_in_use()) ||
-          !matches_selector(partition.run.receivers, receiver.profile.name,
-                            receiver.profile.labels))
-        return false;
-      move_receiver(id, partition.get_index(), /*awaits_releases=*/false);
-      return true;
-    };
-    if (try_partition(current) || std::ranges::any_of(state_.partitions, try_partition)) return;
-  }
+  if (candidates.empty()) return;
+  const PartitionState* selected = in_use != candidates.end() ? *in_use : candidates.front();
+  move_receiver(id, selected->get_index(), /*awaits_releases=*/false);
 }
 
 // An unsaved frame is always on a receiver of its run's partition.
@@ -130,10 +142,14 @@ bool Transition::operator()(const AssignReceivers& command) {
   bool has_effect = false;
   for (const ReceiverId id : command.receiver_ids) {
     if (format_version_ >= 5) has_effect |= leave_former_runs(id, partition);
-    if (state_.find_owner(get_receiver(id)) == partition) continue;
+    const PartitionState* owner = state_.find_owner(get_receiver(id));
+    if (owner == partition) continue;
     ReceiverRecord& receiver = change_receiver(id);
     receiver.is_assigned = has_effect = true;
+    if (format_version_ >= 5 && owner != nullptr)
+      receiver.former_partition_indexes.push_back(owner->get_index());
     if (partition != nullptr) {
+      std::erase(receiver.former_partition_indexes, partition->get_index());
       move_receiver(id, partition->get_index(), /*awaits_releases=*/true);
     } else {
       receiver.is_selected = false;

@@ -231,6 +231,7 @@ bool Transition::start_run(const RunInfo& run) {
   take_senders(run.partition_index, run.senders);
   // A run that was pending keeps the receivers too.
   const bool is_continuation = partition.is_in_use();
+  if (format_version_ >= 5 && !is_continuation) partition.start_position = position_;
   state_.latest_partition_index = run.partition_index;
   if (!partition.run.is_active()) end_reservation(run.run_id);
   partition.run = run;

@@ -42,6 +42,19 @@ void forget_old_spans(const ClusterState& state, const RunInfo& run, FrameId end
   sets.replace_ranges(ranges, SenderSets::create_uniform({}));
 }
 
+// Removes the senders that only `previous` has from the sets of `range`. No set becomes empty.
+void remove_excluded_senders(FrameRange range, const std::vector<SenderId>& previous,
+                             const std::vector<SenderId>& next, SenderSets& sets) {
+  const SenderSets former_sets = sets;
+  for (const auto& [part, senders] : former_sets.split_range(range)) {
+    std::vector<SenderId> remaining = *senders;
+    std::erase_if(remaining, [&](SenderId id) {
+      return std::ranges::binary_search(previous, id) && !std::ranges::binary_search(next, id);
+    });
+    if (!remaining.empty()) sets.replace_ranges({part}, SenderSets::create_uniform(remaining));
+  }
+}
+
 std::optional<FrameId> find_first_difference(const SenderSets& sets, const SenderSets& next) {
   for (const auto& [range, next_senders] : next.split_range({0, kMaxFrameId})) {
     for (const auto& [part, senders] : sets.split_range(range)) {
@@ -49,6 +62,33 @@ std::optional<FrameId> find_first_difference(const SenderSets& sets, const Sende
     }
   }
   return std::nullopt;
+}
+
+// The later command prevails over the request of the `pending` run, except that the leader includes
+// no sender that this request has excluded.
+void repeat_sender_change(const ClusterState& state, const RunInfo& previous,
+                          const SendersChanged& change, RunInfo& pending) {
+  const auto is_included = [&](SenderId id) {
+    const std::string& name = state.senders[to_integer(id)].profile.name;
+    return std::ranges::binary_search(change.included_senders, id) &&
+           (!change.is_automatic || pending.auto_exclusion_counts.contains(name));
+  };
+  std::vector<SenderId> senders;
+  for (std::size_t index = 0; index < state.listed_sender_count; ++index) {
+    const auto id = static_cast<SenderId>(index);
+    const bool was_in_run = pending.contains_sender(id);
+    if (was_in_run ? !std::ranges::binary_search(change.excluded_senders, id) : is_included(id))
+      senders.push_back(id);
+    const std::string& name = state.senders[index].profile.name;
+    const auto count = change.run.auto_exclusion_counts.find(name);
+    if (count != change.run.auto_exclusion_counts.end()) {
+      if (was_in_run && previous.contains_sender(id))
+        pending.auto_exclusion_counts[name] = count->second;
+    } else {
+      pending.auto_exclusion_counts.erase(name);
+    }
+  }
+  pending.senders = std::move(senders);
 }
 
 }  // namespace
@@ -72,14 +112,21 @@ bool Transition::operator()(const ChangeSenders& command) {
            apply_sender_sets(std::move(next), kMaxFrameId + 1, command.is_automatic);
   }
   const FrameId boundary = command.first_frame_id;
-  if (boundary < next.get_latest_boundary() ||
+  // An exclusion need not wait for the boundary of an inclusion.
+  const bool may_precede_boundary =
+      format_version_ >= 5 && std::ranges::includes(next.senders, senders);
+  if (boundary < (may_precede_boundary ? next.first_frame_id : next.get_latest_boundary()) ||
       boundary >= next.end_frame_id.value_or(kMaxFrameId + 1)) {
     return false;
   }
+  next.sender_set_boundary = std::max(boundary, next.get_latest_boundary());
   next.sender_sets = next.get_sender_sets();
-  next.sender_sets.replace_ranges({{boundary, kMaxFrameId}}, SenderSets::create_uniform(senders));
+  if (boundary < next.sender_set_boundary)
+    remove_excluded_senders({boundary, next.sender_set_boundary - 1}, next.senders, senders,
+                            next.sender_sets);
+  next.sender_sets.replace_ranges({{next.sender_set_boundary, kMaxFrameId}},
+                                  SenderSets::create_uniform(senders));
   next.senders = senders;
-  next.sender_set_boundary = boundary;
   ++next.sender_set_index;
   return apply_sender_sets(std::move(next), boundary, command.is_automatic);
 }
@@ -157,6 +204,8 @@ bool Transition::apply_sender_sets(RunInfo next, FrameId first_frame_id, bool is
   for (ProvisionalRun& provisional : partition.provisional_runs) {
     if (provisional.run.run_id == run.run_id) provisional.run = next;
   }
+  if (format_version_ >= 5 && partition.pending_run)
+    repeat_sender_change(state_, run, event, partition.pending_run->run);
   partition.run = std::move(next);
   return emit_event(std::move(event));
 }

@@ -56,6 +56,7 @@ class Transition {
   bool operator()(const MoveReplica& command);
   bool operator()(const ConditionObserved& command);
   bool operator()(const DiscardReport& command);
+  bool operator()(const DiscardEarlyPieces& command);
   bool operator()(const AssignBackup& command);
   bool operator()(const SaveBackup& command);
   bool operator()(const RestoreBackup& command);
@@ -145,7 +146,7 @@ class Transition {
   const PartitionState& get_version4_serving_partition(RunId run_id) const;
   void discard_backups(ReceiverId holder_id, BackupDiscardCause cause);
   void adopt_base_state(const Bytes& encoded_state);
-  void upgrade_version4_senders();
+  void upgrade_version4_runs();
   bool add_receiver(const RegisterReceiver& registration);
   std::optional<ReceiverId> find_reusable_id() const;
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;

@@ -60,7 +60,9 @@ class ArchivedRunTest : public testing::Test {
     NodeDirectory nodes;
     LedgerSession ledger = open_stored_ledger(data);
     ledger.translate_ids_into(nodes);
-    return nodes.get_names(list_constant_senders(ledger.find_run_senders(2)));
+    std::vector<SenderId> ids;
+    for (const auto& [piece_id, id] : ledger.find_run_senders(2).sender_ids) ids.push_back(id);
+    return nodes.get_names(ids);
   }
 
   TemporaryDirectory temporary;

@@ -16,6 +16,11 @@ class ReportTest : public HistoryTest {
     }
   }
 
+  Json read_report(const RunInfo& reported) {
+    LedgerSession ledger = open_ledger();
+    return describe_run_account(read_run_account(ledger, reported), {});
+  }
+
   RunAccount make_account() { return make_run_account(run, open_ledger().summarize_run(1)); }
 };
 
@@ -107,17 +112,58 @@ TEST_F(ReportTest, AnInheritedFrameCountsInTheRunThatHasItsId) {
     add_event(4s, FramesInherited{run_id, {105, 106}, Outcome::kSaved, run_id - 1});
     add_event(4s, FramesInherited{run_id, {107, 120}, Outcome::kMissingPiece, run_id - 1});
   }
-  const auto describe_report = [&](const RunInfo& reported) {
-    LedgerSession ledger = open_ledger();
-    return describe_run_account(read_run_account(ledger, reported), {});
-  };
-  expect_members(describe_report({2, RunState::kStopped, 105, 105}),
+  expect_members(read_report({2, RunState::kStopped, 105, 105}),
                  R"({"total": 0, "saved_beyond_end": 0, "is_final": true})");
   const RunInfo last{3, RunState::kStopped, 105, 110};
-  expect_members(describe_report(last), R"({"total": 5, "saved": 2, "failed": 1, "pending": 1,
+  expect_members(read_report(last), R"({"total": 5, "saved": 2, "failed": 1, "pending": 1,
       "dropped": 3, "dropped_beyond_end": 0, "is_final": false})");
   add_event(5s, FrameReleased{{1, 106}, ReceiverId{1}, ReleaseResult::kReconstructed, 10});
-  expect_members(describe_report(last), R"({"reconstructed": 1, "is_final": true})");
+  expect_members(read_report(last), R"({"reconstructed": 1, "is_final": true})");
+}
+
+TEST_F(ReportTest, AnInheritedFrameHasItsBytesInTheRunThatHasItsId) {
+  save_frames({104, 105}, ReleaseResult::kReconstructed);
+  save_frames({106, 106}, ReleaseResult::kFailed);
+  add_event(4s, FramesInherited{2, {105, 106}, Outcome::kSaved, 1});
+  expect_members(read_report({2, RunState::kStopped, 105, 107})["bytes"],
+                 R"({"saved": 20, "reconstructed": 10, "failed": 10, "pending": 0})");
+}
+
+TEST_F(ReportTest, BytesAreNullIfARecoveryHasLostTheSizeOfAFrame) {
+  save_frames({100, 101}, ReleaseResult::kReconstructed);
+  add_event(4s, FrameRecordsLost{1, {102, 109}, Outcome::kSaved, ReleaseResult::kReconstructed});
+  const Json report = read_report(run);
+  expect_members(report["bytes"], R"({"saved": null, "reconstructed": null, "failed": 0})");
+  expect_members(report["min_bytes"], R"({"saved": 20, "reconstructed": 20})");
+}
+
+TEST_F(ReportTest, AFrameIsDiscardedOnlyIfEachSenderOfTheSetInForceHasDiscardedAPiece) {
+  const auto change_senders = [&](std::vector<SenderId> senders) {
+    run.senders = std::move(senders);
+    add_event(2s, SendersChanged{run});
+  };
+  const auto discard_pieces = [&](std::uint16_t index, std::uint64_t count) {
+    add_event(2s, PiecesDiscarded{1, SenderId{index}, DiscardCause::kDuplicate, count});
+  };
+  change_senders({SenderId{0}});
+  discard_pieces(0, 3);
+  change_senders({SenderId{0}, SenderId{1}});
+  discard_pieces(0, 50);
+  EXPECT_EQ(read_report(run)["discarded_frames"], 3);
+  discard_pieces(1, 20);
+  change_senders({SenderId{0}});
+  EXPECT_EQ(read_report(run)["discarded_frames"], 23);
+}
+
+TEST_F(ReportTest, SenderOfAnInheritedFrameBeyondTheEndIsNoSenderOfTheRun) {
+  RunInfo next{2, RunState::kRunning, 200, {}, {SenderId{0}}};
+  next.sender_sets = next.get_sender_sets();
+  next.sender_sets.replace_ranges({{500, 500}},
+                                  SenderSets::create_uniform({SenderId{0}, SenderId{1}}));
+  add_event(2s, RunChanged{next});
+  EXPECT_EQ(open_ledger().find_run_senders(2).sender_ids.size(), 2);
+  add_event(3s, RunChanged{{2, RunState::kStopped, 200, 500}});
+  EXPECT_EQ(open_ledger().find_run_senders(2).sender_ids.size(), 1);
 }
 
 TEST_F(ReportTest, ARaisedEndDoesNotMakeAContinuedRunTheLatest) {

@@ -70,5 +70,15 @@ TEST(RunCatalogTest, HighIdNeverLocksOutTheLowerOnes) {
   EXPECT_TRUE(catalog.has_started(1) && catalog.has_started(UINT64_MAX));
 }
 
+TEST(RunCatalogTest, UnusedRunIdWrapsAfterTheHighestLegalOne) {
+  RunCatalog catalog;
+  for (const RunId run_id : {RunId{1}, kMaxRunId})
+    catalog.record_change({run_id, RunState::kRunning});
+  EXPECT_EQ(catalog.find_unused_run_id(kMaxRunId - 1), 2);
+  EXPECT_EQ(catalog.find_unused_run_id(kMaxRunId), 2);
+  catalog.forgotten_run_id = kMaxRunId;
+  EXPECT_GT(catalog.find_unused_run_id(1), kMaxRunId);
+}
+
 }  // namespace
 }  // namespace tfb

@@ -201,6 +201,11 @@ class RunTest : public testing::Test {
         if (const auto* drop = std::get_if<FramesDropped>(&event)) {
           named_senders_.insert(drop->senders.begin(), drop->senders.end());
         }
+        if (const auto* discard = std::get_if<PiecesDiscarded>(&event)) {
+          auto& pieces = sources_.at(to_integer(discard->sender_id)).pieces;
+          const FrameRange range = discard->get_range();
+          pieces.erase(pieces.lower_bound(range.first), pieces.upper_bound(range.last));
+        }
       }
       if (const auto* probe = std::get_if<ProbeReceiver>(&command)) {
         farm_->record_probe(probe->receiver_id, now_);

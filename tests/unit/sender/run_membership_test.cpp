@@ -72,6 +72,19 @@ TEST_F(RunMembershipTest, SetsOfAnEarlierRunApplyByNameAfterTheListHasChanged) {
   EXPECT_EQ(membership_.get_status({1, 20}), RunMembership::Status::kExcluded);
 }
 
+TEST_F(RunMembershipTest, ReadoutThatStaysIsToldTheFramesThatTheContinuedRunStillNeeds) {
+  const RunInfo next{2, RunState::kRunning, 80, {}, {SenderId{0}, kOwnId, SenderId{2}}};
+  catalog_.record_continuation(std::exchange(run_, next), next, false);
+  history_.record_outcome(1, {10, 19}, Outcome::kSaved);
+  EXPECT_EQ(get_announced_run().run_id, 2);
+  EXPECT_EQ(get_announced_run().first_frame_id, 20);
+  options_.sender_id = SenderId{2};
+  EXPECT_EQ(get_announced_run().first_frame_id, 80);
+  options_.sender_id = kOwnId;
+  catalog_.record_change({1, RunState::kStopped});
+  EXPECT_EQ(get_announced_run().first_frame_id, 80);
+}
+
 TEST(OmissionMeter, CountsOnlyThePiecesThatArePublishedNearTheSave) {
   const TimePoint now(1h);
   OmissionMeter meter(1s);

@@ -26,6 +26,7 @@ struct RecordedOutput : SenderOutput {
       for ([[maybe_unused]] const PieceReport piece : PieceRangeReader(status->pieces))
         ++piece_report_count;
       stop_report = status->stop_report;
+      latest_status = *status;
       if (!status->unavailable.spans.empty()) unavailable = status->unavailable;
       unserved_attempts.clear();
       for (const AttemptKey& open : status->unserved_attempts) {
@@ -58,6 +59,7 @@ struct RecordedOutput : SenderOutput {
   OutcomeRanges unavailable;  // Of the latest status that had any.
   std::size_t piece_report_count = 0;
   std::optional<StopReport> stop_report;
+  SenderStatus latest_status;
 };
 
 class SenderTest : public testing::Test {
@@ -461,6 +463,45 @@ TEST_F(SenderTest, RecoveredPieceOfAnotherRunIsSavedOnlyIfTheLogStatesTheMembers
   receive_message(snapshot);
   EXPECT_THAT(output_.outcomes,
               ElementsAre(Outcome::kSaved, Outcome::kOutsideRun, Outcome::kUnknown));
+}
+
+TEST_F(SenderTest, ExcludedSenderCountsOmissionsOnlyInItsOwnRun) {
+  sender_.emplace(
+      SenderOptions{.profile = {"a"}, .process_token = kToken, .is_included_automatically = true},
+      output_);
+  sender_->set_replica_connected(0, true);
+  RunInfo run{.run_id = 1, .state = RunState::kRunning, .senders = {SenderId{1}}};
+  run.auto_exclusion_counts["a"] = 1;
+  receive_message(SenderSnapshot{position_, Incarnation{1}, kToken, run});
+  receive_events({FrameSaved{{1, 5}}, FrameSaved{{1, 6}}, FrameSaved{{9, 7}}});
+  publish_piece();
+  sender_->add_piece({PieceHandle{43}, {9, 6}, PieceKind::kData, 100, now_}, now_);
+  now_ += 1s;
+  receive_events({});
+  EXPECT_EQ(output_.latest_status.omissions.frame_count, 2);
+  EXPECT_EQ(output_.latest_status.omissions.omitted_count, 1);
+}
+
+TEST_F(SenderTest, StatusSaysWhichPartOfAGapInTheBatchesWasItsOwnPause) {
+  now_ += 4s;
+  advance_by(1s);
+  receive_events({});
+  now_ += 100ms;
+  receive_events({});
+  EXPECT_EQ(output_.latest_status.batch_gap_age, 5100ms);
+  EXPECT_EQ(output_.latest_status.batch_gap_end_age, 100ms);
+  EXPECT_EQ(output_.latest_status.batch_gap_pause_duration, 4010ms);
+}
+
+TEST_F(SenderTest, IdOfAPieceThatTheLeaderDiscardsCanBePublishedAgain) {
+  publish_piece();
+  receive_events({PiecesDiscarded{1, SenderId{1}, DiscardCause::kOutsideRun, 1, kKey, true}});
+  EXPECT_THAT(output_.outcomes, IsEmpty());
+  receive_events({PiecesDiscarded{1, SenderId{0}, DiscardCause::kOutsideRun, 2, {1, 6}, true}});
+  EXPECT_THAT(output_.releases, ElementsAre(kHandle));
+  publish_piece();
+  receive_events({FrameAssigned{kKey, kAttempt}, FrameSaved{kKey}});
+  EXPECT_THAT(output_.outcomes, ElementsAre(Outcome::kOutsideRun, Outcome::kSaved));
 }
 
 TEST_F(SenderTest, RepeatedPieceOfAnInheritedFrameIsADuplicate) {

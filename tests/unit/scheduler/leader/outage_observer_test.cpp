@@ -41,5 +41,33 @@ TEST_F(OutageObserverTest, StallWithinATermIsAnOutage) {
   EXPECT_EQ(observer.record_status(make_status(1, 3s), now).value().duration, 2s);
 }
 
+TEST_F(OutageObserverTest, GapThatHasEndedBeforeTheTermIsNoOutage) {
+  OutageObserver observer(state, farm, kLongAgo, term_time);
+  for (const std::uint16_t index : {0, 1, 2, 3}) {
+    SenderStatus status = make_status(index, 5s);
+    status.batch_gap_end_age = 1500ms;
+    EXPECT_FALSE(observer.record_status(status, term_time));
+  }
+}
+
+TEST_F(OutageObserverTest, RestartedReplicaCountsNoTimeInWhichTheSendersWerePaused) {
+  OutageObserver observer(state, farm, kLongAgo, term_time);
+  SenderStatus status = make_status(0, 5s);
+  status.batch_gap_pause_duration = 4s;
+  observer.record_status(status, term_time);
+  status.sender_id = SenderId{1};
+  EXPECT_EQ(observer.record_status(status, term_time).value().duration, 1s);
+}
+
+TEST_F(OutageObserverTest, SendersOfAStoppedRunAreNotAwaited) {
+  ClusterState concurrent = state;
+  RunInfo& stopped = concurrent.partitions.emplace_back().run;
+  for (std::uint16_t index = 4; index < 10; ++index) stopped.senders.push_back(SenderId{index});
+  concurrent.latest_partition_index = 1;
+  OutageObserver observer(concurrent, farm, kLongAgo, term_time);
+  observer.record_status(make_status(0, 3s), term_time);
+  EXPECT_TRUE(observer.record_status(make_status(1, 3s), term_time));
+}
+
 }  // namespace
 }  // namespace tfb

@@ -128,18 +128,41 @@ TEST_F(ExclusionTest, ReadoutThatIsAheadOfTheMajorityIsExcluded) {
   const FrameId end_of_early_ids = next_frame_id_ + sources_[0].id_offset;
   advance_by(end_time - now_);
   EXPECT_THAT(list_excluded_senders(), ElementsAre(0));
-  // The run has dropped the ids that it published too early, and an outcome is final.
-  const FrameId first_id = next_frame_id_;
-  const std::uint64_t drop_count = count_outcomes(Outcome::kMissingPiece);
-  const OutcomeRanges decided = get_state().history.ranges;
-  advance_by(5s);
+  expect_building(5s);
   ASSERT_LT(end_of_early_ids, next_frame_id_);
-  for (FrameId id = first_id; id < next_frame_id_; ++id) {
-    const bool is_dropped = id < end_of_early_ids && decided.find_outcome({kRunId, id});
-    ASSERT_NE(saved_ids_.contains(id), is_dropped) << id;
+}
+
+TEST_F(ExclusionTest, RunBuildsTheIdsThatAnExcludedReadoutHasJumpedTo) {
+  start_run(4);
+  advance_by(1s);
+  for (int count = 0; count < 500; ++count) {
+    sources_[3].id_offset += 99;
+    advance_by(kFramePeriod);
   }
-  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), drop_count);
-  expect_building();
+  execute_request(ContinueRunRequest{.excluded_patterns = {"3"}, .keeps_run_id = true});
+  expect_building(10s);
+  EXPECT_GT(
+      get_state().partitions[0].counters.discard_counts[to_integer(DiscardCause::kOutsideRun)], 0);
+}
+
+TEST_F(ExclusionTest, FramesThatMostReadoutsPublishLateAreDroppedAtTheDropAge) {
+  start_run(3);
+  advance_by(1s);
+  sources_[1].is_publishing = sources_[2].is_publishing = false;
+  advance_by(1s);
+  sources_[1].is_publishing = sources_[2].is_publishing = true;
+  sources_[1].id_offset = sources_[2].id_offset = -100;
+  // The two fall further behind.
+  for (int count = 0; count < 300; ++count) {
+    advance_by(kFramePeriod);
+    for (Source* source : {&sources_[1], &sources_[2]}) {
+      source->is_publishing = count % 2 == 0;
+      source->id_offset -= count % 2;
+    }
+  }
+  const FrameId frame_id = next_frame_id_;
+  advance_by(1800ms);
+  EXPECT_EQ(get_state().history.find_outcome({kRunId, frame_id}), Outcome::kMissingPiece);
 }
 
 TEST_F(ExclusionTest, RestartBuildsTheIdsThatTheExcludedReadoutHasPublishedTooEarly) {

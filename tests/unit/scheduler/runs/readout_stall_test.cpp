@@ -40,5 +40,20 @@ TEST_F(ReadoutStallTest, WrongIdsOfHalfOfTheReadoutsDoNotMoveTheBoundary) {
   EXPECT_NEAR(get_run().first_frame_id, next_frame_id_ + 30, 30);
 }
 
+using LatePieceTest = RunTest;
+
+TEST_F(LatePieceTest, NewLeaderNamesTheLateReadoutAndNoReconnectedSender) {
+  start_run(3);
+  advance_by(1s);
+  for (const std::size_t index : {0, 2}) publish_piece(index, next_frame_id_);
+  pause_detector(1300ms);
+  restart_replicas();
+  pause_detector(400ms);
+  publish_piece(1, next_frame_id_);
+  pause_detector(100ms);
+  EXPECT_EQ(count_outcomes(Outcome::kMissingPiece), 1);
+  EXPECT_THAT(named_senders_, testing::ElementsAre(SenderId{1}));
+}
+
 }  // namespace
 }  // namespace tfb

@@ -1,11 +1,15 @@
-// Frozen: repairs and completes what a state of format version 4 or earlier has about its senders.
+// Frozen: repairs and completes what a state of format version 4 or earlier has about its runs.
 #include "scheduler/state/sender_ids.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
 
-void Transition::upgrade_version4_senders() {
+void Transition::upgrade_version4_runs() {
   if (state_.listed_sender_count == 0) return;  // Version 1 has no sender list.
+  for (ReceiverRecord& receiver : state_.receivers) {
+    if (receiver.is_assigned && !receiver.is_selected && !receiver.next_partition_index)
+      receiver.former_partition_indexes = {receiver.partition_index};
+  }
   // That version has not renumbered the senders of a stopped run without frames.
   map_stopped_runs(state_);
   state_.path_test.senders.clear();
