@@ -8,6 +8,16 @@
 namespace tfb {
 namespace {
 
+// Above the length of any name, pattern of names or host name.
+constexpr std::size_t kMaxEntryBytes = 512;
+
+void require_length(std::size_t size_bytes) {
+  if (size_bytes > kMaxEntryBytes) {
+    throw std::invalid_argument(
+        fmt::format("expected entries of at most {} bytes", kMaxEntryBytes));
+  }
+}
+
 void require_syntax(bool is_valid) {
   if (!is_valid) throw std::invalid_argument("expected ascending ranges such as [01-20,25]");
 }
@@ -41,6 +51,7 @@ std::vector<std::string> expand_numbers(std::string_view list, std::size_t max_c
     const std::uint64_t first = parse_number(first_digits);
     const std::uint64_t last = parse_number(range.substr(dash + 1));  // Without a dash, the same.
     require_syntax(first <= last);
+    require_length(first_digits.size());
     require_count(numbers.size() + last - first + 1, max_count);
     for (std::uint64_t number = first; number <= last; ++number) {
       numbers.push_back(fmt::format("{:0{}}", number, first_digits.size()));
@@ -65,7 +76,10 @@ std::vector<std::string> expand_ranges(std::string_view pattern, std::size_t max
     std::vector<std::string> product;
     product.reserve(results.size() * suffixes.size());
     for (const std::string& prefix : results) {
-      for (const std::string& suffix : suffixes) product.push_back(prefix + suffix);
+      for (const std::string& suffix : suffixes) {
+        require_length(prefix.size() + suffix.size());
+        product.push_back(prefix + suffix);
+      }
     }
     results = std::move(product);
   }

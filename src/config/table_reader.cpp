@@ -17,10 +17,48 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
 namespace tfb {
+namespace {
+
+// The offset of the last character of the comment or string that begins at `offset`.
+std::size_t find_literal_end(std::string_view text, std::size_t offset) {
+  const char quote = text[offset];
+  if (quote == '#') return std::min(text.find('\n', offset), text.size());
+  const std::string delimiter(text.substr(offset, 3) == std::string(3, quote) ? 3 : 1, quote);
+  for (offset += delimiter.size(); offset < text.size(); ++offset) {
+    if (quote == '"' && text[offset] == '\\') {
+      ++offset;
+    } else if (text.substr(offset).starts_with(delimiter)) {
+      // The content of a multi-line string can end with quotes.
+      return std::min(text.find_first_not_of(quote, offset), text.size()) - 1;
+    }
+  }
+  return text.size();
+}
+
+// toml++ limits the nesting of values, but recurses once for each component of a dotted key.
+void check_key_depths(std::string_view text, const std::filesystem::path& path) {
+  constexpr int kMaxComponentCount = 16;
+  int component_count = 1;
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '#' || character == '"' || character == '\'') {
+      offset = find_literal_end(text, offset);
+    }
+    if (character == '#' || character == '\n' || character == '=' || character == ',')
+      component_count = 1;
+    if (character != '.' || ++component_count <= kMaxComponentCount) continue;
+    throw ConfigError(
+        fmt::format("{}:{}: invalid key: expected at most {} dotted components", path.string(),
+                    std::ranges::count(text.substr(0, offset), '\n') + 1, kMaxComponentCount));
+  }
+}
+
+}  // namespace
 
 struct TableReader::Table {
   std::shared_ptr<const toml::table> document;
@@ -41,6 +79,7 @@ TableReader::TableReader(const std::filesystem::path& path) {
   }
   std::ostringstream text;
   text << file.rdbuf();
+  check_key_depths(text.view(), path);
   try {
     const auto document = std::make_shared<const toml::table>(toml::parse(text.str()));
     table_ = std::make_shared<Table>(Table{document, *document, path.string()});

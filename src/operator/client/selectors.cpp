@@ -1,5 +1,7 @@
 #include "operator/client/selectors.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -11,12 +13,34 @@
 namespace tfb {
 namespace {
 
-std::vector<std::string> expand_name_ranges(const std::string& text) {
-  try {
-    return expand_ranges(text, kMaxReceiverCount);
-  } catch (const std::invalid_argument& error) {
-    throw std::invalid_argument("pattern '" + text + "' is invalid: " + error.what());
+// Each is matched against every name.
+constexpr std::size_t kMaxWildcardPatternCount = 4096;
+
+bool has_wildcard(const std::string& pattern) {
+  return pattern.find_first_of("*?") != std::string::npos;
+}
+
+// The bounds apply to all of `texts` together.
+std::vector<std::string> expand_name_ranges(const std::vector<std::string>& texts) {
+  std::vector<std::string> patterns;
+  for (std::string text : texts) {
+    const auto is_repeated_star = [](char left, char right) { return left == '*' && right == '*'; };
+    text.erase(std::unique(text.begin(), text.end(), is_repeated_star), text.end());
+    try {
+      std::ranges::move(expand_ranges(text, kMaxReceiverCount), std::back_inserter(patterns));
+    } catch (const std::invalid_argument& error) {
+      throw std::invalid_argument(
+          fmt::format("pattern '{:.100}' is invalid: {}", text, error.what()));
+    }
+    if (patterns.size() > kMaxReceiverCount) break;
   }
+  if (patterns.size() > kMaxReceiverCount ||
+      std::cmp_greater(std::ranges::count_if(patterns, has_wildcard), kMaxWildcardPatternCount)) {
+    throw std::invalid_argument(
+        fmt::format("the ranges give too many patterns: expected at most {}, and {} with * or ?",
+                    kMaxReceiverCount, kMaxWildcardPatternCount));
+  }
+  return patterns;
 }
 
 std::vector<std::string> expand_patterns(const std::vector<std::string>& texts,
@@ -24,16 +48,14 @@ std::vector<std::string> expand_patterns(const std::vector<std::string>& texts,
   const std::set<std::string> known_names(names.begin(), names.end());
   std::vector<std::string> patterns;
   std::vector<std::string> unmatched;
-  for (const std::string& text : texts) {
-    for (const std::string& pattern : expand_name_ranges(text)) {
-      const auto matches_name = [selector = NodeSelector{{pattern}}](const std::string& name) {
-        return matches_selector(selector, name, {});
-      };
-      const bool has_wildcard = pattern.find_first_of("*?") != std::string::npos;
-      const bool has_match = has_wildcard ? std::any_of(names.begin(), names.end(), matches_name)
-                                          : known_names.contains(pattern);
-      (has_match ? patterns : unmatched).push_back(pattern);
-    }
+  for (const std::string& pattern : expand_name_ranges(texts)) {
+    const auto matches_name = [selector = NodeSelector{{pattern}}](const std::string& name) {
+      return matches_selector(selector, name, {});
+    };
+    const bool has_match = has_wildcard(pattern)
+                               ? std::any_of(names.begin(), names.end(), matches_name)
+                               : known_names.contains(pattern);
+    (has_match ? patterns : unmatched).push_back(pattern);
   }
   if (unmatched.empty()) return merge_patterns(patterns);
   throw OperatorError(OperatorError::Kind::kRefused,

@@ -136,6 +136,26 @@ TEST(ClusterConfigTest, MalformedTomlIsNamedWithItsLine) {
   }
 }
 
+TEST(ClusterConfigTest, DeeplyDottedKeyIsRefusedBeforeItIsParsed) {
+  for (const std::string component : {"a", " 'a=' ", R"("\"#,")"}) {
+    std::string key = component;
+    for (int count = 0; count < 200'000; ++count) key += "." + component;
+    for (const std::string& line :
+         {key + " = 1", "[" + key + "]", R"(a = {b = """"c"""", )" + key + " = 1}"}) {
+      ClusterFile file;
+      file.text.insert(0, "# it's a comment\n" + line + "\n");
+      EXPECT_THAT([&] { file.load_config(); }, throws_message("/cluster.toml:2: invalid key"));
+    }
+  }
+}
+
+TEST(ClusterConfigTest, DotsInCommentsAndStringsAreNoComponents) {
+  const std::string dots(100, '.');
+  ClusterFile file;
+  file.text.insert(0, "# " + dots + "\na = ['" + dots + "', '''\n" + dots + "''']\n");
+  EXPECT_THAT([&] { file.load_config(); }, throws_message("unknown key"));
+}
+
 TEST(ClusterConfigTest, UnreadableFileIsNamedWithItsCause) {
   const TemporaryDirectory directory;
   EXPECT_THAT([&] { load_cluster_config(directory.get_path() / "absent"); },

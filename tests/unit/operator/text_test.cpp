@@ -6,6 +6,7 @@
 #include "operator/client/errors.h"
 #include "operator/client/selectors.h"
 #include "operator/format/json_text.h"
+#include "support/test_utilities.h"
 
 namespace tfb {
 namespace {
@@ -53,6 +54,18 @@ TEST(Selector, RangesSelectExactlyTheirNames) {
 
 TEST(Selector, ALargeRangeNeedsFewPatterns) {
   EXPECT_LE(make_selector({{"proc-[0001-1400]"}}, make_receiver_names()).name_patterns.size(), 6);
+}
+
+TEST(Selector, TheExpansionOfAllPatternsIsBounded) {
+  EXPECT_THAT([] { select_names({{"[0-9]" + std::string(10'000, 'x')}}); },
+              throws_message("at most 512 bytes"));
+  EXPECT_THAT([] { select_names({{"[" + std::string(10'000, '0') + "-9]"}}); },
+              throws_message("at most 512 bytes"));
+  EXPECT_THAT([] { select_names({{"a[0-65535]", "b"}}); }, throws_message("too many patterns"));
+  EXPECT_THAT([] { select_names({{"*[0-4096]"}}); }, throws_message("too many patterns"));
+  EXPECT_EQ(
+      make_selector({{"proc-" + std::string(1000, '*')}}, make_receiver_names()).name_patterns,
+      std::vector<std::string>{"proc-*"});
 }
 
 TEST(Selector, RefusesAPatternThatMatchesNothing) {
