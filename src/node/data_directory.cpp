@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
@@ -12,6 +14,24 @@
 #include "base/file_owner.h"
 
 namespace tfb {
+namespace {
+
+// Any account that can read a directory can lock it, and so keep its node from starting. The
+// others keep their search permission, and so their access to each file.
+void revoke_public_read_permission(int directory) {
+  struct stat status {};
+  if (fstat(directory, &status) != 0 || (status.st_mode & S_IROTH) == 0) return;
+  // It is a shared directory, such as /tmp.
+  if ((status.st_mode & S_ISVTX) != 0) return;
+  // The kernel would clear the bit that gives the buffers their group.
+  if ((status.st_mode & S_ISGID) != 0 && geteuid() != 0 && status.st_gid != getegid() &&
+      group_member(status.st_gid) == 0)
+    return;
+  // It fails unless the node owns the directory. The mode is then the administrator's choice.
+  fchmod(directory, status.st_mode & ALLPERMS & ~S_IROTH);
+}
+
+}  // namespace
 
 FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConfig& node,
                                    Duration timeout) {
@@ -52,6 +72,7 @@ FileDescriptor lock_data_directory(const std::string& cluster_id, const NodeConf
         fmt::format("{} belongs to another node: its identity file has {:?}, expected {:?}",
                     subject, stored, expected));
   }
+  revoke_public_read_permission(lock.get());
   return lock;
 }
 
@@ -63,10 +84,16 @@ std::string read_small_file(const std::filesystem::path& path) {
 
 void replace_small_file(const std::filesystem::path& path, std::string_view content) {
   const std::filesystem::path temporary_path = path.string() + ".new";
-  std::ofstream file(temporary_path, std::ios::binary);
-  file << content;
-  file.close();
-  if (!file) check_system_call(-1, "cannot write " + temporary_path.string());
+  const std::string operation = "cannot write " + temporary_path.string();
+  // Root runs some commands in another account's directory, so it must not follow a link.
+  unlink(temporary_path.c_str());
+  const FileDescriptor file(check_system_call(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), operation));
+  while (!content.empty()) {
+    const ssize_t count = write(file.get(), content.data(), content.size());
+    if (count < 0) check_system_call(-1, operation);
+    content.remove_prefix(count);
+  }
   std::filesystem::rename(temporary_path, path);
 }
 

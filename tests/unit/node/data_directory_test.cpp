@@ -26,6 +26,24 @@ TEST_F(DataDirectoryTest, HasOneOwnerAtATime) {
   EXPECT_TRUE(lock_directory().is_open());
 }
 
+TEST_F(DataDirectoryTest, OtherAccountsCannotOpenItToTakeTheLock) {
+  using std::filesystem::perms;
+  create_directories(node_.data_directory);
+  for (const auto& [mode, expected_mode] :
+       {std::pair(0755, 0751), {02775, 02771}, {01777, 01777}}) {
+    permissions(node_.data_directory, static_cast<perms>(mode));
+    lock_directory();
+    EXPECT_EQ(status(node_.data_directory).permissions(), static_cast<perms>(expected_mode));
+  }
+}
+
+TEST_F(DataDirectoryTest, IdentityIsNotWrittenThroughALink) {
+  create_directories(node_.data_directory);
+  create_symlink(node_.data_directory / "target", node_.data_directory / "identity.new");
+  lock_directory();
+  EXPECT_FALSE(exists(node_.data_directory / "target"));
+}
+
 TEST_F(DataDirectoryTest, WaitsForTheExitOfAPredecessor) {
   const std::jthread predecessor([lock = lock_directory()]() mutable {
     std::this_thread::sleep_for(50ms);
