@@ -34,9 +34,9 @@ class SignalBlocker {
 
 class DeletionWatcher::Implementation {
  public:
-  Implementation(const std::vector<OpenFile>& files, const Notifier& notifier,
+  Implementation(const std::vector<OpenFile>& files, std::function<void()> send_signal,
                  std::function<bool()> has_other_event)
-      : notifier_(notifier), has_other_event_(std::move(has_other_event)) {
+      : send_signal_(std::move(send_signal)), has_other_event_(std::move(has_other_event)) {
     for (const OpenFile& file : files) files_.emplace_back(file.descriptor, file.path);
     const SignalBlocker blocker;
     thread_ = std::jthread([this](const std::stop_token& token) { check_until_stopped(token); });
@@ -49,11 +49,11 @@ class DeletionWatcher::Implementation {
     std::unique_lock lock(mutex_);
     while (!stopped_.wait_for(lock, token, kCheckPeriod, [&] { return token.stop_requested(); })) {
       has_found_deletion = std::ranges::any_of(files_, &FileIdentity::is_deleted);
-      if (has_found_deletion || (has_other_event_ && has_other_event_())) notifier_.send_signal();
+      if (has_found_deletion || (has_other_event_ && has_other_event_())) send_signal_();
     }
   }
 
-  const Notifier& notifier_;
+  const std::function<void()> send_signal_;
   const std::function<bool()> has_other_event_;
   std::vector<FileIdentity> files_;
   std::mutex mutex_;
@@ -61,10 +61,11 @@ class DeletionWatcher::Implementation {
   std::jthread thread_;
 };
 
-DeletionWatcher::DeletionWatcher(const std::vector<OpenFile>& files, const Notifier& notifier,
+DeletionWatcher::DeletionWatcher(const std::vector<OpenFile>& files,
+                                 std::function<void()> send_signal,
                                  std::function<bool()> has_other_event)
-    : implementation_(
-          std::make_unique<Implementation>(files, notifier, std::move(has_other_event))) {}
+    : implementation_(std::make_unique<Implementation>(files, std::move(send_signal),
+                                                       std::move(has_other_event))) {}
 
 DeletionWatcher::~DeletionWatcher() {
   // A forked child does not have the thread, and would wait for it forever.

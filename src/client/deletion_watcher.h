@@ -21,9 +21,9 @@ class DeletionWatcher {
     int descriptor = -1;  // It may be closed after the constructor.
   };
 
-  // Signals `notifier`, which outlives this object, at each check that finds a file deleted, or at
-  // which the thread's call of `has_other_event` returns true.
-  DeletionWatcher(const std::vector<OpenFile>& files, const Notifier& notifier,
+  // The thread calls `send_signal` at each check that finds a file deleted, or at which
+  // `has_other_event` returns true.
+  DeletionWatcher(const std::vector<OpenFile>& files, std::function<void()> send_signal,
                   std::function<bool()> has_other_event = {});
   ~DeletionWatcher();
 

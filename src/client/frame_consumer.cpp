@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "client/consumer_events.h"
 #include "client/deletion_watcher.h"
 #include "client/frame_buffer_mapping.h"
 #include "client/run_follower.h"
@@ -48,16 +49,19 @@ class SlotHolder {
   }
 
   int get_event_descriptor() {
+    if (!events_) events_.emplace(worker_notifier_.get_descriptor());
     if (!watcher_ && owner_.is_current()) start_watcher();
-    return worker_notifier_.get_descriptor();
+    return events_->get_descriptor();
   }
 
   std::optional<ConsumerEvent> acquire_event(Duration timeout, bool includes_run_ends) {
-    constexpr Duration kBufferCheckPeriod = 1s;
+    // Another worker may clear the signal of a run's end.
+    const Duration check_period = includes_run_ends ? DeletionWatcher::kCheckPeriod : 1s;
     owner_.check_is_current(includes_run_ends ? "acquire_event" : "acquire_frame");
     const TimePoint deadline = get_deadline_after(timeout);
     while (true) {
       worker_notifier_.clear_signal();
+      if (events_) events_->clear_own_signal();
       // While the new buffer is absent, the outdated watcher keeps waking an event loop.
       if (!buffer_.try_open(deadline)) break;
       if (watcher_ && std::exchange(is_watcher_outdated_, false)) start_watcher();
@@ -79,7 +83,7 @@ class SlotHolder {
       }
       const Duration remaining = deadline - std::chrono::steady_clock::now();
       if (remaining <= 0s) break;
-      worker_notifier_.wait_for_signal(std::min(remaining, kBufferCheckPeriod));
+      worker_notifier_.wait_for_signal(std::min(remaining, check_period));
     }
     return std::nullopt;
   }
@@ -162,7 +166,8 @@ class SlotHolder {
         return runs_.is_outdated(checksum->load());
       };
     }
-    watcher_.emplace(files, worker_notifier_, std::move(has_new_run_table));
+    watcher_.emplace(
+        files, [this] { events_->send_own_signal(); }, std::move(has_new_run_table));
   }
 
   std::optional<AcquiredFrame> try_acquire_oldest_frame() {
@@ -268,6 +273,7 @@ class SlotHolder {
   Notifier receiver_notifier_;
   const MachineClock clock_;
   RunFollower runs_;
+  std::optional<ConsumerEvents> events_;
   std::optional<DeletionWatcher> watcher_;
   bool is_watcher_outdated_ = false;  // It is from before a resize.
   Duration open_timeout_;

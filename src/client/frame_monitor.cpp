@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <deque>
 #include <thread>
 #include <unordered_set>
 
@@ -14,7 +15,9 @@ namespace tfb {
 class FrameMonitor::Implementation {
  public:
   Implementation(const std::filesystem::path& data_directory, double fraction, Duration timeout)
-      : fraction_(fraction), buffer_(data_directory, O_RDONLY, timeout) {}
+      : fraction_(fraction),
+        buffer_(data_directory, O_RDONLY, timeout),
+        is_replay_(exists(data_directory / "replay.lock")) {}
 
   std::optional<FrameView> sample_frame(Duration timeout) {
     // The receiver does not know of monitors, so it sends them no signal.
@@ -23,7 +26,8 @@ class FrameMonitor::Implementation {
     while (buffer_.try_open(deadline)) {
       for (const Candidate& candidate : find_candidates()) {
         if (!mark_visited(candidate.header.checksum)) continue;
-        if (is_selected(candidate.header) && copy_frame(candidate)) {
+        if (is_selected(candidate.header) && copy_frame(candidate) &&
+            mark_sampled(candidate.header)) {
           return FrameView{candidate.header.run_id, candidate.header.frame_id, pieces_};
         }
       }
@@ -80,6 +84,24 @@ class FrameMonitor::Implementation {
     return visited_checksums_.insert(checksum).second;
   }
 
+  // Returns false if `pieces_` were sampled already. A requeued frame is in no slot for some time,
+  // and can return to another extent, which changes the checksum of its piece table.
+  bool mark_sampled(const FrameHeader& header) {
+    constexpr std::size_t kMaxSampleCount = 65536;
+    if (is_replay_) return true;
+    std::vector<std::uint64_t> words{header.run_id, header.frame_id};
+    for (const PieceView& piece : pieces_) words.push_back(piece.checksum);
+    const std::uint64_t identity = compute_checksum(
+        {reinterpret_cast<const std::uint8_t*>(words.data()), std::span(words).size_bytes()});
+    if (!sampled_identities_.insert(identity).second) return false;
+    sample_order_.push_back(identity);
+    if (sample_order_.size() > kMaxSampleCount) {
+      sampled_identities_.erase(sample_order_.front());
+      sample_order_.pop_front();
+    }
+    return true;
+  }
+
   bool is_selected(const FrameHeader& header) const {
     const FrameKey key{header.run_id, header.frame_id};
     return static_cast<double>(compute_checksum(get_object_bytes(key)) >> 11) * 0x1p-53 < fraction_;
@@ -104,6 +126,9 @@ class FrameMonitor::Implementation {
 
   double fraction_;
   FrameBufferMapping buffer_;
+  bool is_replay_;  // It offers its frames again on purpose.
+  std::unordered_set<std::uint64_t> sampled_identities_;
+  std::deque<std::uint64_t> sample_order_;
   // Of the frames' piece tables. A frame can change its slot, and stays here while it has any.
   std::unordered_set<std::uint64_t> visited_checksums_;
   std::uint64_t visited_tail_ = 0;  // Of the offer queue: every earlier offer is visited.

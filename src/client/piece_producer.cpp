@@ -89,7 +89,7 @@ class PieceProducer::Implementation {
         allocator(layout.region.size()),
         watcher({{file.get_path(), file.get_descriptor()},
                  {notifier.get_path(), notifier.get_descriptor()}},
-                notifier) {
+                [this] { notifier.send_signal(); }) {
     layout.producer->is_updating.store(0);
     for (const auto& [piece, kind, index, needs_memory] : table.get_entries()) {
       if (!needs_memory) continue;

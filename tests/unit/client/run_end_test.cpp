@@ -59,6 +59,20 @@ TEST_F(RunEndTest, EventLoopWakesAfterAnotherWorkerHasClearedTheSignal) {
   EXPECT_EQ(take_ended_run(*consumer), 1);
 }
 
+TEST_F(RunEndTest, NoOtherWorkerClearsTheRepeatedSignal) {
+  FrameConsumer other(directory.get_path());
+  publish_runs({{1}});
+  process_frame(*consumer, 10);
+  pollfd request{.fd = consumer->get_event_descriptor(), .events = POLLIN};
+  EXPECT_EQ(take_ended_run(*consumer), 0);
+  publish_runs({});
+  EXPECT_FALSE(other.acquire_frame(0s));
+  ASSERT_EQ(poll(&request, 1, 30'000), 1);
+  EXPECT_FALSE(other.acquire_frame(0s));
+  EXPECT_EQ(poll(&request, 1, 0), 1);
+  EXPECT_EQ(take_ended_run(*consumer), 1);
+}
+
 TEST_F(RunEndTest, RestartOfTheReceiverEndsNoRun) {
   publish_runs({{1}});
   process_frame(*consumer, 10);

@@ -60,6 +60,19 @@ TEST_F(SharedRegionTest, EverySlotIsDeliveredInTheOrderOfTheOffersFromOneRegion)
   EXPECT_FALSE(consumer->acquire_frame(0s));
 }
 
+TEST_F(SharedRegionTest, MonitorDoesNotRepeatAFrameThatReturnsToAnotherExtent) {
+  resize_buffer(3);
+  FrameMonitor monitor(directory.get_path());
+  for (FrameId frame_id = 0; frame_id < 20; ++frame_id) {
+    offer_in_extent(0, frame_id);
+    EXPECT_EQ(monitor.sample_frame(0s).value().frame_id, frame_id);
+    ASSERT_TRUE(store->withdraw_slot(0));
+    store->clear_slot(0);
+  }
+  offer_in_extent(1, 0);
+  EXPECT_FALSE(monitor.sample_frame(0s));
+}
+
 TEST_F(SharedRegionTest, OverlappingExtentAborts) {
   store->reserve_extent(0, {128, 128});
   EXPECT_DEATH(store->reserve_extent(1, {192, 128}), "no other frame has");
