@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 #include <sodium.h>
 #include <strings.h>
+#include <unistd.h>
 
+#include "api/peer_account.h"
 #include "config/cluster_config.h"
 
 namespace tfb {
@@ -45,6 +47,17 @@ bool is_loopback_host(const std::string& authority) {
   return address ? address->is_loopback() : strcasecmp(host.c_str(), "localhost") == 0;
 }
 
+// A browser omits the default port of the scheme, and a proxy may add it to Host.
+bool is_origin_of_host(const std::string& origin, const std::string& host) {
+  for (const auto& [scheme, port] : {std::pair("http://", ":80"), std::pair("https://", ":443")}) {
+    const std::string expected = scheme + host;
+    if (strcasecmp(origin.c_str(), expected.c_str()) == 0 ||
+        strcasecmp((origin + port).c_str(), expected.c_str()) == 0)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 AccessPolicy::AccessPolicy(const SocketAddress& address, const std::string& viewer_token_file,
@@ -72,21 +85,36 @@ void AccessPolicy::check_origin(const HttpRequest& request) const {
                                      host));
   }
   const std::string origin = request.get_header("origin");
-  if (request.headers.contains("origin") && origin != "http://" + host &&
-      origin != "https://" + host) {
+  if (request.headers.contains("origin") && !is_origin_of_host(origin, host)) {
     throw HttpError(
         403, fmt::format("Origin '{}' is refused: expected that of Host '{}'", origin, host));
   }
 }
 
+bool AccessPolicy::is_authenticated(const HttpRequest& request) const {
+  if (viewer_token_ || operator_token_)
+    return has_token(request, viewer_token_) || has_token(request, operator_token_);
+  // Both accounts can read the server's keys.
+  const std::optional<uid_t> account =
+      find_peer_account(request.local_address, request.peer_address);
+  return account == geteuid() || account == uid_t{0};
+}
+
 void AccessPolicy::check_query(const HttpRequest& request) const {
-  if (viewer_token_ && !has_token(request, viewer_token_) && !has_token(request, operator_token_)) {
+  if (viewer_token_ && !is_authenticated(request)) {
     throw make_token_error("viewer or operator");
   }
 }
 
 void AccessPolicy::check_command(const HttpRequest& request) const {
-  if (!allows_anonymous_commands() && !has_token(request, operator_token_)) {
+  if (!viewer_token_ && !operator_token_) {
+    if (!is_authenticated(request)) {
+      throw HttpError(403,
+                      fmt::format("without --operator-token-file, only the server's account (uid "
+                                  "{}) and root can issue commands, from its network namespace",
+                                  geteuid()));
+    }
+  } else if (!has_token(request, operator_token_)) {
     if (!operator_token_)
       throw HttpError(403, "the server is read-only: it has no --operator-token-file");
     if (has_token(request, viewer_token_))
@@ -95,7 +123,7 @@ void AccessPolicy::check_command(const HttpRequest& request) const {
   }
   // A browser sends this type to another origin only after a preflight request, which is refused.
   const std::string type = request.get_header("content-type");
-  if (type.substr(0, type.find(';')) != "application/json") {
+  if (strcasecmp(type.substr(0, type.find_first_of("; \t")).c_str(), "application/json") != 0) {
     throw HttpError(415,
                     fmt::format("Content-Type '{}' is refused: expected application/json", type));
   }

@@ -13,7 +13,8 @@ class AccessPolicy {
   AccessPolicy(const SocketAddress& address, const std::string& viewer_token_file,
                const std::string& operator_token_file);
 
-  bool allows_anonymous_commands() const { return !viewer_token_ && !operator_token_; }
+  // It has a valid token. Without token options, it is from the server's account or from root.
+  bool is_authenticated(const HttpRequest& request) const;
   // Each throws HttpError. The first applies to every request.
   void check_origin(const HttpRequest& request) const;
   void check_query(const HttpRequest& request) const;

@@ -6,6 +6,7 @@
 
 #include "api/access_policy.h"
 #include "api/assets.h"
+#include "api/command_runner.h"
 #include "api/event_stream.h"
 #include "api/openapi.h"
 #include "api/responses.h"
@@ -16,13 +17,11 @@
 namespace tfb {
 namespace {
 
-// A replica serves 64 operator connections, which leaves as many for the command line.
-constexpr std::size_t kMaxCommandCount = 32;
 constexpr std::string_view kStreamPath = "/api/v1/events/stream";
 
-// Requests that wait are never replaced, so there is always a connection that can be.
-static_assert(kMaxCommandCount + 2 * SharedQueries::kMaxRequestCount +
-                  EventStream::kMaxSubscriberCount <
+// Authenticated requests that wait are never replaced, so there is always a connection that can be.
+static_assert(CommandRunner::kMaxCommandCount + CommandRunner::kReservedStopCount +
+                  2 * SharedQueries::kMaxRequestCount + EventStream::kMaxSubscriberCount <
               HttpServer::kMaxConnectionCount);
 
 std::map<std::string, HttpResponse> create_static_responses() {
@@ -67,6 +66,19 @@ std::optional<EventCursor> get_cursor(const HttpRequest& request) {
   return parse_cursor(arguments["after"]);
 }
 
+// The queries and streams of one class of clients, which has its own limits.
+struct QueryServices {
+  QueryServices(EventLoop& loop, HttpServer& server, const std::string& config_path)
+      : events(loop, server, config_path),
+        status_queries(loop, server),
+        ledger_queries(loop, server) {}
+
+  EventStream events;
+  // Each has its own threads, so that slow queries delay neither the status nor a command.
+  SharedQueries status_queries;
+  SharedQueries ledger_queries;
+};
+
 // Routes the requests. All of its state is a cache, so a site can restart it or run several.
 class ApiServer {
  public:
@@ -76,12 +88,12 @@ class ApiServer {
         policy_(policy),
         http_(loop, std::move(socket),
               {.on_request = std::bind_front(&ApiServer::handle_request, this),
-               .on_stream_drained = [this](HttpClientId id) { events_.handle_drained_stream(id); },
-               .on_closed = [this](HttpClientId id) { events_.remove_subscriber(id); }}),
-        events_(loop, http_, config_path),
-        status_queries_(loop, http_),
-        ledger_queries_(loop, http_),
-        command_workers_(loop, kMaxCommandCount) {}
+               .on_stream_drained = std::bind_front(&ApiServer::handle_drained_stream, this),
+               .on_input_ended = std::bind_front(&ApiServer::handle_ended_input, this),
+               .on_closed = std::bind_front(&ApiServer::handle_ended_input, this)}),
+        authenticated_(loop, http_, config_path),
+        anonymous_(loop, http_, config_path),
+        commands_(loop, http_) {}
 
  private:
   void handle_request(HttpClientId id, const HttpRequest& request) {
@@ -89,15 +101,30 @@ class ApiServer {
       route_request(id, request);
     } catch (const std::exception& error) {
       const HttpResponse response = make_error_response(error);
-      log_warning("request_refused", {{"peer", request.peer_host},
+      log_warning("request_refused", {{"peer", request.peer_address.get_endpoint().host},
                                       {"path", request.path.substr(0, 100)},
                                       {"status", response.status}});
       http_.send_response(id, response);
     }
   }
 
+  void handle_drained_stream(HttpClientId id) {
+    authenticated_.events.handle_drained_stream(id);
+    anonymous_.events.handle_drained_stream(id);
+  }
+
+  // A client that has closed only its own direction still gets the reply of a query or a command.
+  void handle_ended_input(HttpClientId id) {
+    commands_.cancel_command(id);
+    if (authenticated_.events.remove_subscriber(id) || anonymous_.events.remove_subscriber(id))
+      http_.close_connection(id);
+  }
+
   void route_request(HttpClientId id, const HttpRequest& request) {
     policy_.check_origin(request);
+    const bool is_authenticated = policy_.is_authenticated(request);
+    http_.set_authenticated(id, is_authenticated);
+    QueryServices& services = is_authenticated ? authenticated_ : anonymous_;
     if (static_responses_.contains(request.path)) {
       require_method(request, "GET");
       return http_.send_response(id, static_responses_.at(request.path));
@@ -105,16 +132,23 @@ class ApiServer {
     if (request.path == kStreamPath) {
       require_method(request, "GET");
       policy_.check_query(request);
-      return events_.add_subscriber(id, get_cursor(request));
+      const std::optional<EventCursor> cursor = get_cursor(request);
+      if (!request.omits_response_body) return services.events.add_subscriber(id, cursor);
+      return http_.send_response(
+          id, {.content_type = "text/event-stream", .body = std::make_shared<std::string>()});
     }
     for (Operation& operation : create_http_operations()) {
       if (get_path(operation) != request.path) continue;
-      if (operation.kind == Operation::Kind::kCommand)
-        return start_command(id, request, std::move(operation));
+      if (operation.kind == Operation::Kind::kCommand) {
+        require_method(request, "POST");
+        policy_.check_command(request);
+        return commands_.start_command(id, {std::move(operation), request, config_path_});
+      }
       require_method(request, "GET");
       if (operation.name != kReadinessName) policy_.check_query(request);
-      SharedQueries& queries =
-          operation.kind == Operation::Kind::kStatusQuery ? status_queries_ : ledger_queries_;
+      SharedQueries& queries = operation.kind == Operation::Kind::kStatusQuery
+                                   ? services.status_queries
+                                   : services.ledger_queries;
       return queries.add_request(id, {std::move(operation), request, config_path_},
                                  get_max_age(request));
     }
@@ -122,31 +156,13 @@ class ApiServer {
         404, fmt::format("the path '{:.100}' is unknown: see /api/v1/openapi.json", request.path));
   }
 
-  void start_command(HttpClientId id, const HttpRequest& request, Operation operation) {
-    require_method(request, "POST");
-    policy_.check_command(request);
-    const OperationCall call(std::move(operation), request, config_path_);
-    if (command_count_ == kMaxCommandCount)
-      throw make_limit_error(kMaxCommandCount, "commands in progress");
-    ++command_count_;
-    log_info("command", {{"description", call.get_description()}});
-    command_workers_.run_job([call] { return call.execute_operation(); },
-                             [this, id](const HttpResponse& response) {
-                               --command_count_;
-                               http_.send_response(id, response);
-                             });
-  }
-
   const std::string config_path_;
   const AccessPolicy policy_;
   const std::map<std::string, HttpResponse> static_responses_ = create_static_responses();
   HttpServer http_;
-  EventStream events_;
-  // Each has its own threads, so that slow queries delay neither the status nor a command.
-  SharedQueries status_queries_;
-  SharedQueries ledger_queries_;
-  BlockingCalls command_workers_;
-  std::size_t command_count_ = 0;
+  QueryServices authenticated_;
+  QueryServices anonymous_;
+  CommandRunner commands_;
 };
 
 SocketAddress get_listen_address(const ApiOptions& options) {
@@ -182,9 +198,6 @@ void run_api_server(const ApiOptions& options) {
   ApiServer server(loop, open_socket(options, address), policy, options.config_path);
   log_info("listening",
            {{"url", fmt::format("http://{}/", format_endpoint(address.get_endpoint()))}});
-  if (policy.allows_anonymous_commands() && !config.operator_key_file.empty()) {
-    log_warning("no_operator_token", {{"effect", "every user of this host can issue commands"}});
-  }
   while (stop_signal.get_signal_count() == 0) loop.run_once();
   log_info("stopped");
   flush_log();

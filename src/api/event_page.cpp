@@ -2,10 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-
 #include "operator/client/errors.h"
-#include "operator/client/ledger_session.h"
 #include "operator/format/record_json.h"
 #include "operator/reports/event_report.h"
 
@@ -13,10 +10,6 @@ namespace tfb {
 namespace {
 
 constexpr std::size_t kMaxPageEventCount = 1000;
-
-std::string format_cursor(EventCursor cursor) {
-  return fmt::format("{}-{}", cursor.record_count, cursor.unix_time_us);
-}
 
 EventMessage make_message(EventCursor cursor, Json event) {
   const std::string id = format_cursor(cursor);
@@ -33,38 +26,6 @@ EventMessage make_gap_message(RecordRange gap) {
        {"nodes", Json::array()},
        {"peers", Json::array()},
        {"record", describe_gap(gap)}});
-}
-
-EventCursor read_cursor(LedgerSession& ledger, std::uint64_t record_count) {
-  EventCursor cursor{record_count};
-  if (record_count == 0) return cursor;
-  const auto read_time = [&](const IndexedRecord& entry) {
-    cursor.unix_time_us = entry.record.unix_time.count();
-    return false;
-  };
-  ledger.visit_records({}, read_time, {}, {record_count - 1, record_count});
-  return cursor;
-}
-
-// A leader that is new or deposed may not have reached the cursor. Only another record in its
-// position, or a later one before it, shows that the ledger is a different one.
-void check_cursor(LedgerSession& ledger, EventCursor cursor) {
-  const bool is_reached = cursor.record_count <= ledger.get_record_count();
-  const std::int64_t unix_time_us =
-      read_cursor(ledger, std::min(cursor.record_count, ledger.get_record_count())).unix_time_us;
-  const bool differs =
-      is_reached ? unix_time_us != cursor.unix_time_us : unix_time_us > cursor.unix_time_us;
-  if (differs && cursor.unix_time_us != 0 && unix_time_us != 0) {
-    throw OperatorError(
-        OperatorError::Kind::kRefused,
-        fmt::format("the ledger does not have the position {}: it is of another cluster, or a "
-                    "forced recovery has replaced it",
-                    format_cursor(cursor)));
-  }
-  if (is_reached) return;
-  throw OperatorError(OperatorError::Kind::kUnavailable,
-                      fmt::format("the ledger, of {} records, has not reached the position {}",
-                                  ledger.get_record_count(), format_cursor(cursor)));
 }
 
 // The first events and gaps from `first_index` on. A page ends at a gap.
@@ -88,16 +49,17 @@ EventScan scan_events(LedgerSession& ledger, std::uint64_t first_index) {
   return scan;
 }
 
+LedgerSession open_current_ledger(OperatorApi& api) {
+  const ClusterView view = api.get_observer().fetch_ledger_ends(make_deadline({}));
+  if (view.has_leader_status()) return open_cluster_ledger(api.get_observer(), view);
+  throw OperatorError(OperatorError::Kind::kUnavailable,
+                      fmt::format("no leader answered ({})", view.describe_replicas()));
+}
+
 }  // namespace
 
 EventCursor parse_cursor(const std::string& text) {
-  EventCursor cursor;
-  const char* end = text.data() + text.size();
-  auto result = std::from_chars(text.data(), end, cursor.record_count);
-  if (result.ec == std::errc() && *result.ptr == '-') {
-    result = std::from_chars(result.ptr + 1, end, cursor.unix_time_us);
-  }
-  if (result.ec == std::errc() && result.ptr == end) return cursor;
+  if (const auto cursor = try_parse_cursor(text)) return *cursor;
   throw std::invalid_argument(
       fmt::format("after='{:.100}' is invalid: expected the id of an event, or 0", text));
 }
@@ -106,32 +68,34 @@ std::string format_position(EventCursor cursor) {
   return fmt::format("id: {}\n\n", format_cursor(cursor));
 }
 
-EventPage read_event_page(OperatorApi& api, std::optional<EventCursor> cursor) {
-  const ClusterView view = api.get_observer().fetch_ledger_ends(make_deadline({}));
-  if (!view.has_leader_status()) {
-    throw OperatorError(OperatorError::Kind::kUnavailable,
-                        fmt::format("no leader answered ({})", view.describe_replicas()));
-  }
-  LedgerSession ledger = open_cluster_ledger(api.get_observer(), view);
-  if (!cursor) return {.end = read_cursor(ledger, ledger.get_record_count())};
-  check_cursor(ledger, *cursor);
-  EventScan scan = scan_events(ledger, cursor->record_count);
-  EventPage page;
+EventPageReader::EventPageReader(OperatorApi& api) : api_(api), ledger_(open_current_ledger(api)) {}
+
+// The names cost a whole status and every registration, so only events fetch them.
+void EventPageReader::load_node_names() {
   NodeDirectory nodes;
+  nodes.add_config(api_.get_config());
+  nodes.add_status(api_.fetch_view({}).get_status());
+  ledger_.translate_ids_into(nodes_.emplace(std::move(nodes)));
+}
+
+EventPage EventPageReader::read_page(std::optional<EventCursor> cursor) {
+  if (!cursor) return {.end = read_cursor(ledger_, ledger_.get_record_count())};
+  check_cursor(ledger_, *cursor);
+  EventScan scan = scan_events(ledger_, cursor->record_count);
+  EventPage page;
+  if (!scan.records.empty() && !nodes_) {
+    load_node_names();
+    scan = scan_events(ledger_, cursor->record_count);
+  }
   if (!scan.records.empty()) {
-    // The nodes' names cost a whole status and every registration, so only events fetch them.
-    nodes.add_config(api.get_config());
-    nodes.add_status(api.fetch_view({}).get_status());
-    ledger.translate_ids_into(nodes);
-    scan = scan_events(ledger, cursor->record_count);
-    const Json events = describe_each_event(ledger, nodes, scan.records);
+    const Json events = describe_each_event(ledger_, *nodes_, scan.records);
     for (std::size_t index = 0; index < events.size(); ++index) {
       const IndexedRecord& entry = scan.records[index];
       page.messages.push_back(
           make_message({entry.index + 1, entry.record.unix_time.count()}, events[index]));
     }
   }
-  std::uint64_t end_index = ledger.get_record_count();
+  std::uint64_t end_index = ledger_.get_record_count();
   if (scan.records.size() == kMaxPageEventCount) {
     end_index = scan.records.back().index + 1;
   } else if (scan.gap && scan.gap->end >= end_index) {
@@ -140,7 +104,7 @@ EventPage read_event_page(OperatorApi& api, std::optional<EventCursor> cursor) {
     end_index = scan.gap->end;
     page.messages.push_back(make_gap_message(*scan.gap));
   }
-  page.end = read_cursor(ledger, end_index);
+  page.end = read_cursor(ledger_, end_index);
   return page;
 }
 

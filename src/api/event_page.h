@@ -2,15 +2,11 @@
 #pragma once
 
 #include "operator/api/operator_api.h"
+#include "operator/client/ledger_cursor.h"
 
 namespace tfb {
 
-// The position after `record_count` records, which is the id of a message. A forced recovery can
-// replace records, so it also has the time of the last one.
-struct EventCursor {
-  std::uint64_t record_count = 0;
-  std::int64_t unix_time_us = 0;  // 0: not known.
-};
+using EventCursor = LedgerCursor;  // It is also the id of a message.
 
 // RECORD_COUNT or RECORD_COUNT-TIME. Throws std::invalid_argument.
 EventCursor parse_cursor(const std::string& text);
@@ -27,8 +23,22 @@ struct EventPage {
   EventCursor end;
 };
 
-// Without `cursor`, returns only the present position. Throws OperatorError: kRefused if the
-// position is of another ledger, and otherwise kUnavailable.
-EventPage read_event_page(OperatorApi& api, std::optional<EventCursor> cursor);
+// Reads any number of pages from one prefix of the ledger, after one round of status requests.
+class EventPageReader {
+ public:
+  // `api` outlives the object. Throws OperatorError if no leader answers.
+  explicit EventPageReader(OperatorApi& api);
+
+  // Without `cursor`, returns only the present position. Throws OperatorError: kRefused if the
+  // position is of another ledger, and otherwise kUnavailable.
+  EventPage read_page(std::optional<EventCursor> cursor);
+
+ private:
+  void load_node_names();
+
+  OperatorApi& api_;
+  LedgerSession ledger_;
+  std::optional<NodeDirectory> nodes_;
+};
 
 }  // namespace tfb

@@ -10,15 +10,28 @@ constexpr Duration kPollPeriod = 200ms;
 constexpr Duration kHeartbeatPeriod = 2s;
 constexpr std::size_t kMaxWindowEventCount = 2048;
 constexpr std::size_t kPageThreadCount = 2;
+constexpr std::size_t kMaxJobPageCount = 32;
+// Longer than a failover. A silent stream would say that nothing happens.
+constexpr Duration kMaxOutageDuration = 3s;
 constexpr unsigned kUnknownPositionStatus = 409;
 
-std::variant<EventPage, HttpResponse> try_read_page(OperatorApi& api,
-                                                    std::optional<EventCursor> cursor) {
-  try {
-    return read_event_page(api, cursor);
-  } catch (const std::exception& error) {
-    return make_error_response(error);
+using Cursors = std::vector<std::optional<EventCursor>>;
+
+// Returns a page or an error for each cursor.
+std::vector<std::variant<EventPage, HttpResponse>> try_read_pages(OperatorApi& api,
+                                                                  const Cursors& cursors) {
+  std::vector<std::variant<EventPage, HttpResponse>> results;
+  std::optional<EventPageReader> reader;
+  for (const std::optional<EventCursor>& cursor : cursors) {
+    try {
+      if (!reader) reader.emplace(api);
+      results.emplace_back(reader->read_page(cursor));
+    } catch (const std::exception& error) {
+      results.resize(reader ? results.size() + 1 : cursors.size(), make_error_response(error));
+      if (!reader) break;
+    }
   }
+  return results;
 }
 
 }  // namespace
@@ -28,34 +41,62 @@ EventStream::EventStream(EventLoop& loop, HttpServer& server, std::string config
       server_(server),
       config_path_(std::move(config_path)),
       poll_timer_(loop, [this] { read_shared_page(); }),
+      heartbeat_timer_(loop, [this] { send_heartbeats(); }),
       shared_worker_(loop, 1),
       page_workers_(loop, kPageThreadCount) {}
 
 void EventStream::add_subscriber(HttpClientId id, std::optional<EventCursor> cursor) {
-  if (std::max(subscribers_.size(), own_page_count_) >= kMaxSubscriberCount) {
+  if (subscribers_.size() >= kMaxSubscriberCount) {
     throw make_limit_error(kMaxSubscriberCount, "event streams");
   }
   subscribers_[id] = {cursor};
-  read_own_page(id);  // This also checks the cursor, before the status of the response is sent.
-  if (!std::exchange(is_following_, true)) read_shared_page();
+  request_own_page(id);  // This also checks the cursor, before the status of the response is sent.
+  if (std::exchange(is_following_, true)) return;
+  shared_page_time_ = loop_.get_time();
+  read_shared_page();
+  send_heartbeats();
+}
+
+bool EventStream::remove_subscriber(HttpClientId id) {
+  std::erase(queued_ids_, id);
+  return subscribers_.erase(id) > 0;
 }
 
 void EventStream::handle_drained_stream(HttpClientId id) {
-  subscribers_.at(id).is_busy = false;
+  if (!subscribers_.contains(id)) return;
+  subscribers_.at(id).is_writing = false;
   advance_subscriber(id);
 }
 
-void EventStream::read_own_page(HttpClientId id) {
-  subscribers_.at(id).is_busy = true;
-  ++own_page_count_;
+void EventStream::request_own_page(HttpClientId id) {
+  subscribers_.at(id).awaits_page = true;
+  queued_ids_.push_back(id);
+  read_own_pages();
+}
+
+// A job waits for each silent replica, so it serves many subscribers.
+void EventStream::read_own_pages() {
+  if (queued_ids_.empty() || page_job_count_ == kPageThreadCount) return;
+  Cursors cursors;
+  std::map<HttpClientId, std::size_t> cursor_indexes;
+  for (; !queued_ids_.empty() && cursors.size() < kMaxJobPageCount; queued_ids_.pop_front()) {
+    const std::optional<EventCursor>& cursor = subscribers_.at(queued_ids_.front()).cursor;
+    const std::size_t index = std::ranges::find(cursors, cursor) - cursors.begin();
+    if (index == cursors.size()) cursors.push_back(cursor);
+    cursor_indexes[queued_ids_.front()] = index;
+  }
+  ++page_job_count_;
   page_workers_.run_job(
-      [config_path = config_path_, cursor = subscribers_.at(id).cursor] {
+      [config_path = config_path_, cursors] {
         OperatorApi api({config_path});
-        return try_read_page(api, cursor);
+        return try_read_pages(api, cursors);
       },
-      [this, id](const PageResult& result) {
-        --own_page_count_;
-        if (subscribers_.contains(id)) deliver_own_page(id, result);
+      [this, cursor_indexes](const std::vector<PageResult>& results) {
+        for (const auto& [id, index] : cursor_indexes) {
+          if (subscribers_.contains(id)) deliver_own_page(id, results[index]);
+        }
+        --page_job_count_;
+        read_own_pages();
       });
 }
 
@@ -63,7 +104,7 @@ void EventStream::deliver_own_page(HttpClientId id, const PageResult& result) {
   Subscriber& subscriber = subscribers_.at(id);
   if (const auto* error = std::get_if<HttpResponse>(&result)) {
     // A client that resumes a closed stream gets the error, if it lasts.
-    if (subscriber.is_streaming) return server_.close_connection(id);
+    if (subscriber.is_streaming) return close_stream(id);
     subscribers_.erase(id);
     return server_.send_response(id, *error);
   }
@@ -75,16 +116,14 @@ void EventStream::deliver_own_page(HttpClientId id, const PageResult& result) {
   }
   for (const EventMessage& message : page.messages) text += message.text;
   subscriber.cursor = page.end;
-  if (text.empty()) {
-    subscriber.is_busy = false;  // It advances after the next shared page.
-  } else {
-    write_text(id, std::move(text));
-  }
+  subscriber.awaits_page = false;
+  // Otherwise it advances after the next shared page.
+  if (!text.empty()) write_text(id, std::move(text));
 }
 
 void EventStream::advance_subscriber(HttpClientId id) {
   Subscriber& subscriber = subscribers_.at(id);
-  if (subscriber.is_busy) return;
+  if (subscriber.awaits_page || subscriber.is_writing) return;
   const std::uint64_t record_count = subscriber.cursor->record_count;
   std::string text;
   if (window_end_ && record_count >= window_start_ && record_count < window_end_->record_count) {
@@ -93,15 +132,29 @@ void EventStream::advance_subscriber(HttpClientId id) {
     }
     subscriber.cursor = window_end_;
   }
-  if (text.empty() && loop_.get_time() >= subscriber.write_time + kHeartbeatPeriod) text = ":\n\n";
   if (!text.empty()) return write_text(id, std::move(text));
-  if (window_end_ && record_count < window_start_) read_own_page(id);
+  if (window_end_ && record_count < window_start_) request_own_page(id);
 }
 
 void EventStream::write_text(HttpClientId id, std::string text) {
-  subscribers_.at(id).is_busy = true;
+  subscribers_.at(id).is_writing = true;
   subscribers_.at(id).write_time = loop_.get_time();
   server_.write_stream(id, std::move(text));
+}
+
+// They do not depend on the reading of pages, which can take seconds.
+void EventStream::send_heartbeats() {
+  for (const auto& [id, subscriber] : subscribers_) {
+    if (subscriber.is_streaming && !subscriber.is_writing &&
+        loop_.get_time() >= subscriber.write_time + kHeartbeatPeriod)
+      write_text(id, ":\n\n");
+  }
+  if (is_following_) heartbeat_timer_.set_timeout(kPollPeriod);
+}
+
+void EventStream::close_stream(HttpClientId id) {
+  remove_subscriber(id);
+  server_.close_connection(id);
 }
 
 void EventStream::read_shared_page() {
@@ -113,7 +166,9 @@ void EventStream::read_shared_page() {
   }
   if (!shared_reader_) shared_reader_ = std::make_shared<OperatorApi>(CallContext{config_path_});
   shared_worker_.run_job(
-      [api = shared_reader_, cursor = window_end_] { return try_read_page(*api, cursor); },
+      [api = shared_reader_, cursor = window_end_] {
+        return std::move(try_read_pages(*api, {cursor}).front());
+      },
       [this](const PageResult& result) {
         extend_window(result);
         for (const auto& [id, subscriber] : subscribers_) advance_subscriber(id);
@@ -124,15 +179,18 @@ void EventStream::read_shared_page() {
 void EventStream::extend_window(const PageResult& result) {
   if (const auto* error = std::get_if<HttpResponse>(&result)) {
     shared_reader_.reset();  // The next one reads the cluster file again.
-    if (error->status != kUnknownPositionStatus) return;
-    // Each client resumes from its own last event, which may still be in the ledger.
+    if (error->status != kUnknownPositionStatus &&
+        loop_.get_time() < shared_page_time_ + kMaxOutageDuration)
+      return;
+    // Each client resumes from its own last event, which may still be in the ledger, and perhaps
+    // at another server. One that has no response yet gets the result of its own page.
     window_end_.reset();
-    for (auto& [id, subscriber] : subscribers_) {
-      subscriber.is_busy = true;
-      server_.close_connection(id);
+    for (const auto& [id, subscriber] : std::map(subscribers_)) {
+      if (subscriber.is_streaming) close_stream(id);
     }
     return;
   }
+  shared_page_time_ = loop_.get_time();
   const auto& page = std::get<EventPage>(result);
   if (!window_end_) {
     window_.clear();

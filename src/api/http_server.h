@@ -20,7 +20,9 @@ struct HttpRequest {
   std::string query;  // Still percent-encoded.
   std::map<std::string, std::string> headers;
   std::string body;
-  std::string peer_host;
+  bool omits_response_body = false;  // Its method was HEAD, and is reported as GET.
+  SocketAddress local_address;
+  SocketAddress peer_address;
 };
 
 struct HttpResponse {
@@ -54,12 +56,17 @@ class HttpServer {
     std::function<void(HttpClientId, const HttpRequest&)> on_request;
     // A stream has written all of its text.
     std::function<void(HttpClientId)> on_stream_drained;
+    // The client has closed the connection, or its own direction, before the response.
+    std::function<void(HttpClientId)> on_input_ended;
     std::function<void(HttpClientId)> on_closed;
   };
 
   HttpServer(EventLoop& loop, FileDescriptor listening_socket, Callbacks callbacks);
   ~HttpServer();
 
+  // Only such a connection is kept at kMaxConnectionCount while it waits or streams. The caller
+  // limits their number.
+  void set_authenticated(HttpClientId id, bool is_authenticated);
   void send_response(HttpClientId id, const HttpResponse& response);
   // Begins a response of server-sent events, which lasts until the connection closes.
   void begin_stream(HttpClientId id);
@@ -71,6 +78,7 @@ class HttpServer {
   class Connection;
 
   void add_connection(FileDescriptor socket, const SocketAddress& peer);
+  HttpClientId select_replaced_connection() const;
   void remove_connection(HttpClientId id);
 
   EventLoop& loop_;

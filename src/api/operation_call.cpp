@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <set>
 #include <sstream>
 
 #include "api/responses.h"
@@ -59,14 +60,20 @@ std::string decode_component(std::string_view text) {
 }
 
 // No argument has more levels than an array in the body, and a deep value would overflow the stack.
+// The parser's time is quadratic in the number of objects, and in that of an object's members.
 Json parse_json(const std::string& text) {
-  const auto check_depth = [](int depth, Json::parse_event_t, const Json&) {
-    if (depth > 2)
+  constexpr int kMaxMemberCount = 64;
+  int member_count = 0;
+  const auto check_size = [&](int depth, Json::parse_event_t event, const Json&) {
+    if (depth > 2 || (depth > 0 && event == Json::parse_event_t::object_start))
       throw std::invalid_argument(
           "the JSON is nested too deeply: expected at most arrays of strings");
+    if (event == Json::parse_event_t::key && ++member_count > kMaxMemberCount)
+      throw std::invalid_argument(fmt::format(
+          "the JSON object has too many members: expected at most {}", kMaxMemberCount));
     return true;
   };
-  return Json::parse(text, check_depth, /*allow_exceptions=*/false);
+  return Json::parse(text, check_size, /*allow_exceptions=*/false);
 }
 
 Json parse_body(const HttpRequest& request) {
@@ -129,6 +136,16 @@ void bind_parameter(const Parameter& parameter, const Json& value) {
                           *target = value.get<std::vector<std::string>>();
                         }},
              parameter.target);
+}
+
+// It is equal for arguments that mean the same: 5 and 5.0, or a selection in another order.
+Json get_canonical_value(const Parameter& parameter) {
+  return std::visit(Overloaded{[](Parameter::Integer* target) { return Json(target->value()); },
+                               [](std::vector<std::string>* target) {
+                                 return Json(std::set(target->begin(), target->end()));
+                               },
+                               [](auto* target) { return Json(*target); }},
+                    parameter.target);
 }
 
 void check_combination(const Operation& operation, const Json& arguments) {
@@ -225,7 +242,7 @@ OperationCall::OperationCall(Operation operation, const HttpRequest& request,
   }
   const Json arguments = parse_body(request);
   bind_arguments(arguments);
-  identify_command(arguments, request.peer_host);
+  identify_command(arguments, request.peer_address.get_endpoint().host);
 }
 
 void OperationCall::bind_arguments(Json arguments) {
@@ -241,7 +258,7 @@ void OperationCall::bind_arguments(Json arguments) {
             ? arguments[name]
             : convert_text(arguments[name], std::holds_alternative<std::string*>(parameter.target));
     bind_parameter(parameter, value);
-    if (value != false) given[name] = value;
+    if (value != false) given[name] = get_canonical_value(parameter);
   }
   for (const auto& argument : arguments.items()) {
     if (std::ranges::count(names, argument.key()) > 0) continue;
@@ -280,11 +297,13 @@ void OperationCall::identify_command(const Json& arguments, const std::string& p
       fmt::format("api@{}{}: {}", peer_host, id_text, key_).substr(0, kMaxDescriptionBytes);
 }
 
-HttpResponse OperationCall::execute_operation() const {
+HttpResponse OperationCall::execute_operation(std::stop_token cancellation) const {
   constexpr const char* kQualityNames[] = {"complete", "incomplete", "outdated"};
   const bool is_command = operation_.kind == Operation::Kind::kCommand;
   try {
-    OperatorApi api(context_);
+    CallContext context = context_;
+    context.cancellation = std::move(cancellation);
+    OperatorApi api(std::move(context));
     check_server_files(api, is_command ? PeerRole::kOperator : PeerRole::kObserver);
     Answer answer = operation_.execute(api);
     if (!is_command && answer.report.is_object()) {

@@ -26,9 +26,10 @@ class OperationCall {
 
   // Equal for calls with equal arguments.
   const std::string& get_key() const { return key_; }
+  const std::string& get_name() const { return operation_.name; }
   const std::string& get_description() const { return context_.description; }
   // Blocks, and returns errors as responses.
-  HttpResponse execute_operation() const;
+  HttpResponse execute_operation(std::stop_token cancellation = {}) const;
 
  private:
   void bind_arguments(Json arguments);

@@ -44,6 +44,7 @@ unsigned get_error_status(const std::exception& error) {
   if (const auto* failure = dynamic_cast<const OperatorError*>(&error)) {
     return failure->kind == OperatorError::Kind::kRefused ? 409 : 503;
   }
+  if (dynamic_cast<const CancellationError*>(&error) != nullptr) return 503;
   const bool is_bad_input = dynamic_cast<const std::invalid_argument*>(&error) != nullptr ||
                             dynamic_cast<const ConfigError*>(&error) != nullptr;
   return is_bad_input ? 400 : 500;
@@ -61,9 +62,10 @@ HttpResponse make_json_response(const Json& body) {
 
 HttpResponse make_error_response(const std::exception& error) {
   const auto* failure = dynamic_cast<const OperatorError*>(&error);
-  HttpResponse response = make_json_response(
-      {{"error", error.what()},
-       {"nodes", failure != nullptr ? Json(failure->node_names) : Json::array()}});
+  Json body{{"error", error.what()},
+            {"nodes", failure != nullptr ? Json(failure->node_names) : Json::array()}};
+  if (dynamic_cast<const DeferralError*>(&error) != nullptr) body["is_deferred"] = true;
+  HttpResponse response = make_json_response(body);
   response.status = get_error_status(error);
   if (const auto* http_error = dynamic_cast<const HttpError*>(&error)) {
     response.headers = http_error->headers;

@@ -28,10 +28,18 @@ void add_api_command(CLI::App& app) {
       .add_option("--listen-descriptor", options->listen_descriptor,
                   "Use this inherited listening socket")
       ->excludes("--listen");
-  command.add_option("--viewer-token-file", options->viewer_token_file,
-                     "The token for queries, from tfb key generate");
-  command.add_option("--operator-token-file", options->operator_token_file,
-                     "The token for commands and queries");
+  // An unset shell variable must not turn a token off.
+  const auto check_path = [](const std::string& path) -> std::string {
+    return path.empty() ? "the path is empty: expected a file from tfb key generate" : "";
+  };
+  command
+      .add_option("--viewer-token-file", options->viewer_token_file,
+                  "The token for queries, from tfb key generate")
+      ->check(check_path);
+  command
+      .add_option("--operator-token-file", options->operator_token_file,
+                  "The token for commands and queries")
+      ->check(check_path);
   command.add_flag("--openapi", options->prints_openapi, "Print the OpenAPI file, and exit");
 }
 

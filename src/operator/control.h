@@ -22,7 +22,7 @@ class ClusterControl {
   // `description` is written to the ledger with each command. `config` outlives the object.
   // `request_token` is as in OperatorCommand; with 0, each request gets a random one.
   ClusterControl(const ClusterConfig& config, std::string description, TimePoint deadline,
-                 std::uint64_t request_token = 0);
+                 std::uint64_t request_token = 0, std::stop_token cancellation = {});
 
   CommandResult start_run(const RunStartOptions& options, bool waits_for_nodes);
   // `request.run_id` defaults to the only active run at the time of the call, or to the latest.
@@ -48,6 +48,16 @@ class ClusterControl {
   using Request = decltype(OperatorCommand::request);
 
   CommandResult submit_request(Request request, TimePoint deadline = kNever);
+  // `resolve_request` depends on the nodes of the present and on the cluster file, so its failure
+  // does not affect a repetition.
+  CommandResult resolve_and_submit(const std::function<Request()>& resolve_request);
+  // The same for a request that takes `receivers` out of service, as a job that has left is
+  // already.
+  CommandResult submit_removal(const SelectorOptions& receivers,
+                               const std::function<Request(NodeSelector)>& create_request);
+  // Returns nullopt unless the schedulers have accepted a request with `request_token_`.
+  std::optional<CommandResult> fetch_repeated_result();
+  std::vector<std::string> fetch_registered_job_names();
   // Returns the answer to `result.wait`, with the warnings of `result`.
   CommandResult wait_for_goal(CommandResult result, TimePoint deadline = kNever);
   // `request` has only the options that are not in `options`.

@@ -52,7 +52,7 @@ ControlCommand add_control_command(Operations& operations, const std::string& na
         const ClusterConfig& config = api.get_config();
         const CallContext& context = api.get_context();
         ClusterControl control(config, context.description, make_deadline(options),
-                               context.request_token);
+                               context.request_token, context.cancellation);
         return Answer{describe_result(action(control, options)), format_result};
       });
 }

@@ -1,6 +1,7 @@
 // The queries of the ledger.
 #include <fmt/format.h>
 
+#include "operator/api/export_range.h"
 #include "operator/api/ledger_access.h"
 #include "operator/client/errors.h"
 #include "operator/format/enum_names.h"
@@ -26,6 +27,7 @@ struct QueryOptions : LedgerQueryOptions {
   std::string outcome;
   std::optional<std::uint64_t> block_frame_count;
   std::optional<std::uint64_t> first_record_index;
+  std::string export_cursor;
   bool lists_ranges = false;
   bool lists_waiting_frames = false;
   bool prints_csv = false;
@@ -108,15 +110,17 @@ RunId get_record_run_id(const LedgerRecord& record) {
 }
 
 Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
+  ExportRange range(options, options.first_record_index.value_or(0), options.export_cursor);
   LedgerAccess access(api, options);
-  RecordFilter filter = options.make_time_filter(access.get_ledger_time());
+  RecordFilter filter = range.resolve_times(access.get_ledger_time());
   if (options.run_id) {
     access.get_ledger().require_run(*options.run_id);
     filter.frames = RunFrames{*options.run_id};
   }
   const std::set<RunId> partial_run_ids = access.get_ledger().list_partial_runs();
   const auto& write_record = api.get_context().write_record;
-  Json page{{"records", Json::array()}, {"next_index", nullptr}};
+  range.check_start(access.get_ledger());
+  Json page{{"records", Json::array()}, {"next_index", nullptr}, {"next_cursor", nullptr}};
   const auto add_record = [&](Json record) {
     write_record ? write_record(record) : page["records"].push_back(std::move(record));
   };
@@ -127,10 +131,11 @@ Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
         add_record(describe_record(entry, access.get_nodes()));
         if (page["records"].size() < options.limit.value_or(kDefaultPageRecordCount)) return true;
         page["next_index"] = entry.index + 1;
+        page["next_cursor"] = range.format_continuation(entry);
         return false;
       },
       [&](RecordRange gap) { add_record(describe_gap(gap)); },
-      {options.first_record_index.value_or(0), UINT64_MAX});
+      {range.get_first_index(), UINT64_MAX});
   return access.make_answer(std::move(page), nullptr);
 }
 
@@ -200,6 +205,10 @@ void add_export_query(Operations& operations) {
       .add_integer("--first-index", options.first_record_index,
                    "The next_index of the previous page", 0, UINT64_MAX)
       .caller = Caller::kHttp;
+  Parameter& cursor = operation.add_parameter("--cursor", &options.export_cursor,
+                                              "The next_cursor of the previous page");
+  cursor.excluded_options = {"--first-index"};
+  cursor.caller = Caller::kHttp;
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ struct CallContext {
   std::uint64_t request_token = 0;  // As in OperatorCommand. 0: a random one.
   // If set, an export passes each record to it instead of returning one page of them.
   std::function<void(const Json&)> write_record;
+  std::stop_token cancellation;  // Of a command; see ClusterClient.
 };
 
 // It reads the cluster file and connects on first use. One thread uses it at a time.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/codec.h"
 #include "operator/client/errors.h"
 
 namespace tfb {
@@ -20,8 +21,10 @@ constexpr Duration kConnectTimeout = 900ms;
 
 }  // namespace
 
-ClusterClient::ClusterClient(const ClusterConfig& config, PeerRole role)
-    : credentials_(load_credentials(config, role, "operator")) {
+ClusterClient::ClusterClient(const ClusterConfig& config, PeerRole role,
+                             std::stop_token cancellation)
+    : cancellation_(std::move(cancellation)),
+      credentials_(load_credentials(config, role, "operator")) {
   for (const NodeConfig& node : list_nodes(config, NodeRole::kScheduler)) {
     names_.push_back(node.name);
     channels_.push_back(
@@ -86,6 +89,7 @@ ClusterView ClusterClient::collect_statuses(TimePoint deadline, Duration grace_p
     } else if (now >= election_deadline && (view.find_best_status() != nullptr || !is_waiting)) {
       deadline = now;
     } else if (now >= retry_time && now < deadline) {
+      check_cancellation();
       retry_time = now + kRetryPeriod;
       for (const auto& channel : channels_) {
         if (!channel->is_waiting()) channel->send_request(request);
@@ -106,6 +110,7 @@ ClusterStatus ClusterClient::fetch_leader_status(TimePoint deadline) {
     const ClusterView view =
         collect_statuses(std::max(deadline, get_current_time() + kElectionWait), {});
     if (view.has_leader_status()) return view.get_status();
+    check_cancellation();
     if (get_current_time() < deadline) continue;
     throw OperatorError(OperatorError::Kind::kUnavailable,
                         fmt::format("no leader answered ({})", view.describe_replicas()));
@@ -113,6 +118,11 @@ ClusterStatus ClusterClient::fetch_leader_status(TimePoint deadline) {
 }
 
 CommandResult ClusterClient::submit_command(const OperatorCommand& command, TimePoint deadline) {
+  if (const std::size_t size = encode(OperatorRequest(command)).size();
+      size > kMaxOperatorRequestBytes) {
+    throw std::invalid_argument(fmt::format("the command has {} bytes: expected at most {}", size,
+                                            kMaxOperatorRequestBytes));
+  }
   CommandResult deferral;
   ReplicaIndex leader_index = 0;
   do {
@@ -123,14 +133,16 @@ CommandResult ClusterClient::submit_command(const OperatorCommand& command, Time
     if (result != nullptr && result->status != CommandStatus::kNotLeader) return *result;
     deferral = result != nullptr ? *result : CommandResult{};
     std::this_thread::sleep_for(kRetryPeriod);
+    check_cancellation();
   } while (get_current_time() < deadline);
-  if (!deferral.message.empty()) {
-    throw OperatorError(OperatorError::Kind::kUnavailable, "timeout: " + deferral.message,
-                        deferral.node_names);
-  }
+  if (!deferral.message.empty()) throw DeferralError(deferral.message, deferral.node_names);
   throw OperatorError(OperatorError::Kind::kUnavailable,
                       "no leader confirmed the command; it may have been committed, and it is safe "
                       "to repeat it");
+}
+
+void ClusterClient::check_cancellation() const {
+  if (cancellation_.stop_requested()) throw CancellationError();
 }
 
 std::optional<OperatorReply> ClusterClient::exchange_request(ReplicaIndex replica_index,

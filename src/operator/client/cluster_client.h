@@ -1,6 +1,8 @@
 // An operator's access to the replicas. It asks them concurrently, so none can hold it up.
 #pragma once
 
+#include <stop_token>
+
 #include "config/cluster_config.h"
 #include "operator/client/cluster_view.h"
 #include "operator/client/replica_channel.h"
@@ -9,8 +11,9 @@ namespace tfb {
 
 class ClusterClient {
  public:
-  // `role` is kObserver or kOperator. Throws ConfigError if its key cannot be read.
-  ClusterClient(const ClusterConfig& config, PeerRole role);
+  // `role` is kObserver or kOperator. Throws ConfigError if its key cannot be read. After
+  // `cancellation`, a method throws CancellationError where it would wait or repeat a request.
+  ClusterClient(const ClusterConfig& config, PeerRole role, std::stop_token cancellation = {});
 
   // Returns soon after the leader's answer. Without one, it outlasts an election, and waits until
   // `deadline` only while no replica has either answered or failed.
@@ -31,7 +34,9 @@ class ClusterClient {
   // `grace_period` is how long the other replicas may answer after the leader.
   ClusterView collect_statuses(TimePoint deadline, Duration grace_period,
                                const OperatorRequest& request = StatusRequest{});
+  void check_cancellation() const;
 
+  std::stop_token cancellation_;
   Credentials credentials_;
   EventLoop loop_;
   std::vector<std::string> names_;

@@ -80,6 +80,10 @@ class LedgerSession {
   void mark_stale() { is_stale_ = true; }
   void mark_archived_names_lost() { lacks_archived_names_ = true; }
   bool lacks_archived_names() const { return lacks_archived_names_; }
+  // From now on, the archived records from `index` on count as missing.
+  void expect_records_from(std::uint64_t index) {
+    start_index_ = std::min(start_index_.value_or(index), index);
+  }
   // Throws the OperatorError of a query for something that the ledger does not have.
   [[noreturn]] void reject_query(const std::string& message) const;
 

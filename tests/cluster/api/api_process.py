@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import subprocess
 from contextlib import closing, contextmanager
 from functools import cache
@@ -29,10 +30,10 @@ def validate_component(value, name):
 
 
 class CheckedOperator(tfb.Operator):
-    def run_query(self, name, **arguments):
+    def run_query(self, name, /, **arguments):
         return self.check_reply(name, "get", super().run_query(name, **arguments))
 
-    def run_command(self, name, request_id=None, **arguments):
+    def run_command(self, name, /, request_id=None, **arguments):
         arguments.setdefault("timeout", 60)
         return self.check_reply(name, "post", super().run_command(name, request_id, **arguments))
 
@@ -88,10 +89,30 @@ class ApiProcess:
             connection.request(method, path, body, headers or {})
             yield connection.getresponse()
 
+    def open_connection(self, content):
+        connection = socket.create_connection(self.address, timeout=60)
+        connection.sendall(content)
+        return connection
+
     def send_request(self, *arguments, **keywords):
         """Returns the status and the JSON body."""
         with self.open_request(*arguments, **keywords) as response:
             return parse_response(response)
+
+
+def format_request(path, arguments=None, headers=""):
+    """A query, or with `arguments` a command. Each of `headers` ends with CRLF."""
+    method, body = ("GET", "") if arguments is None else ("POST", json.dumps(arguments))
+    return (
+        f"{method} /api/v1/{path} HTTP/1.1\r\nHost: localhost\r\n{headers}"
+        f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+    ).encode()
+
+
+def read_response(connection, method="GET"):
+    response = http.client.HTTPResponse(connection, method=method)
+    response.begin()
+    return parse_response(response)
 
 
 def parse_response(response):

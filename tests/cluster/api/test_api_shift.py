@@ -209,6 +209,10 @@ def test_stream_reports_archived_records_as_a_gap(operator_cluster):
         "type": "records_missing",
         "count": start["record"]["index"],
     }
+    page = operator.run_query("ledger export", first_index=1)
+    assert page["records"][0] == {**gap["record"], "index": 1, "count": gap["record"]["count"] - 1}
+    assert page["answer"]["quality"] == "incomplete"
+    assert operator.run_query("ledger export")["answer"]["quality"] == "complete"
 
 
 def test_stalled_viewer_delays_no_other_and_loses_no_event(operator_cluster):

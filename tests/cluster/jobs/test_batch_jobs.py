@@ -259,3 +259,20 @@ def test_paused_job_offers_nothing_once_it_is_retired_and_the_run_ends_after_its
     cluster.nodes[paused_name].send_signal(signal.SIGCONT)
     assert cluster.nodes[paused_name].wait(TIMEOUT_S) == 4
     wait_for_jobs(cluster, [other_name])
+
+
+def test_removal_of_a_job_that_has_left_is_safe_to_repeat(cluster):
+    name = "receiver-kept-0"
+    start_job(cluster, name, has_worker=False)
+    wait_for_jobs(cluster, [name])
+    cluster.kill_node(name, wipes_disk=True)
+    cluster.wait_for_status(lambda status: status["receivers"]["down_nodes"] == [name])
+    cluster.run_json("retire", name, "--timeout", 30)
+    wait_for_jobs(cluster, [])
+    start_job(cluster, "receiver-kept-1", has_worker=False)
+    wait_for_jobs(cluster, ["receiver-kept-1"])
+
+    for command in (["retire"], ["drain", "--wait"]):
+        assert "have left already" in cluster.run_json(*command, name)["message"]
+        assert cluster.run_command(*command, "receiver-kept-9").returncode == 1
+    wait_for_jobs(cluster, ["receiver-kept-1"])

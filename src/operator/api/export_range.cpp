@@ -1,0 +1,66 @@
+#include "operator/api/export_range.h"
+
+#include <fmt/core.h>
+
+#include <sstream>
+
+namespace tfb {
+namespace {
+
+using std::chrono::microseconds;
+
+// Of a text that parse_time accepts.
+bool is_age(const std::string& time) { return !time.empty() && !time.ends_with('Z'); }
+
+}  // namespace
+
+ExportRange::ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
+                         const std::string& continuation)
+    : options_(std::move(options)), start_{first_index} {
+  if (!continuation.empty()) parse_continuation(continuation);
+  if (first_index == 0) return;
+  if (is_age(options_.until)) {
+    throw std::invalid_argument(
+        fmt::format("until={:.100} is an age, which would end each page at another time: continue "
+                    "with cursor set to next_cursor, instead of first_index",
+                    options_.until));
+  }
+  // The first page has resolved the age, and `first_index` lies after that time.
+  if (is_age(options_.since)) options_.since.clear();
+}
+
+void ExportRange::parse_continuation(const std::string& text) {
+  std::istringstream fields(text);
+  std::string position;
+  std::int64_t min_time_us = 0;
+  std::int64_t max_time_us = 0;
+  char separator = 0;
+  std::getline(fields, position, '_') >> min_time_us >> separator >> max_time_us;
+  const std::optional<LedgerCursor> start = try_parse_cursor(position);
+  if (!start || fields.fail() || !fields.eof() || separator != '_') {
+    throw std::invalid_argument(
+        fmt::format("cursor='{:.100}' is invalid: expected the next_cursor of a page", text));
+  }
+  start_ = *start;
+  times_ = RecordFilter{.min_unix_time = microseconds(min_time_us),
+                        .max_unix_time = microseconds(max_time_us)};
+}
+
+RecordFilter ExportRange::resolve_times(microseconds now) {
+  if (!times_) times_ = options_.make_time_filter(now);
+  return *times_;
+}
+
+void ExportRange::check_start(LedgerSession& ledger) const {
+  if (start_.record_count == 0) return;
+  check_cursor(ledger, start_);
+  ledger.expect_records_from(start_.record_count);
+}
+
+std::string ExportRange::format_continuation(const IndexedRecord& last_entry) const {
+  return fmt::format("{}_{}_{}",
+                     format_cursor({last_entry.index + 1, last_entry.record.unix_time.count()}),
+                     times_.value().min_unix_time.count(), times_.value().max_unix_time.count());
+}
+
+}  // namespace tfb

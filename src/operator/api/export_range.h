@@ -1,0 +1,31 @@
+// What one page of an export covers. Its successors keep the first page's times and ledger.
+#pragma once
+
+#include "operator/api/ledger_access.h"
+#include "operator/client/ledger_cursor.h"
+
+namespace tfb {
+
+class ExportRange {
+ public:
+  // `continuation` is empty for a first page. Throws std::invalid_argument.
+  ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
+              const std::string& continuation);
+
+  std::uint64_t get_first_index() const { return start_.record_count; }
+  // Only the ages of a first page count back from `now`.
+  RecordFilter resolve_times(std::chrono::microseconds now);
+  // Throws like check_cursor. Archived records from the first index on are missing from then on.
+  void check_start(LedgerSession& ledger) const;
+  // The `cursor` of the page that follows `last_entry`. Requires resolve_times.
+  std::string format_continuation(const IndexedRecord& last_entry) const;
+
+ private:
+  void parse_continuation(const std::string& text);
+
+  LedgerQueryOptions options_;
+  LedgerCursor start_;
+  std::optional<RecordFilter> times_;
+};
+
+}  // namespace tfb

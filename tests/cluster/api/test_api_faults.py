@@ -1,0 +1,100 @@
+"""Commands, streams and exports of `tfb api` whose client, nodes or replicas go away."""
+
+import http.client
+import signal
+import socket
+from contextlib import ExitStack
+
+import pytest
+from api_process import JSON_HEADERS, ApiProcess, format_request, read_response
+from cluster_harness import wait_until
+from local_cluster import SCHEDULERS
+
+import tfb
+
+
+def test_start_whose_client_has_gone_begins_no_run(operator_cluster):
+    cluster = operator_cluster
+    api = ApiProcess(cluster)
+    cluster.kill_node("sender-1")
+    cluster.wait_for_status(lambda status: status["senders"]["up"] == 1)
+    status, reply = api.send_request(
+        "POST", "/api/v1/run/start", '{"wait": true, "timeout": 1}', JSON_HEADERS
+    )
+    assert (status, reply["is_deferred"]) == (503, True)
+
+    request = format_request("run/start", {"run_id": 7, "wait": True, "timeout": 600})
+    with api.open_connection(request) as connection:
+        # The server sees the same as after a close, and its reply shows the command's end.
+        connection.shutdown(socket.SHUT_WR)
+        assert "cancelled" in read_response(connection)[1]["error"]
+    cluster.start_node("sender-1")
+    assert api.operator.start_run(wait=True)["run"]["run_id"] == 1
+
+
+def test_repetition_is_recognized_by_its_meaning_and_without_its_nodes(operator_cluster):
+    cluster = operator_cluster
+    operator = ApiProcess(cluster).operator
+    operator.run_command("capacity", "first", receivers=["receiver-0", "receiver-1"], hz=5)
+    operator.run_command("capacity", receivers=["*"], hz=100)
+    operator.run_command("capacity", "first", receivers=["receiver-1", "receiver-0"], hz=5.0)
+    assert {node["capacity_hz"] for node in operator.get_status(nodes=True)["receiver_nodes"]} == {
+        100
+    }
+
+    message = operator.start_run(request_id="start", senders=["sender-1"], wait=True)["message"]
+    cluster.replace_in_cluster_file("sender-[0-1]", "other-[0-1]")
+    assert operator.start_run(request_id="start", senders=["sender-1"])["message"] == message
+    with pytest.raises(tfb.OperatorError, match="no node of that role matches sender-1"):
+        operator.start_run(request_id="other", senders=["sender-1"])
+
+
+def test_stream_ends_without_a_leader(operator_cluster):
+    api = ApiProcess(operator_cluster)
+    wait_until(lambda: api.send_request("GET", "/api/v1/ready")[0] == 200)
+    with api.open_request("GET", "/api/v1/events/stream") as response:
+        assert response.status == 200
+        for name in SCHEDULERS[:2]:
+            operator_cluster.kill_node(name)
+        wait_until(lambda: not response.readline())
+
+
+def test_streams_resume_together_beside_a_silent_follower(operator_cluster):
+    """One at a time, they would need over 30 s."""
+    api = ApiProcess(operator_cluster)
+    for index in range(60):
+        api.operator.run_command("capacity", receivers=["*"], hz=1 + index)
+    operator_cluster.nodes[operator_cluster.list_followers()[0]].send_signal(signal.SIGSTOP)
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(api.open_connection(format_request(f"events/stream?after={index}")))
+            for index in range(250)
+        ]
+        for connection in reversed(connections):
+            connection.settimeout(15)
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            assert response.status == 200
+
+
+def test_later_pages_keep_the_range_and_the_history_of_the_first(operator_cluster):
+    api = ApiProcess(operator_cluster)
+
+    def fetch_page(**arguments):
+        return api.operator.run_query("ledger export", **{"limit": 2, **arguments})
+
+    first_page = fetch_page(since="1h", until="0s")
+    api.operator.drain_receivers("receiver-0")
+    # A smaller age has the effect of the time that passes between two pages.
+    page = fetch_page(since="0s", first_index=first_page["next_index"])
+    assert [record["index"] for record in page["records"]] == [2, 3]
+    records = fetch_page(since="0s", until="0s", cursor=first_page["next_cursor"], limit=1000)[
+        "records"
+    ]
+    assert records[:2] == page["records"]
+    assert "operator_command" not in {record["type"] for record in records}
+
+    _, times = first_page["next_cursor"].split("_", 1)
+    status, reply = api.send_request("GET", f"/api/v1/ledger/export?cursor=2-1_{times}")
+    assert (status, "forced recovery" in reply["error"]) == (409, True)
+    assert api.send_request("GET", "/api/v1/ledger/export?first_index=1000000")[0] == 503
