@@ -1,8 +1,9 @@
 """Client library of the time-frame builder; see docs/guide/clients.md."""
 
 from tfb._native import TfbError
+from tfb.event_stream import EventStream
 from tfb.frames import AcquiredFrame, Frame, FrameConsumer, FrameMonitor, RunEnd, read_recording
-from tfb.operator_client import EventStream, Operator, OperatorError
+from tfb.operator_client import Operator, OperatorError
 from tfb.producer import (
     HeldPiece,
     PieceEvent,

@@ -1,7 +1,7 @@
 """The declarations of include/tfb/tfb.h, and the ownership of native memory.
 
-A signal handler can raise at the start of any Python function, and after any call. So the owner of
-a native object exists before the call that takes it, and that call writes straight into the owner.
+A signal handler can raise between any two instructions; see _atomic.py. So the owner of a native
+object exists before the call that takes it, and that call writes straight into the owner.
 """
 
 from __future__ import annotations
@@ -30,6 +30,8 @@ from typing import TYPE_CHECKING, Any, TypeVar, Union
 
 import numpy as np
 import numpy.typing as npt
+
+from tfb._atomic import Steps, defer_call
 
 if TYPE_CHECKING:
     ByteArray = npt.NDArray[np.uint8]
@@ -211,11 +213,15 @@ class _Owner:
 
     def __init__(self, end_function: Callable[..., object], *parent_pointers: c_void_p) -> None:
         self.pointer = c_void_p()
-        arguments = [filter(None, [pointer]) for pointer in (*parent_pointers, self.pointer)]
-        lazy_calls = itertools.chain(
-            map(end_function, *arguments), map(setattr, [self.pointer], ["value"], [None])
+        self._pointers = (*parent_pointers, self.pointer)
+        self._finalize = functools.partial(list, self.defer_end(end_function))
+
+    def defer_end(self, end_function: Callable[..., object]) -> Steps:
+        """Returns the steps that call `end_function` in the same way, and clear the pointer."""
+        arguments = [filter(None, [pointer]) for pointer in self._pointers]
+        return itertools.chain(
+            map(end_function, *arguments), defer_call(setattr, self.pointer, "value", None)
         )
-        self._finalize = functools.partial(list, lazy_calls)
 
 
 class Handle(_Owner):

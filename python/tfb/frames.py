@@ -6,6 +6,7 @@ import contextlib
 import ctypes
 import dataclasses
 import functools
+import itertools
 import operator
 import os
 import select
@@ -18,6 +19,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from tfb import _native
+from tfb._atomic import RUN_ALL, Steps, defer_call
 from tfb._native import ByteArray, PathArgument, check_status, library
 
 _PIECE_FORMAT = struct.Struct("=4Q")  # tfb_piece
@@ -137,17 +139,15 @@ class AcquiredFrame(Frame):
         self._end_lease(library.tfb_abandon_frame)
 
     def _end_lease(self, function: Callable[[ctypes.c_void_p, int], int]) -> None:
-        lease = self._lease
-        if lease is None:
+        if self._lease is None:
             return
-        address, lease.pointer.value = lease.pointer.value, None
-        try:
-            if address and lease.handle.pointer:
-                check_status(function(lease.handle.pointer, address))
-        finally:
-            # Neither a variable that names this frame nor a traceback may keep the buffer open.
-            self._lease = lease = None
-            self.pieces.clear()
+        # Neither a variable that names this frame nor a traceback may keep the buffer open.
+        status, *_ = itertools.chain(
+            self._lease.defer_end(function),
+            defer_call(setattr, self, "_lease", None),
+            defer_call(self.pieces.clear),
+        )
+        check_status(status or 0)
 
     def _enter_block(self) -> AcquiredFrame:
         if self._lease is not None and self._exit_call is not None:
@@ -202,32 +202,43 @@ class FrameConsumer(_native.BufferClient):
 
     def acquire_frame(self, timeout_s: float | None = None) -> AcquiredFrame | None:
         """An exception from a signal handler loses no frame, and counts as no delivery."""
+        frame, handover = self._prepare_frame(timeout_s)
+        _ = RUN_ALL in handover
+        return frame
+
+    def acquire_event(self, timeout_s: float | None = None) -> AcquiredFrame | RunEnd | None:
+        """Like acquire_frame, but also returns the end of each run of which it has had a frame."""
+        event, handover = self._prepare_event(timeout_s)
+        _ = RUN_ALL in handover
+        return event
+
+    def iterate_events(self) -> Iterator[AcquiredFrame | RunEnd]:
+        """Yields the results of acquire_event without end."""
+        return _EventIterator(self._prepare_event)
+
+    # These three return the same frame or RunEnd again, until the returned steps have run.
+    def _prepare_frame(self, timeout_s: float | None) -> tuple[AcquiredFrame | None, Steps]:
         return self._acquire(
             lambda output: int(library.tfb_acquire_frame(self._handle, 0, output)), timeout_s
         )
 
-    def acquire_event(self, timeout_s: float | None = None) -> AcquiredFrame | RunEnd | None:
-        """Like acquire_frame, but also returns the end of each run of which it has had a frame."""
+    def _prepare_event(
+        self, timeout_s: float | None
+    ) -> tuple[AcquiredFrame | RunEnd | None, Steps]:
         run_id = self._ended_run_id
 
         def acquire(output: object) -> int:
             return int(library.tfb_acquire_event(self._handle, 0, output, ctypes.byref(run_id)))
 
-        if run_id.value == _NO_RUN_ID and (frame := self._acquire(acquire, timeout_s)):
-            return frame
         if run_id.value == _NO_RUN_ID:
-            return None
-        run_end = RunEnd(run_id.value)
-        run_id.value = _NO_RUN_ID
-        return run_end
-
-    def iterate_events(self) -> Iterator[AcquiredFrame | RunEnd]:
-        """Yields the results of acquire_event without end."""
-        return _EventIterator(self.acquire_event)
+            frame, handover = self._acquire(acquire, timeout_s)
+            if run_id.value == _NO_RUN_ID:
+                return frame, handover
+        return RunEnd(run_id.value), defer_call(setattr, run_id, "value", _NO_RUN_ID)
 
     def _acquire(
         self, call: Callable[[object], int], timeout_s: float | None
-    ) -> AcquiredFrame | None:
+    ) -> tuple[AcquiredFrame | None, Steps]:
         if self._next_lease is None:
             self._next_lease = _native.Lease(self._handle, library.tfb_abandon_frame)
         pointer = self._next_lease.pointer
@@ -245,10 +256,8 @@ class FrameConsumer(_native.BufferClient):
         if not (pointer or check_status(acquire_now())) and timeout_s != 0:
             _native.wait_for_success(wait_and_acquire, timeout_s)
         if not pointer:
-            return None
-        frame = AcquiredFrame(self._next_lease)
-        self._next_lease = None
-        return frame
+            return None, iter(())
+        return AcquiredFrame(self._next_lease), defer_call(setattr, self, "_next_lease", None)
 
     def get_event_descriptor(self) -> int:
         descriptor = int(library.tfb_get_consumer_descriptor(self._handle))
@@ -256,24 +265,27 @@ class FrameConsumer(_native.BufferClient):
         return descriptor
 
     def __iter__(self) -> Iterator[AcquiredFrame]:
-        return _EventIterator(self.acquire_frame)
+        return _EventIterator(self._prepare_frame)
 
 
 class _EventIterator(Iterator[_Event]):
     """Unlike a generator, it outlasts a signal handler's exception, and refers to no frame."""
 
-    def __init__(self, acquire: Callable[[], _Event | None]) -> None:
-        self._acquire: Callable[[], _Event | None] | None = acquire
+    def __init__(self, prepare: Callable[[None], tuple[_Event | None, Steps]]) -> None:
+        self._prepare: Callable[[None], tuple[_Event | None, Steps]] | None = prepare
 
     def __next__(self) -> _Event:
+        if self._prepare is None:
+            raise StopIteration
         try:
-            event = None if self._acquire is None else self._acquire()
+            event, handover = self._prepare(None)
         except _native.TfbError:
             # The consumer keeps a deleted buffer, whose space the next one may need.
-            self._acquire = None
+            self._prepare = None
             raise
         if event is None:
             raise StopIteration
+        _ = RUN_ALL in handover
         return event
 
 
@@ -318,7 +330,7 @@ class _RecordingIterator(Iterator[Frame]):
             self._handle = None
             raise
         frame = Frame(address.value, handle)
-        address.value = 0
+        _ = RUN_ALL in defer_call(setattr, address, "value", 0)
         return frame
 
 

@@ -7,20 +7,25 @@ import json
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, TypeVar
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import SplitResult, urlencode, urlsplit
+
+from tfb._atomic import RUN_ALL, defer_call
+from tfb.event_stream import RETRY_PERIOD_S, EventStream, read_message
 
 Reply = dict[str, Any]
 _Result = TypeVar("_Result")
 
-_RETRY_PERIOD_S = 0.2
 _CONNECT_TIMEOUT_S = 3
 _DEFAULT_REPLY_TIMEOUT_S = 60  # The server's longest default `timeout`.
 _REPLY_MARGIN_S = 10
 _STREAM_TIMEOUT_S = 10  # The server writes at least every 2 s.
+_READY_TIMEOUT_S = 3
+_CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 _UNAVAILABLE = 503
-_TRANSIENT_STATUSES = (429, 502, 504)  # The last two come from a proxy.
+# 500 is a fault of one server's files. 502 and 504 come from a proxy.
+_TRANSIENT_STATUSES = (429, 500, 502, _UNAVAILABLE, 504)
 
 
 class OperatorError(RuntimeError):
@@ -34,6 +39,10 @@ class OperatorError(RuntimeError):
         self.status = status
         self.nodes = list(nodes)
         self.request_id: str | None = None
+
+
+class _DeferralError(OperatorError):
+    """A leader has deferred the command until its timeout, so no other server would help."""
 
 
 class Operator:
@@ -56,17 +65,31 @@ class Operator:
         self._retry_timeout_s = retry_timeout_s
         self._url_index = 0
 
-    def run_query(self, name: str, **arguments: Any) -> Reply:
-        """`name` is as on the command line, such as "run report"."""
-        target = _format_target(name, arguments)
-        return self._repeat_request(lambda: self._fetch_reply(target), repeats_unavailable=True)
+    def run_query(self, name: str, /, **arguments: Any) -> Reply:
+        """`name` is as on the command line, such as "run report".
 
-    def run_command(self, name: str, request_id: str | None = None, **arguments: Any) -> Reply:
+        The reply's `answer.quality` is "outdated" only if no server has a current one.
+        """
+        target = _format_target(name, arguments)
+        first_url, reply = self._repeat_request(lambda url: (url, self._fetch_reply(url, target)))
+        for index, url in enumerate(self._urls):
+            if _is_outdated(reply) and url is not first_url:
+                with suppress(OperatorError, *_CONNECTION_ERRORS):
+                    reply = self._fetch_current_reply(url, target)
+                    self._url_index = index
+        return reply
+
+    def run_command(self, name: str, /, request_id: str | None = None, **arguments: Any) -> Reply:
         """The command has one effect, however often it is sent. The default id is random."""
         request_id = str(uuid.uuid4()) if request_id is None else request_id
         body = {**_omit_absent_arguments(arguments), "request_id": request_id}
+        target = _format_target(name, {})
+        if len(self._urls) > 1:
+            self._select_ready_server()
         try:
-            return self._repeat_request(lambda: self._fetch_reply(_format_target(name, {}), body))
+            return self._repeat_request(
+                lambda url: self._fetch_reply(url, target, body), is_command=True
+            )
         except OperatorError as error:
             error.request_id = request_id
             raise
@@ -85,12 +108,18 @@ class Operator:
         return self.run_query("run report", **arguments)
 
     def export_ledger(self, **arguments: Any) -> Iterator[Reply]:
-        """Yields the records of all pages."""
-        index = arguments.pop("first_index", 0)
-        while index is not None:
-            page = self.run_query("ledger export", first_index=index, **arguments)
-            yield from page["records"]
-            index = page["next_index"]
+        """Yields the records of all pages, of one time range and one history.
+
+        Raises OperatorError without a scheduler majority, or if a forced recovery has replaced
+        records that were returned. A `records_missing` record stands for unavailable ones.
+        """
+
+        def fetch_page(cursor: str | None) -> Reply:
+            continuation = {} if cursor is None else {"first_index": None, "cursor": cursor}
+            target = _format_target("ledger export", {**arguments, **continuation})
+            return self._repeat_request(lambda url: self._fetch_current_reply(url, target))
+
+        return _RecordIterator(fetch_page)
 
     def start_run(self, **arguments: Any) -> Reply:
         return self.run_command("run start", **arguments)
@@ -116,33 +145,56 @@ class Operator:
     def _open_stream(self, after: str | None) -> tuple[http.client.HTTPResponse, str]:
         """Returns the response, and the position of its first message."""
 
-        def open_once() -> tuple[http.client.HTTPResponse, str]:
+        def open_once(url: SplitResult) -> tuple[http.client.HTTPResponse, str]:
             target = _format_target("events stream", {"after": after})
-            response = self._send_request(target, None, _STREAM_TIMEOUT_S)
+            response = self._send_request(url, target, None, _STREAM_TIMEOUT_S)
             try:
-                return response, _read_message(response)["id"]
+                return response, read_message(response)["id"]
             except BaseException:
                 response.close()
                 raise
 
-        return self._repeat_request(open_once, repeats_unavailable=True)
+        return self._repeat_request(open_once)
 
-    def _fetch_reply(self, target: str, body: Reply | None = None) -> Reply:
+    def _fetch_current_reply(self, url: SplitResult, target: str) -> Reply:
+        reply = self._fetch_reply(url, target)
+        if _is_outdated(reply):
+            raise OperatorError("; ".join(reply["answer"]["warnings"]), _UNAVAILABLE)
+        return reply
+
+    def _select_ready_server(self) -> None:
+        """A server without a leader would keep a command until its timeout."""
+        first_index = self._url_index
+        for offset in range(len(self._urls)):
+            index = (first_index + offset) % len(self._urls)
+            with suppress(OperatorError, *_CONNECTION_ERRORS):
+                url = self._urls[index]
+                self._send_request(url, "/api/v1/ready", None, _READY_TIMEOUT_S, 1).close()
+                self._url_index = index
+                return
+
+    def _fetch_reply(self, url: SplitResult, target: str, body: Reply | None = None) -> Reply:
         timeout_s = (body or {}).get("timeout", _DEFAULT_REPLY_TIMEOUT_S) + _REPLY_MARGIN_S
-        with closing(self._send_request(target, body, timeout_s)) as response:
+        with closing(self._send_request(url, target, body, timeout_s)) as response:
             reply: Reply = json.loads(response.read())
             return reply
 
     def _send_request(
-        self, target: str, body: Reply | None, timeout_s: float
+        self,
+        url: SplitResult,
+        target: str,
+        body: Reply | None,
+        timeout_s: float,
+        max_age_s: int = 0,
     ) -> http.client.HTTPResponse:
         """Returns a successful response, which owns the socket."""
-        url = self._urls[self._url_index]
         connection_type = (
             http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
         )
         connection = connection_type(url.netloc, timeout=_CONNECT_TIMEOUT_S)
         headers = {**self._headers, "Content-Type": "application/json", "Connection": "close"}
+        if max_age_s > 0:
+            headers["Cache-Control"] = f"max-age={max_age_s}"
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
         try:
             connection.request(method, url.path.rstrip("/") + target, content, headers)
@@ -157,75 +209,56 @@ class Operator:
             raise _parse_error(response.status, response.read())
 
     def _repeat_request(
-        self, send_request: Callable[[], _Result], repeats_unavailable: bool = False
+        self, send_request: Callable[[SplitResult], _Result], is_command: bool = False
     ) -> _Result:
+        """Tries each URL at least once. A command ends when each server has had its timeout."""
+        index = self._url_index  # Other threads change that one.
         deadline = None
+        failure_count = 0
+        unavailable_indexes = set()
         while True:
+            url = self._urls[index]
             try:
-                return send_request()
+                return send_request(url)
             except OperatorError as error:
-                is_repeated = repeats_unavailable and error.status == _UNAVAILABLE
-                if not is_repeated and error.status not in _TRANSIENT_STATUSES:
+                if error.status not in _TRANSIENT_STATUSES or isinstance(error, _DeferralError):
                     raise
+                if error.status == 500 or (is_command and error.status == _UNAVAILABLE):
+                    unavailable_indexes.add(index)
                 failure = error
-            except (OSError, http.client.HTTPException) as error:
-                url = self._urls[self._url_index].geturl()
-                failure = OperatorError(f"{url} did not answer: {error}", None)
-            self._url_index = (self._url_index + 1) % len(self._urls)
+            except _CONNECTION_ERRORS as error:
+                failure = OperatorError(f"{url.geturl()} did not answer: {error}", None)
+            self._url_index = index = (index + 1) % len(self._urls)
+            failure_count += 1
             deadline = deadline or time.monotonic() + self._retry_timeout_s
-            if time.monotonic() >= deadline:
+            is_expired = time.monotonic() >= deadline and failure_count >= len(self._urls)
+            if is_expired or len(unavailable_indexes) == len(self._urls):
                 raise failure
-            time.sleep(_RETRY_PERIOD_S)
+            time.sleep(RETRY_PERIOD_S)
 
 
-class EventStream:
-    """Yields each event once and in order, also through failovers and restarts of the server.
+class _RecordIterator(Iterator[Reply]):
+    """Unlike a generator, it continues after an exception, and so never ends early."""
 
-    Store `last_event_id` to continue in another process. After an OperatorError, the next read
-    resumes the stream.
-    """
+    def __init__(self, fetch_page: Callable[[str | None], Reply]) -> None:
+        self._fetch_page = fetch_page
+        self._page: Reply | None = None  # Its records are reversed, and those not yet returned.
 
-    def __init__(
-        self,
-        open_stream: Callable[[str | None], tuple[http.client.HTTPResponse, str]],
-        after: str | None,
-    ) -> None:
-        self._open_stream = open_stream
-        self._response: http.client.HTTPResponse | None
-        self._response, self.last_event_id = open_stream(after)
+    def __next__(self) -> Reply:
+        while self._page is None or (not self._page["records"] and self._page["next_cursor"]):
+            page = self._fetch_page(None if self._page is None else self._page["next_cursor"])
+            page["records"].reverse()
+            self._page = page
+        if not self._page["records"]:
+            raise StopIteration
+        record: Reply = self._page["records"][-1]
+        _ = RUN_ALL in defer_call(self._page["records"].pop)
+        return record
 
-    def read_event(self, timeout_s: float = float("inf")) -> Reply | None:
-        """Returns None after `timeout_s`, up to 2 s late, or later while it reconnects."""
-        deadline = time.monotonic() + timeout_s
-        while True:
-            if self._response is None:
-                self._response, _ = self._open_stream(self.last_event_id)
-            try:
-                message = _read_message(self._response)
-            except (OSError, http.client.HTTPException):
-                self.close()
-                time.sleep(_RETRY_PERIOD_S)
-                message = {}
-            if "data" in message:
-                event: Reply = json.loads(message["data"])
-                self.last_event_id = message["id"]
-                return event
-            if time.monotonic() >= deadline:
-                return None
 
-    def close(self) -> None:
-        if self._response is not None:
-            self._response.close()
-            self._response = None
-
-    def __iter__(self) -> Iterator[Reply]:
-        return iter(self.read_event, None)
-
-    def __enter__(self) -> EventStream:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
+def _is_outdated(reply: Reply) -> bool:
+    """The reply of `targets` is a list."""
+    return "answer" in reply and reply["answer"]["quality"] == "outdated"
 
 
 def _omit_absent_arguments(arguments: Reply) -> Reply:
@@ -243,17 +276,7 @@ def _format_target(name: str, arguments: Reply) -> str:
 def _parse_error(status: int, content: bytes) -> OperatorError:
     try:
         reply = json.loads(content)
-        return OperatorError(reply["error"], status, reply["nodes"])
+        error_type = _DeferralError if "is_deferred" in reply else OperatorError
+        return error_type(reply["error"], status, reply["nodes"])
     except (ValueError, KeyError, TypeError):
         return OperatorError(f"HTTP status {status}: {content[:200]!r}", status)
-
-
-def _read_message(response: http.client.HTTPResponse) -> dict[str, str]:
-    """Returns the fields of one server-sent event. A truncated one raises ConnectionError."""
-    fields = {}
-    while (line := response.readline()) != b"\n":
-        if not line.endswith(b"\n"):
-            raise ConnectionError("the event stream has ended")
-        name, _, value = line[:-1].decode().partition(": ")
-        fields[name] = value
-    return fields

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import itertools
 import weakref
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tfb import _native
+from tfb._atomic import RUN_ALL, defer_call
 from tfb._native import ByteArray, PathArgument, check_status, check_unsigned, library
 
 Segment = tuple[int, int]  # offset_bytes and size_bytes in the region.
@@ -104,8 +106,9 @@ class PieceProducer(_native.BufferClient):
 
     def __init__(self, data_directory: PathArgument, timeout_s: float | None = 60) -> None:
         super().__init__("producer", data_directory, timeout_s)
-        # The events of an interrupted poll_events. The last one may be unfilled.
-        self._polled_events: list[_native.PieceEvent] = []
+        # The events of an interrupted poll_events, and the one that it has not converted yet.
+        self._events: list[PieceEvent] = []
+        self._polled_event = _native.PieceEvent(outcome=_NO_OUTCOME)
 
     def get_region(self) -> ByteArray:
         size = ctypes.c_size_t()
@@ -170,21 +173,17 @@ class PieceProducer(_native.BufferClient):
         size = (
             loan.payload.nbytes if size_bytes is None else check_unsigned("size_bytes", size_bytes)
         )
+        publish, arguments = library.tfb_publish_loan, [piece_id, loan._lease.pointer, size]
         if checksum is not None:
-            checksum = check_unsigned("checksum", checksum)
+            publish = library.tfb_publish_loan_with_checksum
+            arguments.append(check_unsigned("checksum", checksum))
         loan.payload.flags.writeable = False
-        # No signal handler can run between the loan's end and the native call that takes it.
-        pointer, handle = loan._lease.pointer, loan._lease.handle
-        try:
-            address, pointer.value, loan._lease, loan._payload = pointer.value, None, None, None
-            if checksum is None:
-                status = library.tfb_publish_loan(handle, piece_id, address, size)
-            else:
-                status = library.tfb_publish_loan_with_checksum(
-                    handle, piece_id, address, size, checksum
-                )
-        finally:
-            del handle
+        status, *_ = itertools.chain(
+            defer_call(publish, loan._lease.handle, *arguments),
+            defer_call(setattr, loan._lease.pointer, "value", None),
+            defer_call(setattr, loan, "_lease", None),
+            defer_call(setattr, loan, "_payload", None),
+        )
         return check_status(status)
 
     def skip_frame(self, run_id: int, frame_id: int, tag: int = 0) -> bool:
@@ -202,19 +201,23 @@ class PieceProducer(_native.BufferClient):
 
     def poll_events(self) -> list[PieceEvent]:
         """Returns all pending events. An exception from a signal handler loses none."""
-        polled = self._polled_events
-        while True:
-            if not polled or polled[-1].outcome != _NO_OUTCOME:
-                polled.append(_native.PieceEvent(outcome=_NO_OUTCOME))
-            output = ctypes.byref(polled[-1])
-            if not check_status(library.tfb_poll_event(self._handle, output)):
-                break
-        events = list(map(_convert_event, polled[:-1]))
-        del polled[:-1]
+        events, polled = self._events, self._polled_event
+        output = ctypes.byref(polled)
+        # Each event is converted once, so that calls which are often interrupted make progress.
+        while polled.outcome != _NO_OUTCOME or check_status(
+            library.tfb_poll_event(self._handle, output)
+        ):
+            _ = RUN_ALL in itertools.chain(
+                defer_call(events.append, _convert_event(polled)),
+                defer_call(setattr, polled, "outcome", _NO_OUTCOME),
+            )
+        if not events:
+            return []
+        _ = RUN_ALL in defer_call(setattr, self, "_events", [])
         return events
 
     def _has_polled_events(self) -> bool:
-        return bool(self._polled_events) and self._polled_events[0].outcome != _NO_OUTCOME
+        return bool(self._events) or self._polled_event.outcome != _NO_OUTCOME
 
     def wait_for_events(self, timeout_s: float | None = None) -> bool:
         return self._has_polled_events() or _native.wait_for_success(

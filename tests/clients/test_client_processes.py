@@ -17,6 +17,7 @@ from operator import methodcaller
 from pathlib import Path
 
 import pytest
+from interruptions import SignalError, call_with_interrupted_instruction, repeat_with_interruptions
 
 import tfb
 
@@ -24,10 +25,6 @@ PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 TFB = PROJECT_DIRECTORY / "build" / "bin" / "tfb"
 SAMPLE = PROJECT_DIRECTORY / "tests" / "samples" / "recording-v1.tfb"
 TIMEOUT_S = 60
-
-
-class SignalError(Exception):
-    pass
 
 
 @pytest.fixture
@@ -160,6 +157,45 @@ def test_no_interruption_of_acquire_frame_loses_or_repeats_a_frame(directory, st
         if is_complete:
             break
     assert len(errors) > 5
+
+
+@pytest.mark.parametrize("method", ["acquire_frame", "acquire_event", "__next__"])
+def test_no_instruction_of_an_acquisition_or_a_release_loses_a_frame(
+    directory, start_replay, method
+):
+    start_replay("--frame-count", 100_000)
+    consumer = tfb.FrameConsumer(directory)
+    acquire = (
+        iter(consumer).__next__ if method == "__next__" else partial(getattr(consumer, method), 5)
+    )
+    for index, frame in enumerate(repeat_with_interruptions(acquire)):
+        assert frame.frame_id == 100 + index % 2
+        call_with_interrupted_instruction(frame.release_frame, index)
+        frame.release_frame()
+        assert not frame.pieces
+        time.sleep(0.002)  # A frame is usually offered by then, so that the call does not wait.
+
+
+def test_no_instruction_of_a_producer_loses_an_event_or_a_loan(producer):
+    def wait_for_stub():
+        """It sends no signal."""
+        assert any(producer.wait_for_events(0.001) for _ in range(10_000))
+
+    region_bytes = producer.get_region().size
+    for point_index in range(250):
+        loan = producer.loan_buffer(region_bytes)
+        publish = partial(producer.publish_loan, 1, point_index, loan)
+        call_with_interrupted_instruction(publish, point_index)
+        if not producer.get_held_pieces():
+            assert publish()
+        wait_for_stub()
+        is_complete, result = call_with_interrupted_instruction(producer.poll_events, point_index)
+        events = result if is_complete else []
+        while len(events) < 2:
+            wait_for_stub()
+            events += producer.poll_events()
+        assert [event.is_release for event in events] == [False, True]
+    assert is_complete
 
 
 def test_interrupted_iterator_continues_with_the_same_frame(directory, start_replay):

@@ -2,14 +2,29 @@
 
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
+from interruptions import repeat_with_interruptions
 
 import tfb
 
 OK = b"HTTP/1.1 200 OK\r\nConnection: close\r\n"
+
+
+def format_reply(status=200, **members):
+    return b"HTTP/1.1 %d Status\r\n\r\n%b" % (status, json.dumps(members).encode())
+
+
+def format_page(records, next_cursor=None, quality="complete"):
+    answer = {"quality": quality, "warnings": ["there is no scheduler majority"]}
+    return format_reply(records=records, next_cursor=next_cursor, answer=answer)
+
+
+READY = format_reply(is_ready=True)
+UNAVAILABLE = format_reply(503, error="no leader answered", nodes=[])
 
 
 @contextmanager
@@ -64,3 +79,83 @@ def test_stream_resumes_before_a_truncated_event():
     ):
         assert [stream.read_event(), stream.read_event()] == [{"n": 2}, {"n": 3}]
     assert [path.partition("?")[2] for path, _ in requests] == ["", "after=1-1", "after=2-2"]
+
+
+@pytest.mark.parametrize("responses", [[UNAVAILABLE], [READY, UNAVAILABLE]])
+def test_command_leaves_a_server_without_a_leader(responses):
+    with (
+        serve_responses(*responses) as (first_url, first_requests),
+        serve_responses(READY, READY) as (second_url, requests),
+    ):
+        tfb.Operator([first_url, second_url]).run_command("replica replace", name="sched-2")
+    assert len(first_requests) == len(responses)
+    assert json.loads(requests[-1][1])["name"] == "sched-2"
+
+
+def test_command_that_a_leader_has_deferred_gets_no_second_timeout():
+    deferral = format_reply(503, error="timeout", nodes=["readout-1"], is_deferred=True)
+    with (
+        serve_responses(READY, deferral) as (first_url, _),
+        serve_responses() as (second_url, requests),
+        pytest.raises(tfb.OperatorError, match="timeout: readout-1"),
+    ):
+        tfb.Operator([first_url, second_url]).start_run(wait=True)
+    assert requests == []
+
+
+def test_threads_that_fail_together_both_reach_the_next_server(monkeypatch):
+    barrier = threading.Barrier(2, timeout=60)
+    monkeypatch.setattr("time.sleep", lambda _: barrier.wait())
+    with (
+        serve_responses(b"", b"") as (first_url, _),
+        serve_responses(READY, READY) as (second_url, _),
+        ThreadPoolExecutor(2) as pool,
+    ):
+        operator = tfb.Operator([first_url, second_url], retry_timeout_s=0)
+        send_request = operator._send_request
+
+        def send_together(*arguments):
+            barrier.wait()
+            return send_request(*arguments)
+
+        monkeypatch.setattr(operator, "_send_request", send_together)
+        assert list(pool.map(operator.run_query, ["ready"] * 2)) == [{"is_ready": True}] * 2
+
+
+def test_outdated_reply_is_returned_only_if_no_server_has_a_current_one():
+    outdated = format_page([1], quality="outdated")
+    with (
+        serve_responses(outdated, outdated) as (first_url, _),
+        serve_responses(UNAVAILABLE, format_page([1, 2])) as (second_url, _),
+    ):
+        operator = tfb.Operator([first_url, second_url])
+        assert operator.run_query("ledger export")["answer"]["quality"] == "outdated"
+        assert operator.run_query("ledger export")["records"] == [1, 2]
+
+
+def test_export_refuses_an_outdated_page_and_then_continues():
+    pages = format_page([1, 2], "next"), format_page([], quality="outdated"), format_page([3])
+    with serve_responses(*pages) as (url, requests):
+        records = tfb.Operator(url, retry_timeout_s=0).export_ledger(first_index=1)
+        assert [next(records), next(records)] == [1, 2]
+        with pytest.raises(tfb.OperatorError, match="no scheduler majority"):
+            next(records)
+        assert list(records) == [3]
+    assert [path.partition("?")[2] for path, _ in requests] == [
+        "first_index=1",
+        *["cursor=next"] * 2,
+    ]
+
+
+def test_no_interruption_loses_a_record_or_an_event():
+    expected = list(range(1, 1000))
+    events = b"".join(b"id: %d\ndata: %d\n\n" % (number, number) for number in expected)
+    with serve_responses(format_page(expected), OK + b"\r\nid: 0\n\n" + events) as (url, _):
+        operator = tfb.Operator(url)
+        records = operator.export_ledger()
+        numbers = [next(records), *repeat_with_interruptions(records.__next__)]
+        assert numbers == expected[: len(numbers)]
+        with operator.stream_events() as stream:
+            numbers = list(repeat_with_interruptions(stream.read_event))
+        assert numbers == expected[: len(numbers)]
+        assert stream.last_event_id == str(numbers[-1])

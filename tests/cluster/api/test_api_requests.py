@@ -218,7 +218,8 @@ def test_waiting_commands_block_no_stop_and_end_with_their_clients(cluster):
             return [stack.enter_context(api.open_connection(request)) for _ in range(count)]
 
         open_commands("run/start", 32)
-        wait_until(lambda: api.send_request(*DRAIN, JSON_HEADERS)[0] == 429)
+        assert api.send_request(*CONFIG)[0] == 200  # The server has read the earlier requests.
+        assert api.send_request(*DRAIN, JSON_HEADERS)[0] == 429
         stops = open_commands("run/stop", 8)
         status, reply = api.send_request("POST", "/api/v1/run/stop", '{"timeout": 1}', JSON_HEADERS)
         assert (status, "no leader" in reply["error"]) == (503, True)
