@@ -151,6 +151,7 @@ bool Transition::leave_former_runs(ReceiverId id, const PartitionState* partitio
   // The selection of a stopped run lasts until the next start.
   if (owner == nullptr && receiver.is_selected) {
     change_receiver(id).is_selected = false;
+    receiver.former_partition_indexes.push_back(receiver.partition_index);
     has_effect = true;
   }
   return has_effect;

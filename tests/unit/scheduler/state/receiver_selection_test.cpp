@@ -96,6 +96,15 @@ TEST_F(ReceiverSelectionTest, AssignmentOutlastsARegistrationBetweenAStopAndARes
   EXPECT_EQ(get_run_id(ReceiverId{0}), 3);
 }
 
+TEST_F(ReceiverSelectionTest, UnassignmentAfterAStopOutlastsARestart) {
+  begin_cluster();
+  stop_run(1);
+  apply(AssignReceivers{0, {ReceiverId{0}}});
+  apply(SetPendingRun{PendingRun{make_run(3, 0)}, 0});
+  apply(RunChanged{make_run(3, 0)});
+  EXPECT_EQ(get_run_id(ReceiverId{0}), 0);
+}
+
 TEST_F(ReceiverSelectionTest, NewReceiverJoinsTheMatchingRunThatStartedLast) {
   begin_cluster();
   apply(RunChanged{make_run(2, 1)});
