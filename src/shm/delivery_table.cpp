@@ -106,8 +106,13 @@ void DeliveryTable::append_offer(SlotIndex slot_index) {
 std::vector<SlotIndex> DeliveryTable::collect_acquisitions(std::size_t max_count) {
   std::vector<SlotIndex> open_offers;
   for (auto sequence = head_; sequence < tail_ && open_offers.size() < max_count; ++sequence) {
-    const SlotIndex index = queue_.get_entry(sequence).load();
-    check_invariant(index < deliveries_.size(), "an entry of the offer queue names a slot");
+    SlotIndex index = queue_.get_entry(sequence).load();
+    // A worker can write to the file. If no slot has this offer any longer, any index will do.
+    if (index >= deliveries_.size()) {
+      index = deliveries_.size() - 1;
+      while (index > 0 && layout_.slots[index].offer_sequence.load() != sequence) --index;
+      queue_.get_entry(sequence).store(index);
+    }
     const SlotHeader& slot = layout_.slots[index];
     if (deliveries_[index].state == State::kOffered && slot.offer_sequence.load() == sequence) {
       slot.has_open_offer() ? open_offers.push_back(index) : set_state(index, State::kHeld);

@@ -73,6 +73,16 @@ TEST_F(SharedRegionTest, MonitorDoesNotRepeatAFrameThatReturnsToAnotherExtent) {
   EXPECT_FALSE(monitor.sample_frame(0s));
 }
 
+TEST_F(SharedRegionTest, InvalidEntryOfTheOfferQueueIsRepaired) {
+  resize_buffer(3);
+  offer_in_extent(1, 7);
+  const MappedFile file = map_buffer();
+  const FrameLayout layout(file);
+  layout.offers->get_entry(layout.slots[1].offer_sequence.load()).store(3);
+  EXPECT_TRUE(store->poll_events().empty());
+  EXPECT_EQ(read_text(acquire_frame().get_view()), "frame 7");
+}
+
 TEST_F(SharedRegionTest, OverlappingExtentAborts) {
   store->reserve_extent(0, {128, 128});
   EXPECT_DEATH(store->reserve_extent(1, {192, 128}), "no other frame has");
