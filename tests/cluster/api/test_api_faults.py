@@ -8,6 +8,8 @@ from contextlib import ExitStack
 import pytest
 from api_process import JSON_HEADERS, ApiProcess, format_request, read_response
 from cluster_harness import wait_until
+from decision_loss import force_recovery, stop_survivor
+from known_issues import KnownIssueError
 from local_cluster import SCHEDULERS
 
 import tfb
@@ -98,3 +100,24 @@ def test_later_pages_keep_the_range_and_the_history_of_the_first(operator_cluste
     status, reply = api.send_request("GET", f"/api/v1/ledger/export?cursor=2-1_{times}")
     assert (status, "forced recovery" in reply["error"]) == (409, True)
     assert api.send_request("GET", "/api/v1/ledger/export?first_index=1000000")[0] == 503
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an index names no history")
+def test_export_fails_if_a_forced_recovery_has_replaced_its_records(operator_cluster):
+    api = ApiProcess(operator_cluster)
+
+    def write_records(hz, command_count):
+        for index in range(command_count):
+            api.operator.run_command("capacity", receivers=["*"], hz=hz + index)
+
+    stop_survivor(operator_cluster)
+    write_records(hz=100, command_count=4)
+    page = api.operator.run_query("ledger export", limit=len(operator_cluster.export_ledger()) - 1)
+    force_recovery(operator_cluster)
+    write_records(hz=200, command_count=8)
+
+    with pytest.raises(tfb.OperatorError) as refusal:
+        api.operator.run_query("ledger export", cursor=page["next_cursor"])
+    assert refusal.value.status == 409
+    if api.send_request("GET", f"/api/v1/ledger/export?first_index={page['next_index']}")[0] == 200:
+        raise KnownIssueError("first_index continues in the other history")
