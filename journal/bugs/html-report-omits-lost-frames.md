@@ -5,6 +5,6 @@
   cluster's title and slots. A short run had an imbalance of 0.0%, and a dead farm an occupancy of 70%.
 - **Cause:** The report omitted the release counts, printed defaults, and plotted the checker's upper bound of the slot use.
 - **Fix:** It shows the counts, and a pass with failed or lost frames or an empty run is amber. `report.html` has every run. The plot counts
-  saved, unreleased frames.
+  saved, unreleased frames, and stays level between changes.
 - **Cost:** None.
 - **Test:** `test_html_report.py`.

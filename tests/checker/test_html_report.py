@@ -69,6 +69,11 @@ def test_imbalance_needs_a_whole_window(tmp_path, duration_s, is_measured):
     assert figure.endswith("%") == is_measured
 
 
+def list_occupancy_points(page):
+    points = page.find_all("polyline", "primary")[-1]["points"].split()
+    return [tuple(map(float, point.split(","))) for point in points]
+
+
 def test_dead_farm_has_no_frames_and_no_occupancy(run):
     run.add_fault("kill", list_names("receiver", RECEIVER_COUNT), -0.1, 22)
     for frame in run.frames:
@@ -77,7 +82,19 @@ def test_dead_farm_has_no_frames_and_no_occupancy(run):
     page = Page(run.path / "host-0" / "report.html")
     assert "no frames" in page.texts
     assert not page.find_all("span", "verdict pass")
-    assert page.find_all("polyline", "primary")[-1]["points"] == ""
+    assert len({y for _, y in list_occupancy_points(page)}) == 1
+
+
+def test_occupancy_stays_level_through_an_outage(run):
+    run.add_fault("kill", ["sender-0"], 5, 17)
+    for frame in run.list_frames(5, 15):
+        frame.drop_frame(Outcome.MISSING_PIECE, senders=["sender-0"])
+    run.check_promises()
+    page = Page(run.path / "host-0" / "report.html")
+    band = page.find_all("rect", "event")[0]
+    start_x, width = float(band["x"]), float(band["width"])
+    points = list_occupancy_points(page)
+    assert len({y for x, y in points if 0.1 < (x - start_x) / width < 0.8}) == 1
 
 
 def test_concurrent_run_is_reported_with_its_id_and_its_own_nodes(run):

@@ -12,10 +12,13 @@ DEADLINE_MS = 2000
 BALANCE_BOUND_PERCENT = 10
 
 
+def _count_bins_per_point(content: Content) -> int:
+    """A plot has at most about POINT_COUNT points."""
+    return get_bin(content.duration_s) // POINT_COUNT + 1
+
+
 def _get_point_time_s(content: Content, bin_index: int) -> float:
-    """Merges bins, so that a plot has at most about POINT_COUNT points."""
-    bins_per_point = get_bin(content.duration_s) // POINT_COUNT + 1
-    return bin_index // bins_per_point * bins_per_point * BIN_S
+    return (bin_index - bin_index % _count_bins_per_point(content)) * BIN_S
 
 
 def _create_time_chart(content: Content, description: str, y_axis: Axis) -> Chart:
@@ -57,14 +60,17 @@ def plot_latency(content: Content) -> str:
 
 
 def plot_occupancy(content: Content) -> str:
+    """Every point has a value, so that the line stays level while nothing changes."""
     percent_by_time_s: dict[float, float] = {}
     used_count = 0
-    for bin_index, change in sorted(content.slot_change_by_bin.items()):
-        used_count += change
+    end_bin = get_bin(content.duration_s) + 1
+    point_bins = range(0, end_bin, _count_bins_per_point(content))
+    change_bins = (bin_index for bin_index in content.slot_change_by_bin if bin_index < end_bin)
+    for bin_index in sorted({*point_bins, *change_bins}):
+        used_count += content.slot_change_by_bin[bin_index]
         time_s = _get_point_time_s(content, bin_index)
-        if time_s <= content.duration_s:
-            percent = 100 * used_count / max(1, content.slot_count)
-            percent_by_time_s[time_s] = max(percent, percent_by_time_s.get(time_s, 0))
+        percent = 100 * used_count / max(1, content.slot_count)
+        percent_by_time_s[time_s] = max(percent, percent_by_time_s.get(time_s, 0))
     chart = _create_time_chart(content, "Slot occupancy over time", Axis("%", 0, 100))
     chart.add_line(percent_by_time_s.items(), "primary")
     return chart.render_svg()

@@ -19,12 +19,12 @@ OPTIONS = (
 
 
 @contextmanager
-def open_browser(profile_directory):
+def open_browser(profile_directory, extra_options=()):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     options.ignore_local_proxy_environment_variables()
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    for option in [*OPTIONS.split(), f"--user-data-dir={profile_directory}"]:
+    for option in [*OPTIONS.split(), *extra_options, f"--user-data-dir={profile_directory}"]:
         options.add_argument(option)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")

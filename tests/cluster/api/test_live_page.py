@@ -1,8 +1,11 @@
 """The live page in headless Chromium. The isolated network has nothing but the cluster."""
 
+import asyncio
 import re
 import signal
+import ssl
 import subprocess
+import threading
 import urllib.request
 
 from api_process import ApiProcess
@@ -107,6 +110,44 @@ def test_page_shows_concurrent_runs(tmp_path):
         wait_until(lambda: f"in run {RUN_IDS[0]}" in page.read_tooltip("receiver-2"), TIMEOUT_S)
         api.operator.stop_run(run_id=RUN_IDS[0], wait=True)
         page.wait_for_text("#runs .rows", f"^Run {RUN_IDS[1]}running[^R]*$")
+
+
+def start_tls_proxy(directory, address):
+    """Returns its port. Like the manual's proxy, it passes the Host header on."""
+    key, certificate = directory / "proxy.key", directory / "proxy.crt"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=tfb.example"
+    subprocess.run([*command.split(), "-keyout", key, "-out", certificate], check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+
+    async def copy_stream(reader, writer):
+        while data := await reader.read(65536):
+            writer.write(data)
+        writer.close()
+
+    async def serve_client(reader, writer):
+        api_reader, api_writer = await asyncio.open_connection(*address)
+        await asyncio.gather(copy_stream(reader, api_writer), copy_stream(api_reader, writer))
+
+    loop = asyncio.new_event_loop()
+    server = loop.run_until_complete(asyncio.start_server(serve_client, "127.0.0.1", ssl=context))
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return server.sockets[0].getsockname()[1]
+
+
+@run_on_isolated_host
+def test_page_works_behind_a_tls_proxy(tmp_path):
+    cluster = LocalCluster(tmp_path)
+    cluster.start_cluster()
+    api = ApiProcess(cluster, ["viewer", "operator"])
+    port = start_tls_proxy(tmp_path, api.address)
+    options = ["--ignore-certificate-errors", "--host-resolver-rules=MAP tfb.example 127.0.0.1"]
+    with open_browser(tmp_path / "profile", options) as driver:
+        driver.get(f"https://tfb.example:{port}/")
+        page = Page(driver)
+        page.wait_for_text("#stale", "a token is needed")
+        page.enter_token(api.tokens["viewer"])
+        page.wait_for_text("#verdict", "^No run")
 
 
 def test_launcher_serves_the_page_of_its_isolated_cluster(tmp_path):
