@@ -36,8 +36,12 @@ Answer query_config(OperatorApi& api, const CommonOptions& /*options*/) {
                {"senders", senders}}};
 }
 
-Answer query_targets(OperatorApi& api, const CommonOptions& /*options*/) {
-  return {describe_metrics_targets(api.get_config())};
+// It does not fail without the schedulers, because Prometheus must find the nodes then too.
+Answer query_targets(OperatorApi& api, const CommonOptions& options) {
+  Json targets = describe_metrics_targets(api.get_config());
+  if (has_job_metrics(api.get_config()))
+    add_job_targets(api.get_config(), api.fetch_view(options).get_status(), targets);
+  return {std::move(targets)};
 }
 
 std::string decode_component(std::string_view text) {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "cli/operator_options.h"
+#include "cli/standard_streams.h"
 #include "operator/reports/metrics_targets.h"
 #include "preflight/config_check.h"
 #include "preflight/host_check.h"
@@ -83,6 +84,9 @@ ExitStatus run_config_nodes(const ClusterConfig& config, const CheckOptions& opt
 }
 
 ExitStatus run_config_targets(const ClusterConfig& config, const CheckOptions& options) {
+  if (has_job_metrics(config)) {
+    print_diagnostic("tfb: warning: this list has no jobs; /api/v1/targets of tfb api has them\n");
+  }
   options.print_report(describe_metrics_targets(config),
                        [](const Json& targets) { return targets.dump(2) + "\n"; });
   return ExitStatus::kSuccess;

@@ -192,6 +192,7 @@ struct ReceiverSummary {
   std::uint32_t unusable_slot_count = 0;       // buffer_bytes has no space for mean frames in them.
   RunId run_id = 0;                            // The active run that has or awaits it.
   bool is_moving = false;                      // It first releases its frames of another run.
+  std::string job_address;  // A job's copy address: no cluster file has its machine.
 };
 
 // The latest drop for one reason and one responsible node. Without a node, the reason names them.

@@ -90,6 +90,7 @@ ReceiverSummary summarize_receiver(const ClusterState& state, const FarmMonitor&
   }
   summary.backup_count = record.backups.size();
   summary.has_left = record.has_left;
+  if (record.profile.is_job) summary.job_address = record.copy_address;
   summary.liveness = farm.get_receiver_liveness(state, receiver_id, now);
   summary.may_have_unreported_frames = record.is_retirement_uncertain;
   // A retired receiver's copies count as destroyed, and no report replaces its last one.
