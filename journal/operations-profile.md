@@ -34,3 +34,17 @@ so hidden them.
 A copy that a fault has destroyed still counts for the two machines, because the leader may not know of that fault yet.
 
 It models no slow links, disk errors, worker exits or duplicate names.
+
+## Planted bugs
+
+| The fix that is undone | First failing seed | Violation |
+|---|---|---|
+| Stopped runs keep their sender ids through a list change | 3 | `stale sender id` |
+| The backups of a frame without an owner count as remote | 17 | `one machine` |
+| Saved frames go only to the receivers of the latest start | 138 | `no delivery`, waiting for `slot` |
+| A holder takes 256 backups | 188 | `P7` |
+
+Each was compiled into a binary whose unchanged form passes seeds 1 to 600. The last two are rare, so CI runs one seed for each beside the
+first 100, which take 45 CPU-seconds on a busy machine. Before the backup and owner fixes, 12 of the first 300 seeds failed.
+
+The profile's only false alarm was the documented second delivery by a receiver that is retired while it is cut off.

@@ -23,7 +23,7 @@ add_test(NAME simulation_jobs
          COMMAND tfb-simulate --profile jobs --seed-count ${job_seed_count} --jobs 2)
 add_test(NAME simulation_recovery_jobs
          COMMAND tfb-simulate --profile recovery-jobs --seed-count ${job_seed_count} --jobs 2)
-foreach(profile extents recovery-extents runs recovery-runs)
+foreach(profile extents recovery-extents runs recovery-runs operations)
   add_test(NAME simulation_${profile} COMMAND tfb-simulate --profile ${profile} --seed-count
                                               ${job_seed_count} --jobs 2)
 endforeach()
@@ -49,6 +49,11 @@ add_seed_test(last_pieces_after_repeated_rollbacks recovery 50005121)
 add_seed_test(last_pieces_of_a_continued_concurrent_run recovery-runs 8710915)
 add_seed_test(vanished_job_with_open_claims recovery-jobs 8721209)
 add_seed_test(restored_save_of_an_unknown_frame recovery-jobs 61003171)
+# These have found planted bugs that the first 100 seeds miss.
+add_seed_test(frames_of_a_stopped_calibration operations 138)
+if(NOT TFB_SANITIZERS)
+  add_seed_test(hundreds_of_backups_on_one_holder operations 352)
+endif()
 # One frame draws two receivers with a slow disk in a row.
 add_test(NAME simulation_slow_disks COMMAND tfb-simulate --profile balance --seed 250)
 if(NOT TFB_SANITIZERS)
