@@ -21,3 +21,17 @@ The map gives mutable access only by key, so a change that bypasses the readers 
 
 **What remains in one step.** The first slice copies the receivers' lists of frames, at 16 bytes a frame. A follower decodes a received
 snapshot at once, as does a starting replica, and the first term after an upgrade carries the whole state in one entry.
+
+## Measurements
+
+One replica without I/O restored 1,000,000 unreleased frames between as many drops, and then served a sender's snapshot. The figures are
+CPU times of one run each, on a machine with a load average above 100.
+
+| Work | Total | Longest step |
+|---|---|---|
+| The plan, on the other thread | 4.0 to 5.5 s | |
+| The restoration and the term's start, first version | 7.3 s | 1,031 ms, and 63 steps above 30 ms |
+| The same, with two entries in flight and no whole scan in the leader's constructor | 5.7 s | 143 ms, and 4 steps above 30 ms |
+| A sender's snapshot: 246 parts of at most 148 kB | 0.7 to 0.9 s | 14 to 17 ms |
+
+Those four steps were not profiled. They are within the time that a restoring or starting leader announces.
