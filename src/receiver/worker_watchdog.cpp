@@ -10,25 +10,30 @@ using std::chrono::milliseconds;
 
 void WorkerWatchdog::set_status(WorkerStatus status) {
   status_ = std::move(status);
-  std::ranges::sort(status_.held_slots, {}, &HeldSlot::slot_index);
+  std::vector<HeldSlot>& held_slots = status_.held_slots;
+  if (!std::ranges::is_sorted(held_slots, {}, &HeldSlot::slot_index))
+    std::ranges::sort(held_slots, {}, &HeldSlot::slot_index);
   // A worker's lock on an offered slot can end without a delivery.
-  std::erase_if(acquisition_times_, [&](const auto& entry) {
-    return !std::ranges::binary_search(status_.held_slots, entry.first, {}, &HeldSlot::slot_index);
-  });
+  std::vector<TimePoint> times(held_slots.empty() ? 0 : held_slots.back().slot_index + 1, kNever);
+  for (const HeldSlot& held : held_slots) {
+    if (is_held(held.slot_index)) times[held.slot_index] = acquisition_times_[held.slot_index];
+  }
+  acquisition_times_ = std::move(times);
 }
 
 void WorkerWatchdog::record_delivery_end(SlotIndex slot_index, bool is_released) {
   std::erase_if(status_.held_slots,
                 [&](const HeldSlot& held) { return held.slot_index == slot_index; });
-  acquisition_times_.erase(slot_index);
+  if (is_held(slot_index)) acquisition_times_[slot_index] = kNever;
   stall_start_time_ = offer_time_ = std::nullopt;
   consecutive_loss_count_ = is_released ? 0 : consecutive_loss_count_ + 1;
 }
 
 bool WorkerWatchdog::advance_time(TimePoint now) {
   for (const HeldSlot& held : status_.held_slots) {
-    const bool is_new = acquisition_times_.try_emplace(held.slot_index, now).second;
-    if (is_new) stall_start_time_ = offer_time_ = std::nullopt;
+    if (is_held(held.slot_index)) continue;
+    acquisition_times_[held.slot_index] = now;
+    stall_start_time_ = offer_time_ = std::nullopt;
   }
   const std::size_t held_count = status_.held_slots.size();
   concurrency_ = held_count == 0 ? 1 : std::max(concurrency_, held_count);
@@ -48,8 +53,9 @@ bool WorkerWatchdog::advance_time(TimePoint now) {
 }
 
 bool WorkerWatchdog::has_slot_held_since(TimePoint time) const {
-  return std::ranges::any_of(acquisition_times_,
-                             [&](const auto& entry) { return entry.second <= time; });
+  return std::ranges::any_of(acquisition_times_, [&](TimePoint start_time) {
+    return start_time != kNever && start_time <= time;
+  });
 }
 
 WorkerReport WorkerWatchdog::create_report(TimePoint now) const {
@@ -61,11 +67,11 @@ WorkerReport WorkerWatchdog::create_report(TimePoint now) const {
 
 std::optional<HungWorker> WorkerWatchdog::find_hung_worker(SlotIndex slot_index, FrameKey key,
                                                            TimePoint now) const {
+  if (!is_held(slot_index)) return std::nullopt;
+  const Duration hold_duration = now - acquisition_times_[slot_index];
+  if (hold_duration < get_timeout()) return std::nullopt;
   const auto held =
       std::ranges::lower_bound(status_.held_slots, slot_index, {}, &HeldSlot::slot_index);
-  if (held == status_.held_slots.end() || held->slot_index != slot_index) return std::nullopt;
-  const Duration hold_duration = now - acquisition_times_.at(slot_index);
-  if (hold_duration < get_timeout()) return std::nullopt;
   return HungWorker{held->process_id, key, duration_cast<milliseconds>(hold_duration)};
 }
 

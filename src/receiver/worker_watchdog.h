@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <vector>
 
 #include "protocol/worker_report.h"
 
@@ -25,7 +25,9 @@ class WorkerWatchdog {
   bool advance_time(TimePoint now);
 
   bool is_worker_absent() const { return status_.is_absent; }
-  bool is_held(SlotIndex slot_index) const { return acquisition_times_.contains(slot_index); }
+  bool is_held(SlotIndex slot_index) const {
+    return slot_index < acquisition_times_.size() && acquisition_times_[slot_index] != kNever;
+  }
   // True if a worker still holds a frame that it held at `time`.
   bool has_slot_held_since(TimePoint time) const;
   std::uint64_t get_consecutive_loss_count() const { return consecutive_loss_count_; }
@@ -38,10 +40,10 @@ class WorkerWatchdog {
 
  private:
   double capacity_hz_;
-  std::size_t worker_count_;  // As declared.
-  WorkerStatus status_;       // Its held_slots are ascending.
-  std::map<SlotIndex, TimePoint> acquisition_times_;
-  std::size_t concurrency_ = 1;  // The most frames held at once, since none was held.
+  std::size_t worker_count_;                  // As declared.
+  WorkerStatus status_;                       // Its held_slots are ascending.
+  std::vector<TimePoint> acquisition_times_;  // Indexed by SlotIndex. kNever unless it is held.
+  std::size_t concurrency_ = 1;               // The most frames held at once, since none was held.
   // A worker's action resets both.
   std::optional<TimePoint> stall_start_time_;
   std::optional<TimePoint> offer_time_;
