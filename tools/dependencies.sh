@@ -12,7 +12,7 @@ readonly BUILD_PACKAGES=(
 readonly LINT_PACKAGES=(clang-format clang-tidy shellcheck mypy)
 readonly TEST_PACKAGES=(
   python3-pytest python3-pytest-xdist python3-pip python3-setuptools python3-wheel spin strace
-  rpm cpio chromium chromium-driver python3-selenium python3-jsonschema
+  rpm cpio chromium chromium-driver python3-selenium python3-jsonschema openssl
 )
 readonly SWEEP_PACKAGES=(python3-matplotlib)
 readonly FUZZ_PACKAGES=(clang libclang-rt-dev)

@@ -77,9 +77,12 @@ class FuzzInput {
     } else if constexpr (kIsInstance<T, std::pair>) {
       fill_value(value.first);
       fill_value(value.second);
+    } else if constexpr (requires { T::kIsByteString; }) {
+      value = take_value<Bytes>();
     } else if constexpr (codec_detail::Map<T>) {
       using Entry = std::pair<typename T::key_type, typename T::mapped_type>;
-      for (int count = take_byte() % 4; count > 0; --count) value.insert(take_value<Entry>());
+      for (int count = take_byte() % 4; count > 0; --count)
+        value.insert(value.end(), take_value<Entry>());
     } else if constexpr (codec_detail::Container<T> || codec_detail::FixedArray<T>) {
       if constexpr (codec_detail::Container<T>) value.resize(take_byte() % 4);
       for (auto& element : value) fill_value(element);

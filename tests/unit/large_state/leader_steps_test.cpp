@@ -85,8 +85,8 @@ TEST_F(LeaderTest, FrameBeyondTheLimitOfUnreleasedFramesIsRefused) {
   ASSERT_TRUE(apply_command(state, make_registration(1), effects));
   state.run_senders[kRunId - 1] = state.run_senders.at(kRunId);
   for (FrameId id = 0; id + 1 < kMaxUnreleasedFrameCount; ++id) {
-    state.frames.emplace_hint(state.frames.end(), FrameKey{kRunId - 1, id},
-                              FrameRecord{.receiver_id = ReceiverId{1}, .is_saved = true});
+    state.frames.insert(state.frames.end(),
+                        {{kRunId - 1, id}, {.receiver_id = ReceiverId{1}, .is_saved = true}});
   }
   proposer_.emplace(std::move(state), BeginTerm{1}, farm_, timing_, now_, now_);
   silent_receivers_ = {ReceiverId{1}};
