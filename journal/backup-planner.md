@@ -50,3 +50,10 @@ The journal still confirms 256 backups; the others are confirmed by the first vi
 A holder wrote one file at a time, with three syncs each. It now writes up to 16 waiting files, syncs each, and syncs the directory once.
 
 A reserve of disk space for first backups was rejected: its size would be a guess. Second backups are displaced instead.
+
+## Measurements
+
+Single runs on four CPUs of a machine that compilers saturated. One of 24 receivers was lost with 4,096 frames of 512 bytes: the last had a
+backup after 7.7 s, against 20 s before. The pacer aims at 8 s, so this is no limit of the rate.
+
+The 4,000 backups a second that `tfb config check` assumes are not measured. They are a third of the planner's own limit, 64 in 5 ms.

@@ -9,7 +9,7 @@ namespace tfb {
 
 namespace {
 
-// Of small frames, with idle CPUs and disks. See journal/backup-planner.md.
+// An estimate for small frames: a third of the planner's limit. See journal/backup-planner.md.
 constexpr double kMaxBackupRateHz = 4000;
 
 double count_link_nodes(const ClusterConfig& config, const NodeGroup& group) {
@@ -63,9 +63,10 @@ void check_backup_time(const ClusterConfig& config, const FarmLoad& load,
   const double max_count = rate_hz * to_seconds(kBackupCopyTime);
   findings.push_back(
       {select_severity(usual_count > max_count, slot_count > max_count), "backup_time",
-       fmt::format("{}: the frame count of a lost machine is {:.0f}, and at most {:.0f}; {:.0f} get "
-                   "a backup within 10 s, limited by {}",
-                   describe_group(receivers), usual_count, slot_count, max_count, cause)});
+       fmt::format(
+           "{}: the frame count of a lost machine is {:.0f}, and at most {:.0f}; {:.0f} get "
+           "a backup within 10 s, limited by {}",
+           describe_group(receivers), usual_count, slot_count, max_count, cause)});
 }
 
 }  // namespace tfb

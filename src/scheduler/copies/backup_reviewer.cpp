@@ -107,9 +107,11 @@ bool BackupReviewer::is_stalled(FrameKey key, BackupPlan& plan, AttemptId attemp
       progress.is_writing && save != save_times_.end()) {
     progress.change_time = std::max(progress.change_time, save->second);
   }
+  const Source source = attempt == frame.attempt ? frame.copies.source_id
+                                                 : frame.copies.find_backup(attempt)->source_id;
   const bool is_reading =
       progress.received_bytes == 0 &&
-      (attempt == frame.attempt || frame.copies.find_backup(attempt)->source_id);
+      (source ? farm_.is_receiver_up(state_, *source, now) : attempt == frame.attempt);
   const std::chrono::milliseconds disk_time(
       is_reading || progress.is_writing ? frame.frame_bytes / kMinDiskBytesPerMillisecond : 0);
   return now - progress.change_time > (kStallTimeout + disk_time) * progress.timeout_factor;
@@ -130,7 +132,8 @@ void BackupReviewer::discard_failed_backup(const DiscardBackup& discard, Receive
       now + kMinRetryDelay * (1 << std::min(plan.failure_count++, kMaxBackoffExponent));
 }
 
-// A frame's first failure displaces nothing, because another holder may have space.
+// A frame's first failure displaces nothing, because another holder may have space. The slot of an
+// owner that is down may be destroyed, so it replaces no backup.
 void BackupReviewer::handle_full_disk(const AttemptKey& backup, ReceiverId holder_id,
                                       BackupPlan& plan, TimePoint now) {
   const bool has_failed_before = plan.failure_count > 0;
@@ -158,7 +161,7 @@ void BackupReviewer::handle_full_disk(const AttemptKey& backup, ReceiverId holde
              is_holder_in_service(state_, farm_, other.holder_id, now);
     };
     if (get_backup_state(copies, record) == BackupState::kAvailable &&
-        has_copies_on_two_hosts(state_, frame, remains, counts_slot(frame, copies, now)) &&
+        has_copies_on_two_hosts(state_, frame, remains, copies.slot_receiver_id.has_value()) &&
         propose_command_(DiscardBackup{key, record.attempt, BackupDiscardCause::kDisplaced}, now)) {
       freed_bytes += frame.frame_bytes;
     }

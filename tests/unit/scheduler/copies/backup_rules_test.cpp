@@ -170,6 +170,17 @@ TEST_F(CopyPolicyTest, LargeFrameWithTwoBlockedDisksHasABackupWithinTenSeconds) 
   EXPECT_THAT(list_holders(), SizeIs(1));
 }
 
+TEST_F(CopyPolicyTest, FetchOfALargeFrameDoesNotWaitForTheDiskOfADeadHolder) {
+  start_farm(3);
+  const std::vector<ReceiverId> holder_ids = back_up_frame();
+  state_.frames.at(kKey).frame_bytes = 2'160'000'000;
+  silent_ids_.insert(holder_ids.at(1));
+  restart_owner_without_frame();
+  ASSERT_EQ(get_frame().copies.source_id, holder_ids[1]);
+  advance_by(5s);
+  EXPECT_EQ(get_frame().copies.source_id, holder_ids[0]);
+}
+
 TEST_F(CopyPolicyTest, FrameWhoseMoveWasCancelledGetsBackupsWhenItsOwnerFails) {
   start_farm(4);
   state_.receivers[0].profile.worker_count = 60;
@@ -245,12 +256,20 @@ TEST_F(CopyPolicyTest, FirstBackupsTakeTheDiskSpaceOfSecondOnes) {
   advance_by(10s);
   ASSERT_THAT(list_holders({kRunId, 19}), SizeIs(2));
   save_frames(20);
-  silent_ids_.insert(kOwner);
-  advance_by(10s);
+  advance_by(get_hold_limit(1s) + kBackupCopyTime);
   EXPECT_EQ(count_frames_without_backup(), 0);
   save_frames(1);
   advance_by(30s);
   EXPECT_EQ(count_frames_without_backup(), 1) << "no first backup is displaced";
+}
+
+TEST_F(CopyPolicyTest, BackupOfAFrameWhoseOwnerIsDownIsNotDisplaced) {
+  start_farm(3);
+  max_file_count_ = 1;
+  const std::vector<ReceiverId> holder_ids = back_up_frame();
+  save_frames(1, ReceiverId{1});
+  advance_by(30s);
+  EXPECT_EQ(list_holders(), holder_ids);
 }
 
 TEST_F(CopyPolicyTest, BackupInAFaultyRangeIsReplaced) {
