@@ -47,4 +47,5 @@ It models no slow links, disk errors, worker exits or duplicate names.
 Each was compiled into a binary whose unchanged form passes seeds 1 to 600. The last two are rare, so CI runs one seed for each beside the
 first 100, which take 45 CPU-seconds on a busy machine. Before the backup and owner fixes, 12 of the first 300 seeds failed.
 
-The profile's only false alarm was the documented second delivery by a receiver that is retired while it is cut off.
+The profile has had two false alarms: the documented second delivery by a receiver that is retired while it is cut off, and seed 70000476,
+whose faults left no receiver in service. The operator now replaces one.

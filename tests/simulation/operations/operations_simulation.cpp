@@ -302,6 +302,12 @@ class OperationsSimulation final : public ForkingSimulation {
       record_step("retire", receiver.profile.name);
       execute_command({"retire", RetireRequest{{{receiver.profile.name}}}}, kCommandTimeout);
     }
+    for (Host& host : cluster_.receivers) {
+      if (host.is_start_blocked() && std::ranges::none_of(status.receivers, is_in_service)) {
+        record_step("replace_receiver", host.get_name());
+        return host.unblock_start();
+      }
+    }
     for (const WaitingFrame& wait : list_waiting_frames()) {
       if (wait.cause != WaitCause::kHolders || has_copy(wait.key)) continue;
       record_step("abandon", fmt::format("{}", wait.key));

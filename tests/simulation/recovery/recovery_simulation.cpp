@@ -139,7 +139,11 @@ class RecoverySimulation final : public ForkingSimulation {
   // The operator gives up the vanished jobs that may have a last copy. No other may remain.
   void check_former_jobs_leave() {
     const auto list_former_jobs = [&] {
-      std::vector<ReceiverSummary> jobs = cluster_.get_status().receivers;
+      // A follower may lack the report with a job's claims.
+      const ForkingReplica& leader =
+          cluster_.replicas[cluster_.get_status().leader_index.value_or(0)];
+      std::vector<ReceiverSummary> jobs =
+          leader.find_replica()->get_status(leader.get_local_time()).receivers;
       std::erase_if(jobs, [&](const ReceiverSummary& job) {
         const auto is_running = [&](const ForkingReceiver& host) {
           return host.get_profile().name == job.profile.name;
