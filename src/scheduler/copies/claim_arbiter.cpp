@@ -20,6 +20,34 @@ CopyAction reject_claim(const ClusterState& state, const CopyClaim& claim) {
   return claim.is_slot() || has_known_run ? CopyAction::kQuarantine : CopyAction::kLeave;
 }
 
+// True if `claim` can only be of the frame that this log has decided under its key. Without a
+// run_uid, that needs a receiver that was listed before the run, in a log that has lost nothing.
+bool is_of_decided_frame(const ClusterState& state, ReceiverId receiver_id,
+                         const CopyClaim& claim) {
+  const DecisionLoss& loss = state.decision_loss;
+  const auto start = loss.run_start_positions.find(claim.key.run_id);
+  if (start == loss.run_start_positions.end() || start->second <= loss.command_position ||
+      state.frames.contains(claim.key)) {
+    return false;
+  }
+  if (claim.run_uid) {
+    return claim.run_uid != RunUid{} &&
+           claim.run_uid == state.run_history.get_run_uid(claim.key.run_id);
+  }
+  return loss.command_position == 0 && claim.is_slot() &&
+         state.get_receiver(receiver_id).retirement_position < start->second;
+}
+
+// The state shows that the frame needs no copy, so the ledger need not have its records.
+bool is_obsolete(const ClusterState& state, ReceiverId receiver_id, const CopyClaim& claim) {
+  if (!is_of_decided_frame(state, receiver_id, claim)) return false;
+  const std::optional<Outcome> outcome = state.history.find_outcome(claim.key);
+  if (outcome && is_drop_reason(*outcome)) return !claim.is_saved;
+  const std::optional<ReleaseResult> result = state.releases.find_outcome(claim.key);
+  return claim.run_uid &&
+         (result == ReleaseResult::kReconstructed || result == ReleaseResult::kFailed);
+}
+
 }  // namespace
 
 ClaimArbiter::ClaimArbiter(const ClusterState& state, const FarmMonitor& farm,
@@ -62,6 +90,7 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
     propose_command_(copy, now);
     return std::nullopt;
   }
+  if (is_obsolete(state_, report.receiver_id, claim)) return CopyAction::kDelete;
   if (may_be_released(claim)) {
     if (!lookup.frames.contains(claim.key)) {
       waiting_claimants_[claim.key].insert(report.receiver_id);

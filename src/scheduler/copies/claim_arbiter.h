@@ -9,8 +9,8 @@
 namespace tfb {
 
 // Answers the receivers' CopyClaims, for one term. docs/internals/consensus.md has the table of
-// verdicts. Invariant: an unreleased copy gets kDelete only if the ledger has the release of that
-// content.
+// verdicts. Invariant: an unreleased copy gets kDelete only if the log has the release of that
+// content, or has dropped its frame.
 class ClaimArbiter {
  public:
   using ProposeCommand = std::function<bool(const Command&, TimePoint)>;

@@ -207,12 +207,36 @@ TEST_F(ClaimArbiterTest, CopyBecomesAFileIfTheReleaseHasNoDigest) {
 TEST_F(ClaimArbiterTest, CopyBecomesAFileIfItsOutcomeIsArchived) {
   const CopyClaim claim = save_frame_in_both_logs();
   kept_.release_frame(kKey);
+  kept_.state.releases = {};
   expect_quarantine_of_slot_and_backup(claim, Coverage::kArchived);
+}
+
+TEST_F(ClaimArbiterTest, CopyOfAnArchivedFrameIsDeletedIfTheStateHasItsRelease) {
+  const CopyClaim claim = save_frame_in_both_logs();
+  kept_.release_frame(kKey);
+  EXPECT_EQ(claim_copy(make_backup_claim(claim), Coverage::kArchived), CopyAction::kDelete);
+}
+
+TEST_F(ClaimArbiterTest, ReleaseInTheStateDeletesNoCopyOfARunThatHasLostDecisions) {
+  const CopyClaim claim = save_lost_frame();
+  kept_.restore_decisions({});
+  kept_.save_frame(0);
+  kept_.release_frame(kKey);
+  expect_quarantine_of_slot_and_backup(claim, Coverage::kArchived);
+}
+
+TEST_F(ClaimArbiterTest, UnsavedSlotOfADroppedFrameIsDeletedUnlessDecisionsAreLost) {
+  ASSERT_TRUE(kept_.commit_command(DropFrames{kRunId, {0, 1}, Outcome::kMissingPiece}));
+  EXPECT_EQ(claim_copy({.key = kKey, .frame_digest = FrameDigest{1}}), CopyAction::kDelete);
+  kept_.restore_decisions({});
+  EXPECT_EQ(claim_copy({.key = {kRunId, 1}, .frame_digest = FrameDigest{2}}),
+            CopyAction::kQuarantine);
 }
 
 TEST_F(ClaimArbiterTest, CopyBecomesAFileIfTheLedgerIsDamaged) {
   const CopyClaim claim = save_frame_in_both_logs();
   kept_.release_frame(kKey);
+  kept_.state.releases = {};
   expect_quarantine_of_slot_and_backup(claim, Coverage::kDamaged);
 }
 
