@@ -31,3 +31,10 @@ A move of an active run's frame never leaves the run: its owner still has the fr
   to pass a million frames that fit nowhere, by calculation.
 - Saved frames precede new ones, so another run's backlog could fill every slot. It may take half of a receiver. That limit alone would starve it
   on receivers that are always over half full, as with one worker for each slot, so each also takes one such frame at a time.
+
+## Other scans
+
+Each registration of a job read every frame, to find the ids that frames without an owner still name. A job's record now lists the frames that it
+has lost, and a registration drops those that have an owner again. A counter would be smaller, but six transitions would have to keep it exact.
+
+`FrameMover` and `FrameRequeuer` visited every queued or requeued frame each 50 ms. They now visit 32 for each receiver (`sample_frames`).

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "scheduler/copies/frame_sample.h"
+
 namespace tfb {
 
 namespace {
@@ -68,6 +70,8 @@ void FrameMover::advance_time(TimePoint now) {
     const FrameRecord* frame = state_.find_frame(entry.first);
     return frame == nullptr || frame->attempt == AttemptId{};
   });
+  ++scan_index_;
+  unbuilt_keys_.clear();
   const auto previous_unbuilt_times = std::exchange(unbuilt_times_, {});
   std::map<FrameKey, ReturnCause> waiting_frames;  // The oldest gets the next free slot.
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
@@ -81,19 +85,22 @@ void FrameMover::advance_time(TimePoint now) {
         waiting_frames.emplace(slot.key, ReturnCause::kFetchStalled);
       }
     }
-    for (const FrameKey key : list_unbuilt_frames(owner_id)) {
-      const auto previous = previous_unbuilt_times.find(key);
-      const TimePoint time = unbuilt_times_[key] =
+    if (const std::vector<FrameKey> keys = list_unbuilt_frames(owner_id); !keys.empty()) {
+      const auto previous = previous_unbuilt_times.find(owner_id);
+      const TimePoint time = unbuilt_times_[owner_id] =
           previous == previous_unbuilt_times.end() ? now : previous->second;
-      if (now - time >= timing_.frame_deadline)
+      for (const FrameKey key : keys) {
+        if (now - time < timing_.frame_deadline) break;
         waiting_frames.emplace(key, ReturnCause::kFetchStalled);
+        unbuilt_keys_.insert(key);
+      }
     }
     const WorkerReport& workers = farm_.get_receiver(owner_id).report.workers;
     for (const FrameKey key : workers.exhausted_frames) {
       if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kExhausted);
     }
     if (state_.receivers[index].worker_fault == WorkerFault::kNone) continue;
-    for (const FrameKey key : workers.queued_frames) {
+    for (const FrameKey key : sample_frames(workers.queued_frames, scan_index_)) {
       if (is_waiting(key, owner_id)) waiting_frames.emplace(key, ReturnCause::kQueued);
     }
   }
@@ -174,20 +181,25 @@ bool FrameMover::is_fetch_stalled(const SlotReport& slot, Fetch& fetch,
 // frames.
 std::vector<FrameKey> FrameMover::list_unbuilt_frames(ReceiverId owner_id) const {
   const ReceiverReport& report = farm_.get_receiver(owner_id).report;
+  std::vector<FrameKey> missing_keys;
+  for (const SlotReport& slot : report.slots) {
+    if (slot.status == SlotStatus::kMissing) missing_keys.push_back(slot.key);
+  }
   std::vector<FrameKey> keys;
-  const auto add_frame = [&](FrameKey key, bool needs_attempt) {
-    if (!is_waiting(key, owner_id)) return;
-    const FrameRecord& frame = state_.frames.at(key);
-    if (frame.is_saved && report.view_position >= frame.copies.slot_position &&
-        (!needs_attempt || frame.attempt != AttemptId{})) {
-      keys.push_back(key);
+  const auto add_frames = [&](const std::vector<FrameKey>& reported_keys, bool needs_attempt) {
+    for (const FrameKey key : sample_frames(reported_keys, scan_index_)) {
+      if (!is_waiting(key, owner_id)) continue;
+      const FrameRecord& frame = state_.frames.at(key);
+      const bool has_seen_attempt =
+          frame.attempt != AttemptId{} && report.view_position >= to_integer(frame.attempt);
+      if (frame.is_saved && report.view_position >= frame.copies.slot_position &&
+          (has_seen_attempt || !needs_attempt)) {
+        keys.push_back(key);
+      }
     }
   };
-  for (const SlotReport& slot : report.slots) {
-    if (slot.status == SlotStatus::kMissing) add_frame(slot.key, /*needs_attempt=*/true);
-  }
-  if (has_claimed_slot(report)) return keys;
-  for (const FrameKey key : report.unplaced_frames) add_frame(key, /*needs_attempt=*/false);
+  add_frames(missing_keys, /*needs_attempt=*/true);
+  if (!has_claimed_slot(report)) add_frames(report.unplaced_frames, /*needs_attempt=*/false);
   return keys;
 }
 
@@ -221,7 +233,7 @@ void FrameMover::try_move(FrameKey key, ReceiverId owner_id, ReturnCause cause, 
   std::optional<MoveSource> source;
   if (cause != ReturnCause::kFetchStalled) {
     source = choose_source(key, owner_id, /*is_in_slot=*/true);
-  } else if (unbuilt_times_.contains(key)) {
+  } else if (unbuilt_keys_.contains(key)) {
     source = choose_source(key, owner_id, /*is_in_slot=*/false);
     if (!source) return;
   }

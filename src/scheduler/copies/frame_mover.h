@@ -96,14 +96,16 @@ class FrameMover {
   ProposeCommand propose_command_;
   std::map<FrameKey, Progress> progress_;  // Of the open moves.
   std::map<FrameKey, Fetch> fetches_;
-  std::map<FrameKey, TimePoint> unbuilt_times_;  // Since when list_unbuilt_frames has each.
+  std::map<ReceiverId, TimePoint> unbuilt_times_;  // Since when each has had such frames.
   std::map<FrameKey, TimePoint> exhaustion_times_;
   std::map<ReceiverId, TimePoint> cancellation_times_;
   // By owner, while it has frames. Each cancellation selects the next source.
   std::map<ReceiverId, std::size_t> cancellation_counts_;
 
   // These are as of the latest advance_time.
+  std::size_t scan_index_ = 0;
   std::optional<CopyInventory> inventory_;
+  std::set<FrameKey> unbuilt_keys_;  // Those that are due to move.
   bool is_target_awaited_ = false;
   std::vector<ReceiverId> full_targets_;
   std::vector<ExtentRequest> extent_requests_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "scheduler/copies/frame_mover.h"
+#include "scheduler/copies/frame_sample.h"
 #include "scheduler/copies/holder_selector.h"
 
 namespace tfb {
@@ -26,6 +27,7 @@ struct Target {
 void FrameRequeuer::advance_time(TimePoint now) {
   std::erase_if(write_times_,
                 [&](const auto& entry) { return now - entry.second >= kWriteRetryDelay; });
+  ++scan_index_;
   std::map<LogPosition, FrameKey> queue;
   for (std::size_t index = 0; index < state_.receivers.size(); ++index) {
     const auto id = static_cast<ReceiverId>(index);
@@ -33,7 +35,7 @@ void FrameRequeuer::advance_time(TimePoint now) {
     for (const RequeueRequest& request : report.workers.requeue_requests) {
       if (farm_.is_receiver_up(state_, id, now)) handle_request(report, request, now);
     }
-    for (const FrameKey key : state_.receivers[index].requeued_frames) {
+    for (const FrameKey key : sample_frames(state_.receivers[index].requeued_frames, scan_index_)) {
       queue.emplace(state_.frames.at(key).copies.requeue_position, key);
     }
   }

@@ -40,6 +40,7 @@ class FrameRequeuer {
   ProposeCommand propose_command_;
   std::map<std::pair<ReceiverId, FrameKey>, TimePoint> write_times_;
   // These are as of the latest advance_time.
+  std::size_t scan_index_ = 0;
   std::vector<ReceiverId> full_targets_;
   std::vector<ExtentRequest> extent_requests_;
 };

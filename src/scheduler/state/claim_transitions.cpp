@@ -113,7 +113,6 @@ bool Transition::operator()(const DisownFrame& command) {
 }
 
 void Transition::remove_owner(FrameKey key, ReturnCause cause) {
-  effects_.disowned_frames.push_back(key);
   end_requeue(key);
   cancel_move(key);
   end_attempt(key,
@@ -123,7 +122,7 @@ void Transition::remove_owner(FrameKey key, ReturnCause cause) {
   FrameRecord& frame = state_.frames.at(key);
   const auto owner_id = std::exchange(frame.receiver_id, std::nullopt);
   if (!owner_id) return;
-  frame.copies.retired_owner_id = *owner_id;
+  record_former_owner(key, *owner_id);
   change_receiver(*owner_id).remove_frame(key);
   emit_event(FrameReturned{key, *owner_id, cause});
 }

@@ -122,6 +122,8 @@ struct ReceiverRecord {
   LogPosition retirement_position = 0;
   // Ascending: the runs that had this receiver, and unreleased frames, at their stop.
   std::vector<RunId> stopped_run_ids;
+  // Of a job: the saved frames that it has lost. Those without an owner may still name its id.
+  std::vector<FrameKey> disowned_frames;
   std::vector<OpenAttempt> open_attempts;  // Of `frames`. See Transition::set_attempt.
   std::vector<OpenBackup> open_backups;
   LogPosition host_position = 0;  // Of the latest registration on another host than before.

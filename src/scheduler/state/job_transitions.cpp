@@ -1,6 +1,4 @@
 // Receivers that run as batch jobs: their leases, their removal, and the reuse of their ids.
-#include <set>
-
 #include "scheduler/state/transition.h"
 
 namespace tfb {
@@ -66,18 +64,32 @@ bool Transition::operator()(const RemoveReceiver& command) {
       .receiver_id = id, .is_retired = true, .capacity_hz = job.capacity_hz, .has_left = true});
 }
 
+void Transition::record_former_owner(FrameKey key, ReceiverId owner_id) {
+  state_.frames.at(key).copies.retired_owner_id = owner_id;
+  effects_.disowned_frames.push_back(key);
+  ReceiverRecord& owner = state_.receivers.at(to_integer(owner_id));
+  if (owner.profile.is_job) owner.disowned_frames.push_back(key);
+}
+
 // The record of a lost frame names its last owner, so that id is kept until the frame has another.
-std::optional<ReceiverId> Transition::find_reusable_id() const {
+std::optional<ReceiverId> Transition::take_reusable_id() {
   if (state_.receiver_ids.size() == state_.receivers.size()) return std::nullopt;
-  std::set<ReceiverId> former_owner_ids;
-  for (const auto& [key, frame] : state_.frames) {
-    if (frame.is_saved && !frame.receiver_id)
-      former_owner_ids.insert(frame.copies.retired_owner_id);
-  }
+  if (format_version_ < 5) index_version4_former_owners();
   std::optional<ReceiverId> oldest_id;
   for (std::uint32_t index = 0; index < state_.receivers.size(); ++index) {
-    const ReceiverRecord& receiver = state_.receivers[index];
-    if (receiver.has_left && !former_owner_ids.contains(ReceiverId{index}) &&
+    ReceiverRecord& receiver = state_.receivers[index];
+    if (!receiver.has_left) continue;
+    std::vector<FrameKey>& keys = receiver.disowned_frames;
+    const auto names_job = [&](FrameKey key) {
+      const FrameRecord* frame = find_saved_frame(key);
+      return frame != nullptr && !frame->receiver_id &&
+             frame->copies.retired_owner_id == ReceiverId{index};
+    };
+    // A registration that finds no id may be refused, and must then have changed nothing.
+    const auto last_named = std::find_if(keys.rbegin(), keys.rend(), names_job);
+    const bool is_named = last_named != keys.rend();
+    if (state_.receivers.size() < kMaxReceiverCount) keys.erase(last_named.base(), keys.end());
+    if (!is_named &&
         (!oldest_id || receiver.removal_position < get_receiver(*oldest_id).removal_position)) {
       oldest_id = ReceiverId{index};
     }

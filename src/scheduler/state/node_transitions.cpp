@@ -49,6 +49,7 @@ void Transition::adopt_base_state(const Bytes& encoded_state) {
   }
   if (format_version_ >= 5 && state_.base_revision < get_base_revision(5)) upgrade_version4_runs();
   if (format_version_ >= 5) index_open_backups(state_);
+  if (format_version_ >= 5) index_version4_former_owners();
   state_.base_revision = get_base_revision(format_version_);
 }
 
@@ -184,8 +185,7 @@ bool Transition::operator()(const ReceiverChanged& command) {
     receiver.extents = {};
     for (const FrameKey key : std::exchange(receiver.frames, {})) {
       state_.frames.at(key).receiver_id.reset();
-      state_.frames.at(key).copies.retired_owner_id = command.receiver_id;
-      effects_.disowned_frames.push_back(key);
+      record_former_owner(key, command.receiver_id);
     }
   }
   return emit_event(command);
@@ -234,7 +234,7 @@ bool Transition::add_receiver(const RegisterReceiver& registration) {
            registration.view_position < receiver.removal_position;
   };
   if (std::ranges::any_of(state_.receivers, is_delayed_request)) return false;
-  const std::optional<ReceiverId> reused_id = find_reusable_id();
+  const std::optional<ReceiverId> reused_id = take_reusable_id();
   const std::size_t index = reused_id ? to_integer(*reused_id) : state_.receivers.size();
   if (index == kMaxReceiverCount) return false;
   if (!reused_id) state_.receivers.emplace_back();

@@ -148,7 +148,10 @@ class Transition {
   void adopt_base_state(const Bytes& encoded_state);
   void upgrade_version4_runs();
   bool add_receiver(const RegisterReceiver& registration);
-  std::optional<ReceiverId> find_reusable_id() const;
+  std::optional<ReceiverId> take_reusable_id();
+  // Call when a frame has lost its owner, unless it is requeued.
+  void record_former_owner(FrameKey key, ReceiverId owner_id);
+  void index_version4_former_owners();
   void set_capacity(ReceiverRecord& receiver, double capacity_hz) const;
   // The only writer of FrameRecord::attempt. Call it again if the frame's size changes.
   void set_attempt(FrameKey key, FrameRecord& frame, AttemptId attempt);

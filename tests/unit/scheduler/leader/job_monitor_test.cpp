@@ -113,7 +113,11 @@ TEST_F(JobMonitorTest, VanishedJobIsRetiredAfterItsDelayAndKeepsItsIdWhileAFrame
   advance_by(50ms);
   EXPECT_TRUE(state.receiver_ids.empty());
   EXPECT_FALSE(state.frames.begin()->second.receiver_id);
-  EXPECT_NE(start_job(1), id);
+  const ReceiverId next_id = start_job(1);
+  EXPECT_NE(next_id, id);
+  ASSERT_TRUE(commit_command(
+      AssignFrame{{kRunId, 0}, next_id, state.get_receiver(next_id).incarnation, 1, 1, 64, 64}));
+  EXPECT_EQ(start_job(2), id);
 }
 
 TEST_F(JobMonitorTest, NeitherAnOutageNorTheTimeOfAnEarlierLeaderCounts) {
