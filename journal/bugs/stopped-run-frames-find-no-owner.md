@@ -8,7 +8,7 @@ calibration had reused the partition, its workers got the frames of the stopped 
 
 **Cause.** The frames belonged to a partition index. See [the design record](../saved-frame-owners.md).
 
-**Fix.** They belong to their run: `OwnerRanking` and `SavedFrameQueue`.
+**Fix.** They belong to their run: `OwnerRanking` and `SavedFrameQueue`. `tfb status` names the full or down receivers that they wait for.
 
 **Cost.** A few bytes in each receiver's record. A stopped run's frames prefer its former receivers, also if the next run has more.
 

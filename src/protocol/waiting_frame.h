@@ -31,7 +31,8 @@ struct WaitingFrame {
   std::vector<std::string> down_node_names;  // The first few of the nodes that `cause` refers to.
   std::vector<std::string> holder_names;     // Of its saved backups, without unreadable ones.
   bool are_pieces_released = false;
-  bool has_available_backup = false;  // A running process has a readable one.
+  bool has_available_backup = false;      // A running process has a readable one.
+  std::vector<std::string> target_names;  // With kSlot: the first few that may become its owner.
 };
 
 // Asks for a WaitReport.

@@ -12,10 +12,10 @@ OwnerRanking::OwnerRanking(const ClusterState& state, const FarmMonitor& farm, R
     const ReceiverId id{index};
     const ReceiverRecord& receiver = state.receivers[index];
     const OwnerRank rank = get_rank(id);
-    if (rank == OwnerRank::kNone || !receiver.accepts_frames() ||
-        farm.get_receiver_liveness(state, id, now) == Liveness::kDown) {
-      continue;
-    }
+    if (rank == OwnerRank::kNone) continue;
+    const bool is_down = farm.get_receiver_liveness(state, id, now) == Liveness::kDown;
+    if (is_down) down_ids_.push_back(id);
+    if (is_down || !receiver.accepts_frames()) continue;
     UsableReceivers& usable = usable_receivers_.at(to_integer(rank));
     usable.ids.push_back(id);
     usable.max_slot_bytes = std::max(usable.max_slot_bytes, receiver.profile.slot_bytes);

@@ -30,6 +30,12 @@ class OwnerRanking {
   bool is_eligible(ReceiverId receiver_id, OwnerRank best_rank) const {
     return best_rank != OwnerRank::kNone && get_rank(receiver_id) <= best_rank;
   }
+  // Requires a rank other than kNone.
+  std::span<const ReceiverId> get_usable_ids(OwnerRank rank) const {
+    return usable_receivers_.at(to_integer(rank)).ids;
+  }
+  // Those that have a rank, and are down.
+  std::span<const ReceiverId> get_down_ids() const { return down_ids_; }
   bool is_run_active() const { return is_run_active_; }
 
  private:
@@ -43,6 +49,7 @@ class OwnerRanking {
   const PartitionState* partition_;  // Null once it has been reused for another series.
   bool is_run_active_;
   std::array<UsableReceivers, to_integer(OwnerRank::kNone)> usable_receivers_;  // By rank.
+  std::vector<ReceiverId> down_ids_;
 };
 
 }  // namespace tfb

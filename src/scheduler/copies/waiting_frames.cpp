@@ -1,12 +1,14 @@
 #include "scheduler/copies/waiting_frames.h"
 
 #include "scheduler/copies/copy_inventory.h"
+#include "scheduler/copies/owner_ranking.h"
 
 namespace tfb {
 
 namespace {
 
 constexpr std::size_t kMaxNamedSenderCount = 4;
+constexpr std::size_t kMaxNamedReceiverCount = 4;
 
 // A holder can have several backups of one frame.
 void add_holder_name(const ClusterState& state, ReceiverId id, std::vector<std::string>& names) {
@@ -81,15 +83,32 @@ class WaitDescriber {
     const std::vector<SenderId>& senders = state_.get_senders(key);
     const auto [names, is_new] = down_sender_names_.try_emplace(&senders);
     if (is_new) names->second = list_down_senders(state_, farm_, senders, now_);
-    return describe_wait(state_, farm_, key, inventory_.list_copies(key), names->second, now_);
+    WaitingFrame wait =
+        describe_wait(state_, farm_, key, inventory_.list_copies(key), names->second, now_);
+    if (wait.cause == WaitCause::kSlot) add_awaited_receivers(wait);
+    return wait;
   }
 
  private:
+  void add_awaited_receivers(WaitingFrame& wait) {
+    const RunId run_id = wait.key.run_id;
+    const OwnerRanking& ranking =
+        rankings_.try_emplace(run_id, state_, farm_, run_id, now_).first->second;
+    const OwnerRank rank = ranking.find_best_rank(state_.frames.at(wait.key).frame_bytes);
+    const bool has_target = rank != OwnerRank::kNone;
+    const std::span ids = has_target ? ranking.get_usable_ids(rank) : ranking.get_down_ids();
+    for (const ReceiverId id : ids.first(std::min(ids.size(), kMaxNamedReceiverCount))) {
+      (has_target ? wait.target_names : wait.down_node_names)
+          .push_back(state_.get_receiver(id).profile.name);
+    }
+  }
+
   const ClusterState& state_;
   const FarmMonitor& farm_;
   TimePoint now_;
   CopyInventory inventory_{state_, farm_, now_};
   std::map<const std::vector<SenderId>*, std::vector<std::string>> down_sender_names_;
+  std::map<RunId, OwnerRanking> rankings_;
 };
 
 void add_node_name(const std::string& name, std::vector<std::string>& names) {
@@ -129,6 +148,7 @@ void WaitScan::add_frame(WaitingFrame wait) {
   group.backed_up_count += wait.holder_names.empty() ? 0 : 1;
   group.unprotected_count += awaits_worker || wait.has_available_backup ? 0 : 1;
   for (const std::string& name : wait.down_node_names) add_node_name(name, group.node_names);
+  for (const std::string& name : wait.target_names) add_node_name(name, group.node_names);
   if (wait.down_node_names.empty() && wait.owner_name &&
       !(awaits_worker && wait.holder_names.empty())) {
     add_node_name(*wait.owner_name, group.node_names);

@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "cluster_fixture.h"
+#include "scheduler/copies/waiting_frames.h"
 #include "scheduler/leader/operator_requests.h"
 #include "scheduler/leader/receiver_scanner.h"
 #include "scheduler/leader/wait_requests.h"
@@ -393,6 +394,23 @@ TEST_F(SavedFrameOwnerTest, WaitingFramesOfOneRunLeaveExtentRequestsForAnother) 
   mover.advance_time(now_);
   ASSERT_FALSE(mover.get_extent_requests().empty());
   EXPECT_EQ(mover.get_extent_requests().back().key.run_id, kCalibrationId);
+}
+
+TEST_F(SavedFrameOwnerTest, StatusNamesTheReceiversThatAFrameWithoutAnOwnerWaitsFor) {
+  start_run(kCalibrationId, 0, "34");
+  save_frames(kCalibrationId, 4);
+  save_frames(kCalibrationId, 3, kOwnerSlotCount);
+  retire_receiver(4);
+  const auto list_node_names = [&] {
+    WaitScan scan({});
+    EXPECT_TRUE(scan.visit_frames(get_state(), farm_, SIZE_MAX, now_));
+    return scan.take_report().groups.at(to_integer(WaitCause::kSlot)).node_names;
+  };
+  advance_by(100ms);
+  EXPECT_THAT(list_node_names(), testing::ElementsAre("receiver-3")) << "it is full";
+  down_indexes_.insert(3);
+  advance_by(4s);
+  EXPECT_THAT(list_node_names(), testing::ElementsAre("receiver-3")) << "it is down";
 }
 
 }  // namespace
