@@ -384,6 +384,9 @@ struct ListedFrame {
   bool has_exhausted_receiver = false;  // An earlier owner has returned it as exhausted.
   bool repeats_senders = false;         // Only on the wire; see sender_lists.h.
   Extent extent;                        // Empty if the log has none; see ReceiverRecord::extents.
+  // Once the open move has taken the frame, its owner keeps the slot and claims it: no other copy
+  // would be outside the next owner's host.
+  bool leaves_spare_slot = false;
 };
 
 // Everything that the log says about one receiver name. A higher position replaces a lower one.

@@ -75,12 +75,23 @@ void ClaimTracker::record_decision_loss(const std::vector<ListedFrame>& frames) 
     if (!has_copy(slot)) continue;
     // The lost decisions may have given even a listed frame to another receiver's worker.
     deliverer_.withdraw_ownership(index);
-    if (std::ranges::any_of(frames, is_own_frame)) continue;
-    if (slot.state == SlotState::kComplete) slot.state = SlotState::kSealed;
-    slot.claim.is_unconfirmed = true;
-    slot.is_listed = slot.has_redundant_attempt = false;
-    table_.mark_changed();
+    if (std::ranges::none_of(frames, is_own_frame)) begin_claim(slot);
   }
+}
+
+void ClaimTracker::keep_spare_slot(SlotIndex slot_index) {
+  Slot& slot = table_.get_slot(slot_index);
+  if (!std::exchange(slot.claim.leaves_spare_slot, false) || slot.state != SlotState::kSealed)
+    return;
+  deliverer_.withdraw_ownership(slot_index);
+  begin_claim(slot);
+}
+
+void ClaimTracker::begin_claim(Slot& slot) {
+  if (slot.state == SlotState::kComplete) slot.state = SlotState::kSealed;
+  slot.claim.is_unconfirmed = true;
+  slot.is_listed = slot.has_redundant_attempt = false;
+  table_.mark_changed();
 }
 
 void ClaimTracker::confirm_copy(Slot& slot, const ListedFrame& frame) {
@@ -99,6 +110,7 @@ void ClaimTracker::apply_listing(Slot& slot, const ListedFrame& frame) {
   SlotClaim& claim = slot.claim;
   check_invariant(!claim.is_unconfirmed, "an unconfirmed copy takes no identity from a view");
   claim.run_uid = frame.run_uid;
+  claim.leaves_spare_slot = frame.leaves_spare_slot;
   if (frame.is_saved || frame.frame_digest != FrameDigest{})
     claim.saved_digest = frame.frame_digest;
   const bool is_digest_unlisted =

@@ -17,6 +17,8 @@ class ClaimTracker {
   // Every copy becomes a possible redelivery, and unconfirmed unless it is one of `frames`. Call it
   // before applying that view.
   void record_decision_loss(const std::vector<ListedFrame>& frames);
+  // Call when a view lacks the slot's frame. See ListedFrame::leaves_spare_slot.
+  void keep_spare_slot(SlotIndex slot_index);
   // Does nothing unless the unconfirmed `slot` has a copy of `frame`.
   void confirm_copy(Slot& slot, const ListedFrame& frame);
   // `frame` is the view's entry for the confirmed `slot`.
@@ -33,6 +35,8 @@ class ClaimTracker {
   std::vector<DigestReport> list_unlisted_digests() const;
 
  private:
+  void begin_claim(Slot& slot);
+
   SlotTable& table_;
   FrameDeliverer& deliverer_;
 };

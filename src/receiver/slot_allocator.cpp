@@ -51,6 +51,7 @@ void SlotAllocator::apply_view(const std::vector<ListedFrame>& frames) {
 // `frame` is the view's entry with the slot's key, or null.
 void SlotAllocator::update_listing(SlotIndex slot_index, const ListedFrame* frame) {
   Slot& slot = table_.get_slot(slot_index);
+  if (frame == nullptr) claims_.keep_spare_slot(slot_index);
   if (slot.claim.is_unconfirmed && frame != nullptr) claims_.confirm_copy(slot, *frame);
   if (slot.claim.is_unconfirmed) return;
   const bool has_attempt = slot.state == SlotState::kBuilding || slot.state == SlotState::kComplete;

@@ -35,6 +35,7 @@ struct SlotClaim {
   std::optional<RunUid> run_uid;            // From a view or the journal.
   std::optional<FrameDigest> saved_digest;  // The log's, once it has saved the frame.
   bool is_digest_unlisted = false;          // The view lists the frame as saved, without a digest.
+  bool leaves_spare_slot = false;           // As in ListedFrame.
   bool is_unconfirmed = false;
   std::optional<CopyAction> verdict;  // It is executed once no worker holds the slot.
 };

@@ -4,6 +4,7 @@
 
 #include "scheduler/copies/copy_inventory.h"
 #include "scheduler/state/claim_rules.h"
+#include "scheduler/state/copy_rules.h"
 
 namespace tfb {
 
@@ -12,6 +13,11 @@ namespace {
 // A later claim is as valid, but its frame may by then be late, or be rebuilt elsewhere.
 constexpr Duration kClaimTimeout = kReceiverHeartbeatPeriod;
 constexpr std::size_t kMaxVerdictCount = 1024;
+
+bool is_expected(const ClusterState& state, const AttachCopy& copy) {
+  return std::ranges::count(state.frames.at(copy.claim.key).copies.unlisted_holder_names,
+                            state.get_receiver(copy.receiver_id).profile.name) > 0;
+}
 
 // For a copy that the log will not list.
 CopyAction reject_claim(const ClusterState& state, const CopyClaim& claim) {
@@ -84,8 +90,8 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
                                                      const ReleaseLookup& lookup, TimePoint now) {
   const AttachCopy copy{report.receiver_id, report.incarnation, claim};
   if (is_copy_of_listed_frame(state_, claim)) {
-    if (claim.is_slot() && must_keep_owner(claim, now))
-      return blocks_move(claim.key, now) ? std::optional(CopyAction::kDelete) : std::nullopt;
+    if (claim.is_slot() && must_keep_owner(copy, now))
+      return blocks_move(copy, now) ? std::optional(CopyAction::kDelete) : std::nullopt;
     if (claim.is_slot()) disown_unplaced_frames(report, now);
     propose_command_(copy, now);
     return std::nullopt;
@@ -145,28 +151,34 @@ std::optional<CopyAction> ClaimArbiter::decide_by_ledger(const CopyClaim& claim,
   return std::nullopt;
 }
 
-bool ClaimArbiter::must_keep_owner(const CopyClaim& claim, TimePoint now) const {
+bool ClaimArbiter::must_keep_owner(const AttachCopy& copy, TimePoint now) const {
+  const CopyClaim& claim = copy.claim;
   const FrameKey key = claim.key;
   const FrameRecord& frame = state_.frames.at(key);
   if (!frame.receiver_id || frame.attempt != AttemptId{}) return false;
   const Liveness liveness = farm_.get_receiver_liveness(state_, *frame.receiver_id, now);
-  // Without a save, the claim shows no lost move: it may be of a revoked attempt.
-  if (liveness != Liveness::kUp) return liveness != Liveness::kDown || !claim.is_saved;
+  // The claim shows no lost move if the log expects it, or if it may be of a revoked attempt.
+  if (liveness != Liveness::kUp)
+    return liveness != Liveness::kDown || !claim.is_saved || is_expected(state_, copy);
   return farm_.get_receiver(*frame.receiver_id).report.view_position < frame.copies.slot_position ||
          CopyInventory(state_, farm_, now).is_in_owner_slot(key, frame);
 }
 
 // A spare copy normally stays until the frame's release. That of an exhausted frame may need a move
 // into this very slot, so the copy yields if the owner's slot and a backup elsewhere remain.
-bool ClaimArbiter::blocks_move(FrameKey key, TimePoint now) const {
+bool ClaimArbiter::blocks_move(const AttachCopy& copy, TimePoint now) const {
+  const FrameKey key = copy.claim.key;
   const FrameRecord& frame = state_.frames.at(key);
   const ReceiverId owner_id = frame.receiver_id.value();
   if (std::ranges::count(farm_.get_receiver(owner_id).report.workers.exhausted_frames, key) == 0)
     return false;
   const CopyList copies = CopyInventory(state_, farm_, now).list_copies(key);
+  const bool needs_other_host =
+      frame.copies.are_pieces_released && !are_on_one_host(state_, copy.receiver_id, owner_id);
   return copies.slot_receiver_id == owner_id &&
          std::ranges::any_of(copies.backups, [&](const BackupCopy& backup) {
-           return backup.state == BackupState::kAvailable && backup.holder_id != owner_id;
+           return backup.state == BackupState::kAvailable && backup.holder_id != owner_id &&
+                  !(needs_other_host && are_on_one_host(state_, backup.holder_id, owner_id));
          });
 }
 

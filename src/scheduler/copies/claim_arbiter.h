@@ -37,8 +37,8 @@ class ClaimArbiter {
   bool may_be_released(const CopyClaim& claim) const;
   std::optional<CopyAction> decide_by_ledger(const CopyClaim& claim,
                                              const ReleaseLookup& lookup) const;
-  bool must_keep_owner(const CopyClaim& claim, TimePoint now) const;
-  bool blocks_move(FrameKey key, TimePoint now) const;
+  bool must_keep_owner(const AttachCopy& copy, TimePoint now) const;
+  bool blocks_move(const AttachCopy& copy, TimePoint now) const;
   void disown_unplaced_frames(const ReceiverReport& report, TimePoint now);
 
   const ClusterState& state_;

@@ -58,7 +58,7 @@ WaitingFrame describe_wait(const ClusterState& state, const FarmMonitor& farm, F
     }
   } else if (copies.backups.empty() && frame.copies.unserved_attempt == frame.attempt) {
     wait.cause = WaitCause::kHolders;
-    wait.down_node_names = frame.copies.retired_job_names;
+    wait.down_node_names = frame.copies.unlisted_holder_names;
   } else if (copies.backups.empty() && !down_sender_names.empty()) {
     wait.cause = WaitCause::kSenders;
     wait.down_node_names = down_sender_names;

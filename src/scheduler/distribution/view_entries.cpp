@@ -99,7 +99,10 @@ void ViewEntries::add_own_frame(FrameKey key, const FrameRecord& record) {
   frame.is_incomplete = record.is_incomplete();
   if (record.attempt != AttemptId{}) describe_attempt(record, record.copies.source_id, frame);
   const auto move = state_.moves.find(key);
-  if (move != state_.moves.end()) frame.fence = move->second.attempt;
+  if (move != state_.moves.end()) {
+    frame.fence = move->second.attempt;
+    frame.leaves_spare_slot = move->second.leaves_spare_slot;
+  }
   const auto deferral = state_.deferrals.find(key);
   if (deferral != state_.deferrals.end()) frame.fence = deferral->second;
   const auto failures = state_.failures.find(key);

@@ -112,7 +112,7 @@ struct RemoveReceiver {
   Incarnation incarnation{};
 };
 
-// Retires a job whose lease has expired. See FrameCopies::retired_job_names.
+// Retires a job whose lease has expired. See FrameCopies::unlisted_holder_names.
 struct RetireJob {
   ReceiverId receiver_id{};
   Incarnation incarnation{};

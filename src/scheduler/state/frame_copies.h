@@ -33,6 +33,8 @@ struct FrameCopies {
   static constexpr std::size_t kVersion3FieldCount = 7;
   // A holder that cannot find its file writes another, and either directory may be mounted later.
   static constexpr std::ptrdiff_t kMaxCountPerHolder = 4;
+  // A single name prevents the frame's loss.
+  static constexpr std::size_t kMaxUnlistedHolderCount = 4;
 
   // Returns the holder's newest.
   const BackupRecord* find_backup(ReceiverId holder_id) const {
@@ -50,6 +52,13 @@ struct FrameCopies {
            std::ranges::count(backups, holder_id, &BackupRecord::holder_id) < kMaxCountPerHolder;
   }
 
+  void add_unlisted_holder(const std::string& name) {
+    if (std::ranges::count(unlisted_holder_names, name) > 0) return;
+    if (unlisted_holder_names.size() == kMaxUnlistedHolderCount)
+      unlisted_holder_names.erase(unlisted_holder_names.begin());
+    unlisted_holder_names.push_back(name);
+  }
+
   LogPosition save_position = 0;  // Of the frame's outcome.
   LogPosition slot_position = 0;  // Of the latest save into an owner's slot.
   ReceiverId retired_owner_id{};  // While the frame has no owner.
@@ -60,10 +69,10 @@ struct FrameCopies {
   bool is_save_restored = false;
   bool is_late = false;              // As in FrameSaved.
   LogPosition requeue_position = 0;  // Of the RequeueFrame by retired_owner_id in force, or 0.
-  // The jobs that had a copy at their RetireJob. They may return with it, so only an operator
-  // records the frame as lost.
-  std::vector<std::string> retired_job_names;
-  AttemptId unserved_attempt{};  // Of the owner, if only those jobs have prevented a loss.
+  // Receivers that may have a copy which the log does not list: jobs after their RetireJob, and
+  // former owners with a spare slot. Only an operator records such a frame as lost.
+  std::vector<std::string> unlisted_holder_names;
+  AttemptId unserved_attempt{};  // Of the owner, if only those copies have prevented a loss.
 };
 
 }  // namespace tfb

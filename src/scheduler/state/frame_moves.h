@@ -83,6 +83,7 @@ struct FrameMove {
   AttemptId attempt{};
   ReturnCause cause{};
   std::optional<MoveSource> source;
+  bool leaves_spare_slot = false;  // As in ListedFrame.
 };
 
 // Of an unreleased frame whose deliveries have failed.

@@ -3,13 +3,6 @@
 
 namespace tfb {
 
-namespace {
-
-// Of one frame. A single name prevents its loss, and the further ones only inform the operator.
-constexpr std::size_t kMaxRetiredJobCount = 4;
-
-}  // namespace
-
 bool Transition::operator()(const RenewLease& command) {
   if (!has_incarnation(command.receiver_id, command.incarnation)) return false;
   const ReceiverRecord& job = get_receiver(command.receiver_id);
@@ -24,11 +17,8 @@ bool Transition::operator()(const RetireJob& command) {
   const ReceiverRecord& job = get_receiver(id);
   if (!job.profile.is_job || job.is_retired) return false;
   const auto record_copy = [&](FrameKey key) {
-    FrameRecord* frame = find_saved_frame(key);
-    if (frame == nullptr) return;
-    std::vector<std::string>& names = frame->copies.retired_job_names;
-    if (names.size() < kMaxRetiredJobCount && std::ranges::count(names, job.profile.name) == 0)
-      names.push_back(job.profile.name);
+    if (FrameRecord* frame = find_saved_frame(key))
+      frame->copies.add_unlisted_holder(job.profile.name);
   };
   std::ranges::for_each(job.frames, record_copy);
   std::ranges::for_each(job.backups, record_copy);

@@ -1,8 +1,23 @@
 #include <set>
 
+#include "scheduler/state/copy_rules.h"
 #include "scheduler/state/transition.h"
 
 namespace tfb {
+
+namespace {
+
+// True if the owner's slot would be the last copy outside the host of `target_id`.
+bool needs_owner_slot(const ClusterState& state, const FrameRecord& frame, ReceiverId target_id) {
+  const auto is_elsewhere = [&](const BackupRecord& backup) {
+    return backup.is_saved && !are_on_one_host(state, backup.holder_id, target_id);
+  };
+  return frame.copies.are_pieces_released &&
+         !are_on_one_host(state, frame.receiver_id.value(), target_id) &&
+         std::ranges::none_of(frame.copies.backups, is_elsewhere);
+}
+
+}  // namespace
 
 bool Transition::operator()(const BeginMove& command) {
   const FrameRecord* frame = state_.find_frame(command.key);
@@ -30,6 +45,8 @@ bool Transition::operator()(const BeginMove& command) {
   state_.moves[command.key] = {
       command.receiver_id, AttemptId{position_}, command.cause,
       is_fetching && !has_new_source ? MoveSource{frame->copies.source_id} : command.source};
+  state_.moves[command.key].leaves_spare_slot =
+      format_version_ >= 5 && !is_fetching && needs_owner_slot(state_, *frame, command.receiver_id);
   emit_event(FrameReturned{command.key, *frame->receiver_id, command.cause});
   return emit_event(FrameAssigned{command.key, AttemptId{position_}, command.receiver_id,
                                   command.incarnation, number, command.credit_limit,
@@ -43,7 +60,15 @@ bool Transition::operator()(const FinishMove& command) {
   if (frame.attempt != AttemptId{} || !matches_digest(command.frame_digest, frame.frame_digest)) {
     return false;
   }
-  const FrameMove move = state_.moves.extract(entry).mapped();
+  const FrameMove move = entry->second;
+  // The copies have changed since the move began, and the owner would not keep its slot.
+  if (format_version_ >= 5 && move.cause != ReturnCause::kFetchStalled && !move.leaves_spare_slot &&
+      needs_owner_slot(state_, frame, move.receiver_id)) {
+    return false;
+  }
+  state_.moves.erase(entry);
+  if (move.leaves_spare_slot)
+    frame.copies.add_unlisted_holder(get_receiver(*frame.receiver_id).profile.name);
   if (move.cause == ReturnCause::kExhausted) {
     state_.failures[command.key].receivers.push_back(*frame.receiver_id);
   }

@@ -49,7 +49,7 @@ bool Transition::operator()(const ReleaseFrame& command) {
   if (command.result == ReleaseResult::kLost) {
     FrameCopies& copies = frame->copies;
     if (!copies.backups.empty()) return false;
-    if (!copies.retired_job_names.empty())
+    if (!copies.unlisted_holder_names.empty())
       return std::exchange(copies.unserved_attempt, frame->attempt) != frame->attempt;
   }
   release_frame(command.key, *frame->receiver_id, command.result);

@@ -528,5 +528,20 @@ TEST_F(ReceiverClaimsTest, RetiredJobEndsItsRunsOnceNoFrameDependsOnIt) {
   EXPECT_TRUE(output_.run_table.is_complete);
 }
 
+TEST_F(ReceiverClaimsTest, FormerOwnerKeepsItsSlotOnlyIfTheMoveLeavesASpare) {
+  for (const bool leaves_spare_slot : {false, true}) {
+    build_frame();
+    output_.cleared_slot_count = 0;
+    ListedFrame frame = make_lost_frame();
+    frame.fence = kAttempt;
+    frame.leaves_spare_slot = leaves_spare_slot;
+    receive_view({frame});
+    receive_view({});
+    EXPECT_EQ(output_.cleared_slot_count, leaves_spare_slot ? 0 : 1);
+    EXPECT_THAT(output_.report.claims, SizeIs(leaves_spare_slot ? 1 : 0));
+    EXPECT_EQ(output_.offer_count, 0);
+  }
+}
+
 }  // namespace
 }  // namespace tfb

@@ -361,5 +361,62 @@ TEST_F(ClaimArbiterTest, ClaimedSlotDisplacesTheListedFramesThatTheReceiverLacks
   EXPECT_EQ(kept_.state.frames.at(unplaced_key).receiver_id, std::nullopt);
 }
 
+// kClaimantId owns the frame, and its only backup is on kOwnerId, to which it moves.
+class SpareSlotTest : public ClaimArbiterTest {
+ protected:
+  void SetUp() override {
+    claim_ = save_frame_in_both_logs();
+    send_report(kOwnerId, {.slots = {{kKey, {}, SlotStatus::kMissing}}});
+    expect_listing(claim_);
+    add_backup(kOwnerId);
+  }
+
+  void add_backup(ReceiverId holder_id) {
+    ASSERT_TRUE(kept_.commit_command(AssignBackup{kKey, holder_id, kClaimantId}));
+    ASSERT_TRUE(kept_.commit_command(
+        SaveBackup{kKey, AttemptId{kept_.state.position}, claim_.frame_digest}));
+  }
+
+  FrameMove begin_move() {
+    EXPECT_TRUE(kept_.commit_command(
+        BeginMove{kKey, kOwnerId, kept_.state.get_receiver(kOwnerId).incarnation, UINT64_MAX}));
+    return kept_.state.moves.at(kKey);
+  }
+
+  bool finish_move(const FrameMove& move) {
+    return kept_.commit_command(FinishMove{kKey, move.attempt, claim_.frame_digest});
+  }
+
+  CopyClaim claim_;
+};
+
+TEST_F(SpareSlotTest, MoveToTheOnlyHolderLeavesASlotThatReplacesOnlyARetiredOwner) {
+  ASSERT_TRUE(kept_.commit_command(ReleasePieces{kKey}));
+  const FrameMove move = begin_move();
+  EXPECT_TRUE(move.leaves_spare_slot);
+  ASSERT_TRUE(finish_move(move));
+  send_report(kOwnerId, {.workers = {.exhausted_frames = {kKey}}});
+  EXPECT_EQ(claim_copy(claim_), std::nullopt);
+  now_ += 1min;
+  EXPECT_EQ(claim_copy(claim_), std::nullopt);
+  EXPECT_EQ(kept_.state.frames.at(kKey).receiver_id, kOwnerId);
+  ASSERT_TRUE(kept_.commit_command(ReceiverChanged{kOwnerId, false, /*is_retired=*/true, 1}));
+  expect_listing(claim_);
+}
+
+TEST_F(SpareSlotTest, MoveLeavesNoSlotBesideABackupOnAnotherHost) {
+  add_backup(ReceiverId{1});
+  ASSERT_TRUE(kept_.commit_command(ReleasePieces{kKey}));
+  const FrameMove move = begin_move();
+  EXPECT_FALSE(move.leaves_spare_slot);
+  EXPECT_TRUE(finish_move(move));
+}
+
+TEST_F(SpareSlotTest, MoveDoesNotFinishIfTheSendersHaveFreedTheFrameMeanwhile) {
+  const FrameMove move = begin_move();
+  ASSERT_TRUE(kept_.commit_command(ReleasePieces{kKey}));
+  EXPECT_FALSE(finish_move(move));
+}
+
 }  // namespace
 }  // namespace tfb
