@@ -13,6 +13,8 @@ says nothing about the first one.
 
 Two more paths gave up such a copy, also after `tfb retire`. A superseded process exited with its copy of a frame that was already lost; it now
 writes a quarantine file. A process that was restarted after the retirement deleted the copies that its view lacked; it now claims them.
+If the frame is already lost, that copy becomes a file too. The first version adopted it as a late frame, which can follow `RunEnd`; the
+simulator found that in 3 of 2,400 seeds.
 
 **Cost.** If the job is really gone, the frame occupies a slot until `tfb abandon`. After a retirement, a restarted receiver keeps its spare
 copies in their slots until those frames are released. Each frame record is 32 bytes larger in memory.

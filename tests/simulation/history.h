@@ -61,6 +61,8 @@ struct FrameHistory {
   bool is_move_of_exhausted_frame = false;
   bool is_released = false;
   bool is_lost = false;
+  // A retired job or the former owner of a move may have a copy, so only an operator gives it up.
+  bool may_have_unlisted_copy = false;
   bool are_pieces_released = false;
   std::map<AttemptId, BackupHistory> backups;  // Assigned, and not discarded.
 

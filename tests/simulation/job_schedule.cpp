@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSignalPeriod = 50ms;
 // After the last fault. It covers an election, the reconnections and kJobRetirementDelay.
 constexpr Duration kRetirementTimeout = 12s;
+constexpr Duration kAbandonPeriod = 2s;
 
 // A process that another fault restarts meanwhile gets the signal too.
 void terminate_job(ClusterContext& context, ReceiverHost& host) {
@@ -40,6 +41,25 @@ void retire_preempted_job(ClusterContext& context, std::size_t index) {
   ++context.history.event_counts["job.retired_by_operator"];
   execute_command(context, {"retire", RetireRequest{{{make_receiver_name(index)}}}},
                   [](const CommandResult&) {});
+}
+
+// The command accepts only the frames that wait for `senders` or `holders`.
+void abandon_destroyed_frames(ClusterContext& context) {
+  std::set<RunId> run_ids;
+  for (const auto& [key, frame] : context.history.frames) {
+    if (frame.may_have_unlisted_copy && !frame.is_released && frame.backups.empty() &&
+        frame.current_attempt != AttemptId{} &&
+        (frame.is_piece_destroyed || frame.are_pieces_released ||
+         context.scenario.release_on_saved)) {
+      run_ids.insert(key.run_id);
+    }
+  }
+  for (const RunId run_id : run_ids) {
+    ++context.history.event_counts["abandoned_by_operator"];
+    execute_command(context, {"abandon", AbandonRequest{run_id}}, [](const CommandResult&) {});
+  }
+  context.environment.schedule_after(kAbandonPeriod,
+                                     [&context] { abandon_destroyed_frames(context); });
 }
 
 }  // namespace
@@ -93,6 +113,8 @@ void schedule_jobs(ClusterContext& context) {
   for (const Fault& fault : scenario.faults)
     fault_end_time = std::max(fault_end_time, fault.start_time + fault.duration);
   Environment& environment = context.environment;
+  environment.schedule_after(fault_end_time + kRetirementTimeout + kAbandonPeriod,
+                             [&context] { abandon_destroyed_frames(context); });
   for (std::size_t index = 0; index < scenario.receivers.size(); ++index) {
     const std::optional<JobPlan>& job = scenario.receivers[index].job;
     ReceiverHost& host = *context.receivers[index];

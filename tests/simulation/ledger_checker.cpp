@@ -524,7 +524,10 @@ void LedgerChecker::check_event(const ReceiverChanged& event) {
   receiver.has_been_retired = true;
   for (const FrameKey key : std::set(receiver.frames)) {
     FrameHistory& frame = history_.frames[key];
-    if (frame.owner_index == index) frame.is_owner_retired = frame.is_copy_destroyed = true;
+    if (frame.owner_index == index) {
+      frame.is_owner_retired = frame.is_copy_destroyed = true;
+      frame.may_have_unlisted_copy |= scenario_.receivers[index].job.has_value();
+    }
     free_slot(index, key);
   }
 }

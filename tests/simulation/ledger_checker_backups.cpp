@@ -61,6 +61,8 @@ void LedgerChecker::check_event(const BackupDiscarded& event) {
   FrameHistory& frame = history_.frames[event.key];
   const auto backup = frame.backups.extract(event.attempt);
   require_property(!backup.empty(), "ledger: the discarded backup of {} is unknown", event.key);
+  frame.may_have_unlisted_copy |= event.cause == BackupDiscardCause::kHolderRetired &&
+                                  scenario_.receivers[backup.mapped().holder_index].job;
   const bool is_file_gone = history_.destroyed_backups.contains(event.attempt) ||
                             history_.receivers[backup.mapped().holder_index].has_had_duplicate ||
                             event.cause == BackupDiscardCause::kHolderRetired;

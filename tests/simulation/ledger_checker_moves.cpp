@@ -82,6 +82,7 @@ void LedgerChecker::check_move_end(FrameKey key, std::size_t target_index, bool 
   free_slot(is_saved ? *frame.owner_index : target_index, key);
   if (!is_saved) return;
   ++history_.event_counts["moved"];
+  frame.may_have_unlisted_copy |= frame.are_pieces_released;
   if (frame.is_move_of_exhausted_frame) {
     frame.exhausted_indexes.insert(*frame.owner_index);
     frame.counted_deliveries = {};

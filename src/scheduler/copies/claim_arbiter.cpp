@@ -54,6 +54,15 @@ bool is_obsolete(const ClusterState& state, ReceiverId receiver_id, const CopyCl
          (result == ReleaseResult::kReconstructed || result == ReleaseResult::kFailed);
 }
 
+// The run's end may have been announced, and only lost decisions justify a delivery after that.
+bool was_lost_by_retirement(const ClusterState& state, ReceiverId receiver_id,
+                            const CopyClaim& claim) {
+  return is_of_decided_frame(state, receiver_id, claim) &&
+         state.releases.find_outcome(claim.key) == ReleaseResult::kLost &&
+         state.get_receiver(receiver_id).retirement_position >
+             state.decision_loss.run_start_positions.at(claim.key.run_id);
+}
+
 }  // namespace
 
 ClaimArbiter::ClaimArbiter(const ClusterState& state, const FarmMonitor& farm,
@@ -97,6 +106,7 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
     return std::nullopt;
   }
   if (is_obsolete(state_, report.receiver_id, claim)) return CopyAction::kDelete;
+  if (was_lost_by_retirement(state_, report.receiver_id, claim)) return reject_claim(state_, claim);
   if (may_be_released(claim)) {
     if (!lookup.frames.contains(claim.key)) {
       waiting_claimants_[claim.key].insert(report.receiver_id);

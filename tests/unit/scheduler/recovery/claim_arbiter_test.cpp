@@ -177,6 +177,16 @@ TEST_F(ClaimArbiterTest, CopyOfAFrameThatWasRecordedAsLostIsAdopted) {
   expect_listing(claim);
 }
 
+TEST_F(ClaimArbiterTest, CopyOfAFrameThatWasLostDuringARetirementBecomesAFile) {
+  const CopyClaim claim = save_frame_in_both_logs();
+  ASSERT_TRUE(kept_.commit_command(ReceiverChanged{kClaimantId, false, /*is_retired=*/true, 1}));
+  kept_.release_frame(kKey, ReleaseResult::kLost);
+  const ReceiverRecord& claimant = kept_.state.get_receiver(kClaimantId);
+  ASSERT_TRUE(kept_.commit_command(
+      RegisterReceiver{claimant.profile, claimant.process_token + 1, claimant.incarnation}));
+  expect_quarantine_of_slot_and_backup(claim);
+}
+
 TEST_F(ClaimArbiterTest, ReleaseOfOtherBytesWithTheKeyDeletesNoCopy) {
   const CopyClaim claim = save_lost_frame();
   kept_.save_frame(0);
