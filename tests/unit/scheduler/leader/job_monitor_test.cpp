@@ -1,7 +1,10 @@
 #include "scheduler/leader/job_monitor.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/codec.h"
 #include "cluster_fixture.h"
+#include "scheduler/copies/loss_monitor.h"
 #include "scheduler/copies/waiting_frames.h"
 
 namespace tfb {
@@ -229,6 +232,23 @@ TEST_F(JobMonitorTest, JobsThatHaveAllExitedAreRetired) {
   is_sender_up = false;
   advance_by(kRetirementDelay);
   EXPECT_TRUE(state.receiver_ids.empty());
+}
+
+// An expected failure: the retirement drops the backup from the log, so no reply asks for it.
+TEST_F(JobMonitorTest, KnownIssueReturningJobIsNotAskedToServeItsBackup) {
+  const FrameKey key{kRunId, 0};
+  save_frame(start_job(0));
+  const ReceiverId holder_id = start_job(1);
+  ASSERT_TRUE(commit_command(AssignBackup{key, holder_id}));
+  const AttemptId attempt{state.position};
+  ASSERT_TRUE(commit_command(SaveBackup{key, attempt}));
+  ASSERT_TRUE(commit_command(ReleasePieces{key}));
+  ASSERT_TRUE(commit_command(RetireJob{holder_id, state.get_receiver(holder_id).incarnation}));
+  now += 1min;
+  const std::size_t required_count =
+      create_handover_reply({.backups = {{key, attempt}}}, state, farm, nullptr, now)
+          .backups.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(required_count, 1), "required_count");
 }
 
 }  // namespace
