@@ -44,13 +44,18 @@ bool is_of_decided_frame(const ClusterState& state, ReceiverId receiver_id,
          state.get_receiver(receiver_id).retirement_position < start->second;
 }
 
-// The state shows that the frame needs no copy, so the ledger need not have its records.
-bool is_obsolete(const ClusterState& state, ReceiverId receiver_id, const CopyClaim& claim) {
-  if (!is_of_decided_frame(state, receiver_id, claim)) return false;
+bool is_of_dropped_frame(const ClusterState& state, ReceiverId receiver_id,
+                         const CopyClaim& claim) {
   const std::optional<Outcome> outcome = state.history.find_outcome(claim.key);
-  if (outcome && is_drop_reason(*outcome)) return !claim.is_saved;
+  return !claim.is_saved && outcome && is_drop_reason(*outcome) &&
+         is_of_decided_frame(state, receiver_id, claim);
+}
+
+// The state has no digest of a release, so this replaces only records that are archived.
+bool is_of_finished_frame(const ClusterState& state, ReceiverId receiver_id,
+                          const CopyClaim& claim) {
   const std::optional<ReleaseResult> result = state.releases.find_outcome(claim.key);
-  return claim.run_uid &&
+  return claim.run_uid && is_of_decided_frame(state, receiver_id, claim) &&
          (result == ReleaseResult::kReconstructed || result == ReleaseResult::kFailed);
 }
 
@@ -105,12 +110,17 @@ std::optional<CopyAction> ClaimArbiter::decide_claim(const ReceiverReport& repor
     propose_command_(copy, now);
     return std::nullopt;
   }
-  if (is_obsolete(state_, report.receiver_id, claim)) return CopyAction::kDelete;
+  if (is_of_dropped_frame(state_, report.receiver_id, claim)) return CopyAction::kDelete;
   if (was_lost_by_retirement(state_, report.receiver_id, claim)) return reject_claim(state_, claim);
   if (may_be_released(claim)) {
     if (!lookup.frames.contains(claim.key)) {
       waiting_claimants_[claim.key].insert(report.receiver_id);
       return std::nullopt;
+    }
+    if (lookup.coverage == ReleaseLookup::Coverage::kArchived &&
+        !lookup.frames.at(claim.key).has_outcome &&
+        is_of_finished_frame(state_, report.receiver_id, claim)) {
+      return CopyAction::kDelete;
     }
     if (const auto action = decide_by_ledger(claim, lookup)) return action;
   }

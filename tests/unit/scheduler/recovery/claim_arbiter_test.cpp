@@ -246,7 +246,6 @@ TEST_F(ClaimArbiterTest, UnsavedSlotOfADroppedFrameIsDeletedUnlessDecisionsAreLo
 TEST_F(ClaimArbiterTest, CopyBecomesAFileIfTheLedgerIsDamaged) {
   const CopyClaim claim = save_frame_in_both_logs();
   kept_.release_frame(kKey);
-  kept_.state.releases = {};
   expect_quarantine_of_slot_and_backup(claim, Coverage::kDamaged);
 }
 
