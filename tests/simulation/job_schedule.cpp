@@ -51,7 +51,7 @@ void abandon_destroyed_frames(ClusterContext& context) {
         frame.current_attempt != AttemptId{} &&
         (frame.is_piece_destroyed || frame.are_pieces_released ||
          context.scenario.release_on_saved)) {
-      run_ids.insert(key.run_id);
+      run_ids.insert(context.history.get_run(key).run_id);
     }
   }
   for (const RunId run_id : run_ids) {
