@@ -47,5 +47,5 @@ It models no slow links, disk errors, worker exits or duplicate names.
 Each was compiled into a binary whose unchanged form passes seeds 1 to 600. The last two are rare, so CI runs one seed for each beside the
 first 100, which take 45 CPU-seconds on a busy machine. Before the backup and owner fixes, 12 of the first 300 seeds failed.
 
-The profile has had two false alarms: the documented second delivery by a receiver that is retired while it is cut off, and seed 70000476,
-whose faults left no receiver in service. The operator now replaces one.
+The profile has had three false alarms. A receiver that an operator retires while it is cut off may deliver a frame again, or write a lost
+one to a file (seed 71000358), both as documented. The faults of seed 70000476 left no receiver in service, so the operator now replaces one.

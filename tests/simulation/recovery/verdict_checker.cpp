@@ -47,6 +47,9 @@ FrameIdentity identify_copy(const FrameCopy& copy, RunUid run_uid) {
 
 // A receiver that has not offered the slot may know of no save.
 void check_slot_quarantine(const ForkingReceiver& receiver, const ForkingReceiver::Slot& slot) {
+  // An operator's retirement gives up the copy, so its frame may already be recorded as lost.
+  const PublishedFrame& frame = receiver.cluster.checker.frames.at(slot.copy.get_serial());
+  if (frame.retired_receivers.contains(&receiver)) return;
   require_property(
       !slot.was_offered || has_conflict(receiver.cluster, identify_copy(slot.copy, slot.run_uid)),
       "no delivery: {} quarantines {} (serial {}), which the log can list", receiver.get_name(),
