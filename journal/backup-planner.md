@@ -56,4 +56,5 @@ A reserve of disk space for first backups was rejected: its size would be a gues
 Single runs on four CPUs of a machine that compilers saturated. One of 24 receivers was lost with 4,096 frames of 512 bytes: the last had a
 backup after 7.7 s, against 20 s before. The pacer aims at 8 s, so this is no limit of the rate.
 
-The 4,000 backups a second that `tfb config check` assumes are not measured. They are a third of the planner's own limit, 64 in 5 ms.
+Four of eight receivers were lost with 16,384 frames. The last had a backup after 13.1 s: a mean of 1,500 a second, and 2,500 at first.
+`tfb config check` assumes that mean. It is far below the planner's own limit of 64 in 5 ms.

@@ -9,8 +9,8 @@ namespace tfb {
 
 namespace {
 
-// An estimate for small frames: a third of the planner's limit. See journal/backup-planner.md.
-constexpr double kMaxBackupRateHz = 4000;
+// Measured with small frames on four busy CPUs. See journal/backup-planner.md.
+constexpr double kMaxBackupRateHz = 1500;
 
 double count_link_nodes(const ClusterConfig& config, const NodeGroup& group) {
   return sum_link_bytes_per_s(config, group, [](const NodeGroup&) { return 1.0; });

@@ -19,6 +19,19 @@ constexpr Duration kTimePerPeriodicVisit = 50us;
 // A visit searches the owner's report, of which this many entries cost as much as the rest.
 constexpr std::size_t kReportEntriesPerVisit = 512;
 constexpr std::size_t kMaxAssignmentCount = 64;
+// Of a run's frames in one step, that find no capacity and move to the end of their queue.
+constexpr int kMaxSkipCount = 8;
+// In the order of a queue, it exceeds every difference between two times.
+constexpr Duration kLowPriorityOffset = 24h * 365 * 50;
+
+// A frame that has failed, or has missed its deadline, may be unable to get a backup at all. So it
+// follows every frame that can still get one in time.
+TimePoint get_order_time(const BackupPlan& plan, TimePoint time, TimePoint now) {
+  const bool is_overdue = plan.due_time < now - kBackupCopyTime;
+  return plan.failure_count > 0 || is_overdue
+             ? std::max(time, now - kBackupCopyTime) + kLowPriorityOffset
+             : time;
+}
 
 }  // namespace
 
@@ -268,7 +281,13 @@ void BackupPlanner::update_demand(FrameKey key, BackupPlan& plan, const CopyInve
     if (backup_count == 0) demand.due_time = plan.due_time;
     if (!BackupReviewer::list_sources(plan, copies).empty() &&
         selector_.has_eligible_candidate(key, reviewer_.get_eligibility(key, plan, copies, now))) {
-      demand.order_time = backup_count == 0 ? plan.due_time : std::min(plan.demand.order_time, now);
+      // A queued frame keeps its position, unless it has just lost its priority.
+      const TimePoint order_time = get_order_time(
+          plan, backup_count == 0 ? std::max(plan.due_time, plan.retry_time) : now, now);
+      const bool keeps_position = plan.demand.order_time != kNever &&
+                                  plan.demand.due_time == demand.due_time &&
+                                  order_time - plan.demand.order_time < kLowPriorityOffset / 2;
+      demand.order_time = keeps_position ? plan.demand.order_time : order_time;
     }
   }
   queue.replace_demand(key, plan.demand, std::move(demand));
@@ -288,23 +307,25 @@ void BackupPlanner::assign_backups(const CopyInventory& inventory, TimePoint now
   std::size_t count = 0;
   for (const bool is_first_backup : {true, false}) {
     auto entry = runs_.upper_bound(first_run_id_);
-    std::deque<BackupQueue*> queues;
+    std::deque<std::pair<BackupQueue*, int>> queues;  // With the count of skipped frames.
     for (; queues.size() < runs_.size(); ++entry) {
       if (entry == runs_.end()) entry = runs_.begin();
       if (queues.empty() && !is_first_backup) first_run_id_ = entry->first;
-      queues.push_back(&entry->second.queue);
+      queues.emplace_back(&entry->second.queue, 0);
     }
     for (; !queues.empty() && count < kMaxAssignmentCount; queues.pop_front()) {
-      BackupQueue& queue = *queues.front();
+      BackupQueue& queue = *queues.front().first;
+      int skip_count = queues.front().second;
       const std::optional<FrameKey> key = queue.find_next_frame(is_first_backup);
       if (!key || (!is_first_backup && queue.has_first_backup_to_assign())) continue;
       ++count;
       // The frame may have changed since its latest visit.
       visit_frame(*key, inventory, now);
-      if (queue.find_next_frame(is_first_backup) != key ||
-          assign_backup(*key, queue, inventory, now)) {
-        queues.push_back(&queue);
+      if (queue.find_next_frame(is_first_backup) == key &&
+          !assign_backup(*key, queue, inventory, now)) {
+        ++skip_count;
       }
+      if (skip_count < kMaxSkipCount) queues.emplace_back(&queue, skip_count);
     }
   }
 }
@@ -316,18 +337,30 @@ bool BackupPlanner::assign_backup(FrameKey key, BackupQueue& queue, const CopyIn
   const CopyList copies = inventory.list_copies(key);
   const auto holder_id =
       selector_.choose_holder(key, reviewer_.get_eligibility(key, plan, copies, now), queue, now);
-  if (!holder_id && is_first_backup) return false;
   const std::vector<BackupReviewer::Source> sources = BackupReviewer::list_sources(plan, copies);
   const BackupReviewer::Source source = sources[plan.failure_count % sources.size()];
-  const bool has_capacity = holder_id && (!source || queue.can_use_source(*source));
-  // One holder's write error says nothing about the disk of a holder that has had none.
-  if (!has_capacity ||
+  // The next frames may have other holders or sources.
+  if (!holder_id || (source && !queue.can_use_source(*source))) {
+    queue.replace_demand(
+        key, plan.demand,
+        {plan.demand.due_time, get_order_time(plan, now, now), plan.demand.transfers});
+    return false;
+  }
+  // One holder's write error says nothing about the disk of a holder that has had none. However
+  // many frames fail, a failing holder gets their retries only every kCheckPeriod.
+  const bool is_retry_early =
       (now < plan.retry_time && selector_.has_failed_since(*holder_id, plan.start_time)) ||
+      (plan.failure_count > 0 && selector_.has_failed_since(*holder_id, now - kCheckPeriod));
+  // Attempts that are likely to stall again leave half of a holder to the others.
+  const bool exceeds_stall_share =
+      plan.has_stalled &&
+      state_.get_receiver(*holder_id).open_backups.size() >= kMaxOpenBackupCountPerHolder / 2;
+  if (is_retry_early || exceeds_stall_share ||
       !propose_command_(AssignBackup{key, *holder_id, source}, now)) {
     // It leaves the queue until its next visit, and does not block the others.
     queue.replace_demand(key, plan.demand, {plan.demand.due_time, kNever, plan.demand.transfers});
     schedule_.add_visit(key, Priority::kPeriodic, now + kCheckPeriod);
-    return has_capacity;
+    return true;
   }
   if (is_first_backup) queue.record_first_backup();
   visit_frame(key, inventory, now);

@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t kSampleCount = 128;
 // A prime above kMaxReceiverCount, so that its multiples visit every candidate, on every host.
 constexpr std::size_t kSampleStride = 1'000'003;
-// However many frames wait, a failing holder gets one attempt in this time.
-constexpr Duration kFailureDelay = 100ms;
 // Covers the period of record_blocked_write.
 constexpr Duration kBlockedDuration = 500ms;
 
@@ -120,11 +118,9 @@ bool HolderSelector::can_start_backup(ReceiverId holder_id, const FrameRecord& f
   const ReceiverRecord& receiver = state_.get_receiver(holder_id);
   const Holder& holder = holders_[to_integer(holder_id)];
   if (!eligibility.is_first_backup && now - holder.reservation_time < kBackupCopyTime) return false;
-  const TimePoint failure_time = holder.failure_time;
   // A receiver of another run has at most one backup ahead of its own frames.
-  const bool takes_one = failure_time != kLongAgo || eligibility.may_delay_other_run;
-  return receiver.is_in_service() && failure_time <= now - kFailureDelay &&
-         (!takes_one || receiver.open_backups.empty()) &&
+  return receiver.is_in_service() &&
+         (!eligibility.may_delay_other_run || receiver.open_backups.empty()) &&
          has_backup_capacity(state_, farm_, holder_id, frame);
 }
 

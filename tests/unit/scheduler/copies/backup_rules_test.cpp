@@ -249,6 +249,41 @@ TEST_F(ManyBackupsTest, VisitsOfAStepAreBoundedWhileNoHolderCanWrite) {
   EXPECT_GE(planner_->get_visit_count(), state_.frames.size());
 }
 
+TEST_F(ManyBackupsTest, FramesThatOnlyAFailingHolderCanTakeDelayNoOtherFrame) {
+  start_farm(3);
+  for (ReceiverRecord& receiver : state_.receivers) receiver.profile.worker_count = 60;
+  open_statuses_[ReceiverId{1}] = SlotStatus::kFailed;
+  state_.receivers[0].profile.worker_count = 1;
+  silent_ids_.insert(ReceiverId{2});
+  save_frames(kLargeSlotCount);
+  advance_by(20s);
+  silent_ids_.clear();
+  open_statuses_[ReceiverId{2}] = SlotStatus::kFailed;
+  save_frames(kLargeSlotCount, ReceiverId{2});
+  advance_by(2s);
+  silent_ids_.insert(ReceiverId{2});
+  advance_by(10s);
+  EXPECT_EQ(count_frames_without_backup(), kLargeSlotCount);
+}
+
+class StalledBackupsTest : public CopyPolicyTest,
+                           public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StalledBackupsTest, LaterFramesHaveABackupWithinTenSeconds) {
+  start_farm(4);
+  state_.receivers[0].profile.slot_count = kMaxSlotCount;
+  stalling_frame_count_ = GetParam();
+  save_frames(stalling_frame_count_);
+  silent_ids_.insert(kOwner);
+  advance_by(40s);
+  save_frames(6, ReceiverId{1});
+  silent_ids_.insert(ReceiverId{1});
+  advance_by(10s);
+  EXPECT_EQ(count_frames_without_backup(), stalling_frame_count_);
+}
+
+INSTANTIATE_TEST_SUITE_P(FrameCounts, StalledBackupsTest, testing::Values(6, 200, kMaxSlotCount));
+
 TEST_F(CopyPolicyTest, FirstBackupsTakeTheDiskSpaceOfSecondOnes) {
   start_farm(3);
   max_file_count_ = 20;

@@ -143,6 +143,7 @@ class CopyPolicyTest : public testing::Test {
   std::map<ReceiverId, std::uint64_t> bytes_per_report_;
   std::map<AttemptId, std::uint64_t> received_bytes_;
   HandoverReport handover_;
+  FrameId stalling_frame_count_ = 0;  // The transfers of the first frames make no progress.
   std::map<ReceiverId, std::vector<BackupRange>> faulty_backups_;
   std::size_t max_file_count_ = SIZE_MAX;  // Of each holder's disk.
   SenderStatus other_status_{.sender_id = kOtherSender};
@@ -167,6 +168,8 @@ class CopyPolicyTest : public testing::Test {
           report.backups.push_back(
               {key, backup.attempt, SlotStatus::kBuilding, received_bytes_[backup.attempt]});
           received_bytes_[backup.attempt] += bytes_per_report_.at(id);
+        } else if (!backup.is_saved && key.frame_id < stalling_frame_count_) {
+          report.backups.push_back({key, backup.attempt, SlotStatus::kBuilding});
         } else if (!backup.is_saved && file_count++ >= max_file_count_) {
           report.backups.push_back({key, backup.attempt, SlotStatus::kNoSpace});
         } else if (!backup.is_saved) {
