@@ -80,11 +80,14 @@ class LocalCluster:
         assert old_text in text
         self.cluster_file.write_text(text.replace(old_text, new_text))
 
-    def initialize_cluster(self):
+    def generate_keys(self):
         for key_file in ("cluster.key", "operator.key"):
             subprocess.run(
                 [self.get_program(), "key", "generate", self.directory / key_file], check=True
             )
+
+    def initialize_cluster(self):
+        self.generate_keys()
         for name in SCHEDULERS:
             self.run_operator("bootstrap", "--name", name)
 
