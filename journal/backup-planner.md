@@ -58,3 +58,21 @@ backup after 7.7 s, against 20 s before. The pacer aims at 8 s, so this is no li
 
 Four of eight receivers were lost with 16,384 frames. The last had a backup after 13.1 s: a mean of 1,500 a second, and 2,500 at first.
 `tfb config check` assumes that mean. It is far below the planner's own limit of 64 in 5 ms.
+
+The planner's step alone, in CPU time, with 1,000,192 frames on 256 receivers and holders that answer at once (one run on a busy machine):
+
+| Phase | Mean | Maximum |
+|---|---|---|
+| No fault | 0.002 ms | 0.05 ms |
+| 8 receivers lost; their 31,256 frames have a backup after 10 s | 1.0 ms | 3.9 ms |
+| 200 receivers lost | 2.2 ms | 9.7 ms |
+| A new leader's first 3 s | 4.1 ms | 43 ms |
+| A new leader's first 10 s, with 200 receivers lost | 7.2 ms | 81 ms |
+
+The last two maxima exceed the election timeout, and were not traced. The previous planner had just been destroyed in the same process, so
+they may be the allocator's.
+
+## Left open
+
+With its owner down, a frame whose two backups are on one other host is freed, and nothing spreads them. It survives the loss of one machine,
+but not of that second one too. Excluding that host for the second backup was rejected: if the third host cannot write, the frame has one copy.
