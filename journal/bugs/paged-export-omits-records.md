@@ -8,7 +8,7 @@ majority. Pages also continued in the other history after a forced recovery.
 **Cause.** Each page was a new query, and only an index joined them. The Python client discarded each page's `answer`.
 
 **Fix.** `next_cursor` has the index, the last record's time and the resolved time range. Archived records after a
-page's start are a gap. With `first_index`, an age in `since` is not applied again, and one in `until` is refused.
+page's start are a gap. With `next_index`, an age in `since` is not applied again, and one in `until` is refused.
 `export_ledger` accepts no outdated page, and is no generator, which would end after any exception.
 
 **Cost.** One more ledger request per page. `first_index` alone still cannot detect a recovery.

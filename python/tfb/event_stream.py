@@ -19,7 +19,8 @@ from tfb._atomic import RUN_ALL, defer_call
 RETRY_PERIOD_S = 0.2
 
 # Returns a response that continues after an event id, and the position of its first message.
-OpenFunction = Callable[["str | None"], tuple[http.client.HTTPResponse, str]]
+# The second argument is true if an established stream is resumed.
+OpenFunction = Callable[["str | None", bool], tuple[http.client.HTTPResponse, str]]
 
 
 def read_message(response: http.client.HTTPResponse) -> dict[str, str]:
@@ -85,7 +86,7 @@ class _MessageReader:
 
     def _read_next_message(self) -> dict[str, str]:
         if self._response is None:
-            self._response, _ = self._open_stream(self._last_event_id)
+            self._response, _ = self._open_stream(self._last_event_id, True)
         try:
             message = read_message(self._response)
         except (OSError, http.client.HTTPException):
@@ -111,7 +112,7 @@ class EventStream:
 
     def __init__(self, open_stream: OpenFunction, after: str | None) -> None:
         self._open_stream = open_stream
-        response, self.last_event_id = open_stream(after)
+        response, self.last_event_id = open_stream(after, False)
         self._start_reader(response)
 
     def read_event(self, timeout_s: float = float("inf")) -> dict[str, Any] | None:

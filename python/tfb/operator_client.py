@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import http.client
 import json
+import math
+import socket
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
@@ -20,8 +22,10 @@ _Result = TypeVar("_Result")
 _CONNECT_TIMEOUT_S = 3
 _DEFAULT_REPLY_TIMEOUT_S = 60  # The server's longest default `timeout`.
 _REPLY_MARGIN_S = 10
+_MAX_REPLY_TIMEOUT_S = 3600 + _REPLY_MARGIN_S  # The server refuses a longer `timeout`.
 _STREAM_TIMEOUT_S = 10  # The server writes at least every 2 s.
 _READY_TIMEOUT_S = 3
+_MAX_KEEPALIVE_PROBE_COUNT = 127  # The limit of Linux.
 _CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 _UNAVAILABLE = 503
 # 500 is a fault of one server's files. 502 and 504 come from a proxy.
@@ -142,14 +146,25 @@ class Operator:
     def assign_receivers(self, *receivers: str, **arguments: Any) -> Reply:
         return self.run_command("run assign", receivers=receivers or None, **arguments)
 
-    def _open_stream(self, after: str | None) -> tuple[http.client.HTTPResponse, str]:
-        """Returns the response, and the position of its first message."""
+    def _open_stream(
+        self, after: str | None, is_resumption: bool
+    ) -> tuple[http.client.HTTPResponse, str]:
+        """Returns the response, and the position of its first message.
+
+        A server without a leader answers a resumption with an empty stream. That is no failure, so
+        the caller keeps resuming, at the next server, for as long as any server answers.
+        """
+        headers = {"Accept": "text/event-stream"} if is_resumption else {}
 
         def open_once(url: SplitResult) -> tuple[http.client.HTTPResponse, str]:
             target = _format_target("events stream", {"after": after})
-            response = self._send_request(url, target, None, _STREAM_TIMEOUT_S)
+            response = self._send_request(url, target, None, _STREAM_TIMEOUT_S, headers)
             try:
-                return response, read_message(response)["id"]
+                message = read_message(response)
+                if "retry" in message and after is not None:
+                    self._url_index = (self._urls.index(url) + 1) % len(self._urls)
+                    return response, after
+                return response, message["id"]
             except BaseException:
                 response.close()
                 raise
@@ -164,12 +179,13 @@ class Operator:
 
     def _select_ready_server(self) -> None:
         """A server without a leader would keep a command until its timeout."""
+        headers = {"Cache-Control": "max-age=1"}
         first_index = self._url_index
         for offset in range(len(self._urls)):
             index = (first_index + offset) % len(self._urls)
             with suppress(OperatorError, *_CONNECTION_ERRORS):
                 url = self._urls[index]
-                self._send_request(url, "/api/v1/ready", None, _READY_TIMEOUT_S, 1).close()
+                self._send_request(url, "/api/v1/ready", None, _READY_TIMEOUT_S, headers).close()
                 self._url_index = index
                 return
 
@@ -185,7 +201,7 @@ class Operator:
         target: str,
         body: Reply | None,
         timeout_s: float,
-        max_age_s: int = 0,
+        extra_headers: dict[str, str] | None = None,
     ) -> http.client.HTTPResponse:
         """Returns a successful response, which owns the socket."""
         connection_type = (
@@ -193,12 +209,12 @@ class Operator:
         )
         connection = connection_type(url.netloc, timeout=_CONNECT_TIMEOUT_S)
         headers = {**self._headers, "Content-Type": "application/json", "Connection": "close"}
-        if max_age_s > 0:
-            headers["Cache-Control"] = f"max-age={max_age_s}"
+        headers.update(extra_headers or {})
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
         try:
             connection.request(method, url.path.rstrip("/") + target, content, headers)
             connection.sock.settimeout(timeout_s)
+            _enable_keepalive(connection.sock, timeout_s)
             response: http.client.HTTPResponse = connection.getresponse()
         except BaseException:
             connection.close()
@@ -254,6 +270,22 @@ class _RecordIterator(Iterator[Reply]):
         record: Reply = self._page["records"][-1]
         _ = RUN_ALL in defer_call(self._page["records"].pop)
         return record
+
+
+def _enable_keepalive(connection: socket.socket, timeout_s: float) -> None:
+    """A server that dropped the connection in a network outage answers a probe with a reset.
+
+    The probes span `timeout_s`, so unanswered ones do not end the request earlier.
+    """
+    period_s = max(1, math.ceil(min(timeout_s, _MAX_REPLY_TIMEOUT_S) / _MAX_KEEPALIVE_PROBE_COUNT))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in [
+        ("TCP_KEEPIDLE", period_s),
+        ("TCP_KEEPINTVL", period_s),
+        ("TCP_KEEPCNT", _MAX_KEEPALIVE_PROBE_COUNT),
+    ]:
+        if hasattr(socket, name):  # Not on every operating system.
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 def _is_outdated(reply: Reply) -> bool:

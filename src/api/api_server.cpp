@@ -133,7 +133,11 @@ class ApiServer {
       require_method(request, "GET");
       policy_.check_query(request);
       const std::optional<EventCursor> cursor = get_cursor(request);
-      if (!request.omits_response_body) return services.events.add_subscriber(id, cursor);
+      const bool accepts_retry =
+          request.get_header("accept").find("text/event-stream") != std::string::npos;
+      if (!request.omits_response_body) {
+        return services.events.add_subscriber(id, cursor, accepts_retry);
+      }
       return http_.send_response(
           id, {.content_type = "text/event-stream", .body = std::make_shared<std::string>()});
     }

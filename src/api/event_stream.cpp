@@ -14,8 +14,15 @@ constexpr std::size_t kMaxJobPageCount = 32;
 // Longer than a failover. A silent stream would say that nothing happens.
 constexpr Duration kMaxOutageDuration = 3s;
 constexpr unsigned kUnknownPositionStatus = 409;
+constexpr unsigned kUnavailableStatus = 503;
 
 using Cursors = std::vector<std::optional<EventCursor>>;
+
+// An EventSource reconnects after the end of a stream, but never after a status other than 200.
+HttpResponse make_retry_response() {
+  return {.content_type = "text/event-stream",
+          .body = std::make_shared<std::string>("retry: 1000\n\n")};
+}
 
 // Returns a page or an error for each cursor.
 std::vector<std::variant<EventPage, HttpResponse>> try_read_pages(OperatorApi& api,
@@ -45,11 +52,12 @@ EventStream::EventStream(EventLoop& loop, HttpServer& server, std::string config
       shared_worker_(loop, 1),
       page_workers_(loop, kPageThreadCount) {}
 
-void EventStream::add_subscriber(HttpClientId id, std::optional<EventCursor> cursor) {
+void EventStream::add_subscriber(HttpClientId id, std::optional<EventCursor> cursor,
+                                 bool accepts_retry) {
   if (subscribers_.size() >= kMaxSubscriberCount) {
     throw make_limit_error(kMaxSubscriberCount, "event streams");
   }
-  subscribers_[id] = {cursor};
+  subscribers_[id] = {.cursor = cursor, .accepts_retry = accepts_retry};
   request_own_page(id);  // This also checks the cursor, before the status of the response is sent.
   if (std::exchange(is_following_, true)) return;
   shared_page_time_ = loop_.get_time();
@@ -105,8 +113,11 @@ void EventStream::deliver_own_page(HttpClientId id, const PageResult& result) {
   if (const auto* error = std::get_if<HttpResponse>(&result)) {
     // A client that resumes a closed stream gets the error, if it lasts.
     if (subscriber.is_streaming) return close_stream(id);
+    // Without a cursor, a client would take the stream for open, and miss events.
+    const bool requests_retry =
+        error->status == kUnavailableStatus && subscriber.accepts_retry && subscriber.cursor;
     subscribers_.erase(id);
-    return server_.send_response(id, *error);
+    return server_.send_response(id, requests_retry ? make_retry_response() : *error);
   }
   const auto& page = std::get<EventPage>(result);
   std::string text;

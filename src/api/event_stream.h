@@ -18,7 +18,8 @@ class EventStream {
   EventStream(EventLoop& loop, HttpServer& server, std::string config_path);
 
   // Without `cursor`, the stream begins at the present. Throws HttpError if there are too many.
-  void add_subscriber(HttpClientId id, std::optional<EventCursor> cursor);
+  // With `cursor` and `accepts_retry`, an empty stream with a `retry` field replaces status 503.
+  void add_subscriber(HttpClientId id, std::optional<EventCursor> cursor, bool accepts_retry);
   void handle_drained_stream(HttpClientId id);
   // Returns false if `id` is no subscriber.
   bool remove_subscriber(HttpClientId id);
@@ -28,6 +29,7 @@ class EventStream {
 
   struct Subscriber {
     std::optional<EventCursor> cursor;
+    bool accepts_retry = false;
     bool is_streaming = false;  // It has got the header of the response.
     bool awaits_page = false;   // Its own page is queued, or is being read.
     bool is_writing = false;

@@ -1,9 +1,12 @@
 """tfb.Operator against a scripted server, for failures that a real one has only by chance."""
 
 import json
+import socket
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from http.client import parse_headers
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -61,6 +64,41 @@ def test_command_is_repeated_with_one_request_id():
     assert (path, json.loads(body).keys()) == ("/prefix/api/v1/run/stop", {"run_id", "request_id"})
 
 
+def test_command_is_repeated_if_the_reset_of_its_connection_is_lost(monkeypatch):
+    ip_minttl = 21  # With the value 255, a socket discards every incoming packet.
+    clients = []
+    create_connection = socket.create_connection
+
+    def record_connection(*arguments):
+        clients.append(create_connection(*arguments))
+        return clients[-1]
+
+    def accept_request():
+        connection, _ = listener.accept()
+        with connection.makefile("rb") as reader:
+            reader.readline()
+            return connection, reader.read(int(parse_headers(reader)["Content-Length"]))
+
+    monkeypatch.setattr(socket, "create_connection", record_connection)
+    with ThreadPoolExecutor(1) as pool, socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(30)
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        reply = pool.submit(tfb.Operator(url).start_run, timeout=60)
+        connection, first_body = accept_request()
+        # Without this acknowledgement, a retransmission would detect the reset.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+        clients[0].setsockopt(socket.IPPROTO_IP, ip_minttl, 255)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.close()
+        with suppress(OSError):  # A delayed reset has made the client close it.
+            clients[0].setsockopt(socket.IPPROTO_IP, ip_minttl, 0)
+
+        connection, body = accept_request()
+        with connection:
+            connection.sendall(format_reply(message="done"))
+        assert (reply.result(), body) == ({"message": "done"}, first_body)
+
+
 def test_command_without_an_answer_names_its_request_id():
     with serve_responses(b"") as (url, requests), pytest.raises(tfb.OperatorError) as failure:
         tfb.Operator(url, retry_timeout_s=0).start_run()
@@ -79,6 +117,17 @@ def test_stream_resumes_before_a_truncated_event():
     ):
         assert [stream.read_event(), stream.read_event()] == [{"n": 2}, {"n": 3}]
     assert [path.partition("?")[2] for path, _ in requests] == ["", "after=1-1", "after=2-2"]
+
+
+def test_established_stream_outlasts_retry_timeout_and_alternates_between_servers():
+    retry = OK + b"\r\nretry: 1000\n\n"
+    with (
+        serve_responses(OK + b"\r\nid: 1-1\n\n", retry, retry) as (first_url, _),
+        serve_responses(retry, OK + b"\r\nid: 1-1\n\nid: 2-2\ndata: 2\n\n") as (url, requests),
+        tfb.Operator([first_url, url], retry_timeout_s=0).stream_events() as stream,
+    ):
+        assert stream.read_event() == 2
+    assert [path.partition("?")[2] for path, _ in requests] == ["after=1-1"] * 2
 
 
 @pytest.mark.parametrize("responses", [[UNAVAILABLE], [READY, UNAVAILABLE]])

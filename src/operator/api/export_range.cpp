@@ -9,6 +9,10 @@ namespace {
 
 using std::chrono::microseconds;
 
+// Added to the `next_index` of a query with an age in `since`, to tell a later page from a first
+// one that begins at a record's index. The sum is exact as a JSON number of double precision.
+constexpr std::uint64_t kResolvedAgeFlag = std::uint64_t{1} << 52;
+
 // Of a text that parse_time accepts.
 bool is_age(const std::string& time) { return !time.empty() && !time.ends_with('Z'); }
 
@@ -16,7 +20,9 @@ bool is_age(const std::string& time) { return !time.empty() && !time.ends_with('
 
 ExportRange::ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
                          const std::string& continuation)
-    : options_(std::move(options)), start_{first_index} {
+    : options_(std::move(options)),
+      start_{first_index & ~kResolvedAgeFlag},
+      has_start_age_(is_age(options_.since)) {
   if (!continuation.empty()) parse_continuation(continuation);
   if (first_index == 0) return;
   if (is_age(options_.until)) {
@@ -26,7 +32,7 @@ ExportRange::ExportRange(LedgerQueryOptions options, std::uint64_t first_index,
                     options_.until));
   }
   // The first page has resolved the age, and `first_index` lies after that time.
-  if (is_age(options_.since)) options_.since.clear();
+  if ((first_index & kResolvedAgeFlag) != 0 && has_start_age_) options_.since.clear();
 }
 
 void ExportRange::parse_continuation(const std::string& text) {
@@ -55,6 +61,10 @@ void ExportRange::check_start(LedgerSession& ledger) const {
   if (start_.record_count == 0) return;
   check_cursor(ledger, start_);
   ledger.expect_records_from(start_.record_count);
+}
+
+std::uint64_t ExportRange::get_next_index(const IndexedRecord& last_entry) const {
+  return (last_entry.index + 1) | (has_start_age_ ? kResolvedAgeFlag : 0);
 }
 
 std::string ExportRange::format_continuation(const IndexedRecord& last_entry) const {

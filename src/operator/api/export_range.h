@@ -17,6 +17,8 @@ class ExportRange {
   RecordFilter resolve_times(std::chrono::microseconds now);
   // Throws like check_cursor. Archived records from the first index on are missing from then on.
   void check_start(LedgerSession& ledger) const;
+  // The `first_index` of the page that follows `last_entry`.
+  std::uint64_t get_next_index(const IndexedRecord& last_entry) const;
   // The `cursor` of the page that follows `last_entry`. Requires resolve_times.
   std::string format_continuation(const IndexedRecord& last_entry) const;
 
@@ -25,6 +27,7 @@ class ExportRange {
 
   LedgerQueryOptions options_;
   LedgerCursor start_;
+  bool has_start_age_;  // The request's `since` is an age.
   std::optional<RecordFilter> times_;
 };
 

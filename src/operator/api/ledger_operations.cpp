@@ -130,7 +130,7 @@ Answer export_ledger(OperatorApi& api, const QueryOptions& options) {
         if (partial_run_ids.contains(get_record_run_id(entry.record))) return true;
         add_record(describe_record(entry, access.get_nodes()));
         if (page["records"].size() < options.limit.value_or(kDefaultPageRecordCount)) return true;
-        page["next_index"] = entry.index + 1;
+        page["next_index"] = range.get_next_index(entry);
         page["next_cursor"] = range.format_continuation(entry);
         return false;
       },

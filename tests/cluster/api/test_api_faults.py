@@ -61,6 +61,33 @@ def test_stream_ends_without_a_leader(operator_cluster):
         wait_until(lambda: not response.readline())
 
 
+def test_resuming_event_source_is_told_to_retry_without_a_leader(operator_cluster):
+    api = ApiProcess(operator_cluster)
+    for name in SCHEDULERS:
+        operator_cluster.kill_node(name)
+    accept, position = "Accept: text/event-stream\r\n", "Last-Event-ID: 0\r\n"
+    with ExitStack() as stack:
+        resuming, *others = [
+            stack.enter_context(api.open_connection(format_request("events/stream", None, headers)))
+            for headers in (accept + position, accept, position)
+        ]
+        response = http.client.HTTPResponse(resuming)
+        response.begin()
+        assert (response.status, response.read()) == (200, b"retry: 1000\n\n")
+        assert response.headers["Content-Type"] == "text/event-stream"
+        assert [read_response(connection)[0] for connection in others] == [503, 503]
+
+
+def test_established_stream_raises_no_error_without_a_leader(operator_cluster):
+    api = ApiProcess(operator_cluster)
+    wait_until(lambda: api.send_request("GET", "/api/v1/ready")[0] == 200)
+    with tfb.Operator(api.url, retry_timeout_s=0).stream_events() as stream:
+        stream.close()  # The next read resumes it.
+        for name in SCHEDULERS:
+            operator_cluster.kill_node(name)
+        assert stream.read_event(timeout_s=0) is None
+
+
 def test_streams_resume_together_beside_a_silent_follower(operator_cluster):
     """One at a time, they would need over 30 s."""
     api = ApiProcess(operator_cluster)
@@ -90,6 +117,7 @@ def test_later_pages_keep_the_range_and_the_history_of_the_first(operator_cluste
     # A smaller age has the effect of the time that passes between two pages.
     page = fetch_page(since="0s", first_index=first_page["next_index"])
     assert [record["index"] for record in page["records"]] == [2, 3]
+    assert fetch_page(since="0s", first_index=page["next_index"])["records"][0]["index"] == 4
     records = fetch_page(since="0s", until="0s", cursor=first_page["next_cursor"], limit=1000)[
         "records"
     ]
@@ -100,6 +128,16 @@ def test_later_pages_keep_the_range_and_the_history_of_the_first(operator_cluste
     status, reply = api.send_request("GET", f"/api/v1/ledger/export?cursor=2-1_{times}")
     assert (status, "forced recovery" in reply["error"]) == (409, True)
     assert api.send_request("GET", "/api/v1/ledger/export?first_index=1000000")[0] == 503
+
+
+def test_age_applies_to_an_export_from_the_index_of_a_record(operator_cluster):
+    operator = ApiProcess(operator_cluster).operator
+    operator.drain_receivers("receiver-0")
+    operator.drain_receivers("receiver-1")
+    assert next(operator.export_ledger(first_index=1, since="1h"))["index"] == 1
+    assert 1 not in [
+        record["index"] for record in operator.export_ledger(first_index=1, since="0s")
+    ]
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="an index names no history")
