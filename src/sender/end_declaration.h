@@ -33,9 +33,10 @@ class EndDeclaration {
     }
     const RunId frame_run_id = catalog.resolve_key(*last_frame_).run_id;
     const bool is_of_latest = last_frame_->run_id == latest.run_id || frame_run_id == latest.run_id;
-    // A stop before the boundary leaves the latest run empty.
+    // The readout ends before the boundary, or a stop before it leaves the latest run empty.
     const bool is_of_last_with_frames =
-        latest.end_frame_id == latest.first_frame_id &&
+        (last_frame_->frame_id + 1 < latest.first_frame_id ||
+         latest.end_frame_id == latest.first_frame_id) &&
         std::ranges::count(catalog.stopping_runs, frame_run_id, &RunInfo::run_id) > 0;
     return is_of_latest || is_of_last_with_frames ? std::optional(last_frame_->frame_id)
                                                   : std::nullopt;

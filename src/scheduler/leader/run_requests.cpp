@@ -140,7 +140,8 @@ Refusal RunPlanner::operator()(const StartRunRequest& request) {
   if (auto refusal = check_run_id(run.run_id)) return refusal;
   if (auto refusal = check_first_frame_id(run.first_frame_id)) return refusal;
   if (auto refusal = check_senders(run.senders)) return refusal;
-  if (auto refusal = check_receivers(run, request.allow_unready_receivers)) return refusal;
+  if (auto refusal = check_receivers(run, request.allow_unready_receivers, partition_.is_in_use()))
+    return refusal;
   if (!plan_.node_names.empty()) plan_.message += "; not ready";
   plan_.commands.emplace_back(RunChanged{run});
   if (request.is_start_open) plan_.commands.emplace_back(SetRunStart{run.run_id});
@@ -294,7 +295,9 @@ Refusal RunPlanner::plan_pending_run(const PendingRun& next) {
     return plan_.defer_request(
         fmt::format("run {} is stopping at a provisional end", partition_.run.run_id));
   }
-  if (auto refusal = check_receivers(next.run, /*allow_unready_receivers=*/true)) return refusal;
+  if (auto refusal =
+          check_receivers(next.run, /*allow_unready_receivers=*/true, /*keeps_assignments=*/true))
+    return refusal;
   if (!plan_.node_names.empty()) {
     plan_.warnings.push_back(
         {"these receivers are not ready", std::exchange(plan_.node_names, {})});
@@ -452,21 +455,23 @@ Refusal RunPlanner::check_included_senders(const std::vector<SenderId>& senders)
   return std::nullopt;
 }
 
-Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_receivers) {
+Refusal RunPlanner::check_receivers(const RunInfo& run, bool allow_unready_receivers,
+                                    bool keeps_assignments) {
   NodeNames names;
   NodeNames unready_jobs;  // Jobs start and end at any time, so a run waits for none of them.
   const NodeMatcher matcher(run.receivers);
   for (const auto& [name, id] : state_.receiver_ids) {
     const ReceiverRecord& receiver = state_.get_receiver(id);
     const PartitionState* owner = state_.find_owner(receiver);
-    const bool is_kept =
-        partition_.is_in_use() &&
-        (receiver.is_assigned ||
-         std::ranges::count(receiver.former_partition_indexes, partition_.get_index()) > 0);
+    const bool is_kept = keeps_assignments && (receiver.is_assigned ||
+                                               std::ranges::count(receiver.former_partition_indexes,
+                                                                  partition_.get_index()) > 0);
+    const bool is_own =
+        !receiver.has_left && (partition_.has_receiver(receiver) ||
+                               receiver.next_partition_index == partition_.get_index());
     if (owner != nullptr && owner != &partition_) continue;
-    if ((is_kept ? owner != nullptr : matcher.matches_node(receiver.profile)) &&
-        !receiver.is_retired && !receiver.is_draining &&
-        receiver.worker_fault != WorkerFault::kFailing) {
+    if ((is_kept ? is_own : matcher.matches_node(receiver.profile)) && !receiver.is_retired &&
+        !receiver.is_draining && receiver.worker_fault != WorkerFault::kFailing) {
       const Liveness readiness = get_readiness(id, run.senders);
       const bool is_optional = receiver.profile.is_job && readiness != Liveness::kUp;
       (is_optional ? unready_jobs : names)[readiness].push_back(name);

@@ -36,7 +36,7 @@ class RunPlanner {
   Refusal check_receiver_owners(const NodeSelector& selector);
   Refusal check_run_id(RunId run_id) const;
   Refusal check_senders(const std::vector<SenderId>& senders);
-  Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers);
+  Refusal check_receivers(const RunInfo& run, bool allow_unready_receivers, bool keeps_assignments);
   // Names the sender of `run` that most of `receivers` have failed to reach, if any has.
   std::string describe_unreached_sender(const std::vector<std::string>& receivers,
                                         const RunInfo& run) const;

@@ -65,7 +65,7 @@ std::optional<FrameId> find_first_difference(const SenderSets& sets, const Sende
 }
 
 // The later command prevails over the request of the `pending` run, except that the leader includes
-// no sender that this request has excluded.
+// no sender that this request has excluded, and that the run keeps its senders rather than none.
 void repeat_sender_change(const ClusterState& state, const RunInfo& previous,
                           const SendersChanged& change, RunInfo& pending) {
   const auto is_included = [&](SenderId id) {
@@ -73,6 +73,10 @@ void repeat_sender_change(const ClusterState& state, const RunInfo& previous,
     return std::ranges::binary_search(change.included_senders, id) &&
            (!change.is_automatic || pending.auto_exclusion_counts.contains(name));
   };
+  if (std::ranges::includes(change.excluded_senders, pending.senders) &&
+      std::ranges::none_of(change.included_senders, is_included)) {
+    return;
+  }
   std::vector<SenderId> senders;
   for (std::size_t index = 0; index < state.listed_sender_count; ++index) {
     const auto id = static_cast<SenderId>(index);

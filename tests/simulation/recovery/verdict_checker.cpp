@@ -39,6 +39,24 @@ bool has_conflict(const ForkingCluster& cluster, const FrameIdentity& frame) {
                    [&](const LedgerEvent& event) { return std::visit(is_conflict, event); });
 }
 
+bool was_retired(const ForkingReceiver& receiver) {
+  std::optional<ReceiverId> receiver_id;
+  return has_event(receiver.cluster, [&](const LedgerEvent& event) {
+    const auto* registration = std::get_if<ReceiverRegistered>(&event);
+    if (registration != nullptr && registration->profile.name == receiver.get_profile().name)
+      receiver_id = registration->receiver_id;
+    const auto* change = std::get_if<ReceiverChanged>(&event);
+    return change != nullptr && change->is_retired && change->receiver_id == receiver_id;
+  });
+}
+
+bool is_recorded_as_lost(const ForkingCluster& cluster, FrameKey key) {
+  return has_event(cluster, [&](const LedgerEvent& event) {
+    const auto* release = std::get_if<FrameReleased>(&event);
+    return release != nullptr && release->key == key && release->result == ReleaseResult::kLost;
+  });
+}
+
 FrameIdentity identify_copy(const FrameCopy& copy, RunUid run_uid) {
   return {.key = copy.key, .run_uid = run_uid, .frame_digest = copy.compute_digest()};
 }
@@ -49,7 +67,9 @@ FrameIdentity identify_copy(const FrameCopy& copy, RunUid run_uid) {
 void check_slot_quarantine(const ForkingReceiver& receiver, const ForkingReceiver::Slot& slot) {
   // An operator's retirement gives up the copy, so its frame may already be recorded as lost.
   const PublishedFrame& frame = receiver.cluster.checker.frames.at(slot.copy.get_serial());
-  if (frame.retired_receivers.contains(&receiver)) return;
+  if (frame.retired_receivers.contains(&receiver) && was_retired(receiver) &&
+      is_recorded_as_lost(receiver.cluster, slot.copy.key))
+    return;
   require_property(
       !slot.was_offered || has_conflict(receiver.cluster, identify_copy(slot.copy, slot.run_uid)),
       "no delivery: {} quarantines {} (serial {}), which the log can list", receiver.get_name(),

@@ -32,6 +32,12 @@ TEST_F(EndDeclarationTest, CountsForAStopBeforeTheBoundary) {
   EXPECT_EQ(declare_end({1, 80}), 80);
 }
 
+TEST_F(EndDeclarationTest, CountsWhileItsRunAwaitsLaterFramesBeforeTheBoundary) {
+  EXPECT_EQ(declare_end({1, 80}), 80);
+  catalog_.stopping_runs.clear();
+  EXPECT_EQ(declare_end({1, 80}), std::nullopt);
+}
+
 TEST_F(EndDeclarationTest, LaterPieceWithAnyRunIdOfTheSeriesWithdrawsIt) {
   declare_end({1, 150});
   declaration_.record_piece({2, 150}, catalog_);

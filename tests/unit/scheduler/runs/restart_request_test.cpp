@@ -74,6 +74,28 @@ TEST_F(RestartRequestTest, PendingRunFollowsLaterChangesOfTheSenders) {
   EXPECT_THAT(get_run().senders, ElementsAre(SenderId{0}, SenderId{1}));
 }
 
+TEST_F(RestartRequestTest, PendingRunKeepsItsLastSenderThroughALaterExclusion) {
+  start_run(3);
+  advance_by(1s);
+  plan_restart(499, {"0", "1"});
+  ASSERT_EQ(change_senders({"2"}, {}).status, CommandStatus::kDone);
+  wait_for_next_run();
+  EXPECT_THAT(get_run().senders, ElementsAre(SenderId{2}));
+}
+
+TEST_F(RestartRequestTest, RestartOfAStoppedRunWhoseReceiversAreUnassignedIsRefused) {
+  start_run(3);
+  advance_by(1s);
+  ASSERT_EQ(execute_request(AssignRequest{.run_id = 0, .is_forced = true}).status,
+            CommandStatus::kDone);
+  ASSERT_EQ(execute_request(StopRunRequest{}).status, CommandStatus::kDone);
+  advance_by(5s);
+  ASSERT_FALSE(get_run().is_active());
+  const CommandResult result = execute_request(ContinueRunRequest{.run_id = kNextRunId});
+  EXPECT_EQ(result.status, CommandStatus::kRefused);
+  EXPECT_THAT(result.message, HasSubstr("no selected receiver"));
+}
+
 TEST_F(RestartRequestTest, AutomaticInclusionDoesNotOverrideTheRequestOfAPendingRun) {
   exclude_automatically();
   plan_restart(next_frame_id_ + 800, {"1"});
