@@ -207,7 +207,7 @@ std::optional<AttemptKey> BackupTable::find_served_backup(FrameKey key) const {
 
 const BackupTable::Summary& BackupTable::get_summary() const {
   if (summary_) return *summary_;
-  Summary& summary = summary_.emplace();
+  Summary& summary = summary_.emplace(Summary{});
   std::size_t fault_count = 0;
   std::size_t lost_count = 0;
   bool is_in_range = false;

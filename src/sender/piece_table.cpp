@@ -610,7 +610,8 @@ void PieceTable::fill_status(SenderStatus& status, ReportScope scope, TimePoint 
   std::vector<AttemptKey>& unserved = status.unserved_attempts;
   if (unserved.size() <= kMaxPartFrameCount) return;
   unserved_offset_ = (unserved_offset_ + kMaxPartFrameCount) % unserved.size();
-  std::ranges::rotate(unserved, unserved.begin() + static_cast<std::ptrdiff_t>(unserved_offset_));
+  std::rotate(unserved.begin(), unserved.begin() + static_cast<std::ptrdiff_t>(unserved_offset_),
+              unserved.end());
   unserved.resize(kMaxPartFrameCount);
 }
 

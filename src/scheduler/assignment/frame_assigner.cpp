@@ -415,12 +415,9 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
     return;
   }
   const FrameRecord* record = state_.find_frame(key);
-  if (record == nullptr && is_cluster_full()) {
-    groups_.end_group();
-    if (is_wait_over) refuse_frame(key, context_.tracker.get_frame(key.frame_id).frame_bytes, now);
-    return;
-  }
   const FrameTracker::Frame& tracked = context_.tracker.get_frame(key.frame_id);
+  if (record == nullptr && is_cluster_full())
+    return is_wait_over ? refuse_frame(key, tracked.frame_bytes, now) : groups_.end_group();
   const bool has_size = record != nullptr && !record->is_incomplete();
   const std::uint64_t frame_bytes = has_size ? record->frame_bytes : tracked.frame_bytes;
   const Duration available_time = context_.get_drop_time(key) - now;
@@ -453,9 +450,8 @@ void FrameAssigner::assign_or_refuse(FrameKey key, const Wait& wait, TimePoint n
          attempts_per_hz},
         now);
     if (choice) parts_.prober.record_turn();
-    if (choice && !choice->is_link_test && !parts_.turns.has_failed(choice->receiver_id)) {
+    if (choice && !choice->is_link_test && !parts_.turns.has_failed(choice->receiver_id))
       groups_.begin_group(*choice, key.run_id, available_time - overhead);
-    }
   }
   if (!choice && awaits_extent(key, frame_bytes, now)) return;
   if (!choice && is_wait_over && parts_.turns.get_extents().preempt_reservation(frame_bytes))
