@@ -103,7 +103,11 @@ if(NOT TFB_SANITIZERS)
   add_known_issue(drop_in_a_concurrent_run "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile runs --seed 50304996)
   add_known_issue(refusal_despite_a_free_extent "P6: frame [0-9/]+ is dropped as no_credit, but"
-                  --profile extents --seed 50202959)
+                  --profile extents --seed 50204378)
+  add_known_issue(timeout_beside_healthy_receivers "P3: frame [0-9/]+ timed out, while healthy"
+                  --profile extents --seed 6100297)
+  add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
+                  --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
                                              2)
   add_test(NAME simulation_overloaded COMMAND tfb-simulate --profile overloaded --seed-count 8
