@@ -5,7 +5,7 @@ Commit ids between releases 0.3.0 and 0.4.0 may be absent from this repository, 
 Each record has one decision: the problem, the options that were tried with their figures, what failed, and the choice. A record describes
 the code of its time; the [manual](../README.md#manual) describes the present.
 
-[bugs/](bugs) has one note for each investigated bug, named by its symptom. The open ones are in [known issues](../docs/known-issues.md).
+[bugs/](bugs) has one note for each investigated bug, named by its symptom. The open ones are in [known issues](../README.md#known-issues).
 
 ## Scheduling and balance
 
@@ -49,6 +49,8 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [recovery-traffic](recovery-traffic.md): Keeping recovery from overloading the host that it waits for.
 - [dial-backoff](dial-backoff.md): Why probes, not dials, saturated a sender's host.
 - [name-resolution](name-resolution.md): When host names are looked up and stored.
+- [view-parts](view-parts.md): Large views in parts.
+- [bounded-messages](bounded-messages.md): How snapshots, summaries and backlogs travel in parts.
 
 ## Consensus and recovery
 
@@ -63,6 +65,8 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [copy-claims](copy-claims.md): Claims and verdicts for the copies of lost decisions.
 - [ledger-storage](ledger-storage.md): Ledger storage and queries.
 - [codec-lengths](codec-lengths.md): Why each encoded struct has a length.
+- [sliced-state](sliced-state.md): How a replica encodes and copies a large state without a stall.
+- [epoch-branches](epoch-branches.md): A bounded lineage that forgets no election.
 
 ## Saved frames and workers
 
@@ -76,6 +80,8 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [redelivery-delay](redelivery-delay.md): Healthy frames that failed with their killed workers.
 - [loss-attribution](loss-attribution.md): Guessing which frame caused a lost delivery; replaced by serialized redeliveries.
 - [duplicate-names](duplicate-names.md): Two processes with one name.
+- [backup-planner](backup-planner.md): The backup planner with thousands of slots and concurrent runs.
+- [saved-frame-owners](saved-frame-owners.md): Which receivers get a saved frame without an owner.
 
 ## Clients and buffers
 
@@ -101,6 +107,10 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [stored-operator-facts](stored-operator-facts.md): Stored facts for the status, the alerts and the diagnosis.
 - [measured-speed](measured-speed.md): Measuring the farm's real capacity.
 - [platform](platform.md): One build for Debian 12 and AlmaLinux 9.
+- [sender-identity](sender-identity.md): Stored sender ids and membership follow the run descriptors.
+- [run-declarations](run-declarations.md): What ends `finish_run`, an exclusion and an assignment.
+- [api-access](api-access.md): Who may use `tfb api` without a token.
+- [archive-completeness](archive-completeness.md): How a run's start and an archive's end are known.
 
 ## Speed and scale
 
@@ -115,6 +125,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [separate-machines-0.4](separate-machines-0.4.md): The fast shape, the wide shape and the one-hour run on starved machines.
 - [scale](scale.md): Feedback loops that only separate machines showed.
 - [prior-art](prior-art.md): The designs of other experiments.
+- [unreleased-frames](unreleased-frames.md): The limit of unreleased frames, and what holding them costs.
 
 ## Testing
 
@@ -135,3 +146,4 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [scenarios-0.4](scenarios-0.4.md): Scenario runs before release 0.4.0, and what viewers cost.
 - [source-review](source-review.md): A review of defaults, stored formats and dependencies.
 - [role-structure](role-structure.md): One leader, slot classes by job, and asserted invariants.
+- [operations-profile](operations-profile.md): A simulator profile for operator procedures with pending frames.

@@ -62,7 +62,7 @@ In the 18 balance runs that had a healthy receiver, no share was over 2.1% off. 
 
 ### Findings
 
-All are open, and have a row in [known issues](../docs/known-issues.md).
+All are open, and have a row in [known issues](../README.md#known-issues).
 
 | Finding | Seen | Cause |
 |---|---|---|
@@ -84,7 +84,7 @@ Two checks with other tools omitted P9, upgrades, and the C and Python clients. 
 | Runs | Finding | State |
 |---|---|---|
 | 117 | `ledger export` gave wrong senders after a recovery that had lost several sender sets: 4 of 24 runs of that profile | Fixed: 0 of 36 runs in the second check |
-| 172 | Three misses of service. In one, a revocation's view could wait for the receiver's next report | That one is fixed; [known issues](../docs/known-issues.md) has what is open |
+| 172 | Three misses of service. In one, a revocation's view could wait for the receiver's next report | That one is fixed; [known issues](../README.md#known-issues) has what is open |
 
 ## Checks that are weaker than they should be
 

@@ -102,4 +102,4 @@ Of the 162 scripts that reproduce earlier bugs, 156 passed at once.
 | `append_sender_after_upgrade`, `archive_renames_old_senders` | Found no earlier release at first. They pass with 0.3.0 in place of 0.1.0. |
 | `auto_exclusion_loses_open_start`, `auto_exclusion_of_healthy_sender` | They expect a new run id after an automatic exclusion, a deleted mechanism. They pass if they read `senders_changed` instead. |
 | `exclusion_boundary_follows_wrong_ids` | The same, but it then fails: 36 of 3,567 later frames are dropped, which matches every hundredth id that the excluded readout had published too early. This is the [cost of keeping the run id](sender-sets.md#what-the-same-run-id-costs). |
-| `receiver_overload_goodput` | Fails with 83% instead of 93%. [Known issues](../docs/known-issues.md#on-slow-or-overloaded-links) lists the goodput of overloaded receiver links. |
+| `receiver_overload_goodput` | Fails with 83% instead of 93%. [Known issues](../README.md#known-issues) lists the goodput of overloaded receiver links. |

@@ -1,4 +1,4 @@
-"""The exception of the expected failures in docs/known-issues.md."""
+"""The exception of the expected failures that the README lists."""
 
 
 class KnownIssueError(Exception):
