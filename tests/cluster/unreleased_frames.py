@@ -255,7 +255,9 @@ class Benchmark:
             self.command_load(run_id, "end")
         for run_id in (1, 2):
             self.run_json("run", "stop", "--run-id", run_id, "--wait")
-            wait_until(lambda id=run_id: self.command_load(id)["held_pieces"] == 0, STEP_TIMEOUT_S)
+            wait_until(
+                lambda key=run_id: self.command_load(key)["held_pieces"] == 0, STEP_TIMEOUT_S
+            )
             counts, report = (
                 self.command_load(run_id),
                 self.run_json("run", "report", "--run-id", run_id),
