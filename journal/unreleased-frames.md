@@ -16,3 +16,25 @@ The check now tests one lock for each worker process, and a worker holds at most
 
 **Still growing.** A receiver applies each view, and writes its journal, in time proportional to its slots. `sender_changes.cpp`,
 `run_boundaries.cpp`, `exclusion_monitor.cpp` and `tfb abandon --run-id` each have a scan of the frames in one step.
+
+## Measurements
+
+`./dev unreleased-frames` on four CPUs of a machine that was otherwise saturated, one run each. No run lost a frame or delivered a wrong one.
+
+| Frames, receivers, rate | Result |
+|---|---|
+| 100,000, 60, 3 kHz | Every step ended, and the concurrent run dropped frames only in the forced recovery. One election without a fault; steps of up to 640 ms |
+| 200,000, 80, 3 kHz | The receivers saturated the CPUs: three elections without a fault, and 88 drops of the concurrent run. The last two steps were not recorded |
+
+With `slot_bytes`, 280 receivers of 4,096 slots need 78 GB, which was more than the benchmark's tmpfs, so it now uses `buffer_bytes`.
+
+The main job, alternately on an otherwise idle machine of 32 cores, with the fixes of saved frames and limits (`a2e4a3a9`). No run dropped a frame.
+
+| `production.toml` | 0.4.0 | With the fixes |
+|---|---|---|
+| p50, ms | 225, 227, 227 | 226, 227, 240 |
+| Maximum, ms | 475, 512, 509 | 437, 535, 503 |
+| CPU per piece, µs | 224, 236, 238 | 234, 237, 248 |
+| Wait for the host, s | 2, 13, 17 | 12, 10, 165 |
+
+The waits on the right include other runs: the third has `data_loss`, `permanent_failures` and `half_farm_lost`, which passed once each.

@@ -52,7 +52,7 @@ max_piece_count = {max_piece_count}
 names = "receiver-[1-{receiver_count}]"
 data_directory = "data/{{{{name}}}}"
 labels = {{{{ run = "1" }}}}
-slot_bytes = 256
+buffer_bytes = 1_048_576
 slot_count = {slot_count}
 worker_count = {worker_count}
 capacity_hz = {capacity_hz}
