@@ -106,6 +106,8 @@ if(NOT TFB_SANITIZERS)
                   --profile extents --seed 50204378)
   add_known_issue(timeout_beside_healthy_receivers "P3: frame [0-9/]+ timed out, while healthy"
                   --profile extents --seed 6100297)
+  add_known_issue(failure_before_exhaustion "P7: frame [0-9/]+ fails, but is not exhausted"
+                  --profile extents --seed 50206523)
   add_known_issue(drop_with_jobs "avoidable drop: frame [0-9/]+ is dropped as no_bandwidth"
                   --profile jobs --seed 6100380)
   add_test(NAME simulation_real_size COMMAND tfb-simulate --profile real-size --seed-count 21 --jobs
