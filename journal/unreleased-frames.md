@@ -26,6 +26,15 @@ The check now tests one lock for each worker process, and a worker holds at most
 | 100,000, 60, 3 kHz | Every step ended, and the concurrent run dropped frames only in the forced recovery. One election without a fault; steps of up to 640 ms |
 | 200,000, 80, 3 kHz | The receivers saturated the CPUs: three elections without a fault, and 88 drops of the concurrent run. The last two steps were not recorded |
 
+`./dev unreleased-frames` with its defaults on a machine of 32 cores (`94b09566`), one run each. The two failed runs ended before the
+comparison of outcomes and deliveries, so they do not show that no frame was lost.
+
+| Frames | Result | Leader's memory, MB | Wait for the host, s |
+|---|---|---|---|
+| 10,000 | Passed. Steps of up to 47 ms, but 618 ms in the forced recovery | 37 to 108 | 198 |
+| 100,000 | Failed. Steps of up to 52 ms and no drop until the workers' stall, which had a step of 521 ms and an election. After the forced recovery, a query found no leader | 112 to 182 | 252 |
+| 1,000,000 | Failed. The commands caused an election. The concurrent run dropped 150 frames in the commands, 121 in the failover and 774 in the retirement, which had a step of 3,004 ms. In the workers' stall, the replicas had no leader | 720 to 808 | 456 |
+
 With `slot_bytes`, 280 receivers of 4,096 slots need 78 GB, which was more than the benchmark's tmpfs, so it now uses `buffer_bytes`.
 
 The main job, alternately on an otherwise idle machine of 32 cores, with the fixes of saved frames and limits (`a2e4a3a9`). No run dropped a frame.
