@@ -144,6 +144,7 @@ InputState IncomingConnection::accept_header() {
 InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   assembly_ = nullptr;
   if (is_early(header.attempt)) return InputState::kEarlyPiece;
+  confirm_mismatch(header.attempt);
   reader_.begin_piece();
   received_bytes_ = header.offset_bytes;
   const auto entry = context_.assemblies.find(header.attempt);
@@ -234,12 +235,31 @@ bool IncomingConnection::store_packed_piece(SlotAssembly& assembly, const Packed
 bool IncomingConnection::verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,
                                          std::uint64_t expected_checksum) {
   if (checksum == expected_checksum) return true;
-  ++context_.counters.checksum_error_count;
-  log_warning("piece_checksum_mismatch",
-              {{"sender_id", to_integer(sender_id_)},
-               {"frame_id", assembly.frame.get_assembly().key.frame_id}});
+  const Assembly& failed = assembly.frame.get_assembly();
+  // sendfile leaves a large piece's pages in the socket, and the readout reuses them after a
+  // release.
+  if (assembly_ != nullptr && reader_.get_piece_bytes() >= kCacheBlockBytes) {
+    ++context_.counters.discarded_piece_count;
+    context_.unconfirmed_mismatches[sender_id_] = {failed.attempt, failed.key.frame_id};
+  } else {
+    count_checksum_error(failed.key.frame_id);
+  }
   assembly.frame.record_progress(sender_id_, 0, context_.loop.get_time());
   return false;
+}
+
+// A mismatch closes its connection. A sender that repeats the piece has held it all the time.
+void IncomingConnection::confirm_mismatch(AttemptId attempt) {
+  const auto entry = context_.unconfirmed_mismatches.find(sender_id_);
+  if (entry == context_.unconfirmed_mismatches.end() || entry->second.first != attempt) return;
+  count_checksum_error(entry->second.second);
+  context_.unconfirmed_mismatches.erase(entry);
+}
+
+void IncomingConnection::count_checksum_error(FrameId frame_id) {
+  ++context_.counters.checksum_error_count;
+  log_warning("piece_checksum_mismatch",
+              {{"sender_id", to_integer(sender_id_)}, {"frame_id", frame_id}});
 }
 
 bool IncomingConnection::complete_piece() {

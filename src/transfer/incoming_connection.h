@@ -37,6 +37,8 @@ struct ReceiverContext {
   PieceReceiverCounters counters;
   bool has_large_pieces = false;    // Of kCacheBlockBytes or more, since all frames were complete.
   bool has_partial_chunks = false;  // A connection may have input below its low-water mark.
+  // Each sender's latest large piece with a wrong checksum, until the sender repeats it.
+  std::map<SenderId, std::pair<AttemptId, FrameId>> unconfirmed_mismatches;
 };
 
 enum class InputState : std::uint8_t {
@@ -78,6 +80,8 @@ class IncomingConnection final : private Job {
   bool store_packed_piece(SlotAssembly& assembly, const PackedPiece& piece);
   bool verify_checksum(SlotAssembly& assembly, std::uint64_t checksum,
                        std::uint64_t expected_checksum);
+  void confirm_mismatch(AttemptId attempt);
+  void count_checksum_error(FrameId frame_id);
   bool is_early(AttemptId attempt) const;
   void finish_pieces();
   void handle_loss_report(const ChunkHeader& report);

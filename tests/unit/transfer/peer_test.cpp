@@ -145,6 +145,50 @@ TEST_F(ScriptedSenderTest, ReconnectsAfterAWrongChecksum) {
   EXPECT_EQ(receiver_->get_counters().checksum_error_count, 1);
 }
 
+class LargePieceMismatchTest : public ScriptedSenderTest {
+ protected:
+  // Sends a piece of the smallest size that uses sendfile, with a wrong checksum.
+  void SetUp() override {
+    ScriptedSenderTest::SetUp();
+    receiver_->cancel_assembly(frame_->assembly.attempt);
+    frame_ = &create_frame({kCacheBlockBytes, 300});
+    begin_frame(*frame_);
+    send_piece(*frame_, 1);
+    write_piece(compute_checksum(get_payload()) + 1);
+    wait_until([&] { return sockets_.size() == 2; });
+  }
+
+  void write_piece(std::uint64_t checksum) {
+    write_header({frame_->assembly.attempt, kCacheBlockBytes, 0, checksum, kCacheBlockBytes,
+                  ChunkKind::kPayload});
+    ByteView rest = get_payload();
+    wait_until([&] {
+      const ssize_t count = send(sockets_.back().get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+      if (count > 0) rest = rest.subspan(static_cast<std::size_t>(count));
+      return rest.empty();
+    });
+  }
+};
+
+TEST_F(LargePieceMismatchTest, IsNoChecksumErrorIfTheSenderHasEndedTheTransfer) {
+  receiver_->cancel_assembly(frame_->assembly.attempt);
+  EXPECT_FALSE(frame_->locations);
+  EXPECT_EQ(receiver_->get_counters().checksum_error_count, 0);
+}
+
+TEST_F(LargePieceMismatchTest, IsAChecksumErrorIfThePieceIsSentAgain) {
+  write_piece(compute_checksum(get_payload()));
+  expect_frame_built(*frame_);
+  EXPECT_EQ(receiver_->get_counters().checksum_error_count, 1);
+}
+
+TEST_F(LargePieceMismatchTest, IsAChecksumErrorIfThePieceIsSentAgainAfterTheCancellation) {
+  receiver_->set_log_position(to_integer(frame_->assembly.attempt));
+  receiver_->cancel_assembly(frame_->assembly.attempt);
+  write_piece(compute_checksum(get_payload()));
+  wait_until([&] { return receiver_->get_counters().checksum_error_count == 1; });
+}
+
 TEST_F(ScriptedSenderTest, ReconnectsAfterACloseInMidPiece) {
   write_header(create_header());
   write_bytes(sockets_.back(), get_payload().first(100));
