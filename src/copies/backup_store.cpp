@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "base/transport_tuning.h"
 #include "copies/frame_stream.h"
 
 namespace tfb {
@@ -11,6 +12,8 @@ namespace {
 
 // Each file's checksums are verified at the start, and then this often.
 constexpr Duration kScrubPeriod = 10min;
+// A store without files checks its directory at least once in this many check periods.
+constexpr int kMaxIdleCheckFactor = 15;
 // Each file of a batch has an open descriptor.
 constexpr std::ptrdiff_t kMaxBatchSize = 16;
 constexpr std::size_t kSendThreadCount = 16;
@@ -247,13 +250,18 @@ void BackupStore::finish_check() {
     // The log would list a file that is claimed, so it must be read first.
     apply_read(backup.attempt, {SlotStatus::kUnreadable, "its deletion has failed"});
   }
-  // Also without a file: a disk that is mounted later may have some.
-  schedule_check(timing_.check_period);
+  // Also without a file: a disk that is mounted later may have some. Each check starts a thread, so
+  // these become rarer, and prolong the disk's absence by a fixed part.
+  const TimePoint now = loop_.get_time();
+  if (!files_.empty() || !listed_directory_id_) activity_time_ = now;
+  schedule_check(std::clamp((now - activity_time_) / kBackoffDivisor, timing_.check_period,
+                            kMaxIdleCheckFactor * timing_.check_period));
   scrub_next_file();
 }
 
 void BackupStore::apply_listing(const DirectoryListing& listing) {
   listed_directory_id_ = listing.directory_id;
+  activity_time_ = loop_.get_time();
   if (listing.has_unreadable_file) listed_directory_id_.reset();
   if (listing.other_file_count > std::exchange(other_file_count_, listing.other_file_count)) {
     log_warning("other_backup_files", {{"directory", disk_.get_directories().front().string()},

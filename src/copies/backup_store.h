@@ -105,6 +105,7 @@ class BackupStore {
   AttemptId scrubbed_attempt_{};       // The latest. The next search begins after it.
   bool may_have_hidden_file_ = false;  // A deleted backup's file was absent.
   TimePoint check_time_ = kNever;      // Of the next check.
+  TimePoint activity_time_;            // Of the latest listing, or check with a file.
   std::size_t send_count_ = 0;
   Timer check_timer_;
   Timer read_timer_;

@@ -245,6 +245,20 @@ TEST_F(BackupStoreTest, FileThatWasHiddenAtItsDeletionIsOfferedAgain) {
   wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
 }
 
+TEST_F(BackupStoreTest, StoreWithoutFilesChecksRarelyAndStillFindsALateDisk) {
+  write_backup();
+  store_.reset();
+  rename(directory_, root_.get_path() / "unmounted");
+  start_store();
+  // 200 check periods. Each check is two wake-ups, and a slow machine only has fewer.
+  const TimePoint end_time = loop_->get_time() + 400ms;
+  std::size_t wakeup_count = 0;
+  for (; loop_->get_time() < end_time; ++wakeup_count) loop_->run_once(end_time);
+  EXPECT_LT(wakeup_count, 100);
+  rename(root_.get_path() / "unmounted", directory_);
+  wait_until(*loop_, [&] { return !stored_attempts_.empty(); });
+}
+
 TEST_F(BackupStoreTest, CorruptFileIsReportedWithItsOriginUntilItIsRemoved) {
   write_backup();
   write_at_offset(open_file(get_path(), O_WRONLY).get(), 100, get_object_bytes(UINT64_MAX));
