@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "net/epoll_wait.h"
 
 namespace tfb {
@@ -54,6 +55,9 @@ std::size_t EventLoop::run_once(TimePoint deadline, std::size_t max_event_count)
   update_time();
   if (timeout > 0ns) idle_duration_ += time_ - now;
   pending_events_ = std::span(events_).first(check_system_call(count, "epoll_pwait2"));
+  // With thousands of sockets, the watches are cold. Their cache misses then overlap.
+  for (const epoll_event& event : pending_events_)
+    prefetch_object(*static_cast<const Watch*>(event.data.ptr));
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);

@@ -110,6 +110,7 @@ class Timer {
   // Replaces the previous deadline. kNever cancels it.
   void set_deadline(TimePoint deadline);
   void set_timeout(Duration timeout) { set_deadline(loop_.get_time() + timeout); }
+  TimePoint get_deadline() const { return deadline_; }
 
  private:
   friend class EventLoop;

@@ -47,6 +47,16 @@ void flush_acknowledgement(int socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
+void reserve_receive_space(int socket) {
+  int window_bytes = 0;
+  socklen_t size = sizeof window_bytes;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window_bytes, &size) != 0) return;
+  // The low-water mark enlarges the buffer. SO_RCVBUF would also end its automatic growth.
+  set_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT, window_bytes + window_bytes / 2);
+  set_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, window_bytes);
+}
+
 void enable_reset_on_close(int socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &option, sizeof option);

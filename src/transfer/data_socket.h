@@ -15,6 +15,10 @@ void tune_receiving_socket(Duration keepalive_period, int socket);
 // Sends a pending acknowledgement, and lets the next piece get one per two packets. After an idle
 // time, the kernel would otherwise acknowledge each packet.
 void flush_acknowledgement(int socket);
+// Enlarges the receive buffer by half, but not the window, and resets SO_RCVLOWAT. While unread
+// bytes shrink the window, the kernel delays its acknowledgements, and the sender repeats its last
+// packet. The connection's first full packet and any automatic growth undo this.
+void reserve_receive_space(int socket);
 // Makes close() discard unsent data and reset the connection, which leaves no kernel state behind.
 void enable_reset_on_close(int socket);
 

@@ -6,6 +6,7 @@
 
 #include "base/copy_bytes.h"
 #include "base/log.h"
+#include "base/prefetch.h"
 #include "net/socket.h"
 #include "protocol/queue_report.h"
 #include "transfer/data_socket.h"
@@ -33,6 +34,12 @@ IncomingConnection::IncomingConnection(ReceiverContext& context, SenderId sender
 
 IncomingConnection::~IncomingConnection() {
   if (is_job_pending_) context_.workers.withdraw_job(*this);
+}
+
+void IncomingConnection::prefetch_state() const {
+  prefetch_object(*this);
+  if (!context_.assemblies.empty())
+    context_.assemblies.begin()->second->frame.prefetch_piece(sender_id_);
 }
 
 InputState IncomingConnection::process_input() {
@@ -160,6 +167,7 @@ InputState IncomingConnection::begin_piece(const ChunkHeader& header) {
   reader_.store_piece(assembly.slot.data() + *offset);
   assembly_ = &assembly;
   context_.has_large_pieces = context_.has_large_pieces || header.piece_bytes >= kCacheBlockBytes;
+  context_.max_piece_bytes = std::max(context_.max_piece_bytes, header.piece_bytes);
   return InputState::kMoreInput;
 }
 
@@ -168,6 +176,7 @@ InputState IncomingConnection::begin_packed_pieces(const ChunkHeader& header) {
   if (is_early(AttemptId{to_integer(header.attempt) + header.checksum - 1}))
     return InputState::kEarlyPiece;
   first_packed_attempt_ = header.attempt;
+  context_.max_piece_bytes = std::max(context_.max_piece_bytes, header.piece_bytes);
   prefetch_pieces(header);
   packed_buffer_ = allocate_bytes(header.chunk_bytes);
   reader_.begin_piece();
@@ -281,6 +290,10 @@ void IncomingConnection::finish_pieces() {
   const InputStatistics earlier = std::exchange(statistics_, get_input_statistics(socket_.get()));
   if (statistics_.data_packet_count - earlier.data_packet_count > 1) {
     flush_acknowledgement(socket_.get());
+    if (reader_.get_piece_bytes() <= kMaxUnreadPieceBytes && !std::exchange(has_reserve_, true)) {
+      reserve_receive_space(socket_.get());
+      low_water_bytes_ = 1;
+    }
   }
   if (statistics_.out_of_order_count == earlier.out_of_order_count) return;
   send_feedback({FeedbackKind::kLossQuery, *attempt});

@@ -13,6 +13,9 @@
 
 namespace tfb {
 
+// Linux's first receive window is 64 KiB. It then holds the pieces of two frames.
+inline constexpr std::uint64_t kMaxUnreadPieceBytes = 32 << 10;
+
 struct SlotAssembly {
   FrameAssembly frame;
   std::span<std::uint8_t> slot;
@@ -35,6 +38,8 @@ struct ReceiverContext {
   std::map<AttemptId, std::shared_ptr<SlotAssembly>> completed_assemblies;
   LogPosition log_position = 0;
   PieceReceiverCounters counters;
+  // Since all frames were complete. The pieces of one packed chunk count as one.
+  std::uint64_t max_piece_bytes = 0;
   bool has_large_pieces = false;    // Of kCacheBlockBytes or more, since all frames were complete.
   bool has_partial_chunks = false;  // A connection may have input below its low-water mark.
   // Each sender's latest large piece with a wrong checksum, until the sender repeats it.
@@ -53,6 +58,8 @@ class IncomingConnection final : private Job {
   IncomingConnection(ReceiverContext& context, SenderId sender_id, FileDescriptor socket);
   ~IncomingConnection() override;
 
+  // Starts to load what process_input uses, so that the cache misses of all connections overlap.
+  void prefetch_state() const;
   InputState process_input();
   // On return, nothing writes to that attempt's slot any longer.
   void abandon_attempt(AttemptId attempt);
@@ -96,6 +103,7 @@ class IncomingConnection final : private Job {
   bool has_event_ = true;
   bool is_hung_up_ = false;
   bool has_failed_ = false;
+  bool has_reserve_ = false;  // See reserve_receive_space.
   int low_water_bytes_ = 1;
   TimePoint echo_time_ = kLongAgo;              // Of the latest echo request.
   std::optional<AttemptId> completed_attempt_;  // Of the latest piece, until the socket is drained.

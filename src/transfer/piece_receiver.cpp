@@ -87,6 +87,11 @@ class PieceReceiver::Implementation {
     }
   }
 
+  void limit_poll_time(TimePoint deadline) {
+    if (poll_time_ != kNever && deadline < round_timer_.get_deadline())
+      round_timer_.set_deadline(deadline);
+  }
+
   void resume_assembly(AttemptId attempt) {
     const auto entry = context_.assemblies.find(attempt);
     if (entry == context_.assemblies.end()) return;
@@ -196,25 +201,55 @@ class PieceReceiver::Implementation {
     return count;
   }
 
-  // While many pieces are on their way, the sockets are polled instead of waking the process.
-  void plan_next_round(bool had_input) {
-    const std::size_t missing_count = count_missing_pieces();
+  // True if no frame needs this process before the declared link could have completed one. The size
+  // of an incomplete frame is a guess, grants must be renewed, and a full socket stops its sender.
+  bool can_await_completion() const {
+    const auto is_incomplete = [](const auto& entry) {
+      return entry.second->frame.get_assembly().is_incomplete;
+    };
+    return options_.link_bytes_per_s > 0 && !context_.grants.requires_grants() &&
+           !connections_.has_early_input() &&
+           std::max(context_.max_piece_bytes, earlier_max_piece_bytes_) <= kMaxUnreadPieceBytes &&
+           std::ranges::none_of(context_.assemblies, is_incomplete);
+  }
+
+  // While pieces are on their way, the sockets are polled instead of waking the process. Returns
+  // the time of the next round, or kNever if input shall wake the process.
+  TimePoint choose_poll_time(bool had_input, std::size_t missing_count) const {
+    // Large pieces do not fit in the sockets' buffers.
+    if (context_.has_large_pieces) return kNever;
     const TimePoint now = context_.loop.get_time();
-    Duration poll_period = context_.grants.get_min_idle_time() / kPollDivisor;
+    const Duration idle_time = context_.grants.get_min_idle_time();
+    // The link completes no frame within idle_time, so overdue pieces can wait for that round too.
+    // A link that is faster than declared passes the last chunk at once.
+    if (can_await_completion()) {
+      const ReceiverLink link = describe_link(options_);
+      const Duration period =
+          idle_time - link.get_wire_time(static_cast<std::uint64_t>(link.get_chunk_bytes()));
+      return had_input && period >= kWakeupRoundTrip ? now + std::min(period, kOverdueDelay)
+                                                     : kNever;
+    }
+    if (missing_count <= kPollDivisor && !connections_.has_early_input()) return kNever;
+    Duration poll_period = idle_time / kPollDivisor;
     // On an unknown link, a frame that has been slow will probably stay so.
     if (had_input && !context_.grants.requires_grants() && options_.link_bytes_per_s == 0) {
       poll_period = missing_count == 0 ? kWakeupRoundTrip
                                        : std::clamp((now - begin_time_) / kPollDivisor,
                                                     kWakeupRoundTrip, kQueueDelay);
     }
-    // Large pieces do not fit in the sockets' buffers.
-    const bool is_polling = poll_period >= kWakeupRoundTrip && !context_.has_large_pieces &&
-                            (missing_count > kPollDivisor || connections_.has_early_input());
-    socket_watch_.set_events(is_polling ? 0U : EPOLLIN);
+    if (poll_period < kWakeupRoundTrip) return kNever;
+    return std::min(now + poll_period, missing_count > 0 ? check_time_ : kNever);
+  }
+
+  void plan_next_round(bool had_input) {
+    const std::size_t missing_count = count_missing_pieces();
+    poll_time_ = choose_poll_time(had_input, missing_count);
+    socket_watch_.set_events(poll_time_ == kNever ? EPOLLIN : 0U);
     if (connections_.has_scheduled_input()) return schedule_round();
     if (missing_count == 0) context_.has_large_pieces = false;
-    round_timer_.set_deadline(std::min(is_polling ? now + poll_period : kNever,
-                                       missing_count > 0 ? check_time_ : kNever));
+    if (missing_count == 0 && context_.max_piece_bytes > 0)
+      earlier_max_piece_bytes_ = std::exchange(context_.max_piece_bytes, 0);
+    round_timer_.set_deadline(poll_time_ == kNever && missing_count > 0 ? check_time_ : poll_time_);
   }
 
   void report_assembly_events() {
@@ -252,8 +287,10 @@ class PieceReceiver::Implementation {
   bool is_path_test_finished_ = false;
   Watch socket_watch_;
   Timer round_timer_;
+  std::uint64_t earlier_max_piece_bytes_ = 0;  // Of the frames before the present ones.
   TimePoint check_time_;
-  TimePoint begin_time_;  // Of the latest assembly.
+  TimePoint poll_time_ = kNever;  // kNever while input wakes the process.
+  TimePoint begin_time_;          // Of the latest assembly.
 };
 
 PieceReceiver::PieceReceiver(EventLoop& loop, const Credentials& credentials,
@@ -289,6 +326,10 @@ void PieceReceiver::cancel_assembly(AttemptId attempt) {
 
 void PieceReceiver::test_paths(const std::vector<SenderId>& senders) {
   implementation_->test_paths(senders);
+}
+
+void PieceReceiver::limit_poll_time(TimePoint deadline) {
+  implementation_->limit_poll_time(deadline);
 }
 
 PieceReceiverCounters PieceReceiver::get_counters() const {

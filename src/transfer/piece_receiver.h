@@ -88,6 +88,9 @@ class PieceReceiver {
   // Makes the connection to each of `senders`, or to all if that is empty, prove that it works. The
   // sender of one that does not becomes unreachable.
   void test_paths(const std::vector<SenderId>& senders);
+  // Input can wait in the sockets for up to kOverdueDelay. Call this before each wait of the loop,
+  // so that get_progress includes all input at `deadline`, and the poll shares that wake-up.
+  void limit_poll_time(TimePoint deadline);
 
   PieceReceiverCounters get_counters() const;
 

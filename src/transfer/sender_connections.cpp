@@ -119,6 +119,10 @@ void SenderConnections::schedule_early_input() {
 }
 
 void SenderConnections::process_input() {
+  for (const SenderId sender_id : scheduled_) {
+    if (const IncomingConnection* const connection = find_connection(sender_id))
+      connection->prefetch_state();
+  }
   for (const SenderId sender_id : std::exchange(scheduled_, {})) {
     Entry& entry = entries_[to_integer(sender_id)];
     entry.is_scheduled = false;

@@ -100,8 +100,13 @@ class ReceiverNode final : ReceiverOutput {
 
   void run_iteration(TimePoint deadline) {
     const TimePoint start_time = loop_.get_time();
-    deadline = std::min({deadline, receiver_.get_next_deadline(), worker_check_time_,
-                         pause_meter_.get_next_deadline(start_time)});
+    deadline = std::min(
+        {deadline, receiver_.get_next_deadline(), pause_meter_.get_next_deadline(start_time)});
+    // After a check at this wake-up, the next one can share the wake-up at `deadline`.
+    if (deadline > worker_check_time_ && deadline <= start_time + FrameStore::kWorkerCheckPeriod)
+      worker_check_time_ = start_time;
+    deadline = std::min(deadline, worker_check_time_);
+    transport_.limit_poll_time(deadline);
     loop_.run_once(deadline);
     const Duration pause = PauseMeter::measure_pause(start_time, deadline, loop_.get_time());
     if (pause > 0s && receiver_.is_registered()) receiver_.record_pause(pause, loop_.get_time());

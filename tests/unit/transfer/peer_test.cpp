@@ -1,13 +1,16 @@
 // One real side against a scripted peer, which can be slow or wrong.
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <random>
+#include <thread>
 
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "net/dialer.h"
 #include "net/listener.h"
+#include "transfer/data_socket.h"
 #include "transfer/packed_pieces.h"
 #include "transfer_fixture.h"
 
@@ -48,7 +51,8 @@ class ScriptedSenderTest : public PeerTest {
  protected:
   void SetUp() override {
     add_senders(2);
-    start_receiver({.senders = {{"sender-0", {"127.0.0.1", listener_.get_port()}}}});
+    start_receiver({.senders = {{"sender-0", {"127.0.0.1", listener_.get_port()}}},
+                    .link_bytes_per_s = link_bytes_per_s_});
     wait_until([&] { return !sockets_.empty(); });
     frame_ = &create_frame({300, 300});
     begin_frame(*frame_);
@@ -96,6 +100,7 @@ class ScriptedSenderTest : public PeerTest {
     }
   }
 
+  double link_bytes_per_s_ = 0;
   Credentials credentials_{"test", PeerRole::kSender, "sender-0"};
   std::vector<FileDescriptor> sockets_;
   Listener listener_{
@@ -210,6 +215,43 @@ TEST_F(ScriptedSenderTest, ProbesAnOverduePiece) {
   write_header(create_header());
   write_bytes(sockets_.back(), get_payload());
   expect_frame_built(*frame_);
+}
+
+// The scripted piece needs 0.1 s on the link, and its first byte has just been read.
+class PacedScriptedSenderTest : public ScriptedSenderTest {
+ protected:
+  void SetUp() override {
+    link_bytes_per_s_ = 3000;
+    ScriptedSenderTest::SetUp();
+    wait_until([&] { return receiver_->get_counters().received_piece_count == 1; });
+    write_header(create_header());
+    write_bytes(sockets_.back(), get_payload().first(1));
+    wait_until([&] { return receiver_->get_counters().received_bytes == 301; });
+  }
+
+  void write_acknowledged_bytes(ByteView bytes) {
+    write_bytes(sockets_.back(), bytes);
+    while (get_unacknowledged_bytes(sockets_.back().get()) > 0) std::this_thread::sleep_for(1ms);
+  }
+};
+
+TEST_F(PacedScriptedSenderTest, InputDoesNotWakeTheLoopWhileTheLinkCannotCompleteTheFrame) {
+  write_acknowledged_bytes(get_payload().subspan(1, 9));
+  pollfd request{.fd = loop_.get_descriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&request, 1, 0), 0);
+  EXPECT_EQ(loop_.get_next_deadline(), loop_.get_time() + kOverdueDelay);
+}
+
+TEST_F(PacedScriptedSenderTest, ProgressIncludesTheWaitingInputAtTheLimitOfThePollTime) {
+  write_acknowledged_bytes(get_payload().subspan(1, 9));
+  receiver_->limit_poll_time(loop_.get_time());
+  EXPECT_EQ(loop_.get_next_deadline(), loop_.get_time());
+  loop_.run_once();
+  EXPECT_EQ(receiver_->get_counters().received_bytes, 310);
+}
+
+TEST_F(PacedScriptedSenderTest, ProbesAPieceThatStops) {
+  EXPECT_EQ(read_feedback(FeedbackKind::kProbe).attempt, frame_->assembly.attempt);
 }
 
 TEST_F(ScriptedSenderTest, CountsOnlyALossThatASecondReportConfirms) {
