@@ -128,14 +128,15 @@ bool OutgoingConnection::apply_feedback(const Feedback& feedback) {
 }
 
 bool OutgoingConnection::needs_worker() const {
-  if (!write_ || write_->piece_bytes < kCacheBlockBytes || !context_.workers.is_enabled())
-    return false;
+  if (!write_ || !context_.workers.is_enabled()) return false;
+  if (write_->piece_bytes < kCacheBlockBytes) return context_.delegates_small_pieces;
   return get_write_bytes() >= kCacheBlockBytes || !context_.budget.has_time();
 }
 
 bool OutgoingConnection::continue_write() {
   watch_.set_events(kReadEvents);
   if (needs_worker()) {
+    write_->is_followed = false;  // The connection's next write may have to wait for the window.
     is_job_pending_ = true;
     context_.workers.queue_job(*this, get_write_bytes());
     return true;

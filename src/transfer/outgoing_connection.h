@@ -21,6 +21,8 @@ struct SenderContext {
   // Destroys the connection.
   std::function<void(ReceiverId receiver_id)> close_connection;
   LoopBudget budget{};
+  // In this round, workers also write the pieces below kCacheBlockBytes.
+  bool delegates_small_pieces = false;
 };
 
 // Any non-const method may close the connection, and so destroy this object.

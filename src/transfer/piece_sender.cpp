@@ -58,11 +58,14 @@ class PieceSender::Implementation {
     for (std::uint64_t byte_count = 0; byte_count < kMaxChunkBytes;) {
       const auto write = context_.scheduler.begin_write(context_.loop.get_time());
       if (!write) break;
+      context_.delegates_small_pieces |=
+          !context_.budget.has_time() && context_.scheduler.count_ready_flows() >= kJobsPerBatch;
       OutgoingConnection& connection = *find_connection(write->receiver_id);
       byte_count += write->packed_count > 0
                         ? connection.begin_packed_write(*write, pack_pieces(*write))
                         : connection.begin_write(*write, read_source(write->attempt, *write));
     }
+    context_.delegates_small_pieces = false;
     context_.workers.start_jobs();
     for (const ReceiverId receiver_id : context_.scheduler.take_probe_targets()) {
       if (auto* connection = find_connection(receiver_id)) connection->send_tail_probe();

@@ -16,7 +16,8 @@ namespace tfb {
 
 struct PieceSenderOptions {
   Endpoint endpoint;  // Port 0 selects a free port.
-  // Limit of the threads that send large pieces. They start with the first large piece.
+  // Limit of the threads that send large pieces, and small ones for which the loop has no time.
+  // They start on demand.
   std::size_t max_thread_count = kParallelFlowCount;
   std::uint64_t link_bytes_per_s = 0;  // Of the egress link; 0 if unknown.
   // Optional: the file in whose mapping every segment lies. The process must ignore SIGPIPE.

@@ -22,7 +22,7 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::queue_job(Job& job, std::uint64_t byte_count) {
-  unstarted_bytes_ += std::clamp<std::uint64_t>(byte_count, 1, kCacheBlockBytes);
+  unstarted_bytes_ += std::clamp(byte_count, kCacheBlockBytes / kJobsPerBatch, kCacheBlockBytes);
   const std::lock_guard lock(mutex_);
   queued_jobs_.push_back({&job, byte_count});
 }

@@ -1,4 +1,4 @@
-// Threads that move large chunks. All other state of the data plane belongs to the event loop.
+// Threads that move chunks. All other state of the data plane belongs to the event loop.
 #pragma once
 
 #include <condition_variable>
@@ -11,6 +11,10 @@
 #include "net/event_loop.h"
 
 namespace tfb {
+
+// A system call costs as much as a copy of kCacheBlockBytes / kJobsPerBatch, so this many jobs of
+// any size are worth waking a thread.
+inline constexpr std::size_t kJobsPerBatch = 16;
 
 class Job {
  public:
@@ -53,7 +57,7 @@ class WorkerPool {
   FileDescriptor event_;
   Watch watch_;
   std::vector<std::thread> threads_;
-  std::uint64_t unstarted_bytes_ = 0;  // Each job counts for at most kCacheBlockBytes.
+  std::uint64_t unstarted_bytes_ = 0;  // Each job counts for at most one batch.
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable job_submitted_;

@@ -156,7 +156,6 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   Flow& flow = *selected_flow;
   const ReceiverId receiver_id = flow.greeting.receiver_id;
   dequeue_flow(flow);
-  writing_.push_back({receiver_id, kNever});
   flow.state = FlowState::kWriting;
 
   Piece& piece = *find_next_piece(flow);
@@ -168,6 +167,8 @@ std::optional<PieceWrite> SendScheduler::begin_write(TimePoint now) {
   PieceWrite write = piece.group.is_packed() ? take_packed_pieces(piece, byte_count)
                                              : take_chunk(piece, byte_count);
   write.receiver_id = receiver_id;
+  flow.was_write_counted = piece.size_bytes >= kCacheBlockBytes;
+  if (flow.was_write_counted) writing_.push_back({receiver_id, kNever});
   const Piece* const next = piece.is_written() ? find_next_piece(flow) : nullptr;
   write.is_followed =
       next != nullptr && piece.size_bytes < kCacheBlockBytes && get_due_time(flow, *next) <= now;
@@ -206,8 +207,13 @@ PieceWrite SendScheduler::take_packed_pieces(Piece& piece, std::uint64_t max_byt
 }
 
 void SendScheduler::mark_blocked(ReceiverId receiver_id, TimePoint now) {
+  if (!is_writing(receiver_id)) return;
   const auto entry = std::ranges::find(writing_, receiver_id, &Entry::receiver_id);
-  if (entry != writing_.end()) entry->time = now + kQueueDelay;
+  if (entry != writing_.end()) {
+    entry->time = now + kQueueDelay;
+  } else if (!std::exchange(find_flow(receiver_id)->was_write_counted, true)) {
+    writing_.push_back({receiver_id, now + kQueueDelay});
+  }
 }
 
 void SendScheduler::end_write(ReceiverId receiver_id, TimePoint now) {

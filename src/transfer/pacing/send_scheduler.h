@@ -40,7 +40,7 @@ struct SendBacklog {
 class SendScheduler {
  public:
   // link_bytes_per_s, or 0 if it is not declared, only limits the size of a write. max_write_count
-  // limits the writes in progress.
+  // limits the writes in progress that are blocked, or whose piece has kCacheBlockBytes or more.
   SendScheduler(std::uint64_t link_bytes_per_s, std::size_t max_write_count,
                 SocketBacklogReader read_backlog);
 
@@ -67,6 +67,8 @@ class SendScheduler {
   // The socket has taken the whole write.
   void end_write(ReceiverId receiver_id, TimePoint now);
   bool is_writing(ReceiverId receiver_id) const;
+  // The connections that have bytes due, and no write in progress.
+  std::size_t count_ready_flows() const { return ready_.size(); }
   TimePoint get_next_deadline() const;
 
   // The connections that need a tail probe. Call it after begin_write has returned nullopt.
@@ -109,6 +111,7 @@ class SendScheduler {
     Feedback grant;
     TimePoint permission_time;  // Of the connection, the latest feedback, or a write's end.
     boost::container::small_vector<Piece, 1> pieces;
+    bool was_write_counted = false;  // The latest write has had an entry in writing_.
   };
   struct Entry {
     ReceiverId receiver_id{};

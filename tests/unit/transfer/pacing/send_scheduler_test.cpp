@@ -350,6 +350,15 @@ TEST(SendSchedulerTest, ServesTheOldestFrameFirstAndPassesOverBlockedConnections
   EXPECT_EQ(scheduler.get_backlog(sender.now).piece_count, 0);
 }
 
+TEST(SendSchedulerTest, WritesOfSmallPiecesDoNotCountAgainstMaxWriteCount) {
+  ModelSender sender;
+  sender.offer_pieces(100);
+  for (std::uint32_t index = 100; index < 110; ++index) sender.add_piece(index, 1000);
+  std::size_t write_count = 0;
+  while (sender.scheduler.begin_write(sender.now)) ++write_count;
+  EXPECT_EQ(write_count, 10);
+}
+
 TEST(SendSchedulerTest, AGrantedPieceHasWaitedOnlySinceItWasAdded) {
   ModelSender sender;
   sender.scheduler.connect_receiver({ReceiverId{0}, kIncarnation}, kStart);
