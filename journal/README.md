@@ -16,6 +16,7 @@ the code of its time; the [manual](../README.md#manual) describes the present.
 - [frame-groups](frame-groups.md): Frame groups between the scheduler and the receivers.
 - [credit-in-bytes](credit-in-bytes.md): Extents for frames of varying size.
 - [leader-load](leader-load.md): What the leader does near its own capacity.
+- [leader-threads](leader-threads.md): A thread for heartbeats in long steps, and one for the nodes' sockets.
 - [scheduler-priority](scheduler-priority.md): The replicas' CPU priority.
 - [small-farms](small-farms.md): Balance with few receivers and small shares.
 - [slow-hosts](slow-hosts.md): Keeping the share of receivers on slow hosts.

@@ -51,11 +51,7 @@ class Consensus::Implementation : public RaftTransport {
     if (!message) return false;
     begin_input(now);
     peers_.record_message(peer, *message);
-    // A replica that does not stall would lead better.
-    MessageHeader header = message->header;
-    header.stall_time =
-        std::min(header.stall_time, kLeaderLoadFactor * stall_meter_.get_estimate());
-    election_timer_.record_message(header, get_term());
+    update_election_timer(message->header);
     if (const auto* status = std::get_if<PeerStatus>(&message->body)) {
       // The survivor of the previous recovery may have added even an idle id to its membership.
       const bool may_be_member = !is_idle_ || get_forced_recovery_term() != 0;
@@ -68,6 +64,14 @@ class Consensus::Implementation : public RaftTransport {
     }
     end_input();
     return true;
+  }
+
+  void receive_busy_notice(ReplicaIndex peer, TimePoint now) {
+    begin_input(now);
+    const std::optional<MessageHeader> header = peers_.get_peer(peer).last_header;
+    if (!header) return;
+    peers_.record_header(peer, *header);
+    update_election_timer(*header);
   }
 
   void handle_peer_disconnect(ReplicaIndex peer, TimePoint now) {
@@ -107,6 +111,8 @@ class Consensus::Implementation : public RaftTransport {
     status_time_ = now;
     return true;
   }
+
+  TimePoint get_heartbeat_time() const { return status_time_; }
 
   void submit_entry(Bytes entry, TimePoint now) {
     check_invariant(is_leader(), "only the leader submits entries");
@@ -190,6 +196,13 @@ class Consensus::Implementation : public RaftTransport {
     if (applier_.is_snapshot_imminent()) stall_meter_.ignore_next_step();
     if (!std::exchange(has_started_, true)) start_from_stored_state();
     apply_committed_entries();
+  }
+
+  void update_election_timer(MessageHeader header) {
+    // A replica that does not stall would lead better.
+    header.stall_time =
+        std::min(header.stall_time, kLeaderLoadFactor * stall_meter_.get_estimate());
+    election_timer_.record_message(header, get_term());
   }
 
   void start_from_stored_state() {
@@ -446,6 +459,9 @@ Consensus::~Consensus() = default;
 bool Consensus::receive_message(ReplicaIndex peer, ByteView message, TimePoint now) {
   return implementation_->receive_message(peer, message, now);
 }
+void Consensus::receive_busy_notice(ReplicaIndex peer, TimePoint now) {
+  implementation_->receive_busy_notice(peer, now);
+}
 void Consensus::handle_peer_disconnect(ReplicaIndex peer, TimePoint now) {
   implementation_->handle_peer_disconnect(peer, now);
 }
@@ -457,6 +473,7 @@ TimePoint Consensus::get_next_deadline() const { return implementation_->get_nex
 bool Consensus::send_overdue_heartbeat(TimePoint now) {
   return implementation_->send_overdue_heartbeat(now);
 }
+TimePoint Consensus::get_heartbeat_time() const { return implementation_->get_heartbeat_time(); }
 void Consensus::submit_entry(Bytes entry, TimePoint now) {
   implementation_->submit_entry(std::move(entry), now);
 }

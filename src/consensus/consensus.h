@@ -82,6 +82,8 @@ class Consensus {
 
   // Returns false if `message` is malformed.
   [[nodiscard]] bool receive_message(ReplicaIndex peer, ByteView message, TimePoint now);
+  // The peer is computing, and sends no heartbeat. For the timeouts, this repeats its last message.
+  void receive_busy_notice(ReplicaIndex peer, TimePoint now);
   // The peer closed or reset its connection: a hint to elect at once if it was the leader.
   void handle_peer_disconnect(ReplicaIndex peer, TimePoint now);
   // Every write up to and including `sequence` is durable.
@@ -91,6 +93,8 @@ class Consensus {
   // For a caller that is too busy with other input to call advance_time. Repeats the heartbeat and
   // returns true if that is overdue. No timer advances: the peers' messages may be unread too.
   bool send_overdue_heartbeat(TimePoint now);
+  // Of the latest heartbeat that this replica has sent, or kLongAgo.
+  TimePoint get_heartbeat_time() const;
 
   // Requires is_leader(). The entry is committed after all earlier ones, unless leadership ends.
   void submit_entry(Bytes entry, TimePoint now);

@@ -27,11 +27,17 @@ PeerReplica& PeerTable::get_peer(ReplicaIndex index) {
   return peers_[index < own_index_ ? index : index - 1];
 }
 
-void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& message) {
+void PeerTable::record_header(ReplicaIndex index, const MessageHeader& header) {
   PeerReplica& peer = get_peer(index);
+  peer.last_header = header;
   peer.receive_time = clock_.get_time();
-  peer.stall_time = message.header.stall_time;
-  if (message.header.is_receiving) peer.contact_time = peer.receive_time;
+  peer.stall_time = header.stall_time;
+  if (header.is_receiving) peer.contact_time = peer.receive_time;
+}
+
+void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& message) {
+  record_header(index, message.header);
+  PeerReplica& peer = get_peer(index);
   if (const auto* status = std::get_if<PeerStatus>(&message.body)) {
     peer.header = message.header;
     peer.status = *status;
@@ -46,6 +52,7 @@ void PeerTable::record_message(ReplicaIndex index, const ConsensusMessage& messa
 void PeerTable::record_disconnection(ReplicaIndex index) {
   PeerReplica& peer = get_peer(index);
   peer.receive_time = peer.contact_time = kDistantPast;
+  peer.last_header.reset();
 }
 
 bool PeerTable::is_receiving_from(const PeerReplica& peer) const {

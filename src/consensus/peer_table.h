@@ -11,6 +11,8 @@ struct PeerReplica {
   ReplicaIndex index = 0;
   MessageHeader header;  // Of the latest status.
   PeerStatus status;
+  // Of the latest message, until a disconnection.
+  std::optional<MessageHeader> last_header;
   Duration receive_time = kDistantPast;  // Of the latest message.
   Duration contact_time = kDistantPast;  // Of the latest message with `is_receiving`.
   Duration stall_time{};                 // Of the latest message.
@@ -29,6 +31,8 @@ class PeerTable {
   PeerReplica& get_peer(ReplicaIndex index);
 
   void record_message(ReplicaIndex index, const ConsensusMessage& message);
+  // The part of record_message that shows that the peer is running.
+  void record_header(ReplicaIndex index, const MessageHeader& header);
   void record_disconnection(ReplicaIndex index);
 
   // The value of MessageHeader::is_receiving for `peer`.

@@ -48,7 +48,9 @@ void MessageConnection::send_message(ByteView message) {
 
 void MessageConnection::queue_message(ByteView message) {
   if (!watch_) return;
-  if (get_queued_bytes() - queued_part_bytes_ > limits_.max_queued_bytes) {
+  std::unique_lock lock(output_mutex_);
+  if (count_queued_bytes() - queued_part_bytes_ > limits_.max_queued_bytes) {
+    lock.unlock();
     ++get_network_counters().queue_overflow_count;
     return close_connection(fmt::format("the peer does not read: {} bytes are queued, limit {}",
                                         get_queued_bytes(), limits_.max_queued_bytes));
@@ -59,7 +61,7 @@ void MessageConnection::queue_message(ByteView message) {
     queue_part(message.first(MessageLimits::kMaxPartBytes), /*is_continued=*/true);
   }
   queue_part(message, /*is_continued=*/false);
-  if (needs_parts && !is_sending_parts()) queued_part_bytes_ = get_queued_bytes();
+  if (needs_parts && queued_part_bytes_ == 0) queued_part_bytes_ = count_queued_bytes();
 }
 
 void MessageConnection::queue_part(ByteView part, bool is_continued) {
@@ -71,28 +73,60 @@ void MessageConnection::queue_part(ByteView part, bool is_continued) {
   output_.insert(output_.end(), part.begin(), part.end());
 }
 
-void MessageConnection::flush_messages() {
-  if (!watch_ || is_blocked_ || output_.empty()) return;
+int MessageConnection::write_output() {
+  if (output_.empty()) return 0;
   const ssize_t count =
-      send(socket_.get(), output_.data() + output_offset_, get_queued_bytes(), MSG_NOSIGNAL);
-  if (count < 0 && errno != EAGAIN) return close_connection(std::generic_category().message(errno));
-  const std::size_t sent_bytes = std::max<ssize_t>(count, 0);
-  output_offset_ += sent_bytes;
-  queued_part_bytes_ -= std::min(queued_part_bytes_, sent_bytes);
-  is_blocked_ = get_queued_bytes() > 0;
-  watch_->set_events(is_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
-  if (output_offset_ < get_queued_bytes()) return;
-  output_.erase(output_.begin(), output_.end() - static_cast<std::ptrdiff_t>(get_queued_bytes()));
+      send(socket_.get(), output_.data() + output_offset_, count_queued_bytes(), MSG_NOSIGNAL);
+  if (count < 0) return errno == EAGAIN ? 0 : errno;
+  output_offset_ += count;
+  queued_part_bytes_ -= std::min<std::size_t>(queued_part_bytes_, count);
+  if (output_offset_ < count_queued_bytes()) return 0;
+  output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(output_offset_));
   output_offset_ = 0;
   if (output_.empty()) clear_buffer(output_);
+  return 0;
+}
+
+void MessageConnection::flush_messages() {
+  if (!watch_ || is_blocked_) return;
+  std::unique_lock lock(output_mutex_);
+  const int error = write_output();
+  is_blocked_ = !output_.empty();
+  lock.unlock();
+  if (error != 0) return close_connection(std::generic_category().message(error));
+  watch_->set_events(is_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+// After a failure, the loop's thread closes the connection at its next read or write.
+void MessageConnection::send_from_other_thread(ByteView message) {
+  const std::lock_guard lock(output_mutex_);
+  if (!socket_.is_open() || write_output() != 0 || !output_.empty()) return;
+  queue_part(message, /*is_continued=*/false);
+  write_output();
+}
+
+std::size_t MessageConnection::get_queued_bytes() const {
+  const std::lock_guard lock(output_mutex_);
+  return count_queued_bytes();
+}
+
+bool MessageConnection::is_sending_parts() const {
+  const std::lock_guard lock(output_mutex_);
+  return queued_part_bytes_ > 0;
+}
+
+std::size_t MessageConnection::get_capacity_bytes() const {
+  const std::lock_guard lock(output_mutex_);
+  return input_.capacity() + joined_parts_.capacity() + output_.capacity();
 }
 
 void MessageConnection::close_connection(std::string cause) {
   if (!watch_) return;
   close_cause_ = std::move(cause);
   watch_.reset();
-  socket_ = {};
   close_timer_.set_timeout({});
+  const std::lock_guard lock(output_mutex_);
+  socket_ = {};
 }
 
 void MessageConnection::handle_events(std::uint32_t events) {

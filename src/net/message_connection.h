@@ -2,6 +2,7 @@
 // The highest bit of the size marks a part that the next one continues.
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include "base/bytes.h"
@@ -36,17 +37,24 @@ class MessageConnection {
   // Only queues, so that one flush_messages writes several messages with one system call.
   void queue_message(ByteView message);
   void flush_messages();
-  std::size_t get_queued_bytes() const { return output_.size() - output_offset_; }
-  bool is_sending_parts() const { return queued_part_bytes_ > 0; }
+  // The only method that another thread may call, also during a callback. It writes as much of the
+  // queue as the socket takes, and then `message`, which is discarded if the socket is full. The
+  // loop's thread must call flush_messages later, for the rest of a partial write.
+  void send_from_other_thread(ByteView message);
+  std::size_t get_queued_bytes() const;
+  bool is_sending_parts() const;
   // The memory of its queues.
-  std::size_t get_capacity_bytes() const {
-    return input_.capacity() + joined_parts_.capacity() + output_.capacity();
-  }
+  std::size_t get_capacity_bytes() const;
   // Discards the queue. on_close follows.
   void close_connection(std::string cause);
 
  private:
+  // These three require output_mutex_.
+  std::size_t count_queued_bytes() const { return output_.size() - output_offset_; }
   void queue_part(ByteView part, bool is_continued);
+  // Returns the errno of a failure, or 0.
+  int write_output();
+
   void handle_events(std::uint32_t events);
   // Returns true if the socket may have more input.
   bool read_messages();
@@ -61,6 +69,7 @@ class MessageConnection {
   CloseCallback on_close_;
   Bytes input_;
   Bytes joined_parts_;
+  mutable std::mutex output_mutex_;  // For the next three members, and for closing socket_.
   Bytes output_;
   std::size_t queued_part_bytes_ = 0;  // The head of the queue, up to the end of such a message.
   std::size_t output_offset_ = 0;

@@ -170,6 +170,11 @@ bool Replica::receive_replica_message(ReplicaIndex peer, ByteView message, TimeP
   return true;
 }
 
+void Replica::receive_busy_notice(ReplicaIndex peer, TimePoint now) {
+  set_time(now);
+  consensus_.receive_busy_notice(peer, now);
+}
+
 void Replica::handle_replica_disconnect(ReplicaIndex peer, TimePoint now) {
   set_time(now);
   comparator_.handle_peer_disconnect(peer);
@@ -238,6 +243,15 @@ TimePoint Replica::get_next_deadline() const {
                    committed_.get_view_filter().get_next_deadline(),
                    is_serving_ ? committed_.get_stream().get_next_deadline() : kNever,
                    leader_ && !comparator_.is_disputed() ? leader_->get_next_deadline() : kNever});
+}
+
+// A successor would have to repeat a step that visits every frame. In a small state, a stuck leader
+// is replaced as soon as one that is short of CPU.
+Duration Replica::get_max_step_time() const {
+  constexpr Duration kMaxTimePerRecord = 10us;  // Twice the most in journal/unreleased-frames.md.
+  const ClusterState& state = get_state();
+  return std::max<Duration>(kIdlePeriodFactor * get_timing().election_timeout,
+                            kMaxTimePerRecord * (state.receivers.size() + state.frames.size()));
 }
 
 ClusterStatus Replica::get_status(TimePoint now) const {

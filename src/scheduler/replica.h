@@ -27,6 +27,8 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   [[nodiscard]] bool receive_node_message(ConnectionId connection, ByteView message, TimePoint now);
   void handle_node_disconnect(ConnectionId connection, TimePoint now);
   [[nodiscard]] bool receive_replica_message(ReplicaIndex peer, ByteView message, TimePoint now);
+  // The peer is in a long step, and therefore sends no heartbeat.
+  void receive_busy_notice(ReplicaIndex peer, TimePoint now);
   void handle_replica_disconnect(ReplicaIndex peer, TimePoint now);
   void complete_writes(std::uint64_t sequence, TimePoint now);
   void complete_release_lookup(const ReleaseLookup& lookup, TimePoint now);
@@ -48,6 +50,9 @@ class Replica final : ConsensusOutput, ReplicatedApplication {
   TimePoint get_next_deadline() const;
   // Call between the inputs of a batch. Returns true if messages to the replicas need a flush.
   bool send_overdue_heartbeat(TimePoint now) { return consensus_.send_overdue_heartbeat(now); }
+  TimePoint get_heartbeat_time() const { return consensus_.get_heartbeat_time(); }
+  // For how long after a heartbeat the caller may send busy notices. A longer step is a defect.
+  Duration get_max_step_time() const;
 
   bool is_leader() const { return consensus_.is_leader(); }
   bool is_caught_up() const {

@@ -1,6 +1,7 @@
 #include "node/scheduler/replica_mesh.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "base/log.h"
@@ -15,6 +16,8 @@ constexpr MessageLimits kLimits{
     .max_queued_bytes = 64 << 20, .max_read_count = 32, .has_parts = true};
 // Precedes an IdentityMessage. No other message begins with it.
 constexpr std::uint8_t kIdentityPrefix = 0xFF;
+// A message of its own. No other message begins with it.
+constexpr std::array<std::uint8_t, 1> kBusyNotice{0xFE};
 
 // Two processes can have one name. The one that a peer reaches by dialing has the address. Peers
 // can differ in that, so the decision needs the leader: it is that peer, or the dialed process.
@@ -79,6 +82,15 @@ void ReplicaMesh::flush_messages() {
   }
 }
 
+// On both connections: the peer gives up one whose data this replica leaves unread for too long.
+void ReplicaMesh::send_busy_notices() {
+  const std::lock_guard lock(connection_mutex_);
+  for (Link& link : links_) {
+    if (link.dialed) link.dialed->send_from_other_thread(kBusyNotice);
+    if (link.accepted) link.accepted->send_from_other_thread(kBusyNotice);
+  }
+}
+
 void ReplicaMesh::update_addresses() {
   for (ReplicaIndex peer = 0; peer < links_.size(); ++peer) {
     Link& link = links_[peer];
@@ -100,10 +112,15 @@ void ReplicaMesh::adopt_socket(ReplicaIndex peer, std::optional<MessageConnectio
   (is_dialed ? link.dialed_token : link.accepted_token) = 0;
   if (is_dialed) link.is_dialed_outdated = false;
   const auto receive_message = [=, this](ByteView message) {
+    if (std::ranges::equal(message, kBusyNotice)) {
+      callbacks_.on_busy_notice(peer);
+      return true;
+    }
     return message.front() == kIdentityPrefix
                ? receive_identity(links_[peer], is_dialed, message.subspan(1))
                : callbacks_.on_message(peer, message);
   };
+  const std::lock_guard lock(connection_mutex_);
   connection.emplace(context_.loop, std::move(socket), kLimits,
                      context_.replica_directory.intercept_addresses(receive_message),
                      std::bind_front(&ReplicaMesh::handle_close, this, peer, std::ref(connection)));
@@ -139,7 +156,10 @@ bool ReplicaMesh::receive_identity(Link& link, bool is_dialed, ByteView message)
 void ReplicaMesh::handle_close(ReplicaIndex peer, std::optional<MessageConnection>& connection,
                                const std::string& cause) {
   Link& link = links_[peer];
-  connection.reset();
+  {
+    const std::lock_guard lock(connection_mutex_);
+    connection.reset();
+  }
   if (!link.dialed) link.dialer->start_dialing();
   if (link.is_connected()) return;
   log_warning("replica_disconnected", {{"replica", link.name}, {"cause", cause}});

@@ -1,6 +1,8 @@
 // A replica's connections to the other replicas.
 #pragma once
 
+#include <mutex>
+
 #include "net/dialer.h"
 #include "node/node_context.h"
 
@@ -13,6 +15,8 @@ class ReplicaMesh {
   struct Callbacks {
     // Returns false if the message is malformed.
     std::function<bool(ReplicaIndex peer, ByteView message)> on_message;
+    // The peer has called send_busy_notices.
+    std::function<void(ReplicaIndex peer)> on_busy_notice;
     // The last connection to the peer has ended.
     std::function<void(ReplicaIndex peer)> on_disconnected;
     // That replica reaches another process at the address of this one.
@@ -27,6 +31,8 @@ class ReplicaMesh {
   // Discards the message if the peer is not connected. Nothing is written before flush_messages.
   void queue_message(ReplicaIndex peer, ByteView message);
   void flush_messages();
+  // Tells the peers that this replica is in a long step. Only this method is thread-safe.
+  void send_busy_notices();
   // Call it when the replica directory has changed.
   void update_addresses();
 
@@ -52,7 +58,8 @@ class ReplicaMesh {
   NodeContext& context_;
   Callbacks callbacks_;
   const std::uint64_t process_token_ = create_process_token();
-  std::vector<Link> links_;  // Indexed by ReplicaIndex.
+  std::mutex connection_mutex_;  // Held to create or destroy a connection, and by another thread.
+  std::vector<Link> links_;      // Indexed by ReplicaIndex.
 };
 
 }  // namespace tfb

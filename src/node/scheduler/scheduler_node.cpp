@@ -19,6 +19,7 @@
 #include "node/scheduler/replica_mesh.h"
 #include "node/scheduler/restart_record_store.h"
 #include "node/scheduler/scheduler_metrics.h"
+#include "node/scheduler/step_monitor.h"
 #include "operator/client/ledger_peers.h"
 #include "operator/service.h"
 #include "scheduler/recovery/committed_prefix.h"
@@ -156,8 +157,13 @@ class SchedulerNode final : ReplicaOutput {
 
   // While CPUs are short, the input of one iteration can outlast the election timeout.
   TimePoint begin_message() {
-    if (replica_.send_overdue_heartbeat(update_time())) mesh_.flush_messages();
+    if (replica_.send_overdue_heartbeat(update_time())) flush_replica_messages();
     return get_time();
+  }
+
+  void flush_replica_messages() {
+    mesh_.flush_messages();
+    step_monitor_.record_heartbeat(replica_.get_heartbeat_time(), replica_.get_max_step_time());
   }
 
   void run_iteration(TimePoint deadline) {
@@ -171,7 +177,7 @@ class SchedulerNode final : ReplicaOutput {
     replica_.set_durable_record_count(ledger_.get_durable_record_count());
     replica_.advance_time(get_time(), std::chrono::duration_cast<std::chrono::microseconds>(
                                           std::chrono::system_clock::now().time_since_epoch()));
-    mesh_.flush_messages();
+    flush_replica_messages();
     nodes_.flush_slice();
     context_.replica_directory.merge_addresses(replica_.get_replica_addresses());
     log_state_change();
@@ -239,6 +245,7 @@ class SchedulerNode final : ReplicaOutput {
               if (!std::exchange(has_heard_peer_, true)) check_own_address();
               return replica_.receive_replica_message(peer, message, begin_message());
             },
+            [this](ReplicaIndex peer) { replica_.receive_busy_notice(peer, begin_message()); },
             [this](ReplicaIndex peer) { replica_.handle_replica_disconnect(peer, get_time()); },
             [this](const std::string& peer_name) {
               log_error("replica_duplicate", {{"reported_by", peer_name}});
@@ -309,6 +316,8 @@ class SchedulerNode final : ReplicaOutput {
   std::unique_ptr<MetricsServer> metrics_server_;
   std::shared_ptr<const WaitReport> scanned_waits_;  // For the next metrics page.
   BusyMeter busy_meter_{context_.loop};
+  StepMonitor step_monitor_{context_.config.timing.heartbeat_period,
+                            [this] { mesh_.send_busy_notices(); }};
   bool was_caught_up_ = false;
   std::uint64_t logged_term_ = 0;
   std::uint64_t logged_mismatch_count_ = 0;

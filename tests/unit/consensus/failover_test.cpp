@@ -43,6 +43,19 @@ class FailoverTest : public testing::TestWithParam<std::uint32_t> {
     return durations.back();
   }
 
+  // Paused replicas get none.
+  void send_busy_notices(const std::vector<ReplicaIndex>& sources, Duration duration) {
+    for (Duration time{}; time < duration; time += 2ms) {
+      cluster_.run_for(2ms);
+      for (ReplicaIndex index = 0; index < GetParam(); ++index) {
+        if (cluster_.get_replica(index).is_paused()) continue;
+        for (const ReplicaIndex source : sources) {
+          if (source != index) get_consensus(index).receive_busy_notice(source, cluster_.now);
+        }
+      }
+    }
+  }
+
   void SetUp() override {
     ASSERT_TRUE(cluster_.run_until_healthy());
     leader_ = cluster_.get_leader_index();
@@ -187,6 +200,41 @@ TEST_P(FailoverTest, LeaderThatRepeatsItsHeartbeatDuringALongStepKeepsItsTerm) {
   EXPECT_NEAR(heartbeat_count, 32, 1);
   cluster_.run_for(1s);
   expect_no_election();
+}
+
+TEST_P(FailoverTest, LeaderThatSendsBusyNoticesKeepsItsTerm) {
+  for (const Duration step_time : {3000ms, 500ms, 500ms}) {
+    cluster_.get_replica(leader_).pause_process(step_time);
+    send_busy_notices({leader_}, step_time);
+    cluster_.run_for(5ms);
+  }
+  cluster_.run_for(1s);
+  expect_no_election();
+}
+
+TEST_P(FailoverTest, LeaderKeepsItsTermWhileAllFollowersSendBusyNotices) {
+  std::vector<ReplicaIndex> followers;
+  for (ReplicaIndex index = 0; index < GetParam(); ++index) {
+    if (index == leader_) continue;
+    followers.push_back(index);
+    cluster_.get_replica(index).pause_process(1s);
+  }
+  send_busy_notices(followers, 1s);
+  cluster_.run_for(1s);
+  expect_no_election();
+}
+
+TEST_P(FailoverTest, LeaderIsReplacedOneTimeoutAfterItsLastBusyNotice) {
+  cluster_.get_replica(leader_).pause_process(10s);
+  send_busy_notices({leader_}, 500ms);
+  EXPECT_TRUE(cluster_.run_until([&] { return get_consensus(follower_).is_leader(); }, 40ms));
+}
+
+TEST_P(FailoverTest, BusyNoticesDoNotKeepALeaderThatCannotReceive) {
+  cut_links(cluster_, leader_, /*is_inbound_cut=*/true, /*is_outbound_cut=*/false);
+  cluster_.run_for(25ms);
+  send_busy_notices({leader_}, 40ms);
+  EXPECT_TRUE(get_consensus(follower_).is_leader());
 }
 
 TEST_P(FailoverTest, SlowSyncsCauseNoElection) {

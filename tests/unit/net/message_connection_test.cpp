@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "net/counters.h"
 #include "support/loop_utilities.h"
@@ -39,6 +40,33 @@ class MessageConnectionTest : public testing::Test {
   std::vector<Bytes> messages_;
   std::string close_cause_;
 };
+
+TEST_F(MessageConnectionTest, MessagesOfAnotherThreadArriveBetweenWholeMessages) {
+  const MessageLimits limits{.max_queued_bytes = 1 << 30, .has_parts = true};
+  MessageConnection peer(loop_, open_connection(limits), limits, {}, {});
+  const Bytes notice{1};
+  const std::jthread thread([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(20us))
+      peer.send_from_other_thread(notice);
+  });
+  std::vector<Bytes> expected;
+  for (int index = 1; index < 23; ++index) {
+    peer.send_message(expected.emplace_back(std::size_t{1} << index, index));
+  }
+  std::size_t notice_count = 0;
+  wait_until(loop_, [&] {
+    peer.flush_messages();
+    notice_count += std::erase(messages_, notice);
+    return messages_.size() == expected.size() && notice_count > 0;
+  });
+  EXPECT_TRUE(messages_ == expected);
+}
+
+TEST_F(MessageConnectionTest, OtherThreadQueuesAtMostOneMessageForAFullSocket) {
+  const FileDescriptor peer = open_connection();
+  for (int index = 0; index < 1000; ++index) connection_->send_from_other_thread(Bytes(10'000));
+  EXPECT_LE(connection_->get_queued_bytes(), 10'004);
+}
 
 TEST_F(MessageConnectionTest, KeepsOrderAndContentThroughPartialReadsAndWrites) {
   MessageConnection peer(loop_, open_connection(), {.max_queued_bytes = 1 << 30}, {}, {});

@@ -1,2 +1,2 @@
-tfb_add_test(scheduler_node tfb_scheduler_node tfb_base)
+tfb_add_test(scheduler_node THREADED tfb_scheduler_node tfb_base)
 target_include_directories(scheduler_node_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
